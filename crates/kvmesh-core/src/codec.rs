@@ -1,0 +1,23 @@
+//! The binary encoding of wire messages and stored files.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed {type_name}: {cause}")]
+pub struct DecodeError {
+    type_name: &'static str,
+    cause: String,
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_vec(value).expect("message types have a postcard encoding")
+}
+
+/// Decodes exactly one value. The caller bounds the length of `bytes`.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes_exact(bytes).map_err(|error| DecodeError {
+        type_name: std::any::type_name::<T>(),
+        cause: format!("{error:?}"),
+    })
+}

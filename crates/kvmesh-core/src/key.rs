@@ -1,0 +1,121 @@
+//! Block keys: a BLAKE3 chain over the fingerprint and the tokens.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Token;
+use crate::digest::{Fingerprint, define_identifier};
+
+/// Tokens in a full block. Only full blocks are parents; a shorter block is a leaf.
+pub const BLOCK_TOKENS: usize = 256;
+
+define_identifier! {
+    /// Identifies the state of a token range, given the model and all earlier tokens.
+    BlockKey
+}
+
+/// The first 64 bits of a [`BlockKey`]: all that a summary needs for a membership test.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyHash(pub [u8; 8]);
+
+impl BlockKey {
+    /// The parent of every block at position 0.
+    pub fn derive_root(fingerprint: &Fingerprint) -> Self {
+        Self(blake3::derive_key(
+            "kvmesh root block key 1",
+            &fingerprint.0,
+        ))
+    }
+
+    pub fn to_key_hash(&self) -> KeyHash {
+        KeyHash(*self.0.first_chunk().expect("a key has 32 bytes"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Part of a template. May be advertised and served.
+    Shared,
+    /// Never advertised, served or requested. The key is salted with a [`PrivateSalt`].
+    Private,
+}
+
+/// A per-box secret that makes private keys unguessable.
+#[derive(Clone)]
+pub struct PrivateSalt(pub [u8; 32]);
+
+/// The position of a block in the key chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    pub key: BlockKey,
+    pub parent: BlockKey,
+    /// The block starts at token `index * BLOCK_TOKENS`.
+    pub index: u16,
+    /// 1 to [`BLOCK_TOKENS`].
+    pub token_count: u16,
+    pub scope: Scope,
+}
+
+impl BlockId {
+    /// Derives the ID of the block of `tokens` that follows `parent`. It is private if `salt` is set.
+    pub fn derive(
+        parent: BlockKey,
+        index: usize,
+        tokens: &[Token],
+        salt: Option<&PrivateSalt>,
+    ) -> Self {
+        assert!(
+            (1..=BLOCK_TOKENS).contains(&tokens.len()),
+            "block of {} tokens",
+            tokens.len()
+        );
+        let (mut hasher, scope) = match salt {
+            Some(salt) => (blake3::Hasher::new_keyed(&salt.0), Scope::Private),
+            None => (blake3::Hasher::new(), Scope::Shared),
+        };
+        let token_bytes: Vec<u8> = tokens
+            .iter()
+            .flat_map(|token| token.to_le_bytes())
+            .collect();
+        let key = BlockKey(
+            hasher
+                .update(&parent.0)
+                .update(&token_bytes)
+                .finalize()
+                .into(),
+        );
+        Self {
+            key,
+            parent,
+            index: index.try_into().expect("a context has under 2^24 tokens"),
+            token_count: tokens.len() as u16,
+            scope,
+        }
+    }
+
+    pub fn token_range(&self) -> Range<usize> {
+        let start = usize::from(self.index) * BLOCK_TOKENS;
+        start..start + usize::from(self.token_count)
+    }
+
+    pub fn is_full(&self) -> bool {
+        usize::from(self.token_count) == BLOCK_TOKENS
+    }
+}
+
+/// Returns the shared blocks that cover `tokens`, from position 0. The last may be partial.
+pub fn derive_shared_chain(fingerprint: &Fingerprint, tokens: &[Token]) -> Vec<BlockId> {
+    let mut parent = BlockKey::derive_root(fingerprint);
+    let derive_next = |(index, chunk)| {
+        let id = BlockId::derive(parent, index, chunk, None);
+        parent = id.key;
+        id
+    };
+    tokens
+        .chunks(BLOCK_TOKENS)
+        .enumerate()
+        .map(derive_next)
+        .collect()
+}

@@ -1,0 +1,12 @@
+//! The data types and decisions of kvmesh. Nothing here performs I/O or reads a clock.
+
+pub mod block;
+pub mod codec;
+pub mod digest;
+pub mod identity;
+pub mod key;
+pub mod path;
+pub mod trace;
+
+/// An index into a model's vocabulary.
+pub type Token = u32;

@@ -1,0 +1,33 @@
+//! Events that a node reports to an outside observer, such as the lab's promise checker.
+//! They contain no prompt text.
+
+use serde::{Deserialize, Serialize};
+
+use crate::identity::NodeId;
+use crate::key::{BlockId, BlockKey};
+
+/// Groups the requests that one box makes for one prompt.
+pub type LookupId = u64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// The block and its checksum are on flash.
+    BlockSaved { id: BlockId },
+    /// The store is about to delete the block, or found it damaged.
+    BlockRemoved { key: BlockKey },
+    /// This box was asked for blocks, or for their holders, whatever it answered.
+    LookupReceived {
+        requester: NodeId,
+        lookup_id: LookupId,
+        keys: Vec<BlockKey>,
+    },
+    /// This box gave up a transfer for a prompt.
+    FetchAbandoned { lookup_id: LookupId, holder: NodeId },
+    /// The engine began a run of prefill steps for a prompt, or its first decoding step.
+    ComputeStarted { lookup_id: LookupId },
+    /// The prompt was answered or cancelled.
+    PromptFinished { lookup_id: LookupId },
+    /// The engine spent `duration_s` on work that no prompt waited for.
+    BackgroundCompute { duration_s: f64 },
+}

@@ -1,0 +1,124 @@
+//! The engine: one sequence of tokens and their state.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use kvmesh_core::Token;
+use kvmesh_core::block::VerifiedSlice;
+use kvmesh_core::digest::Fingerprint;
+use tokio_util::sync::CancellationToken;
+
+use crate::Tokenizer;
+
+/// A loaded model.
+pub struct Model {
+    pub info: ModelInfo,
+    pub tokenizer: Arc<dyn Tokenizer>,
+    pub engine: Box<dyn Engine>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ModelInfo {
+    pub name: String,
+    pub fingerprint: Fingerprint,
+    pub context_tokens: usize,
+    pub state_reuse: StateReuse,
+    /// Includes `padding_bytes_per_token`.
+    pub state_bytes_per_token: usize,
+    /// Bytes that exported state lacks but is charged for on flash and on the air. The simulator
+    /// uses it to run calibrated sizes with compact payloads. It is 0 everywhere else.
+    pub padding_bytes_per_token: usize,
+    /// The smallest prefill batch that runs at full speed. A power of two, at most 256.
+    pub prefill_step_tokens: usize,
+    /// Measured when the model was loaded. The node refines it.
+    pub prefill_tokens_per_s: f64,
+}
+
+/// Where a prefill can resume with bit-identical results.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StateReuse {
+    /// At any position, also after generated tokens.
+    AnyPosition,
+    /// Only at multiples of `tokens` (a power of two, at most 256), and only from prefilled state.
+    /// Every prefill call then starts at such a position, and all but a prompt's last end at one.
+    Aligned { tokens: usize, reason: String },
+    /// Nowhere: every prompt is prefilled from position 0 in one call.
+    Unsupported { reason: String },
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum OutputFormat {
+    #[default]
+    Text,
+    Json,
+    JsonSchema(serde_json::Value),
+}
+
+/// The default is greedy decoding.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Sampling {
+    /// 0 is greedy.
+    pub temperature: f32,
+    pub top_k: Option<u32>,
+    pub top_p: Option<f32>,
+    pub min_p: Option<f32>,
+    pub repeat_penalty: Option<f32>,
+    pub frequency_penalty: Option<f32>,
+    pub presence_penalty: Option<f32>,
+    pub seed: u64,
+    pub format: OutputFormat,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GeneratedToken {
+    pub token: Token,
+    /// May end inside a UTF-8 character.
+    pub text: Bytes,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum EngineError {
+    /// The request's fault, such as an unsupported JSON schema.
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("inference engine: {0}")]
+    Internal(String),
+}
+
+/// The node awaits every call to its end. After an error it truncates to 0 before other calls.
+#[async_trait]
+pub trait Engine: Send {
+    /// The number of tokens whose state the engine holds.
+    fn token_count(&self) -> usize;
+
+    /// Discards the state from position `token_count` on.
+    async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError>;
+
+    /// Appends the state of `tokens`. Once `interrupt` is cancelled it returns within 0.2 s, with a
+    /// valid (and aligned) prefix of `tokens` appended; see `token_count`.
+    async fn prefill(
+        &mut self,
+        tokens: &[Token],
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError>;
+
+    /// Appends the state of `slices`, which are contiguous and start at `token_count`.
+    /// `tokens` are their tokens.
+    async fn import(
+        &mut self,
+        tokens: &[Token],
+        slices: &[VerifiedSlice],
+    ) -> Result<(), EngineError>;
+
+    /// Returns the state of each range. Equal tokens give equal bytes, however the state arose.
+    async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError>;
+
+    /// Prepares sampling. The next call is `prefill` of at least the prompt's last token.
+    async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError>;
+
+    /// Appends the state of the token that the previous call returned, if any, and samples the next
+    /// one. Returns `None` at the end of the answer.
+    async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError>;
+}

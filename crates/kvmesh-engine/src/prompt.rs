@@ -1,0 +1,68 @@
+//! Prompts, and their conversion to tokens.
+
+use kvmesh_core::Token;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    System,
+    User,
+    Assistant,
+    Tool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ToolCall {
+    pub name: String,
+    pub arguments: serde_json::Value,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Message {
+    pub role: Role,
+    pub content: String,
+    /// Calls that an assistant message made.
+    pub tool_calls: Vec<ToolCall>,
+}
+
+impl Message {
+    pub fn new(role: Role, content: impl Into<String>) -> Self {
+        Self {
+            role,
+            content: content.into(),
+            tool_calls: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Prompt {
+    /// Rendered with the model's chat template. `tools` are in OpenAI's function format.
+    Chat {
+        messages: Vec<Message>,
+        tools: Vec<serde_json::Value>,
+    },
+    /// Continued as it is.
+    Raw(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncodedPrompt {
+    /// Never empty.
+    pub tokens: Vec<Token>,
+    /// The number of leading tokens that the same client's next prompt probably repeats: those of
+    /// the system message and the tools. It only chooses what to cache.
+    pub preamble_token_count: usize,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct PromptError(pub String);
+
+/// Message text is always text: it never becomes a control token or template syntax.
+pub trait Tokenizer: Send + Sync {
+    fn encode_prompt(&self, prompt: &Prompt) -> Result<EncodedPrompt, PromptError>;
+
+    /// Returns the leading tokens of every chat whose system message starts with `text`: up to the
+    /// last token that no continuation can change. They depend on `text` and the fingerprint alone.
+    fn encode_template(&self, text: &str) -> Result<Vec<Token>, PromptError>;
+}

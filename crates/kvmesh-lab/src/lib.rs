@@ -1,0 +1,1 @@
+//! The lab: emulator, simulator, workload replay and promise checker.

@@ -1,0 +1,7 @@
+//! How boxes reach each other. Each module depends only on those before it:
+//! [`transport`] carries authenticated datagrams and streams, [`mesh`] keeps the member list and
+//! the replicated records, and [`neighbors`] chooses nearby members by measurement.
+
+pub mod mesh;
+pub mod neighbors;
+pub mod transport;

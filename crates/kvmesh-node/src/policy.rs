@@ -1,0 +1,64 @@
+//! Which mechanisms a node uses. The lab's policies are combinations of these switches.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchMode {
+    Disabled,
+    /// Fetch whole blocks from the front, and then compute the rest.
+    Sequential,
+    /// Fetch from the back while computing from the front.
+    Overlapped,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// Discover neighbors, exchange summaries and serve blocks. Operator records travel regardless.
+    pub uses_peers: bool,
+    pub fetch_mode: FetchMode,
+    /// Cache the partial block where a template or a reusable prefix ends.
+    pub uses_partial_blocks: bool,
+    /// Report use to a template's rendezvous box, and ask it for distant holders.
+    pub uses_rendezvous: bool,
+    /// Evict by expected saving instead of by recency.
+    pub evicts_by_value: bool,
+    pub precomputes_published: bool,
+    /// Compute popular marked templates while idle.
+    pub replicates: bool,
+    /// Recompute fetched state of marked templates before saving it.
+    pub audits: bool,
+}
+
+impl Policy {
+    pub const LOCAL_ONLY: Self = Self {
+        uses_peers: false,
+        fetch_mode: FetchMode::Disabled,
+        uses_partial_blocks: true,
+        uses_rendezvous: false,
+        evicts_by_value: false,
+        precomputes_published: false,
+        replicates: false,
+        audits: false,
+    };
+    pub const LOCAL_PRECOMPUTE: Self = Self {
+        precomputes_published: true,
+        ..Self::LOCAL_ONLY
+    };
+    pub const TEXTBOOK: Self = Self {
+        uses_peers: true,
+        fetch_mode: FetchMode::Sequential,
+        uses_partial_blocks: false,
+        ..Self::LOCAL_ONLY
+    };
+    pub const DEFAULT: Self = Self::TEXTBOOK;
+    pub const NO_REPLICATION: Self = Self {
+        precomputes_published: false,
+        replicates: false,
+        audits: false,
+        ..Self::DEFAULT
+    };
+    pub const NO_FETCH: Self = Self {
+        fetch_mode: FetchMode::Disabled,
+        ..Self::DEFAULT
+    };
+}

@@ -1,0 +1,53 @@
+//! The node's data directory.
+
+use std::io;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// Files with this suffix are incomplete writes. Their owner deletes them at start.
+pub const TEMPORARY_SUFFIX: &str = ".tmp";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileEntry {
+    /// Without the directory.
+    pub name: String,
+    pub size_bytes: u64,
+}
+
+/// Paths are `directory/name`, relative to the data directory. Nothing survives a power cut until
+/// it is synced, so that the simulator can expose a missing sync.
+#[async_trait]
+pub trait Disk: Send + Sync {
+    async fn read(&self, path: &str) -> io::Result<Bytes>;
+
+    /// Creates or replaces `path` with the concatenation of `parts`, readable by the owner alone.
+    /// Creates its directory, durably, if needed. With `sync`, fsyncs the content.
+    async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()>;
+
+    async fn rename(&self, source: &str, destination: &str) -> io::Result<()>;
+
+    async fn remove(&self, path: &str) -> io::Result<()>;
+
+    async fn sync_directory(&self, directory: &str) -> io::Result<()>;
+
+    /// Lists files in name order. A missing directory is empty.
+    async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>>;
+}
+
+/// Replaces `path` atomically and durably. Calls for one path must not overlap.
+pub async fn commit_file(disk: &dyn Disk, path: &str, parts: Vec<Bytes>) -> io::Result<()> {
+    let (directory, _) = path.rsplit_once('/').expect("a path has a directory");
+    let temporary_path = format!("{path}{TEMPORARY_SUFFIX}");
+    let result = async {
+        disk.write(&temporary_path, parts, true).await?;
+        disk.rename(&temporary_path, path).await?;
+        disk.sync_directory(directory).await
+    }
+    .await;
+    if result.is_err() {
+        // Frees the space of a partial write. The first error is the one to report.
+        let _ = disk.remove(&temporary_path).await;
+    }
+    result
+}

@@ -1,0 +1,56 @@
+//! What a node takes from outside, so that the same code runs as a process and in virtual time.
+//!
+//! Node code reads monotonic time from `tokio::time`, which the simulator pauses. It spawns,
+//! draws random numbers and performs I/O only through a [`Platform`]. Every `select!` is `biased`,
+//! because an unbiased one draws from a per-process generator.
+
+mod disk;
+mod socket;
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::future::BoxFuture;
+use kvmesh_core::trace::Event;
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+pub use disk::{Disk, FileEntry, TEMPORARY_SUFFIX, commit_file};
+pub use socket::{MAX_UDP_PAYLOAD_BYTES, Socket};
+
+/// Runs a node's tasks. The simulator kills or pauses a node through its spawner.
+pub trait Spawner: Send + Sync {
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+}
+
+/// Calendar time, for display only: a box has no real-time clock, so it may be wrong or jump.
+pub trait WallClock: Send + Sync {
+    fn now(&self) -> SystemTime;
+}
+
+pub trait Observer: Send + Sync {
+    fn record_event(&self, event: Event);
+}
+
+#[derive(Clone)]
+pub struct Platform {
+    pub spawner: Arc<dyn Spawner>,
+    pub wall_clock: Arc<dyn WallClock>,
+    pub socket: Arc<dyn Socket>,
+    pub disk: Arc<dyn Disk>,
+    pub observer: Arc<dyn Observer>,
+    /// A cryptographic generator, seeded differently at every start.
+    pub rng: Arc<Mutex<StdRng>>,
+}
+
+impl Platform {
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawner.spawn(Box::pin(task));
+    }
+
+    /// Returns an independent generator for one component.
+    pub fn fork_rng(&self) -> StdRng {
+        StdRng::from_rng(&mut *self.rng.lock())
+    }
+}

@@ -1,0 +1,21 @@
+//! The node's one UDP socket.
+
+use std::io;
+use std::net::SocketAddr;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+
+/// An MTU of 1,500 bytes less the IPv4 and UDP headers.
+pub const MAX_UDP_PAYLOAD_BYTES: usize = 1472;
+
+pub trait Socket: Send + Sync {
+    /// The address at which this socket receives.
+    fn local_address(&self) -> SocketAddr;
+
+    /// Sends without blocking. A datagram that cannot be sent is lost, like any other.
+    fn send(&self, destination: SocketAddr, payload: Bytes);
+
+    /// Returns the next datagram and its source. Only one task polls a socket.
+    fn poll_receive(&self, context: &mut Context<'_>) -> Poll<io::Result<(SocketAddr, Bytes)>>;
+}

@@ -1,0 +1,1 @@
+//! The box: configuration, commands, HTTP APIs and dashboard.
