@@ -6,17 +6,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::digest::Fingerprint;
-use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_core::identity::NodeId;
 use kvmesh_platform::Platform;
 use tokio::sync::mpsc;
 
 use crate::transport::Transport;
 
-/// A box's key and its proof of membership.
-#[derive(Clone)]
-pub struct Credentials {
-    pub key_pair: KeyPair,
-}
+mod credentials;
+mod operator;
+
+pub use credentials::{Credentials, Invitation, MAX_LABEL_BYTES};
+pub use operator::Operator;
 
 #[derive(Clone)]
 pub struct MeshConfig {

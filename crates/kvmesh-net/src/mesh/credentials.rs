@@ -1,0 +1,147 @@
+//! The chain of trust: the operator signs an invitation key, which signs a box's key and label.
+
+use std::io;
+
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::{KeyPair, NodeId, PublicKey, Signature};
+use kvmesh_platform::{Disk, commit_file};
+use serde::{Deserialize, Serialize};
+
+pub const MAX_LABEL_BYTES: usize = 64;
+
+const CREDENTIALS_PATH: &str = "identity/credentials";
+const FORMAT_VERSION: u8 = 1;
+const INVITATION_CONTEXT: &str = "invitation";
+const ADMISSION_CONTEXT: &str = "admission";
+
+/// A secret that enrols any number of boxes until the operator closes it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Invitation {
+    operator: PublicKey,
+    seed: [u8; 32],
+    operator_signature: Signature,
+}
+
+impl Invitation {
+    pub(super) fn sign(operator: &KeyPair, seed: [u8; 32]) -> Self {
+        let id = KeyPair::from_seed(seed).public_key();
+        Self {
+            operator: operator.public_key(),
+            seed,
+            operator_signature: operator.sign(INVITATION_CONTEXT, &id),
+        }
+    }
+
+    /// The public half, which names the invitation.
+    pub fn id(&self) -> PublicKey {
+        KeyPair::from_seed(self.seed).public_key()
+    }
+
+    pub fn operator(&self) -> PublicKey {
+        self.operator
+    }
+
+    /// Whether the operator's signature matches. It detects a damaged copy before enrolment.
+    pub fn is_valid(&self) -> bool {
+        self.operator
+            .verify(INVITATION_CONTEXT, &self.id(), &self.operator_signature)
+            .is_ok()
+    }
+}
+
+/// The public proof that a box was enrolled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Certificate {
+    pub invitation: PublicKey,
+    pub label: String,
+    operator_signature: Signature,
+    invitation_signature: Signature,
+}
+
+impl Certificate {
+    pub fn is_valid(&self, operator: &PublicKey, id: &NodeId) -> bool {
+        let admission = (id, &self.label);
+        self.label.len() <= MAX_LABEL_BYTES
+            && operator
+                .verify(
+                    INVITATION_CONTEXT,
+                    &self.invitation,
+                    &self.operator_signature,
+                )
+                .is_ok()
+            && self
+                .invitation
+                .verify(ADMISSION_CONTEXT, &admission, &self.invitation_signature)
+                .is_ok()
+    }
+}
+
+/// A box's key and its proof of membership. It does not contain the invitation's secret.
+#[derive(Clone)]
+pub struct Credentials {
+    pub key_pair: KeyPair,
+    pub(super) operator: PublicKey,
+    pub(super) certificate: Certificate,
+}
+
+impl Credentials {
+    /// Works offline. `label` is truncated to [`MAX_LABEL_BYTES`].
+    pub fn enrol(invitation: &Invitation, key_pair: KeyPair, label: impl Into<String>) -> Self {
+        let mut label: String = label.into();
+        label.truncate(label.floor_char_boundary(MAX_LABEL_BYTES));
+        let invitation_key = KeyPair::from_seed(invitation.seed);
+        let invitation_signature =
+            invitation_key.sign(ADMISSION_CONTEXT, &(key_pair.public_key(), &label));
+        Self {
+            key_pair,
+            operator: invitation.operator,
+            certificate: Certificate {
+                invitation: invitation_key.public_key(),
+                label,
+                operator_signature: invitation.operator_signature,
+                invitation_signature,
+            },
+        }
+    }
+
+    pub fn operator(&self) -> PublicKey {
+        self.operator
+    }
+
+    pub fn label(&self) -> &str {
+        &self.certificate.label
+    }
+
+    pub async fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        let seed = self.key_pair.seed();
+        let content = encode(&(FORMAT_VERSION, seed, self.operator, &self.certificate));
+        commit_file(disk, CREDENTIALS_PATH, vec![content.into()]).await
+    }
+
+    /// Returns `None` on a box that is not enrolled.
+    pub async fn load(disk: &dyn Disk) -> io::Result<Option<Self>> {
+        let content = match disk.read(CREDENTIALS_PATH).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        if let Ok((FORMAT_VERSION, seed, operator, certificate)) =
+            decode::<(u8, [u8; 32], PublicKey, Certificate)>(&content)
+        {
+            let key_pair = KeyPair::from_seed(seed);
+            if certificate.is_valid(&operator, &key_pair.public_key()) {
+                return Ok(Some(Self {
+                    key_pair,
+                    operator,
+                    certificate,
+                }));
+            }
+        }
+        Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!(
+                "{CREDENTIALS_PATH} is damaged or not in format {FORMAT_VERSION}: \
+                 delete it and run `kvmesh join` again"
+            ),
+        ))
+    }
+}
