@@ -1,1 +1,6 @@
-//! The lab: emulator, simulator, workload replay and promise checker.
+//! Runs many nodes, as processes or in virtual time, replays a workload and checks the promises.
+
+pub mod cluster;
+pub mod evidence;
+pub mod policy;
+pub mod workload;

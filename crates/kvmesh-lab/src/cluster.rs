@@ -1,0 +1,158 @@
+//! What the replay needs from a set of nodes, whether they are processes or simulated.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use kvmesh_core::identity::KeyPair;
+use kvmesh_core::trace::Event;
+use kvmesh_engine::{Message, Prompt, Role};
+use kvmesh_node::{Policy, TokenSources};
+use kvmesh_platform::Disk;
+use serde::Serialize;
+use tokio::time::Instant;
+
+use crate::policy::LabPolicy;
+use crate::workload::{LinkFault, Publication, Scenario};
+
+/// Requests that may wait at a node. Arrivals are open-loop, so the lab must not be refused.
+pub const QUEUE_CAPACITY: usize = 256;
+
+/// Identities and addresses derive from these settings alone, so that processes can continue on the
+/// data directories of a simulated history.
+#[derive(Clone, Debug)]
+pub struct ClusterSettings {
+    pub scenario: Scenario,
+    pub policy: LabPolicy,
+    /// The switches of `policy`, with the command line's overrides.
+    pub node_policy: Policy,
+    /// The UDP port that all nodes share, each on its own IP address.
+    pub node_port: u16,
+}
+
+impl ClusterSettings {
+    pub fn get_node_address(&self, node: usize) -> SocketAddr {
+        let ip = Ipv4Addr::new(127, 77, (node / 250) as u8, (node % 250 + 1) as u8);
+        SocketAddr::from((ip, self.node_port))
+    }
+
+    pub fn derive_node_key(&self, node: usize) -> KeyPair {
+        KeyPair::from_seed(self.derive_seed(&format!("node {node}")))
+    }
+
+    pub fn derive_operator_key(&self) -> KeyPair {
+        KeyPair::from_seed(self.derive_seed("operator"))
+    }
+
+    /// Returns a reproducible seed for `purpose`, such as `"invitation"`.
+    pub fn derive_seed(&self, purpose: &str) -> [u8; 32] {
+        blake3::hash(format!("kvmesh lab {} {purpose}", self.scenario.seed).as_bytes()).into()
+    }
+}
+
+/// Which stand-in model a node runs. Every node starts with the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ModelVariant {
+    pub model_version: u32,
+    pub tokenizer_version: u32,
+}
+
+/// One streaming, greedy chat request.
+#[derive(Clone, Debug)]
+pub struct ChatRequest {
+    /// Empty if there is no system message.
+    pub system_text: Arc<str>,
+    /// The leading bytes of `system_text` that are marked as shareable.
+    pub shared_prefix_bytes: usize,
+    /// User and assistant messages in alternation. The first and the last are the user's.
+    pub turns: Vec<String>,
+    pub max_tokens: usize,
+}
+
+impl ChatRequest {
+    pub fn to_messages(&self) -> Vec<Message> {
+        let system =
+            (!self.system_text.is_empty()).then(|| Message::new(Role::System, &*self.system_text));
+        let roles = [Role::User, Role::Assistant].into_iter().cycle();
+        let turns = roles
+            .zip(&self.turns)
+            .map(|(role, text)| Message::new(role, text));
+        system.into_iter().chain(turns).collect()
+    }
+
+    pub fn to_prompt(&self) -> Prompt {
+        Prompt::Chat {
+            messages: self.to_messages(),
+            tools: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub text: String,
+    pub first_token_time: Instant,
+    pub sources: TokenSources,
+}
+
+/// The emulator's cumulative counts. A packet counts once, however many hops it takes, and its bytes
+/// include the IP and UDP headers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct TrafficCounters {
+    pub control_packets: u64,
+    pub control_bytes: u64,
+    pub block_packets: u64,
+    pub block_bytes: u64,
+    /// Packets to a broadcast or multicast address, or to any other address that is not a node's.
+    pub broadcast_packets: u64,
+    /// The sum of the durations of all frames, on every hop.
+    pub airtime_s: f64,
+    /// By node index.
+    pub nodes: Vec<NodeTraffic>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct NodeTraffic {
+    /// Of packets that the node originated.
+    pub sent_bytes: u64,
+    /// The time in which control frames occupied the medium around the node.
+    pub control_airtime_s: f64,
+}
+
+/// A running set of enrolled nodes behind the link model. Times are `tokio::time`'s, which is
+/// virtual in the simulator. Calls overlap, on one thread.
+#[async_trait(?Send)]
+pub trait Cluster {
+    /// Resolves with the complete answer. The replay drops the future if the node is stopped or
+    /// paused meanwhile, which cancels the request.
+    async fn send_prompt(&self, node: usize, request: &ChatRequest) -> Result<Answer>;
+
+    /// Resolves once the publication is confirmed.
+    async fn publish_template(&self, publication: &Publication) -> Result<()>;
+
+    /// Kills a node. With `is_power_off`, its radio stops forwarding until `start_node`. The node may
+    /// already be stopped or paused.
+    async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()>;
+
+    /// Starts a stopped node on its data directory, and resolves once it accepts prompts.
+    async fn start_node(&self, node: usize, variant: ModelVariant) -> Result<()>;
+
+    /// Pauses or resumes a running node.
+    fn set_paused(&self, node: usize, is_paused: bool) -> Result<()>;
+
+    fn apply_link_fault(&self, fault: LinkFault, nodes: &[usize]);
+
+    /// Returns the node's data directory as an outside observer sees it, whether or not the node
+    /// runs. The replay inspects, wipes and corrupts through it.
+    fn get_disk(&self, node: usize) -> Arc<dyn Disk>;
+
+    fn get_traffic(&self) -> TrafficCounters;
+
+    /// Returns, in order, the node's events since the previous call, across restarts.
+    fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>>;
+
+    /// Called once, after the history and 60 s before time 0. `flood` and `full-resend` stop
+    /// behaving as `textbook` here.
+    fn end_history(&self) {}
+}

@@ -1,0 +1,130 @@
+//! What the lab observed in a run: the input of the promise checker and the reports.
+//!
+//! All times are seconds from time 0. The history has negative times, earlier than in the workload
+//! because a settling period follows it.
+
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::BlockId;
+use kvmesh_core::trace::Event;
+use kvmesh_node::TokenSources;
+use serde::Serialize;
+
+use crate::cluster::{ChatRequest, ModelVariant, TrafficCounters};
+use crate::workload::{Fault, Publication};
+
+#[derive(Clone, Debug, Default)]
+pub struct Evidence {
+    /// By node index.
+    pub node_ids: Vec<NodeId>,
+    /// In the workload's order, history included.
+    pub prompts: Vec<PromptEvidence>,
+    /// Each with the time at which it began.
+    pub publications: Vec<Timed<Publication>>,
+    /// Each with the time at which it began.
+    pub faults: Vec<Timed<Fault>>,
+    /// By node index, in order of time, history included.
+    pub traces: Vec<Vec<Timed<Event>>>,
+    /// One right after each kill or power-off, and one per node at the end, after it was killed.
+    pub disk_listings: Vec<DiskListing>,
+    /// The files that `corrupt` faults damaged.
+    pub corrupted_files: Vec<Timed<CorruptedFile>>,
+    /// The emulator's counts from the cluster's start to the end of the history.
+    pub history_traffic: TrafficCounters,
+    /// Cumulative counts, every few seconds. The first is at time 0 and the last at `end_s`.
+    pub traffic_samples: Vec<Timed<TrafficCounters>>,
+    /// When the last prompt had finished, or the scenario's `duration_s` if that is later.
+    pub end_s: f64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Timed<T> {
+    pub time_s: f64,
+    pub value: T,
+}
+
+#[derive(Clone, Debug)]
+pub struct PromptEvidence {
+    /// The 1-based line in the workload.
+    pub line: usize,
+    pub node: usize,
+    pub tag: Option<String>,
+    /// False for history.
+    pub is_measured: bool,
+    /// When the prompt was due. TTFT counts from here.
+    pub at_s: f64,
+    pub finished_s: f64,
+    pub variant: ModelVariant,
+    pub request: ChatRequest,
+    pub outcome: PromptOutcome,
+}
+
+#[derive(Clone, Debug)]
+pub enum PromptOutcome {
+    Answered {
+        text: String,
+        ttft_s: f64,
+        sources: TokenSources,
+        /// Whether `text` equals the answer computed without any cache.
+        is_identical: bool,
+    },
+    NodeDown,
+    Failed {
+        cause: String,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct DiskListing {
+    pub node: usize,
+    pub time_s: f64,
+    pub files: Vec<BlockFile>,
+}
+
+#[derive(Clone, Debug)]
+pub struct BlockFile {
+    /// Within `blocks/`.
+    pub name: String,
+    /// Set if the content is a complete block with valid checksums and signature.
+    pub verified_id: Option<BlockId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct CorruptedFile {
+    pub node: usize,
+    /// As it was before the damage.
+    pub file: BlockFile,
+}
+
+/// The kinds of broken promise, named as in `report.json`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViolationKind {
+    WrongAnswer,
+    Unanswered,
+    SlowFallback,
+    PeerLimit,
+    Broadcast,
+    Durability,
+    CatalogDelay,
+    Privacy,
+}
+
+impl ViolationKind {
+    pub const ALL: [Self; 8] = [
+        Self::WrongAnswer,
+        Self::Unanswered,
+        Self::SlowFallback,
+        Self::PeerLimit,
+        Self::Broadcast,
+        Self::Durability,
+        Self::CatalogDelay,
+        Self::Privacy,
+    ];
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Violation {
+    pub kind: ViolationKind,
+    /// Names the node, the time and the values.
+    pub description: String,
+}

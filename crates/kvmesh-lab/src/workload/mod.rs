@@ -1,0 +1,128 @@
+//! Workload files: what residents and machines do. See `docs/lab.md` for the format.
+
+mod parser;
+mod text;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use parser::parse_workload;
+pub use text::generate_text;
+
+/// A validated workload, with all text references resolved.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub scenario: Scenario,
+    /// In order of `at_s`.
+    pub events: Vec<WorkloadEvent>,
+}
+
+impl Workload {
+    /// Returns the history and the measured events.
+    pub fn split_history(&self) -> (&[WorkloadEvent], &[WorkloadEvent]) {
+        self.events
+            .split_at(self.events.partition_point(|event| event.at_s < 0.0))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TopologyKind {
+    Building,
+    Flat,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    #[serde(rename = "nodes")]
+    pub node_count: usize,
+    pub topology: TopologyKind,
+    pub link_mbps: [f64; 2],
+    pub loss: f64,
+    /// Each node's cache budget in units of 10^6 bytes.
+    pub flash_mb: f64,
+    pub duration_s: f64,
+    pub seed: u64,
+}
+
+impl Scenario {
+    pub fn get_cache_budget_bytes(&self) -> u64 {
+        (self.flash_mb * 1e6) as u64
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct WorkloadEvent {
+    /// The 1-based line in the workload file.
+    pub line: usize,
+    /// Negative for history.
+    pub at_s: f64,
+    pub kind: EventKind,
+}
+
+#[derive(Clone, Debug)]
+pub enum EventKind {
+    Publish(Publication),
+    Prompt(PromptEvent),
+    Fault(Fault),
+}
+
+#[derive(Clone, Debug)]
+pub struct Publication {
+    pub node: usize,
+    pub name: String,
+    pub text: Arc<str>,
+}
+
+#[derive(Clone, Debug)]
+pub struct PromptEvent {
+    pub node: usize,
+    /// The system message, empty if there is none. Every word is followed by a space.
+    pub system_text: Arc<str>,
+    /// The length of the instructions within `system_text`. The rest is private.
+    pub instruction_bytes: usize,
+    /// False if the instructions are empty or equal a text that is published at that time.
+    pub is_marked: bool,
+    pub user_text: String,
+    pub max_tokens: usize,
+    pub conversation: Option<String>,
+    pub tag: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    pub action: FaultAction,
+    /// Empty for [`LinkFault::Heal`].
+    pub nodes: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FaultAction {
+    Kill,
+    PowerOff,
+    Start,
+    Pause,
+    Resume,
+    Wipe,
+    Corrupt,
+    ChangeModel,
+    ChangeTokenizer,
+    Link(LinkFault),
+}
+
+/// A fault that only the link model sees.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LinkFault {
+    /// Separates the fault's nodes from the rest, and replaces the previous partition.
+    Partition,
+    Heal,
+    Degrade {
+        mbps: f64,
+        loss: f64,
+        /// The share of frames that have a bit flipped.
+        corruption: f64,
+    },
+}
