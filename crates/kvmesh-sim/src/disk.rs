@@ -1,0 +1,319 @@
+//! An in-memory data directory that loses what was not synced.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use kvmesh_platform::{Disk, FileEntry};
+use parking_lot::Mutex;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+const MIN_POOLED_PART_BYTES: usize = 4096;
+const MIN_POOL_SWEEP_SIZE: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskFaults {
+    /// Precedes every operation, so that a kill can fall between two of them.
+    pub latency: Duration,
+    /// The probability that a `read` or `list` fails.
+    pub read_error_share: f64,
+    /// The probability that any other operation fails. A failed `write` leaves a torn file.
+    pub write_error_share: f64,
+    /// A `write` beyond this total size fails with `StorageFull`.
+    pub capacity_bytes: Option<u64>,
+}
+
+/// Keeps one copy of equal parts for all disks that share it.
+#[derive(Clone, Default)]
+pub struct PartPool(Arc<Mutex<PoolState>>);
+
+#[derive(Default)]
+struct PoolState {
+    /// Keyed by length and last bytes, which avoids hashing whole parts.
+    parts: BTreeMap<(usize, [u8; 32]), Bytes>,
+    next_sweep_size: usize,
+}
+
+impl PartPool {
+    fn intern_part(&self, part: Bytes) -> Bytes {
+        let Some(&suffix) = part
+            .last_chunk()
+            .filter(|_| part.len() >= MIN_POOLED_PART_BYTES)
+        else {
+            return part;
+        };
+        let mut state = self.0.lock();
+        if state.parts.len() >= state.next_sweep_size {
+            state.parts.retain(|_, part| !part.is_unique());
+            state.next_sweep_size = state.parts.len() * 5 / 4 + MIN_POOL_SWEEP_SIZE;
+        }
+        // A copy, because a slice would keep its whole buffer alive and never become unique.
+        let entry = state.parts.entry((part.len(), suffix));
+        let pooled = entry.or_insert_with(|| Bytes::copy_from_slice(&part));
+        if *pooled == part {
+            pooled.clone()
+        } else {
+            part
+        }
+    }
+}
+
+#[derive(Clone)]
+struct File {
+    parts: Vec<Bytes>,
+    is_synced: bool,
+}
+
+impl File {
+    fn count_bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.len() as u64).sum()
+    }
+
+    fn join_parts(&self) -> Bytes {
+        match self.parts.as_slice() {
+            [part] => part.clone(),
+            parts => parts.concat().into(),
+        }
+    }
+
+    /// Keeps a random prefix, and either drops or zeroes the rest.
+    fn tear(&mut self, rng: &mut Xoshiro256PlusPlus) {
+        let mut content = self.parts.concat();
+        let kept_bytes = rng.random_range(0..=content.len());
+        if rng.random() {
+            content.truncate(kept_bytes);
+        } else {
+            content[kept_bytes..].fill(0);
+        }
+        self.parts = vec![content.into()];
+    }
+}
+
+struct State {
+    files: BTreeMap<String, File>,
+    /// For each directory entry that changed since its directory's last sync, the durable one.
+    durable_entries: BTreeMap<String, Option<File>>,
+    faults: DiskFaults,
+    pool: Option<PartPool>,
+    written_bytes: u64,
+    rng: Xoshiro256PlusPlus,
+}
+
+impl State {
+    fn inject_error(&mut self, share: f64, path: &str) -> io::Result<()> {
+        if share > 0.0 && self.rng.random::<f64>() < share {
+            return Err(io::Error::other(format!("injected I/O error on {path}")));
+        }
+        Ok(())
+    }
+
+    fn inject_write_error(&mut self, path: &str) -> io::Result<()> {
+        self.inject_error(self.faults.write_error_share, path)
+    }
+
+    fn check_capacity(&self, added_bytes: u64) -> io::Result<()> {
+        let count_used_bytes = || self.files.values().map(File::count_bytes).sum::<u64>();
+        match self.faults.capacity_bytes {
+            Some(capacity_bytes) if count_used_bytes() + added_bytes > capacity_bytes => {
+                Err(io::ErrorKind::StorageFull.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn set_entry(&mut self, path: &str, file: Option<File>) -> Option<File> {
+        match file {
+            Some(file) => self.files.insert(path.to_owned(), file),
+            None => self.files.remove(path),
+        }
+    }
+
+    fn set_unsynced_entry(&mut self, path: &str, file: Option<File>) {
+        let previous = self.set_entry(path, file);
+        self.durable_entries
+            .entry(path.to_owned())
+            .or_insert(previous);
+    }
+
+    fn get_file(&self, path: &str) -> io::Result<&File> {
+        self.files
+            .get(path)
+            .ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+}
+
+/// Clones share one disk. The inherent methods act from outside: at once, durably and infallibly.
+#[derive(Clone)]
+pub struct SimDisk(Arc<Mutex<State>>);
+
+impl SimDisk {
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            files: BTreeMap::new(),
+            durable_entries: BTreeMap::new(),
+            faults: DiskFaults::default(),
+            pool: None,
+            written_bytes: 0,
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+        })))
+    }
+
+    pub fn set_faults(&self, faults: DiskFaults) {
+        self.0.lock().faults = faults;
+    }
+
+    pub fn set_pool(&self, pool: PartPool) {
+        self.0.lock().pool = Some(pool);
+    }
+
+    /// Reverts each unsynced directory entry with probability 1/2, and tears unsynced content.
+    pub fn lose_power(&self) {
+        let state = &mut *self.0.lock();
+        for (path, durable) in std::mem::take(&mut state.durable_entries) {
+            if state.rng.random() {
+                state.set_entry(&path, durable);
+            }
+        }
+        for file in state.files.values_mut().filter(|file| !file.is_synced) {
+            file.tear(&mut state.rng);
+            file.is_synced = true;
+        }
+    }
+
+    /// The paths that start with `prefix`, in order.
+    pub fn list_paths(&self, prefix: &str) -> Vec<String> {
+        let state = self.0.lock();
+        state
+            .files
+            .keys()
+            .filter(|path| path.starts_with(prefix))
+            .cloned()
+            .collect()
+    }
+
+    pub fn get_file(&self, path: &str) -> Option<Bytes> {
+        self.0.lock().files.get(path).map(File::join_parts)
+    }
+
+    pub fn set_file(&self, path: &str, content: Bytes) {
+        let mut state = self.0.lock();
+        state.durable_entries.remove(path);
+        state.set_entry(
+            path,
+            Some(File {
+                parts: vec![content],
+                is_synced: true,
+            }),
+        );
+    }
+
+    /// Deletes the files whose paths start with `prefix`.
+    pub fn delete_files(&self, prefix: &str) {
+        let mut state = self.0.lock();
+        state.files.retain(|path, _| !path.starts_with(prefix));
+        state
+            .durable_entries
+            .retain(|path, _| !path.starts_with(prefix));
+    }
+
+    /// The total size of all writes so far.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.0.lock().written_bytes
+    }
+
+    async fn wait_for_latency(&self) {
+        let latency = self.0.lock().faults.latency;
+        if !latency.is_zero() {
+            tokio::time::sleep(latency).await;
+        }
+    }
+}
+
+fn strip_directory<'a>(path: &'a str, directory: &str) -> Option<&'a str> {
+    let (parent, name) = path.rsplit_once('/')?;
+    (parent == directory).then_some(name)
+}
+
+#[async_trait]
+impl Disk for SimDisk {
+    async fn read(&self, path: &str) -> io::Result<Bytes> {
+        self.wait_for_latency().await;
+        let state = &mut *self.0.lock();
+        state.inject_error(state.faults.read_error_share, path)?;
+        state.get_file(path).map(File::join_parts)
+    }
+
+    async fn write(&self, path: &str, mut parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
+        self.wait_for_latency().await;
+        let state = &mut *self.0.lock();
+        if let Some(pool) = &state.pool {
+            parts = parts
+                .into_iter()
+                .map(|part| pool.intern_part(part))
+                .collect();
+        }
+        let mut file = File {
+            parts,
+            is_synced: sync,
+        };
+        state.check_capacity(file.count_bytes())?;
+        let result = state.inject_write_error(path);
+        if result.is_err() {
+            file.tear(&mut state.rng);
+        }
+        state.written_bytes += file.count_bytes();
+        match state.files.get_mut(path) {
+            // Truncation destroys the old content, whether or not the directory is synced.
+            Some(existing) => *existing = file,
+            None => state.set_unsynced_entry(path, Some(file)),
+        }
+        result
+    }
+
+    async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {
+        self.wait_for_latency().await;
+        let mut state = self.0.lock();
+        state.inject_write_error(source)?;
+        let file = state.get_file(source)?.clone();
+        state.set_unsynced_entry(source, None);
+        state.set_unsynced_entry(destination, Some(file));
+        Ok(())
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        self.wait_for_latency().await;
+        let mut state = self.0.lock();
+        state.inject_write_error(path)?;
+        state.get_file(path)?;
+        state.set_unsynced_entry(path, None);
+        Ok(())
+    }
+
+    async fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        self.wait_for_latency().await;
+        let mut state = self.0.lock();
+        state.inject_write_error(directory)?;
+        state
+            .durable_entries
+            .retain(|path, _| strip_directory(path, directory).is_none());
+        Ok(())
+    }
+
+    async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
+        self.wait_for_latency().await;
+        let state = &mut *self.0.lock();
+        state.inject_error(state.faults.read_error_share, directory)?;
+        let entries = state.files.iter().filter_map(|(path, file)| {
+            let name = strip_directory(path, directory)?.to_owned();
+            Some(FileEntry {
+                name,
+                size_bytes: file.count_bytes(),
+            })
+        });
+        Ok(entries.collect())
+    }
+}

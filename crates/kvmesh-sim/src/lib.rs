@@ -1,0 +1,35 @@
+//! Runs node code in deterministic virtual time.
+//!
+//! ```
+//! use bytes::Bytes;
+//! use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
+//!
+//! run_simulation(async {
+//!     let network = SimNetwork::new(LinkConfig::flat(2));
+//!     let (sender, receiver) = (network.start_node(0), network.start_node(1));
+//!     sender.socket.send(get_node_address(1), Bytes::from("ping"));
+//!     let datagram = std::future::poll_fn(|context| receiver.socket.poll_receive(context)).await;
+//!     assert_eq!(datagram.unwrap(), (get_node_address(0), Bytes::from("ping")));
+//! });
+//! ```
+
+mod address;
+mod disk;
+pub mod link;
+mod network;
+mod process;
+
+pub use address::{Destination, get_node_address, get_node_ip, resolve_destination};
+pub use disk::{DiskFaults, PartPool, SimDisk};
+pub use link::{Counters, LinkConfig, LinkFault, LinkModel, Topology};
+pub use network::{DeliveryFaults, SimNetwork, TracedEvent};
+
+/// Runs `future` on a new single-threaded runtime whose clock advances only when all tasks wait.
+pub fn run_simulation<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()
+        .expect("a runtime without an I/O driver acquires no resources")
+        .block_on(future)
+}

@@ -1,0 +1,83 @@
+//! Traffic statistics of the link model.
+
+use std::time::Duration;
+
+/// The caller assigns each packet a class below this number.
+pub const CLASS_COUNT: usize = 2;
+
+/// Each packet counts once, however many hops it takes. Bytes include the IP and UDP headers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Volume {
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+impl Volume {
+    pub(super) fn add_packet(&mut self, size_bytes: usize) {
+        self.packets += 1;
+        self.bytes += size_bytes as u64;
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct NodeCounters {
+    pub sent: [Volume; CLASS_COUNT],
+    pub received: [Volume; CLASS_COUNT],
+    /// The airtime of all frames that this node's radio had to wait for, its own included.
+    /// In the flat topology, at least the time for which the shared budget was used.
+    pub airtime_around: [Duration; CLASS_COUNT],
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SecondCounters {
+    pub sent: [Volume; CLASS_COUNT],
+    /// Summed over all links, so it can exceed one second.
+    pub airtime: [Duration; CLASS_COUNT],
+}
+
+/// Counts since the last reset. Arrays are indexed by class.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Counters {
+    pub span: Duration,
+    pub sent: [Volume; CLASS_COUNT],
+    pub nodes: Vec<NodeCounters>,
+    /// One entry per second, up to the last second with traffic.
+    pub timeline: Vec<SecondCounters>,
+    pub frames: u64,
+    pub lost_frames: u64,
+    pub corrupted_frames: u64,
+    pub tail_drops: u64,
+    /// Dropped by a partition, or for lack of a route.
+    pub unreachable_packets: u64,
+    pub oversized_packets: u64,
+    /// Sent to a broadcast or multicast address.
+    pub broadcast_packets: u64,
+    pub unknown_destination_packets: u64,
+}
+
+impl Counters {
+    pub(super) fn new(node_count: usize) -> Self {
+        Self {
+            nodes: vec![NodeCounters::default(); node_count],
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn get_second(&mut self, elapsed_ns: u64) -> &mut SecondCounters {
+        let index = (elapsed_ns / 1_000_000_000) as usize;
+        if self.timeline.len() <= index {
+            self.timeline.resize_with(index + 1, Default::default);
+        }
+        &mut self.timeline[index]
+    }
+
+    /// The packets of all classes.
+    pub fn count_packets(&self) -> u64 {
+        self.sent.iter().map(|volume| volume.packets).sum()
+    }
+
+    /// The bytes of all classes.
+    pub fn count_bytes(&self) -> u64 {
+        self.sent.iter().map(|volume| volume.bytes).sum()
+    }
+}

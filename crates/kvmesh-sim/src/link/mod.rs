@@ -1,0 +1,432 @@
+//! The radio mesh as a discrete-event model without I/O. Its driver supplies the time.
+
+mod counters;
+mod medium;
+mod routing;
+mod topology;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+pub use counters::{CLASS_COUNT, Counters, NodeCounters, SecondCounters, Volume};
+pub use topology::{LinkConfig, Topology};
+
+use crate::address::{Destination, resolve_destination};
+use medium::Medium;
+use routing::Router;
+use topology::Graph;
+
+pub const MTU_BYTES: usize = 1500;
+pub const HEADER_BYTES: usize = 28;
+const QUEUE_CAPACITY_FRAMES: usize = 64;
+const ROUTE_ADAPTATION_NS: u64 = 5_000_000_000;
+const FLAT_BUDGET_BYTES_PER_S: u64 = 3_800_000;
+/// Frames may run this far ahead of the flat budget, so that it delays nothing below saturation.
+const FLAT_BUDGET_BURST_NS: u64 = 5_000_000;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum LinkFault {
+    /// The radios stop at once. Routes adapt after 5 s.
+    PowerOff(Vec<usize>),
+    /// Has no effect on radios that are on.
+    PowerOn(Vec<usize>),
+    /// Separates these nodes from the rest. Replaces the previous partition.
+    Partition(Vec<usize>),
+    /// Drops only what these nodes send to the rest. Replaces the previous partition.
+    OneWayPartition(Vec<usize>),
+    Heal,
+    /// Sets the rate, mean loss and share of corrupted frames of all links of `nodes`.
+    Degrade {
+        nodes: Vec<usize>,
+        mbps: f64,
+        loss: f64,
+        corruption: f64,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub source: usize,
+    pub destination: usize,
+    pub class: usize,
+    pub payload: Bytes,
+}
+
+impl Packet {
+    fn count_frame_bytes(&self) -> usize {
+        self.payload.len() + HEADER_BYTES
+    }
+}
+
+struct LinkQueue {
+    receiver: usize,
+    link: usize,
+    packets: VecDeque<Packet>,
+}
+
+#[derive(Default)]
+struct Radio {
+    /// Served round-robin. The front one contends, and its first packet is the one in the air.
+    queues: VecDeque<LinkQueue>,
+    is_off: bool,
+    is_partitioned: bool,
+}
+
+pub struct LinkModel {
+    graph: Graph,
+    router: Router,
+    medium: Medium,
+    radios: Vec<Radio>,
+    /// The end time and sender of each frame in the air.
+    frame_ends: BinaryHeap<Reverse<(u64, usize)>>,
+    /// When routing learns that a node forwards or not, in time order.
+    route_changes: VecDeque<(u64, usize, bool)>,
+    is_partition_one_way: bool,
+    budget_used_until_ns: u64,
+    now_ns: u64,
+    rng: Xoshiro256PlusPlus,
+    deliveries: VecDeque<(Duration, Packet)>,
+    counters: Counters,
+    counters_reset_ns: u64,
+    /// Reused allocations.
+    spare_queues: Vec<VecDeque<Packet>>,
+    granted_senders: Vec<usize>,
+}
+
+impl LinkModel {
+    pub fn new(config: &LinkConfig) -> Self {
+        let node_count = config.node_count;
+        Self {
+            graph: Graph::new(config),
+            router: Router::new(node_count),
+            medium: Medium::new(node_count),
+            radios: (0..node_count).map(|_| Radio::default()).collect(),
+            frame_ends: BinaryHeap::new(),
+            route_changes: VecDeque::new(),
+            is_partition_one_way: false,
+            budget_used_until_ns: 0,
+            now_ns: 0,
+            rng: Xoshiro256PlusPlus::seed_from_u64(!config.seed),
+            deliveries: VecDeque::new(),
+            counters: Counters::new(node_count),
+            counters_reset_ns: 0,
+            spare_queues: Vec::new(),
+            granted_senders: Vec::new(),
+        }
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.graph.node_count
+    }
+
+    /// Processes all events up to `now`. Every other method acts at the latest such time.
+    pub fn advance_to(&mut self, now: Duration) {
+        let target_ns = self.now_ns.max(now.as_nanos() as u64);
+        while let Some(&Reverse((end_ns, sender))) = self.frame_ends.peek()
+            && end_ns <= target_ns
+        {
+            self.frame_ends.pop();
+            self.set_time(end_ns);
+            self.finish_frame(sender);
+        }
+        self.set_time(target_ns);
+    }
+
+    /// When the next frame ends.
+    pub fn get_next_event_time(&self) -> Option<Duration> {
+        let Reverse((end_ns, _)) = self.frame_ends.peek()?;
+        Some(Duration::from_nanos(*end_ns))
+    }
+
+    /// The next packet that has reached its destination, with its exact arrival time.
+    pub fn pop_delivery(&mut self) -> Option<(Duration, Packet)> {
+        self.deliveries.pop_front()
+    }
+
+    pub fn send_packet(
+        &mut self,
+        source: usize,
+        destination: IpAddr,
+        class: usize,
+        payload: Bytes,
+    ) {
+        let size_bytes = payload.len() + HEADER_BYTES;
+        let counters = &mut self.counters;
+        counters.sent[class].add_packet(size_bytes);
+        counters.nodes[source].sent[class].add_packet(size_bytes);
+        counters
+            .get_second(self.now_ns - self.counters_reset_ns)
+            .sent[class]
+            .add_packet(size_bytes);
+        match resolve_destination(destination, self.graph.node_count) {
+            Destination::Broadcast => counters.broadcast_packets += 1,
+            Destination::Unknown => counters.unknown_destination_packets += 1,
+            Destination::Node(_) if size_bytes > MTU_BYTES => counters.oversized_packets += 1,
+            Destination::Node(destination) => {
+                self.forward_packet(
+                    source,
+                    Packet {
+                        source,
+                        destination,
+                        class,
+                        payload,
+                    },
+                );
+            }
+        }
+    }
+
+    pub fn apply_fault(&mut self, fault: &LinkFault) {
+        match fault {
+            LinkFault::PowerOff(nodes) => self.set_power(nodes, false),
+            LinkFault::PowerOn(nodes) => self.set_power(nodes, true),
+            LinkFault::Partition(nodes) => self.set_partition(nodes, false),
+            LinkFault::OneWayPartition(nodes) => self.set_partition(nodes, true),
+            LinkFault::Heal => self.set_partition(&[], false),
+            LinkFault::Degrade {
+                nodes,
+                mbps,
+                loss,
+                corruption,
+            } => {
+                for &(_, index) in nodes.iter().flat_map(|&node| &self.graph.adjacency[node]) {
+                    let link = &mut self.graph.links[index as usize];
+                    (link.mbps, link.loss, link.corruption) = (*mbps, *loss, *corruption);
+                }
+                self.router.invalidate_routes();
+            }
+        }
+    }
+
+    /// The airtime of one full-size frame over all hops, or `None` without a route.
+    pub fn compute_path_airtime(&mut self, source: usize, destination: usize) -> Option<Duration> {
+        let airtime_ns = match self.graph.find_link(source, destination) {
+            Some(link) => self.graph.links[link].compute_airtime_ns(MTU_BYTES),
+            None if source == destination => 0,
+            None => {
+                self.router
+                    .find_route(&self.graph, source, destination)?
+                    .airtime_ns
+            }
+        };
+        Some(Duration::from_nanos(airtime_ns))
+    }
+
+    /// The node with the least total path airtime from all others.
+    pub fn find_best_connected_node(&mut self) -> usize {
+        let nodes = 0..self.node_count();
+        let best = nodes.clone().min_by_key(|&destination| {
+            let airtimes = nodes
+                .clone()
+                .map(|source| self.compute_path_airtime(source, destination));
+            airtimes.flatten().sum::<Duration>()
+        });
+        best.unwrap_or(0)
+    }
+
+    /// The counts since the last `take_counters`.
+    pub fn get_counters(&self) -> Counters {
+        let mut counters = self.counters.clone();
+        counters.span = Duration::from_nanos(self.now_ns - self.counters_reset_ns);
+        let is_used = |link: &&topology::Link| link.airtime_ns != [0; CLASS_COUNT];
+        for link in self.graph.links.iter().filter(is_used) {
+            for node in self.graph.list_blocked_nodes(link) {
+                let totals = &mut counters.nodes[node].airtime_around;
+                for (total, airtime_ns) in totals.iter_mut().zip(link.airtime_ns) {
+                    *total += Duration::from_nanos(airtime_ns);
+                }
+            }
+        }
+        if self.graph.topology == Topology::Flat {
+            for node in &mut counters.nodes {
+                for (total, volume) in node.airtime_around.iter_mut().zip(counters.sent) {
+                    let budget_s = volume.bytes as f64 / FLAT_BUDGET_BYTES_PER_S as f64;
+                    *total = Duration::from_secs_f64(budget_s).max(*total);
+                }
+            }
+        }
+        counters
+    }
+
+    /// Returns the counts and resets them.
+    pub fn take_counters(&mut self) -> Counters {
+        let counters = self.get_counters();
+        self.counters = Counters::new(self.node_count());
+        self.counters_reset_ns = self.now_ns;
+        for link in &mut self.graph.links {
+            link.airtime_ns = [0; CLASS_COUNT];
+        }
+        counters
+    }
+
+    fn set_time(&mut self, now_ns: u64) {
+        self.now_ns = now_ns;
+        while let Some((_, node, is_on)) =
+            self.route_changes.pop_front_if(|change| change.0 <= now_ns)
+        {
+            self.router.set_forwarding(node, is_on);
+        }
+    }
+
+    fn set_power(&mut self, nodes: &[usize], is_on: bool) {
+        for &node in nodes {
+            let radio = &mut self.radios[node];
+            if radio.is_off == is_on {
+                radio.is_off = !is_on;
+                // The contending frame stays, because the medium refers to it. It is lost.
+                radio.queues.truncate(1);
+                radio
+                    .queues
+                    .iter_mut()
+                    .for_each(|queue| queue.packets.truncate(1));
+                self.route_changes
+                    .push_back((self.now_ns + ROUTE_ADAPTATION_NS, node, is_on));
+            }
+        }
+    }
+
+    fn set_partition(&mut self, nodes: &[usize], is_one_way: bool) {
+        self.is_partition_one_way = is_one_way;
+        self.radios
+            .iter_mut()
+            .for_each(|radio| radio.is_partitioned = false);
+        nodes
+            .iter()
+            .for_each(|&node| self.radios[node].is_partitioned = true);
+    }
+
+    fn crosses_partition(&self, packet: &Packet) -> bool {
+        let is_source_inside = self.radios[packet.source].is_partitioned;
+        is_source_inside != self.radios[packet.destination].is_partitioned
+            && (is_source_inside || !self.is_partition_one_way)
+    }
+
+    /// Returns the next receiver and the link to it.
+    fn find_next_hop(&mut self, node: usize, packet: &Packet) -> Option<(usize, usize)> {
+        if node == packet.source
+            && let Some(link) = self.graph.find_link(node, packet.destination)
+        {
+            return Some((packet.destination, link));
+        }
+        let receiver = self
+            .router
+            .find_route(&self.graph, node, packet.destination)?
+            .next_hop as usize;
+        Some((receiver, self.graph.find_link(node, receiver)?))
+    }
+
+    /// Delivers `packet`, which is at `node`, or queues it for its next hop.
+    fn forward_packet(&mut self, node: usize, packet: Packet) {
+        if self.radios[node].is_off || self.crosses_partition(&packet) {
+            self.counters.unreachable_packets += 1;
+            return;
+        }
+        if node == packet.destination {
+            self.counters.nodes[node].received[packet.class].add_packet(packet.count_frame_bytes());
+            self.deliveries
+                .push_back((Duration::from_nanos(self.now_ns), packet));
+            return;
+        }
+        let Some((receiver, link)) = self.find_next_hop(node, &packet) else {
+            self.counters.unreachable_packets += 1;
+            return;
+        };
+        let queues = &mut self.radios[node].queues;
+        match queues.iter_mut().find(|queue| queue.link == link) {
+            Some(queue) if queue.packets.len() >= QUEUE_CAPACITY_FRAMES => {
+                self.counters.tail_drops += 1
+            }
+            Some(queue) => queue.packets.push_back(packet),
+            None => {
+                let mut packets = self.spare_queues.pop().unwrap_or_default();
+                packets.push_back(packet);
+                queues.push_back(LinkQueue {
+                    receiver,
+                    link,
+                    packets,
+                });
+                if queues.len() == 1 {
+                    self.request_turn(node);
+                }
+            }
+        }
+    }
+
+    fn request_turn(&mut self, sender: usize) {
+        if let Some(queue) = self.radios[sender].queues.front()
+            && self
+                .medium
+                .request_turn(&self.graph, sender, queue.receiver)
+        {
+            self.start_frame(sender);
+        }
+    }
+
+    fn start_frame(&mut self, sender: usize) {
+        let queue = &self.radios[sender].queues[0];
+        let (size_bytes, class) = (queue.packets[0].count_frame_bytes(), queue.packets[0].class);
+        let mut start_ns = self.now_ns;
+        if self.graph.topology == Topology::Flat {
+            start_ns = start_ns.max(
+                self.budget_used_until_ns
+                    .saturating_sub(FLAT_BUDGET_BURST_NS),
+            );
+            self.budget_used_until_ns = self.budget_used_until_ns.max(start_ns)
+                + size_bytes as u64 * 1_000_000_000 / FLAT_BUDGET_BYTES_PER_S;
+        }
+        let link = &mut self.graph.links[queue.link];
+        let airtime_ns = link.compute_airtime_ns(size_bytes);
+        link.airtime_ns[class] = link.airtime_ns[class].saturating_add(airtime_ns);
+        self.counters.frames += 1;
+        let second = self
+            .counters
+            .get_second(self.now_ns - self.counters_reset_ns);
+        second.airtime[class] += Duration::from_nanos(airtime_ns);
+        self.frame_ends
+            .push(Reverse((start_ns.saturating_add(airtime_ns), sender)));
+    }
+
+    fn finish_frame(&mut self, sender: usize) {
+        let radio = &mut self.radios[sender];
+        let mut queue = radio
+            .queues
+            .pop_front()
+            .expect("a frame in the air has a queue");
+        let mut packet = queue.packets.pop_front().expect("queues are not empty");
+        let (receiver, link) = (queue.receiver, &mut self.graph.links[queue.link]);
+        if queue.packets.is_empty() {
+            self.spare_queues.push(queue.packets);
+        } else {
+            radio.queues.push_back(queue);
+        }
+        let is_lost = radio.is_off || link.sample_loss(self.now_ns, &mut self.rng);
+        let is_corrupted = link.corruption > 0.0 && self.rng.random::<f64>() < link.corruption;
+
+        self.medium
+            .release_turn(&self.graph, sender, &mut self.granted_senders);
+        for index in 0..self.granted_senders.len() {
+            self.start_frame(self.granted_senders[index]);
+        }
+        self.granted_senders.clear();
+        self.request_turn(sender);
+
+        if is_lost {
+            self.counters.lost_frames += 1;
+            return;
+        }
+        if is_corrupted && !packet.payload.is_empty() {
+            let mut bytes = packet.payload.to_vec();
+            let bit = self.rng.random_range(0..bytes.len() * 8);
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            packet.payload = bytes.into();
+            self.counters.corrupted_frames += 1;
+        }
+        self.forward_packet(receiver, packet);
+    }
+}

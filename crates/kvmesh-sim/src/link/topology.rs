@@ -1,0 +1,178 @@
+//! Which links exist, their rates and loss, and which radios interfere.
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use super::counters::CLASS_COUNT;
+
+const RADIO_RANGE: f64 = 2.3;
+const FRAME_OVERHEAD_NS: u64 = 200_000;
+const MEAN_BURST_NS: f64 = 10e6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Topology {
+    Flat,
+    Building,
+}
+
+#[derive(Clone, Debug)]
+pub struct LinkConfig {
+    pub topology: Topology,
+    pub node_count: usize,
+    /// The rates at quality 0 and 1.
+    pub link_mbps: [f64; 2],
+    /// Each link's mean loss is uniform between 0 and twice this value.
+    pub loss: f64,
+    pub seed: u64,
+}
+
+impl LinkConfig {
+    /// Lossless links of 8 Mbps between all pairs.
+    pub fn flat(node_count: usize) -> Self {
+        Self {
+            topology: Topology::Flat,
+            node_count,
+            link_mbps: [8.0, 8.0],
+            loss: 0.0,
+            seed: 1,
+        }
+    }
+
+    /// The reference building: 2 to 8 Mbps, and 2 % loss.
+    pub fn building(node_count: usize) -> Self {
+        Self {
+            topology: Topology::Building,
+            link_mbps: [2.0, 8.0],
+            loss: 0.02,
+            ..Self::flat(node_count)
+        }
+    }
+}
+
+/// Both directions between two nodes.
+#[derive(Clone, Debug)]
+pub(super) struct Link {
+    pub endpoints: [u32; 2],
+    pub mbps: f64,
+    pub loss: f64,
+    pub corruption: f64,
+    pub airtime_ns: [u64; CLASS_COUNT],
+    /// When the loss state was last sampled, and whether it was in a burst.
+    last_sample: Option<(u64, bool)>,
+}
+
+impl Link {
+    pub fn compute_airtime_ns(&self, size_bytes: usize) -> u64 {
+        FRAME_OVERHEAD_NS.saturating_add((size_bytes as f64 * 8e3 / self.mbps) as u64)
+    }
+
+    /// Samples a two-state Markov process in continuous time. Advancing it per frame instead
+    /// would let one burst outlast any retransmission back-off.
+    pub fn sample_loss(&mut self, now_ns: u64, rng: &mut Xoshiro256PlusPlus) -> bool {
+        if self.loss <= 0.0 || self.loss >= 1.0 {
+            return self.loss >= 1.0;
+        }
+        let probability = self.last_sample.map_or(self.loss, |(then_ns, was_lost)| {
+            let correlation_ns = MEAN_BURST_NS * (1.0 - self.loss);
+            let correlation = (-((now_ns - then_ns) as f64) / correlation_ns).exp();
+            self.loss + (f64::from(was_lost) - self.loss) * correlation
+        });
+        let is_lost = rng.random::<f64>() < probability;
+        self.last_sample = Some((now_ns, is_lost));
+        is_lost
+    }
+}
+
+pub(super) struct Graph {
+    pub topology: Topology,
+    pub node_count: usize,
+    pub links: Vec<Link>,
+    /// Per node, its adjacent nodes in ascending order, each with an index into `links`.
+    pub adjacency: Vec<Vec<(u32, u32)>>,
+    /// Row-major: whether a frame with an endpoint at one node excludes one at the other.
+    interference: Vec<bool>,
+}
+
+impl Graph {
+    pub fn new(config: &LinkConfig) -> Self {
+        let node_count = config.node_count;
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
+        let mut links = Vec::new();
+        let mut adjacency = vec![Vec::new(); node_count];
+        let mut interference = vec![false; node_count * node_count];
+        let [low_mbps, high_mbps] = config.link_mbps;
+        for first in 0..node_count {
+            interference[first * node_count + first] = true;
+            for second in first + 1..node_count {
+                let quality = match config.topology {
+                    Topology::Flat => rng.random::<f64>(),
+                    Topology::Building => {
+                        let distance = compute_distance(first, second);
+                        if distance > RADIO_RANGE {
+                            continue;
+                        }
+                        interference[first * node_count + second] = true;
+                        interference[second * node_count + first] = true;
+                        0.7 * (RADIO_RANGE - distance) / 1.3 + 0.3 * rng.random::<f64>()
+                    }
+                };
+                adjacency[first].push((second as u32, links.len() as u32));
+                adjacency[second].push((first as u32, links.len() as u32));
+                links.push(Link {
+                    endpoints: [first as u32, second as u32],
+                    mbps: low_mbps + (high_mbps - low_mbps) * quality,
+                    loss: 2.0 * config.loss * rng.random::<f64>(),
+                    corruption: 0.0,
+                    airtime_ns: [0; CLASS_COUNT],
+                    last_sample: None,
+                });
+            }
+        }
+        Self {
+            topology: config.topology,
+            node_count,
+            links,
+            adjacency,
+            interference,
+        }
+    }
+
+    pub fn find_link(&self, source: usize, destination: usize) -> Option<usize> {
+        let adjacent = &self.adjacency[source];
+        let position = adjacent.binary_search_by_key(&(destination as u32), |entry| entry.0);
+        position.ok().map(|position| adjacent[position].1 as usize)
+    }
+
+    pub fn get_interference(&self, node: usize) -> &[bool] {
+        &self.interference[node * self.node_count..][..self.node_count]
+    }
+
+    /// The nodes that cannot use their radio while `link` carries a frame.
+    pub fn list_blocked_nodes(&self, link: &Link) -> Vec<usize> {
+        let [first, second] = link.endpoints.map(|node| node as usize);
+        if self.topology == Topology::Flat {
+            return vec![first, second];
+        }
+        let (near_first, near_second) =
+            (self.get_interference(first), self.get_interference(second));
+        (0..self.node_count)
+            .filter(|&node| near_first[node] || near_second[node])
+            .collect()
+    }
+}
+
+fn compute_distance(first: usize, second: usize) -> f64 {
+    let compute_coordinates = |node: usize| {
+        let building = node / 100;
+        [
+            node % 10 + 10 * (building % 3),
+            2 * (building / 3),
+            node / 10 % 10,
+        ]
+    };
+    let squares = std::iter::zip(compute_coordinates(first), compute_coordinates(second))
+        .map(|(left, right)| left.abs_diff(right).pow(2));
+    (squares.sum::<usize>() as f64).sqrt()
+}

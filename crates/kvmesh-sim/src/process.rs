@@ -1,0 +1,70 @@
+//! The tasks of one start of a node, which can be paused or killed together.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use futures::future::BoxFuture;
+use kvmesh_platform::Spawner;
+use parking_lot::Mutex;
+use tokio::task::AbortHandle;
+
+#[derive(Default)]
+struct State {
+    is_killed: bool,
+    is_paused: bool,
+    /// The tasks that were woken during the pause.
+    deferred_wakers: Vec<Waker>,
+    tasks: BTreeMap<u64, AbortHandle>,
+    next_task_id: u64,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Process(Arc<Mutex<State>>);
+
+impl Process {
+    pub fn is_killed(&self) -> bool {
+        self.0.lock().is_killed
+    }
+
+    pub fn kill(&self) {
+        let mut state = self.0.lock();
+        state.is_killed = true;
+        let tasks = std::mem::take(&mut state.tasks);
+        drop(state);
+        tasks.values().for_each(AbortHandle::abort);
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        let mut state = self.0.lock();
+        state.is_paused = is_paused;
+        state.deferred_wakers.drain(..).for_each(Waker::wake);
+    }
+}
+
+impl Spawner for Process {
+    fn spawn(&self, mut task: BoxFuture<'static, ()>) {
+        let task_id = {
+            let mut state = self.0.lock();
+            if state.is_killed {
+                return;
+            }
+            state.next_task_id += 1;
+            state.next_task_id
+        };
+        let process = self.clone();
+        // The lock is not held here: a runtime that is shutting down drops the task at once.
+        let handle = tokio::spawn(std::future::poll_fn(move |context| {
+            let mut state = process.0.lock();
+            if state.is_paused {
+                state.deferred_wakers.push(context.waker().clone());
+                return Poll::Pending;
+            }
+            drop(state);
+            task.as_mut().poll(context).map(|()| {
+                process.0.lock().tasks.remove(&task_id);
+            })
+        }));
+        self.0.lock().tasks.insert(task_id, handle.abort_handle());
+    }
+}
