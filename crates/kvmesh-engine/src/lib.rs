@@ -2,8 +2,13 @@
 
 mod engine;
 mod prompt;
+mod reference;
+pub mod stand_in;
+mod throttle;
 
 pub use engine::{
     Engine, EngineError, GeneratedToken, Model, ModelInfo, OutputFormat, Sampling, StateReuse,
 };
 pub use prompt::{EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer, ToolCall};
+pub use reference::{ReferenceError, generate_uncached};
+pub use throttle::throttle_model;

@@ -5,6 +5,7 @@
 //! because an unbiased one draws from a per-process generator.
 
 mod disk;
+pub mod os;
 mod socket;
 
 use std::sync::Arc;

@@ -1,13 +1,17 @@
 //! The crash-safe block store: one file per block, within a byte budget.
 //!
 //! The store decides nothing about value. Its owner removes blocks to make room.
-#![allow(unused_variables, clippy::todo)] // INTERFACE STUB
 
-use kvmesh_core::block::VerifiedBlock;
+pub mod format;
+mod index;
+mod recovery;
+mod store;
+
 use kvmesh_core::digest::Fingerprint;
-use kvmesh_core::key::{BlockId, BlockKey};
-use kvmesh_platform::Platform;
-use tokio::sync::mpsc;
+use kvmesh_core::key::BlockId;
+
+pub use format::{BLOCK_DIRECTORY, verify_block_file};
+pub use store::Store;
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
@@ -39,61 +43,4 @@ pub enum StoreError {
     BudgetExceeded { size_bytes: u64, free_bytes: u64 },
     #[error("block store: {0}")]
     Io(#[from] std::io::Error),
-}
-
-#[derive(Clone)]
-pub struct Store {}
-
-impl Store {
-    /// Builds the index from file names and starts verifying the files in the background.
-    /// Blocks can be read at once. Works, as an empty store, on an unusable disk.
-    pub async fn open(platform: &Platform, config: StoreConfig) -> Self {
-        todo!()
-    }
-
-    pub fn get(&self, key: &BlockKey) -> Option<StoredBlock> {
-        todo!()
-    }
-
-    pub fn list_blocks(&self) -> Vec<StoredBlock> {
-        todo!()
-    }
-
-    /// The blocks whose parent is `parent`.
-    pub fn list_children(&self, parent: &BlockKey) -> Vec<BlockId> {
-        todo!()
-    }
-
-    pub fn get_used_bytes(&self) -> u64 {
-        todo!()
-    }
-
-    /// What `save` would charge for `block`.
-    pub fn compute_size_bytes(&self, block: &VerifiedBlock) -> u64 {
-        todo!()
-    }
-
-    /// Reads and verifies a block. A missing or damaged one is removed, and is a miss.
-    pub async fn read(&self, key: &BlockKey) -> Option<VerifiedBlock> {
-        todo!()
-    }
-
-    /// Returns once the block is durable. Does nothing if the store has it.
-    pub async fn save(&self, block: &VerifiedBlock) -> Result<(), StoreError> {
-        todo!()
-    }
-
-    pub async fn remove(&self, key: &BlockKey) {
-        todo!()
-    }
-
-    /// Yields `Added` for every block verified so far, and then every change.
-    pub fn subscribe(&self) -> mpsc::UnboundedReceiver<StoreChange> {
-        todo!()
-    }
-
-    /// Resolves once every block found by `open` has been verified or removed.
-    pub async fn wait_until_verified(&self) {
-        todo!()
-    }
 }

@@ -1,0 +1,110 @@
+//! Slows an engine down to a box's speed.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use kvmesh_core::Token;
+use kvmesh_core::block::VerifiedSlice;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Engine, EngineError, GeneratedToken, Model, Sampling, StateReuse};
+
+/// The largest timer delay that the next step makes up for. A longer one is a pause of the
+/// process, during which a real engine would not have computed either.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(10);
+
+/// Gives steps of work a duration, without accumulating the timer's rounding to milliseconds.
+#[derive(Default)]
+pub(crate) struct Pacer {
+    timer_delay: Duration,
+}
+
+impl Pacer {
+    /// Returns `duration` after `start_time`, less the previous call's timer delay.
+    pub(crate) async fn finish_step(&mut self, start_time: Instant, duration: Duration) {
+        if duration <= self.timer_delay {
+            self.timer_delay -= duration;
+            return;
+        }
+        let deadline = start_time + (duration - self.timer_delay);
+        sleep_until(deadline).await;
+        self.timer_delay = deadline.elapsed().min(MAX_TIMER_DELAY);
+    }
+}
+
+/// Limits the prefill of `model` to `prefill_tokens_per_s`, which must be positive.
+pub fn throttle_model(mut model: Model, prefill_tokens_per_s: f64) -> Model {
+    let info = &mut model.info;
+    info.prefill_tokens_per_s = info.prefill_tokens_per_s.min(prefill_tokens_per_s);
+    let step_tokens = match info.state_reuse {
+        StateReuse::AnyPosition => info.prefill_step_tokens,
+        StateReuse::Aligned { tokens, .. } => info.prefill_step_tokens.max(tokens),
+        StateReuse::Unsupported { .. } => usize::MAX,
+    };
+    model.engine = Box::new(ThrottledEngine {
+        inner: model.engine,
+        prefill_tokens_per_s,
+        step_tokens,
+        pacer: Pacer::default(),
+    });
+    model
+}
+
+struct ThrottledEngine {
+    inner: Box<dyn Engine>,
+    prefill_tokens_per_s: f64,
+    step_tokens: usize,
+    pacer: Pacer,
+}
+
+#[async_trait]
+impl Engine for ThrottledEngine {
+    fn token_count(&self) -> usize {
+        self.inner.token_count()
+    }
+
+    async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
+        self.inner.truncate(token_count).await
+    }
+
+    async fn prefill(
+        &mut self,
+        tokens: &[Token],
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError> {
+        for step in tokens.chunks(self.step_tokens) {
+            if interrupt.is_cancelled() {
+                break;
+            }
+            let start_time = Instant::now();
+            self.inner.prefill(step, interrupt).await?;
+            let duration = Duration::from_secs_f64(step.len() as f64 / self.prefill_tokens_per_s);
+            let delay = self.pacer.finish_step(start_time, duration);
+            interrupt.run_until_cancelled(delay).await;
+        }
+        Ok(())
+    }
+
+    async fn import(
+        &mut self,
+        tokens: &[Token],
+        slices: &[VerifiedSlice],
+    ) -> Result<(), EngineError> {
+        self.inner.import(tokens, slices).await
+    }
+
+    async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError> {
+        self.inner.export(token_ranges).await
+    }
+
+    async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
+        self.inner.set_sampling(sampling).await
+    }
+
+    async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
+        self.inner.generate_token().await
+    }
+}

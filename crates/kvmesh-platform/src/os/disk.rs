@@ -1,0 +1,138 @@
+//! A data directory in the operating system's file system.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use super::add_path;
+use crate::{Disk, FileEntry};
+
+/// Above the largest block file (64 MiB of state), so that a stray file cannot exhaust memory.
+const MAX_FILE_BYTES: u64 = 80 << 20;
+
+#[derive(Clone, Debug)]
+pub struct OsDisk {
+    root: PathBuf,
+}
+
+impl OsDisk {
+    /// `root` is created by the first write.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+
+    /// Runs `operation` on the absolute form of `path`, on a thread that may block.
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        path: &str,
+        operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let path = self.root.join(path);
+        tokio::task::spawn_blocking(move || {
+            operation(&path).map_err(|error| add_path(error, &path))
+        })
+        .await?
+    }
+}
+
+#[async_trait]
+impl Disk for OsDisk {
+    async fn read(&self, path: &str) -> io::Result<Bytes> {
+        self.run_blocking(path, read_file).await
+    }
+
+    async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
+        self.run_blocking(path, move |path| write_file(path, &parts, sync))
+            .await
+    }
+
+    async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {
+        let destination = self.root.join(destination);
+        self.run_blocking(source, |source| fs::rename(source, destination))
+            .await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        self.run_blocking(path, |path| fs::remove_file(path)).await
+    }
+
+    async fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        self.run_blocking(directory, sync_directory).await
+    }
+
+    async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
+        self.run_blocking(directory, list_files).await
+    }
+}
+
+fn read_file(path: &Path) -> io::Result<Bytes> {
+    let file = File::open(path)?;
+    let size_bytes = file.metadata()?.len();
+    if size_bytes > MAX_FILE_BYTES {
+        let message = format!("{size_bytes} bytes exceed the limit of {MAX_FILE_BYTES}");
+        return Err(io::Error::new(ErrorKind::FileTooLarge, message));
+    }
+    let mut content = Vec::with_capacity(size_bytes as usize);
+    file.take(size_bytes).read_to_end(&mut content)?;
+    Ok(content.into())
+}
+
+fn write_file(path: &Path, parts: &[Bytes], sync: bool) -> io::Result<()> {
+    create_directory(get_parent(path))?;
+    let mut file = OpenOptions::new()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(0o600)
+        .open(path)?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    if sync { file.sync_all() } else { Ok(()) }
+}
+
+fn get_parent(path: &Path) -> &Path {
+    match path.parent() {
+        Some(parent) if !parent.as_os_str().is_empty() => parent,
+        _ => Path::new("."),
+    }
+}
+
+/// Creates `directory` and its ancestors, and syncs each new entry.
+fn create_directory(directory: &Path) -> io::Result<()> {
+    if directory.exists() || directory == Path::new(".") {
+        return Ok(());
+    }
+    let parent = get_parent(directory);
+    create_directory(parent)?;
+    match DirBuilder::new().mode(0o700).create(directory) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+        _ => sync_directory(parent),
+    }
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+fn list_files(directory: &Path) -> io::Result<Vec<FileEntry>> {
+    let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result?,
+    };
+    let mut files = Vec::new();
+    for entry in entries {
+        let entry = entry?;
+        // A file can be removed between `read_dir` and `metadata`.
+        if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata())
+            && metadata.is_file()
+        {
+            let size_bytes = metadata.len();
+            files.push(FileEntry { name, size_bytes });
+        }
+    }
+    files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+    Ok(files)
+}

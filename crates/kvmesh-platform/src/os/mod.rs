@@ -1,0 +1,71 @@
+//! The [`Platform`] of a real process.
+
+mod disk;
+mod socket;
+mod trace_file;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::{StdRng, SysRng};
+use tokio::runtime::Handle;
+
+use crate::{Platform, Spawner, WallClock};
+pub use disk::OsDisk;
+use socket::OsSocket;
+use trace_file::TraceFile;
+pub use trace_file::TraceRecord;
+
+#[derive(Clone, Debug)]
+pub struct OsConfig {
+    pub data_directory: PathBuf,
+    pub listen_address: SocketAddr,
+    /// Sends every datagram to this port of the peer's IP address, where the lab's emulator
+    /// listens. All peers must then use the port of `listen_address`.
+    pub relay_port: Option<u16>,
+    /// Receives one [`TraceRecord`] per line.
+    pub trace_file: Option<PathBuf>,
+}
+
+/// Binds the socket and opens the trace file. Must be called within a tokio runtime.
+pub fn create_platform(config: OsConfig) -> io::Result<Platform> {
+    let runtime = Handle::try_current().map_err(io::Error::other)?;
+    let socket = OsSocket::bind(config.listen_address, config.relay_port).map_err(|error| {
+        let message = format!("cannot bind UDP address {}: {error}", config.listen_address);
+        io::Error::new(error.kind(), message)
+    })?;
+    let rng = StdRng::try_from_rng(&mut SysRng).map_err(io::Error::other)?;
+    Ok(Platform {
+        spawner: Arc::new(runtime),
+        wall_clock: Arc::new(SystemClock),
+        socket: Arc::new(socket),
+        disk: Arc::new(OsDisk::new(config.data_directory)),
+        observer: Arc::new(TraceFile::open(config.trace_file.as_deref())?),
+        rng: Arc::new(Mutex::new(rng)),
+    })
+}
+
+impl Spawner for Handle {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        Handle::spawn(self, task);
+    }
+}
+
+struct SystemClock;
+
+impl WallClock for SystemClock {
+    fn now(&self) -> SystemTime {
+        SystemTime::now()
+    }
+}
+
+/// Adds `path` to the message of `error`, and keeps its kind.
+fn add_path(error: io::Error, path: &std::path::Path) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

@@ -1,0 +1,106 @@
+//! The in-memory index of the block files, and the subscribers to its changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kvmesh_core::key::{BlockId, BlockKey};
+use tokio::sync::mpsc;
+
+use crate::{StoreChange, StoredBlock};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Entry {
+    pub block: StoredBlock,
+    /// Distinguishes this file from an earlier or later file of the same block.
+    pub generation: u64,
+    pub is_verified: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Index {
+    entries: BTreeMap<BlockKey, Entry>,
+    /// Pairs of parent and child.
+    edges: BTreeSet<(BlockKey, BlockKey)>,
+    stored_bytes: u64,
+    /// Charged for saves in progress.
+    pub reserved_bytes: u64,
+    next_generation: u64,
+    subscribers: Vec<mpsc::UnboundedSender<StoreChange>>,
+}
+
+impl Index {
+    pub fn get(&self, key: &BlockKey) -> Option<Entry> {
+        self.entries.get(key).copied()
+    }
+
+    /// Whether the file of `entry` has been neither removed nor replaced.
+    pub fn is_current(&self, entry: &Entry) -> bool {
+        (self.get(&entry.block.id.key))
+            .is_some_and(|current| current.generation == entry.generation)
+    }
+
+    pub fn list_blocks(&self) -> Vec<StoredBlock> {
+        self.entries.values().map(|entry| entry.block).collect()
+    }
+
+    pub fn list_children(&self, parent: &BlockKey) -> Vec<BlockId> {
+        self.edges
+            .range((*parent, BlockKey([0; 32]))..=(*parent, BlockKey([u8::MAX; 32])))
+            .map(|(_, child)| self.entries[child].block.id)
+            .collect()
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.stored_bytes + self.reserved_bytes
+    }
+
+    /// Adds an unverified block. The index must not have its key.
+    pub fn insert(&mut self, block: StoredBlock) -> Entry {
+        let entry = Entry {
+            block,
+            generation: self.next_generation,
+            is_verified: false,
+        };
+        self.next_generation += 1;
+        self.stored_bytes += block.size_bytes;
+        self.edges.insert((block.id.parent, block.id.key));
+        self.entries.insert(block.id.key, entry);
+        entry
+    }
+
+    /// Announces the block of `entry`, unless it is announced already or its file is gone.
+    pub fn mark_verified(&mut self, entry: &Entry) {
+        if let Some(current) = self.entries.get_mut(&entry.block.id.key)
+            && current.generation == entry.generation
+            && !current.is_verified
+        {
+            current.is_verified = true;
+            self.publish_change(StoreChange::Added(entry.block.id));
+        }
+    }
+
+    pub fn remove(&mut self, key: &BlockKey) {
+        let Some(entry) = self.entries.remove(key) else {
+            return;
+        };
+        self.stored_bytes -= entry.block.size_bytes;
+        self.edges.remove(&(entry.block.id.parent, *key));
+        if entry.is_verified {
+            self.publish_change(StoreChange::Removed(entry.block.id));
+        }
+    }
+
+    pub fn subscribe(&mut self) -> mpsc::UnboundedReceiver<StoreChange> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        for entry in self.entries.values().filter(|entry| entry.is_verified) {
+            // Cannot fail: the receiver is still here.
+            let _ = sender.send(StoreChange::Added(entry.block.id));
+        }
+        self.subscribers.push(sender);
+        receiver
+    }
+
+    fn publish_change(&mut self, change: StoreChange) {
+        self.subscribers
+            .retain(|subscriber| subscriber.send(change).is_ok());
+    }
+}

@@ -1,0 +1,214 @@
+//! Saving, reading and removing blocks.
+
+use std::io;
+use std::sync::Arc;
+
+use kvmesh_core::block::VerifiedBlock;
+use kvmesh_core::key::{BlockId, BlockKey};
+use kvmesh_core::trace::Event;
+use kvmesh_platform::{Platform, commit_file};
+use parking_lot::Mutex;
+use tokio::sync::{Mutex as AsyncMutex, MutexGuard, mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+
+use crate::format::{FileName, decode_block_file, encode_block_file};
+use crate::index::{Entry, Index};
+use crate::{StoreChange, StoreConfig, StoreError, StoredBlock, recovery};
+
+const FILE_LOCK_COUNT: usize = 32;
+
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub platform: Platform,
+    pub config: StoreConfig,
+    pub index: Mutex<Index>,
+    /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
+    file_locks: [AsyncMutex<()>; FILE_LOCK_COUNT],
+    /// Cancelled once recovery has finished.
+    pub recovery_finished: CancellationToken,
+}
+
+impl Store {
+    /// Builds the index from file names and starts verifying the files in the background.
+    /// Blocks can be read at once. Works, as an empty store, on an unusable disk.
+    pub async fn open(platform: &Platform, config: StoreConfig) -> Self {
+        let shared = Arc::new(Shared {
+            platform: platform.clone(),
+            config,
+            index: Mutex::default(),
+            file_locks: Default::default(),
+            recovery_finished: CancellationToken::new(),
+        });
+        recovery::start_recovery(&shared).await;
+        Self(shared)
+    }
+
+    pub fn get(&self, key: &BlockKey) -> Option<StoredBlock> {
+        self.0.get_entry(key).map(|entry| entry.block)
+    }
+
+    pub fn list_blocks(&self) -> Vec<StoredBlock> {
+        self.0.index.lock().list_blocks()
+    }
+
+    /// The blocks whose parent is `parent`.
+    pub fn list_children(&self, parent: &BlockKey) -> Vec<BlockId> {
+        self.0.index.lock().list_children(parent)
+    }
+
+    /// Includes saves in progress.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.0.index.lock().get_used_bytes()
+    }
+
+    /// What `save` would charge for `block`.
+    pub fn compute_size_bytes(&self, block: &VerifiedBlock) -> u64 {
+        let file_bytes: usize = encode_block_file(block).iter().map(|part| part.len()).sum();
+        self.0.add_padding(file_bytes as u64, block.id())
+    }
+
+    /// Reads and verifies a block. A missing or damaged one is removed, and is a miss.
+    pub async fn read(&self, key: &BlockKey) -> Option<VerifiedBlock> {
+        self.0.read_entry(self.0.get_entry(key)?).await
+    }
+
+    /// Returns once the block is durable. Does nothing if the store has it.
+    pub async fn save(&self, block: &VerifiedBlock) -> Result<(), StoreError> {
+        let size_bytes = self.compute_size_bytes(block);
+        let (shared, block) = (self.0.clone(), block.clone());
+        let operation = async move { shared.commit_block(&block, size_bytes).await };
+        self.0.run_to_completion(operation).await?
+    }
+
+    pub async fn remove(&self, key: &BlockKey) {
+        if let Some(entry) = self.0.get_entry(key) {
+            self.0.remove_entry(entry).await;
+        }
+    }
+
+    /// Yields `Added` for every block verified so far, and then every change. Private blocks are
+    /// included: a subscriber that advertises blocks must check their scope.
+    pub fn subscribe(&self) -> mpsc::UnboundedReceiver<StoreChange> {
+        self.0.index.lock().subscribe()
+    }
+
+    /// Resolves once every block found by `open` has been verified or removed.
+    pub async fn wait_until_verified(&self) {
+        self.0.recovery_finished.cancelled().await;
+    }
+}
+
+impl Shared {
+    pub fn get_entry(&self, key: &BlockKey) -> Option<Entry> {
+        self.index.lock().get(key)
+    }
+
+    pub fn add_padding(&self, file_bytes: u64, id: &BlockId) -> u64 {
+        file_bytes + self.config.padding_bytes_per_token as u64 * u64::from(id.token_count)
+    }
+
+    pub fn get_path(&self, id: BlockId) -> String {
+        FileName::new(&self.config.fingerprint, id).to_path()
+    }
+
+    pub async fn lock_file(&self, key: &BlockKey) -> MutexGuard<'_, ()> {
+        let lock_index = usize::from(key.0[0]) % FILE_LOCK_COUNT;
+        self.file_locks[lock_index].lock().await
+    }
+
+    /// Runs `operation` as a task. A cancelled caller then cannot release a file lock while a disk
+    /// operation is in flight, or leave a file that the index lacks.
+    async fn run_to_completion<T: Send + 'static>(
+        &self,
+        operation: impl Future<Output = T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.platform.spawn(async move {
+            let _ = sender.send(operation.await);
+        });
+        (receiver.await).map_err(|_| io::Error::other("the node is shutting down"))
+    }
+
+    async fn commit_block(&self, block: &VerifiedBlock, size_bytes: u64) -> Result<(), StoreError> {
+        let id = *block.id();
+        let _guard = self.lock_file(&id.key).await;
+        if self.get_entry(&id.key).is_some() {
+            return Ok(());
+        }
+        self.reserve_bytes(size_bytes)?;
+        let path = self.get_path(id);
+        let result = commit_file(&*self.platform.disk, &path, encode_block_file(block)).await;
+        if result.is_err() {
+            // The rename may have succeeded, and no budget accounts for that file.
+            self.remove_file(&path).await;
+        }
+        let mut index = self.index.lock();
+        index.reserved_bytes -= size_bytes;
+        result?;
+        (self.platform.observer).record_event(Event::BlockSaved { id });
+        let entry = index.insert(StoredBlock { id, size_bytes });
+        index.mark_verified(&entry);
+        Ok(())
+    }
+
+    fn reserve_bytes(&self, size_bytes: u64) -> Result<(), StoreError> {
+        let mut index = self.index.lock();
+        let free_bytes = (self.config.budget_bytes).saturating_sub(index.get_used_bytes());
+        if size_bytes > free_bytes {
+            return Err(StoreError::BudgetExceeded {
+                size_bytes,
+                free_bytes,
+            });
+        }
+        index.reserved_bytes += size_bytes;
+        Ok(())
+    }
+
+    pub async fn read_entry(self: &Arc<Self>, entry: Entry) -> Option<VerifiedBlock> {
+        let id = entry.block.id;
+        let result = (self.platform.disk.read(&self.get_path(id)).await).and_then(|content| {
+            decode_block_file(content, &self.config.fingerprint, &id).map_err(io::Error::other)
+        });
+        match result {
+            Ok(block) => {
+                self.index.lock().mark_verified(&entry);
+                Some(block)
+            }
+            Err(error) => {
+                // A concurrent removal also fails the read, and is no damage.
+                if self.index.lock().is_current(&entry) {
+                    tracing::warn!(key = ?id.key, %error, "removing an unreadable block");
+                    self.remove_entry(entry).await;
+                }
+                None
+            }
+        }
+    }
+
+    /// Removes the file of `entry`, but not a newer file of the same block.
+    async fn remove_entry(self: &Arc<Self>, entry: Entry) {
+        let shared = self.clone();
+        let id = entry.block.id;
+        let operation = async move {
+            let _guard = shared.lock_file(&id.key).await;
+            if shared.index.lock().is_current(&entry) {
+                (shared.platform.observer).record_event(Event::BlockRemoved { key: id.key });
+                shared.index.lock().remove(&id.key);
+                shared.remove_file(&shared.get_path(id)).await;
+            }
+        };
+        // Fails only at shutdown.
+        let _ = self.run_to_completion(operation).await;
+    }
+
+    /// Does not sync: a file that reappears after a power cut is verified like any other.
+    pub async fn remove_file(&self, path: &str) {
+        if let Err(error) = self.platform.disk.remove(path).await
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "cannot remove a block file");
+        }
+    }
+}
