@@ -1,1 +1,3 @@
-fn main() {}
+fn main() -> std::process::ExitCode {
+    kvmesh::run_main(kvmesh::Customization::default())
+}

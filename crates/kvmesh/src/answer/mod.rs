@@ -1,0 +1,149 @@
+//! Turns a node's token events into text and tool calls, independently of any API.
+
+mod text;
+mod tool_calls;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use futures::{Stream, stream};
+use kvmesh_engine::{EngineError, ToolCall};
+use kvmesh_node::{Completion, CompletionEvent, FinishReason, TokenSources};
+
+use text::TextAssembler;
+use tool_calls::ToolCallParser;
+pub use tool_calls::create_tool_call;
+
+#[derive(Debug, PartialEq)]
+pub enum AnswerEvent {
+    /// Never empty.
+    Text(String),
+    ToolCall(ToolCall),
+    /// The last event.
+    Finished(AnswerSummary),
+}
+
+#[derive(Debug, PartialEq)]
+pub struct AnswerSummary {
+    pub finish_reason: FinishReason,
+    pub sources: TokenSources,
+    pub completion_tokens: usize,
+    /// Includes the time in the queue.
+    pub prefill_duration: Duration,
+    pub decode_duration: Duration,
+}
+
+pub struct CompleteAnswer {
+    pub text: String,
+    pub tool_calls: Vec<ToolCall>,
+    pub summary: AnswerSummary,
+}
+
+/// Dropping an answer cancels its request.
+pub struct Answer {
+    /// `None` once generation has ended.
+    completion: Option<Completion>,
+    assembler: TextAssembler,
+    parser: ToolCallParser,
+    pending_events: VecDeque<AnswerEvent>,
+    sources: TokenSources,
+    completion_tokens: usize,
+    start_time: Instant,
+    prefill_duration: Duration,
+}
+
+impl Answer {
+    /// With empty `tool_names`, all output is text.
+    pub fn new(
+        completion: Completion,
+        stop_sequences: Vec<String>,
+        tool_names: Vec<String>,
+    ) -> Self {
+        Self {
+            completion: Some(completion),
+            assembler: TextAssembler::new(stop_sequences),
+            parser: ToolCallParser::new(tool_names),
+            pending_events: VecDeque::new(),
+            sources: TokenSources::default(),
+            completion_tokens: 0,
+            start_time: Instant::now(),
+            prefill_duration: Duration::ZERO,
+        }
+    }
+
+    /// The last item is [`AnswerEvent::Finished`] or an error.
+    pub fn into_stream(self) -> impl Stream<Item = Result<AnswerEvent, EngineError>> {
+        stream::unfold(Some(self), async |answer| {
+            let mut answer = answer?;
+            let event = answer.read_event().await;
+            let is_last = matches!(event, Ok(AnswerEvent::Finished(_)) | Err(_));
+            Some((event, (!is_last).then_some(answer)))
+        })
+    }
+
+    pub async fn collect(mut self) -> Result<CompleteAnswer, EngineError> {
+        let mut text = String::new();
+        let mut tool_calls = Vec::new();
+        loop {
+            match self.read_event().await? {
+                AnswerEvent::Text(part) => text += &part,
+                AnswerEvent::ToolCall(call) => tool_calls.push(call),
+                AnswerEvent::Finished(summary) => {
+                    return Ok(CompleteAnswer {
+                        text,
+                        tool_calls,
+                        summary,
+                    });
+                }
+            }
+        }
+    }
+
+    async fn read_event(&mut self) -> Result<AnswerEvent, EngineError> {
+        loop {
+            if let Some(event) = self.pending_events.pop_front() {
+                return Ok(event);
+            }
+            let event = match &mut self.completion {
+                Some(completion) => completion.next_event().await,
+                None => None,
+            };
+            match event {
+                Some(CompletionEvent::Prefilled(sources)) => {
+                    self.sources = sources;
+                    self.prefill_duration = self.start_time.elapsed();
+                }
+                Some(CompletionEvent::Token(bytes)) => {
+                    self.completion_tokens += 1;
+                    self.pending_events
+                        .extend(self.parser.push_text(&self.assembler.push_bytes(&bytes)));
+                    if self.assembler.is_stopped() {
+                        self.finish_generation(FinishReason::Stop);
+                    }
+                }
+                Some(CompletionEvent::Finished(reason)) => self.finish_generation(reason),
+                Some(CompletionEvent::Failed(error)) => return Err(error),
+                None => {
+                    return Err(EngineError::Internal(
+                        "the node stopped before the answer was complete".into(),
+                    ));
+                }
+            }
+        }
+    }
+
+    fn finish_generation(&mut self, finish_reason: FinishReason) {
+        self.completion = None;
+        self.pending_events
+            .extend(self.parser.push_text(&self.assembler.take_remainder()));
+        self.pending_events.extend(self.parser.take_remainder());
+        self.pending_events
+            .push_back(AnswerEvent::Finished(AnswerSummary {
+                finish_reason,
+                sources: self.sources,
+                completion_tokens: self.completion_tokens,
+                prefill_duration: self.prefill_duration,
+                decode_duration: self.start_time.elapsed() - self.prefill_duration,
+            }));
+    }
+}

@@ -1,0 +1,144 @@
+//! Who may call the server: checks of the `Host`, `Origin` and `Authorization` headers.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use kvmesh_core::digest::Digest;
+
+use super::ApiError;
+use crate::config::HttpConfig;
+
+/// These reveal nothing about the box or its use.
+const PUBLIC_PATHS: [&str; 1] = ["/healthz"];
+
+pub struct AccessPolicy {
+    config: HttpConfig,
+    owner_token: String,
+}
+
+impl AccessPolicy {
+    pub fn new(config: &HttpConfig, owner_token: String) -> Self {
+        Self {
+            config: config.clone(),
+            owner_token,
+        }
+    }
+
+    /// Prevents DNS rebinding: a web page whose own name resolves to this box passes the origin check.
+    fn check_host(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        let Some(value) = headers.get(header::HOST) else {
+            return Ok(());
+        };
+        let is_allowed = Authority::try_from(value.as_bytes()).is_ok_and(|authority| {
+            let host = authority.host();
+            host.eq_ignore_ascii_case("localhost")
+                || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+                || self
+                    .config
+                    .allowed_hosts
+                    .iter()
+                    .any(|allowed| allowed.eq_ignore_ascii_case(host))
+        });
+        if is_allowed {
+            return Ok(());
+        }
+        let message =
+            format!("the host {value:?} is not allowed; add its name to http.allowed_hosts");
+        Err(ApiError::new(StatusCode::FORBIDDEN, message))
+    }
+
+    /// Returns the origin if the request is cross-origin and allowed.
+    fn check_origin(&self, headers: &HeaderMap) -> Result<Option<HeaderValue>, ApiError> {
+        let Some(origin) = headers.get(header::ORIGIN) else {
+            return Ok(None);
+        };
+        let is_same_origin = headers.get(header::HOST).is_some_and(|host| {
+            origin.as_bytes().strip_prefix(b"http://") == Some(host.as_bytes())
+        });
+        if is_same_origin {
+            Ok(None)
+        } else if self
+            .config
+            .allowed_origins
+            .iter()
+            .any(|allowed| origin == allowed.trim_end_matches('/'))
+        {
+            Ok(Some(origin.clone()))
+        } else {
+            let message =
+                format!("the origin {origin:?} is not allowed; add it to http.allowed_origins");
+            Err(ApiError::new(StatusCode::FORBIDDEN, message))
+        }
+    }
+
+    fn check_api_key(&self, request: &Request) -> Result<(), ApiError> {
+        let Some(api_key) = &self.config.api_key else {
+            return Ok(());
+        };
+        if PUBLIC_PATHS.contains(&request.uri().path())
+            || has_bearer_token(request.headers(), api_key)
+            || has_bearer_token(request.headers(), &self.owner_token)
+        {
+            return Ok(());
+        }
+        let message = "the API key is missing or wrong; send the value of http.api_key as `Authorization: Bearer KEY`";
+        Err(ApiError::new(StatusCode::UNAUTHORIZED, message).with_code("invalid_api_key"))
+    }
+}
+
+pub async fn enforce_access_policy(
+    State(policy): State<Arc<AccessPolicy>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    policy.check_host(request.headers())?;
+    let cross_origin = policy.check_origin(request.headers())?;
+    let mut response = if cross_origin.is_some() && request.method() == Method::OPTIONS {
+        create_preflight_response(request.headers())
+    } else {
+        match policy.check_api_key(&request) {
+            Ok(()) => next.run(request).await,
+            Err(error) => error.into_response(),
+        }
+    };
+    if let Some(origin) = cross_origin {
+        response
+            .headers_mut()
+            .insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+        response
+            .headers_mut()
+            .insert(header::VARY, header::ORIGIN.into());
+    }
+    Ok(response)
+}
+
+fn create_preflight_response(request_headers: &HeaderMap) -> Response {
+    let mut response = (
+        StatusCode::NO_CONTENT,
+        [(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")],
+    )
+        .into_response();
+    if let Some(names) = request_headers.get(header::ACCESS_CONTROL_REQUEST_HEADERS) {
+        response
+            .headers_mut()
+            .insert(header::ACCESS_CONTROL_ALLOW_HEADERS, names.clone());
+    }
+    response
+}
+
+/// Compares digests, so that the comparison's duration reveals nothing about `expected_token`.
+pub fn has_bearer_token(headers: &HeaderMap, expected_token: &str) -> bool {
+    headers
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .is_some_and(|(scheme, token)| {
+            scheme.eq_ignore_ascii_case("bearer")
+                && Digest::compute(token.trim().as_bytes())
+                    == Digest::compute(expected_token.as_bytes())
+        })
+}

@@ -1,0 +1,225 @@
+//! The request path of every API: resolves the model name, applies the options and submits.
+
+use std::sync::Arc;
+
+use axum::http::{HeaderMap, StatusCode};
+use kvmesh_engine::{Message, OutputFormat, Prompt, Role};
+use kvmesh_node::CompletionRequest;
+use serde_json::{Value, json};
+
+use super::request::SamplingOptions;
+use super::{ApiError, Server};
+use crate::answer::Answer;
+
+const SHARED_PREFIX_HEADER: &str = "Kvmesh-Shared-Prefix-Bytes";
+
+/// The loaded model, by itself or with a published template.
+pub struct NamedModel {
+    pub name: String,
+    pub template_text: Option<Arc<str>>,
+}
+
+pub struct Generation {
+    pub prompt: Prompt,
+    pub options: SamplingOptions,
+    pub format: OutputFormat,
+    pub tool_choice: ToolChoice,
+}
+
+pub enum ToolChoice {
+    Auto,
+    /// The answer must call one of the tools.
+    Required,
+    /// The answer must call the tool of this name.
+    Named(String),
+}
+
+impl Server {
+    /// The base model first.
+    pub(super) fn list_models(&self) -> Vec<NamedModel> {
+        let base_name = &self.node.model_info().name;
+        let templates = self
+            .node
+            .mesh()
+            .map(|mesh| mesh.get_published_templates())
+            .unwrap_or_default();
+        let template_models = templates
+            .into_iter()
+            .filter(|template| template.text.is_some() && template.name != *base_name)
+            .map(|template| NamedModel {
+                name: template.name,
+                template_text: template.text,
+            });
+        std::iter::once(NamedModel {
+            name: base_name.clone(),
+            template_text: None,
+        })
+        .chain(template_models)
+        .collect()
+    }
+
+    /// An absent or empty `name` selects the base model. Ollama's clients may append `:latest`.
+    pub(super) fn find_model(&self, name: Option<&str>) -> Result<NamedModel, ApiError> {
+        let name = name.unwrap_or_default();
+        let mut models = self.list_models();
+        let index = models.iter().position(|model| {
+            name.is_empty()
+                || model.name == name
+                || name.strip_suffix(":latest") == Some(&model.name)
+        });
+        index.map(|index| models.swap_remove(index)).ok_or_else(|| {
+            let names: Vec<&str> = models.iter().map(|model| model.name.as_str()).collect();
+            let message = format!(
+                "model {name:?} not found; this box has: {}",
+                names.join(", ")
+            );
+            ApiError::new(StatusCode::NOT_FOUND, message).with_code("model_not_found")
+        })
+    }
+
+    pub(super) fn start_answer(
+        &self,
+        model: &NamedModel,
+        headers: &HeaderMap,
+        generation: Generation,
+    ) -> Result<Answer, ApiError> {
+        let Generation {
+            mut prompt,
+            options,
+            mut format,
+            tool_choice,
+        } = generation;
+        let mut shared_prefix_bytes = parse_shared_prefix(headers, &prompt)?;
+        let mut tool_names = Vec::new();
+        match &mut prompt {
+            Prompt::Chat { messages, tools } => {
+                if let Some(text) = &model.template_text {
+                    let inserted_bytes = insert_template(messages, text);
+                    if shared_prefix_bytes > 0 {
+                        shared_prefix_bytes += inserted_bytes;
+                    }
+                }
+                tool_names = get_tool_names(tools)?;
+                match tool_choice {
+                    // Output in a requested format is data, even if it resembles a call.
+                    ToolChoice::Auto if format != OutputFormat::Text => tool_names.clear(),
+                    ToolChoice::Auto => {}
+                    ToolChoice::Required => format = create_tool_call_format(tools, None)?,
+                    ToolChoice::Named(name) => {
+                        format = create_tool_call_format(tools, Some(&name))?
+                    }
+                }
+            }
+            Prompt::Raw(_) if model.template_text.is_some() => {
+                return Err(ApiError::bad_request(format!(
+                    "model {:?} inserts a system message, which a raw prompt cannot have; use a chat request",
+                    model.name
+                )));
+            }
+            Prompt::Raw(_) => {}
+        }
+        let mut sampling = options.to_sampling(self.default_temperature)?;
+        sampling.format = format;
+        let max_tokens = options.get_max_tokens()?;
+        let stop_sequences = options.into_stop_sequences()?;
+        let completion = self.node.submit(CompletionRequest {
+            prompt,
+            shared_prefix_bytes,
+            sampling,
+            max_tokens,
+        })?;
+        Ok(Answer::new(completion, stop_sequences, tool_names))
+    }
+}
+
+/// Validates the header against the client's own message, before a template is inserted.
+fn parse_shared_prefix(headers: &HeaderMap, prompt: &Prompt) -> Result<usize, ApiError> {
+    let Some(value) = headers.get(SHARED_PREFIX_HEADER) else {
+        return Ok(0);
+    };
+    let prefix_bytes: usize = value
+        .to_str()
+        .ok()
+        .and_then(|text| text.parse().ok())
+        .ok_or_else(|| {
+            ApiError::bad_request(format!(
+                "{SHARED_PREFIX_HEADER} is {value:?}, but must be a non-negative integer"
+            ))
+        })?;
+    let system_text = match prompt {
+        Prompt::Chat { messages, .. } => messages
+            .first()
+            .filter(|message| message.role == Role::System)
+            .map_or("", |message| &message.content),
+        Prompt::Raw(_) => "",
+    };
+    if !system_text.is_char_boundary(prefix_bytes) {
+        return Err(ApiError::bad_request(format!(
+            "{SHARED_PREFIX_HEADER} is {prefix_bytes}, which is not a character boundary within the leading system message of {} bytes",
+            system_text.len()
+        )));
+    }
+    Ok(prefix_bytes)
+}
+
+/// Puts `text` at the start of the system message, and returns the number of inserted bytes.
+fn insert_template(messages: &mut Vec<Message>, text: &str) -> usize {
+    match messages.first_mut() {
+        Some(message) if message.role == Role::System => {
+            let prefix = if message.content.is_empty() {
+                text.to_owned()
+            } else {
+                format!("{text}\n")
+            };
+            message.content.insert_str(0, &prefix);
+            prefix.len()
+        }
+        _ => {
+            messages.insert(0, Message::new(Role::System, text));
+            text.len()
+        }
+    }
+}
+
+fn get_tool_names(tools: &[Value]) -> Result<Vec<String>, ApiError> {
+    let get_name = |(index, tool): (usize, &Value)| {
+        let name = tool["function"]["name"].as_str().map(str::to_owned);
+        name.ok_or_else(|| {
+            ApiError::bad_request(format!("tools[{index}].function.name must be a string"))
+        })
+    };
+    tools.iter().enumerate().map(get_name).collect()
+}
+
+/// Constrains the answer to a call in bare JSON, of the tool `required_name` or of any tool.
+fn create_tool_call_format(
+    tools: &[Value],
+    required_name: Option<&str>,
+) -> Result<OutputFormat, ApiError> {
+    let mut schemas: Vec<Value> = tools
+        .iter()
+        .map(|tool| &tool["function"])
+        .filter(|function| required_name.is_none_or(|name| function["name"] == name))
+        .map(|function| {
+            let parameters = function
+                .get("parameters")
+                .filter(|parameters| parameters.is_object());
+            json!({
+                "type": "object",
+                "properties": {
+                    "name": {"const": function["name"]},
+                    "arguments": parameters.unwrap_or(&json!({"type": "object"})),
+                },
+                "required": ["name", "arguments"],
+                "additionalProperties": false,
+            })
+        })
+        .collect();
+    match schemas.len() {
+        0 => Err(ApiError::bad_request(
+            "tool_choice matches no entry of tools",
+        )),
+        1 => Ok(OutputFormat::JsonSchema(schemas.remove(0))),
+        _ => Ok(OutputFormat::JsonSchema(json!({"anyOf": schemas}))),
+    }
+}

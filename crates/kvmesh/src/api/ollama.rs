@@ -1,0 +1,291 @@
+//! Ollama's API: chat, generate, and the model queries that its clients make.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use kvmesh_core::digest::Digest;
+use kvmesh_engine::{Message, OutputFormat, Prompt, Role, ToolCall};
+use kvmesh_node::FinishReason;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
+
+use super::generation::{Generation, NamedModel, ToolChoice};
+use super::request::{
+    JsonBody, RequestMessage, SamplingOptions, convert_messages, parse_object, reject_images,
+};
+use super::streaming::{StreamFormat, encode_json_line, stream_answer};
+use super::{ApiError, Server};
+use crate::answer::{AnswerEvent, AnswerSummary};
+
+/// Clients enable features by Ollama's version. This one has streamed tool calls and schemas.
+const COMPATIBLE_VERSION: &str = "0.9.0";
+/// The model is never unloaded.
+const EXPIRY_TIME: &str = "2999-01-01T00:00:00Z";
+
+#[derive(Deserialize)]
+struct CommonFields {
+    model: Option<String>,
+    stream: Option<bool>,
+    #[serde(default)]
+    format: Value,
+    options: Option<SamplingOptions>,
+}
+
+#[derive(Deserialize)]
+struct ChatFields {
+    messages: Option<Vec<RequestMessage>>,
+    tools: Option<Vec<Value>>,
+}
+
+#[derive(Deserialize)]
+struct GenerateFields {
+    prompt: Option<String>,
+    system: Option<String>,
+    raw: Option<bool>,
+    images: Option<Vec<IgnoredAny>>,
+    suffix: Option<String>,
+    template: Option<String>,
+    context: Option<Vec<IgnoredAny>>,
+}
+
+#[derive(Deserialize)]
+struct ModelFields {
+    model: Option<String>,
+    /// The field's name in older clients.
+    name: Option<String>,
+}
+
+pub fn create_router() -> Router<Arc<Server>> {
+    Router::new()
+        .route("/api/chat", post(answer_chat))
+        .route("/api/generate", post(answer_generate))
+        .route("/api/tags", get(list_models))
+        .route("/api/ps", get(list_models))
+        .route("/api/show", post(show_model))
+        .route("/api/pull", post(pull_model))
+        .route(
+            "/api/version",
+            get(async || Json(json!({"version": COMPATIBLE_VERSION}))),
+        )
+}
+
+/// Every model is always loaded, so the installed and the running models are one list.
+async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
+    let info = server.node.model_info();
+    let describe_model = |model: NamedModel| {
+        let text = model.template_text.unwrap_or_default();
+        json!({
+            "name": model.name,
+            "model": model.name,
+            "modified_at": server.start_time.to_string(),
+            "expires_at": EXPIRY_TIME,
+            "size": server.model_size_bytes,
+            "size_vram": 0,
+            "context_length": info.context_tokens,
+            "digest": Digest::compute(&[&info.fingerprint.0, text.as_bytes()].concat()),
+            "details": create_model_details(),
+        })
+    };
+    Json(
+        json!({"models": server.list_models().into_iter().map(describe_model).collect::<Vec<_>>()}),
+    )
+}
+
+async fn show_model(
+    State(server): State<Arc<Server>>,
+    JsonBody(fields): JsonBody<ModelFields>,
+) -> Result<Json<Value>, ApiError> {
+    let model = server.find_model(fields.model.or(fields.name).as_deref())?;
+    let info = server.node.model_info();
+    Ok(Json(json!({
+        "modelfile": "",
+        "parameters": "",
+        "template": "",
+        "system": model.template_text.unwrap_or_default(),
+        "modified_at": server.start_time.to_string(),
+        "details": create_model_details(),
+        "capabilities": ["completion", "tools"],
+        "model_info": {
+            "general.architecture": "kvmesh",
+            "kvmesh.context_length": info.context_tokens,
+            "kvmesh.fingerprint": info.fingerprint,
+        },
+    })))
+}
+
+/// Downloads nothing: it succeeds exactly for the models that the box has.
+async fn pull_model(
+    State(server): State<Arc<Server>>,
+    JsonBody(fields): JsonBody<ModelFields>,
+) -> Result<Json<Value>, ApiError> {
+    server.find_model(fields.model.or(fields.name).as_deref())?;
+    Ok(Json(json!({"status": "success"})))
+}
+
+fn create_model_details() -> Value {
+    json!({"parent_model": "", "format": "gguf", "family": "kvmesh", "families": ["kvmesh"], "parameter_size": "", "quantization_level": ""})
+}
+
+async fn answer_chat(
+    State(server): State<Arc<Server>>,
+    headers: HeaderMap,
+    JsonBody(body): JsonBody<Value>,
+) -> Result<Response, ApiError> {
+    let fields: ChatFields = parse_object(&body)?;
+    let messages = convert_messages(fields.messages.unwrap_or_default())?;
+    let tools = fields.tools.unwrap_or_default();
+    let prompt = (!messages.is_empty()).then_some(Prompt::Chat { messages, tools });
+    answer_prompt(&server, &headers, body, prompt, true).await
+}
+
+async fn answer_generate(
+    State(server): State<Arc<Server>>,
+    headers: HeaderMap,
+    JsonBody(body): JsonBody<Value>,
+) -> Result<Response, ApiError> {
+    let fields: GenerateFields = parse_object(&body)?;
+    reject_images(fields.images.as_deref())?;
+    if fields.context.is_some_and(|tokens| !tokens.is_empty())
+        || [fields.suffix, fields.template]
+            .iter()
+            .flatten()
+            .any(|text| !text.is_empty())
+    {
+        return Err(ApiError::bad_request(
+            "context, suffix and template are not supported; use /api/chat or raw",
+        ));
+    }
+    let prompt = fields.prompt.filter(|text| !text.is_empty()).map(|text| {
+        if fields.raw == Some(true) {
+            return Prompt::Raw(text);
+        }
+        let system_message = fields
+            .system
+            .filter(|text| !text.is_empty())
+            .map(|text| Message::new(Role::System, text));
+        let messages = system_message
+            .into_iter()
+            .chain([Message::new(Role::User, text)])
+            .collect();
+        Prompt::Chat {
+            messages,
+            tools: Vec::new(),
+        }
+    });
+    answer_prompt(&server, &headers, body, prompt, false).await
+}
+
+/// Without a `prompt`, the request only asks to load the model.
+async fn answer_prompt(
+    server: &Server,
+    headers: &HeaderMap,
+    body: Value,
+    prompt: Option<Prompt>,
+    is_chat: bool,
+) -> Result<Response, ApiError> {
+    let fields: CommonFields = parse_object(&body)?;
+    drop(body);
+    let model = server.find_model(fields.model.as_deref())?;
+    let renderer = Renderer {
+        model_name: model.name.clone(),
+        is_chat,
+    };
+    let Some(prompt) = prompt else {
+        let mut object = renderer.create_object("", &[]);
+        object["done"] = true.into();
+        object["done_reason"] = "load".into();
+        return Ok(Json(object).into_response());
+    };
+    let format = match fields.format {
+        format if format.is_null() || format == "" => OutputFormat::Text,
+        format if format == "json" => OutputFormat::Json,
+        schema @ Value::Object(_) => OutputFormat::JsonSchema(schema),
+        format => {
+            return Err(ApiError::bad_request(format!(
+                "format is {format}, but must be \"json\" or a JSON schema"
+            )));
+        }
+    };
+    let generation = Generation {
+        prompt,
+        options: fields.options.unwrap_or_default(),
+        format,
+        tool_choice: ToolChoice::Auto,
+    };
+    let answer = server.start_answer(&model, headers, generation)?;
+    if fields.stream != Some(false) {
+        return Ok(stream_answer(answer, renderer));
+    }
+    let answer = answer.collect().await?;
+    let object = renderer.create_object(&answer.text, &answer.tool_calls);
+    Ok(Json(add_summary(object, &answer.summary)).into_response())
+}
+
+struct Renderer {
+    model_name: String,
+    is_chat: bool,
+}
+
+impl Renderer {
+    fn create_object(&self, text: &str, tool_calls: &[ToolCall]) -> Value {
+        let mut object = json!({"model": self.model_name, "created_at": jiff::Timestamp::now().to_string(), "done": false});
+        if self.is_chat {
+            object["message"] = json!({"role": "assistant", "content": text});
+        } else {
+            object["response"] = text.into();
+        }
+        if !tool_calls.is_empty() {
+            let render_call = |call: &ToolCall| json!({"function": {"name": call.name, "arguments": call.arguments}});
+            object["message"]["tool_calls"] = tool_calls.iter().map(render_call).collect();
+        }
+        object
+    }
+}
+
+impl StreamFormat for Renderer {
+    const CONTENT_TYPE: &'static str = "application/x-ndjson";
+
+    fn render_start(&self) -> String {
+        String::new()
+    }
+
+    /// The official client raises on a blank line.
+    fn render_keep_alive(&self) -> String {
+        encode_json_line(&self.create_object("", &[]))
+    }
+
+    fn render_event(&mut self, event: AnswerEvent) -> String {
+        encode_json_line(&match event {
+            AnswerEvent::Text(text) => self.create_object(&text, &[]),
+            AnswerEvent::ToolCall(call) => self.create_object("", &[call]),
+            AnswerEvent::Finished(summary) => add_summary(self.create_object("", &[]), &summary),
+        })
+    }
+
+    fn render_error(&self, error: &ApiError) -> String {
+        encode_json_line(&error.to_ollama_json())
+    }
+}
+
+fn add_summary(mut object: Value, summary: &AnswerSummary) -> Value {
+    let prefill_ns = summary.prefill_duration.as_nanos() as u64;
+    let decode_ns = summary.decode_duration.as_nanos() as u64;
+    object["done"] = true.into();
+    object["done_reason"] = match summary.finish_reason {
+        FinishReason::Stop => "stop".into(),
+        FinishReason::Length => "length".into(),
+    };
+    object["total_duration"] = (prefill_ns + decode_ns).into();
+    object["load_duration"] = 0.into();
+    object["prompt_eval_count"] = summary.sources.count_prompt_tokens().into();
+    object["prompt_eval_duration"] = prefill_ns.into();
+    object["eval_count"] = summary.completion_tokens.into();
+    object["eval_duration"] = decode_ns.into();
+    object["kvmesh"] = json!(summary.sources);
+    object
+}

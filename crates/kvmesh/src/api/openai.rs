@@ -1,0 +1,324 @@
+//! OpenAI's API: chat completions, completions and models.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use kvmesh_engine::{OutputFormat, Prompt, ToolCall};
+use kvmesh_node::FinishReason;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::generation::{Generation, NamedModel, ToolChoice};
+use super::request::{
+    Integer, JsonBody, RequestMessage, StringList, convert_messages, parse_object,
+};
+use super::streaming::{StreamFormat, encode_json_line, stream_answer};
+use super::{ApiError, Server};
+use crate::answer::{AnswerEvent, AnswerSummary, CompleteAnswer};
+
+#[derive(Deserialize)]
+struct CommonFields {
+    model: Option<String>,
+    stream: Option<bool>,
+    stream_options: Option<StreamOptions>,
+    response_format: Option<ResponseFormat>,
+    n: Option<Integer>,
+}
+
+#[derive(Deserialize)]
+struct StreamOptions {
+    include_usage: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum ResponseFormat {
+    Text,
+    JsonObject,
+    JsonSchema { json_schema: NamedSchema },
+}
+
+#[derive(Deserialize)]
+struct NamedSchema {
+    schema: Option<Value>,
+}
+
+#[derive(Deserialize)]
+struct ChatFields {
+    messages: Vec<RequestMessage>,
+    tools: Option<Vec<Value>>,
+    #[serde(default)]
+    tool_choice: Value,
+}
+
+#[derive(Deserialize)]
+struct CompletionFields {
+    prompt: StringList,
+    suffix: Option<String>,
+    echo: Option<bool>,
+}
+
+pub fn create_router() -> Router<Arc<Server>> {
+    Router::new()
+        .route("/v1/chat/completions", post(create_chat_completion))
+        .route("/v1/completions", post(create_completion))
+        .route("/v1/models", get(list_models))
+        .route("/v1/models/{*name}", get(get_model))
+}
+
+async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
+    let models: Vec<Value> = server
+        .list_models()
+        .iter()
+        .map(|model| describe_model(&server, model))
+        .collect();
+    Json(json!({"object": "list", "data": models}))
+}
+
+async fn get_model(
+    State(server): State<Arc<Server>>,
+    Path(name): Path<String>,
+) -> Result<Json<Value>, ApiError> {
+    Ok(Json(describe_model(
+        &server,
+        &server.find_model(Some(&name))?,
+    )))
+}
+
+fn describe_model(server: &Server, model: &NamedModel) -> Value {
+    json!({"id": model.name, "object": "model", "created": server.start_time.as_second(), "owned_by": "kvmesh"})
+}
+
+async fn create_chat_completion(
+    State(server): State<Arc<Server>>,
+    headers: HeaderMap,
+    JsonBody(body): JsonBody<Value>,
+) -> Result<Response, ApiError> {
+    let fields: ChatFields = parse_object(&body)?;
+    if fields.messages.is_empty() {
+        return Err(ApiError::bad_request("messages must not be empty"));
+    }
+    let mut tools = fields.tools.unwrap_or_default();
+    let tool_choice = match (
+        &fields.tool_choice,
+        fields.tool_choice["function"]["name"].as_str(),
+    ) {
+        (_, Some(name)) => ToolChoice::Named(name.to_owned()),
+        (choice, _) if choice.is_null() || choice == "auto" => ToolChoice::Auto,
+        (choice, _) if choice == "required" => ToolChoice::Required,
+        (choice, _) if choice == "none" => {
+            tools.clear();
+            ToolChoice::Auto
+        }
+        (choice, _) => {
+            return Err(ApiError::bad_request(format!(
+                "tool_choice is {choice}, but must be \"auto\", \"none\", \"required\" or a named function"
+            )));
+        }
+    };
+    let prompt = Prompt::Chat {
+        messages: convert_messages(fields.messages)?,
+        tools,
+    };
+    answer_prompt(&server, &headers, body, prompt, tool_choice).await
+}
+
+async fn create_completion(
+    State(server): State<Arc<Server>>,
+    headers: HeaderMap,
+    JsonBody(body): JsonBody<Value>,
+) -> Result<Response, ApiError> {
+    let fields: CompletionFields = parse_object(&body)?;
+    if fields.echo == Some(true) || fields.suffix.is_some_and(|suffix| !suffix.is_empty()) {
+        return Err(ApiError::bad_request("echo and suffix are not supported"));
+    }
+    let [text] = <[String; 1]>::try_from(fields.prompt.into_vec()).map_err(|texts| {
+        ApiError::bad_request(format!(
+            "prompt has {} strings, but must have 1",
+            texts.len()
+        ))
+    })?;
+    answer_prompt(&server, &headers, body, Prompt::Raw(text), ToolChoice::Auto).await
+}
+
+async fn answer_prompt(
+    server: &Server,
+    headers: &HeaderMap,
+    body: Value,
+    prompt: Prompt,
+    tool_choice: ToolChoice,
+) -> Result<Response, ApiError> {
+    let fields: CommonFields = parse_object(&body)?;
+    let options = parse_object(&body)?;
+    drop(body);
+    if let Some(Integer(choice_count)) = fields.n.filter(|count| count.0 != 1) {
+        return Err(ApiError::bad_request(format!(
+            "n is {choice_count}, but only 1 is supported"
+        )));
+    }
+    let format = match fields.response_format {
+        None | Some(ResponseFormat::Text) => OutputFormat::Text,
+        Some(ResponseFormat::JsonObject) => OutputFormat::Json,
+        Some(ResponseFormat::JsonSchema { json_schema }) => json_schema
+            .schema
+            .map_or(OutputFormat::Json, OutputFormat::JsonSchema),
+    };
+    let model = server.find_model(fields.model.as_deref())?;
+    let includes_usage = fields
+        .stream_options
+        .and_then(|options| options.include_usage)
+        == Some(true);
+    let renderer = Renderer::new(
+        &model.name,
+        matches!(prompt, Prompt::Chat { .. }),
+        includes_usage,
+    );
+    let answer = server.start_answer(
+        &model,
+        headers,
+        Generation {
+            prompt,
+            options,
+            format,
+            tool_choice,
+        },
+    )?;
+    Ok(match fields.stream {
+        Some(true) => stream_answer(answer, renderer),
+        _ => Json(renderer.render_response(answer.collect().await?)).into_response(),
+    })
+}
+
+struct Renderer {
+    id: String,
+    created_unix_s: i64,
+    model_name: String,
+    is_chat: bool,
+    includes_usage: bool,
+    tool_call_count: usize,
+}
+
+impl Renderer {
+    fn new(model_name: &str, is_chat: bool, includes_usage: bool) -> Self {
+        Self {
+            id: create_id(if is_chat { "chatcmpl-" } else { "cmpl-" }),
+            created_unix_s: jiff::Timestamp::now().as_second(),
+            model_name: model_name.to_owned(),
+            is_chat,
+            includes_usage,
+            tool_call_count: 0,
+        }
+    }
+
+    fn render_response(mut self, answer: CompleteAnswer) -> Value {
+        self.tool_call_count = answer.tool_calls.len();
+        let mut choice = json!({"index": 0, "logprobs": null, "finish_reason": self.get_finish_reason(&answer.summary)});
+        if !self.is_chat {
+            choice["text"] = answer.text.into();
+        } else if answer.tool_calls.is_empty() {
+            choice["message"] = json!({"role": "assistant", "content": answer.text});
+        } else {
+            let tool_calls: Vec<Value> = answer.tool_calls.iter().map(render_tool_call).collect();
+            let content = Some(answer.text).filter(|text| !text.is_empty());
+            choice["message"] =
+                json!({"role": "assistant", "content": content, "tool_calls": tool_calls});
+        }
+        add_usage(
+            self.create_envelope("chat.completion", vec![choice]),
+            &answer.summary,
+        )
+    }
+
+    fn create_envelope(&self, chat_object: &str, choices: Vec<Value>) -> Value {
+        let object = if self.is_chat {
+            chat_object
+        } else {
+            "text_completion"
+        };
+        json!({"id": self.id, "object": object, "created": self.created_unix_s, "model": self.model_name, "choices": choices})
+    }
+
+    fn render_delta(&self, delta: Value, finish_reason: Option<&str>) -> String {
+        let mut choice = json!({"index": 0, "logprobs": null, "finish_reason": finish_reason});
+        if self.is_chat {
+            choice["delta"] = delta;
+        } else {
+            choice["text"] = delta["content"].as_str().unwrap_or_default().into();
+        }
+        encode_server_event(&self.create_envelope("chat.completion.chunk", vec![choice]))
+    }
+
+    fn get_finish_reason(&self, summary: &AnswerSummary) -> &'static str {
+        match summary.finish_reason {
+            FinishReason::Length => "length",
+            FinishReason::Stop if self.tool_call_count > 0 => "tool_calls",
+            FinishReason::Stop => "stop",
+        }
+    }
+}
+
+impl StreamFormat for Renderer {
+    const CONTENT_TYPE: &'static str = "text/event-stream; charset=utf-8";
+
+    fn render_start(&self) -> String {
+        self.render_delta(json!({"role": "assistant", "content": ""}), None)
+    }
+
+    fn render_keep_alive(&self) -> String {
+        ": keep-alive\n\n".to_owned()
+    }
+
+    fn render_event(&mut self, event: AnswerEvent) -> String {
+        match event {
+            AnswerEvent::Text(text) => self.render_delta(json!({"content": text}), None),
+            AnswerEvent::ToolCall(call) => {
+                let mut call = render_tool_call(&call);
+                call["index"] = self.tool_call_count.into();
+                self.tool_call_count += 1;
+                self.render_delta(json!({"tool_calls": [call]}), None)
+            }
+            AnswerEvent::Finished(summary) => {
+                let mut chunk =
+                    self.render_delta(json!({}), Some(self.get_finish_reason(&summary)));
+                if self.includes_usage {
+                    let envelope = self.create_envelope("chat.completion.chunk", Vec::new());
+                    chunk += &encode_server_event(&add_usage(envelope, &summary));
+                }
+                chunk + "data: [DONE]\n\n"
+            }
+        }
+    }
+
+    fn render_error(&self, error: &ApiError) -> String {
+        encode_server_event(&error.to_openai_json())
+    }
+}
+
+fn add_usage(mut envelope: Value, summary: &AnswerSummary) -> Value {
+    let prompt_tokens = summary.sources.count_prompt_tokens();
+    envelope["usage"] = json!({
+        "prompt_tokens": prompt_tokens,
+        "completion_tokens": summary.completion_tokens,
+        "total_tokens": prompt_tokens + summary.completion_tokens,
+        "prompt_tokens_details": {"cached_tokens": summary.sources.count_cached_tokens()},
+    });
+    envelope["kvmesh"] = json!(summary.sources);
+    envelope
+}
+
+fn render_tool_call(call: &ToolCall) -> Value {
+    let function = json!({"name": call.name, "arguments": call.arguments.to_string()});
+    json!({"id": create_id("call_"), "type": "function", "function": function})
+}
+
+fn encode_server_event(value: &Value) -> String {
+    format!("data: {}\n", encode_json_line(value))
+}
+
+fn create_id(prefix: &str) -> String {
+    format!("{prefix}{}", hex::encode(rand::random::<[u8; 12]>()))
+}

@@ -1,0 +1,84 @@
+//! The command line.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use clap::{Args, Parser, Subcommand};
+
+use crate::config::{Config, DEFAULT_CONFIG_PATH};
+use crate::serve::{Customization, ServeOptions, run_server};
+
+/// File I/O is the only blocking work, and an SD card gains nothing from more parallelism.
+const MAX_BLOCKING_THREAD_COUNT: usize = 4;
+
+/// Serves a language model, and shares the state of common prompts with neighboring boxes.
+#[derive(Parser)]
+#[command(name = "kvmesh", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run this box until SIGINT or SIGTERM
+    Serve(ServeOptions),
+}
+
+/// Selects the box that a command applies to.
+#[derive(Args, Clone, Debug)]
+pub struct ConfigOptions {
+    /// The configuration file [default: /etc/kvmesh/kvmesh.toml, if it exists]
+    #[arg(long, env = "KVMESH_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Where the box keeps its identity and its cache [default: ~/.local/share/kvmesh]
+    #[arg(long, env = "KVMESH_DATA_DIRECTORY", value_name = "DIRECTORY")]
+    pub data_directory: Option<PathBuf>,
+}
+
+impl ConfigOptions {
+    pub fn load_config(&self) -> anyhow::Result<Config> {
+        let default_path = Some(Path::new(DEFAULT_CONFIG_PATH)).filter(|path| path.exists());
+        let mut config = match self.config.as_deref().or(default_path) {
+            Some(path) => Config::load(path)?,
+            None => Config::default(),
+        };
+        if let Some(data_directory) = &self.data_directory {
+            config.data_directory.clone_from(data_directory);
+        }
+        Ok(config)
+    }
+}
+
+/// Runs the command that the process's arguments name.
+pub fn run_main(customization: Customization) -> ExitCode {
+    run_main_from(std::env::args_os(), customization)
+}
+
+/// Like [`run_main`]. The first of `arguments` is the program's name.
+pub fn run_main_from(
+    arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
+    customization: Customization,
+) -> ExitCode {
+    let command = CommandLine::parse_from(arguments).command;
+    let result = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .build()
+        .map_err(anyhow::Error::from)
+        .and_then(|runtime| runtime.block_on(run_command(command, customization)));
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+async fn run_command(command: Command, customization: Customization) -> anyhow::Result<()> {
+    match command {
+        Command::Serve(options) => run_server(options, customization).await,
+    }
+}

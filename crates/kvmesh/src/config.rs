@@ -1,0 +1,303 @@
+//! The configuration file. Every key is optional, and an unknown key is an error.
+
+use std::io::Read;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use kvmesh_node::Policy;
+use serde::{Deserialize, Serialize};
+
+/// Read if it exists and no other file is named.
+pub const DEFAULT_CONFIG_PATH: &str = "/etc/kvmesh/kvmesh.toml";
+pub const DEFAULT_HTTP_PORT: u16 = 11435;
+pub const DEFAULT_MESH_PORT: u16 = 11436;
+const MAX_CONFIG_BYTES: u64 = 1 << 20;
+const MIN_API_KEY_BYTES: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    pub data_directory: PathBuf,
+    pub model: ModelConfig,
+    pub cache: CacheConfig,
+    pub http: HttpConfig,
+    pub mesh: MeshSettings,
+    pub lab: LabConfig,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ModelConfig {
+    /// A GGUF file.
+    pub path: Option<PathBuf>,
+    /// The name that clients use. It lets a box change its file without breaking clients.
+    pub name: Option<String>,
+    pub context_tokens: usize,
+    /// The default is the number of CPUs, at most 4.
+    pub thread_count: Option<usize>,
+    /// Applies to requests without a temperature. 0 is greedy decoding.
+    pub default_temperature: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CacheConfig {
+    pub budget_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HttpConfig {
+    /// Port 0 selects a free port, preferring that of the previous start.
+    pub listen_address: SocketAddr,
+    /// Required unless `listen_address` is a loopback address.
+    pub api_key: Option<String>,
+    /// Web origins, such as `https://chat.example`, whose pages may call the API.
+    pub allowed_origins: Vec<String>,
+    /// Names accepted in the `Host` header besides `localhost` and IP addresses.
+    pub allowed_hosts: Vec<String>,
+    /// Requests that may wait behind the running one.
+    pub queue_capacity: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MeshSettings {
+    /// A UDP address. A box that is not enrolled does not listen on it.
+    pub listen_address: SocketAddr,
+    pub join_addresses: Vec<SocketAddr>,
+    /// With `false`, the box neither fetches nor serves state. It still receives published templates.
+    pub sharing: bool,
+    pub neighbor_count: usize,
+}
+
+/// Settings for experiments. A box needs none of them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LabConfig {
+    /// Slows the prefill of a real model to this rate.
+    pub throttle_tokens_per_s: Option<f64>,
+    /// Sends every packet through the mesh emulator at this port.
+    pub relay_port: Option<u16>,
+    pub trace_file: Option<PathBuf>,
+    pub policy: Option<Policy>,
+    /// Selects the stand-in engine instead of `model.path`.
+    pub stand_in: Option<StandInSettings>,
+}
+
+/// An absent value is that of the stand-in's calibration.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StandInSettings {
+    pub model_version: Option<u32>,
+    pub tokenizer_version: Option<u32>,
+    /// 0 means no delay.
+    pub prefill_tokens_per_s: Option<f64>,
+    /// Per generated token.
+    pub decode_time_s: Option<f64>,
+    pub is_compact: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            data_directory: get_default_data_directory(),
+            model: ModelConfig::default(),
+            cache: CacheConfig::default(),
+            http: HttpConfig::default(),
+            mesh: MeshSettings::default(),
+            lab: LabConfig::default(),
+        }
+    }
+}
+
+impl Default for ModelConfig {
+    fn default() -> Self {
+        Self {
+            path: None,
+            name: None,
+            context_tokens: 4096,
+            thread_count: None,
+            default_temperature: 0.0,
+        }
+    }
+}
+
+impl Default for CacheConfig {
+    fn default() -> Self {
+        Self {
+            budget_bytes: 1_000_000_000,
+        }
+    }
+}
+
+impl Default for HttpConfig {
+    fn default() -> Self {
+        Self {
+            listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_HTTP_PORT).into(),
+            api_key: None,
+            allowed_origins: Vec::new(),
+            allowed_hosts: Vec::new(),
+            queue_capacity: 16,
+        }
+    }
+}
+
+impl Default for MeshSettings {
+    fn default() -> Self {
+        Self {
+            listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_MESH_PORT).into(),
+            join_addresses: Vec::new(),
+            sharing: true,
+            neighbor_count: 24,
+        }
+    }
+}
+
+impl Config {
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = read_text_file(path, MAX_CONFIG_BYTES)?;
+        toml::from_str(&text)
+            .with_context(|| format!("invalid configuration file {}", path.display()))
+    }
+
+    pub fn to_toml(&self) -> anyhow::Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+
+    /// Checks the values that a type alone does not constrain.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let listen_address = self.http.listen_address;
+        match &self.http.api_key {
+            Some(api_key) => ensure!(
+                api_key.len() >= MIN_API_KEY_BYTES
+                    && api_key.bytes().all(|byte| byte.is_ascii_graphic()),
+                "http.api_key must be at least {MIN_API_KEY_BYTES} ASCII characters without spaces"
+            ),
+            None => ensure!(
+                listen_address.ip().is_loopback(),
+                "http.listen_address {listen_address} is not a loopback address, so http.api_key must be set"
+            ),
+        }
+        let stand_in = self.lab.stand_in.clone().unwrap_or_default();
+        for (key, value, range) in [
+            (
+                "model.context_tokens",
+                Some(self.model.context_tokens as f64),
+                256.0..=1_048_576.0,
+            ),
+            (
+                "model.thread_count",
+                self.model.thread_count.map(|count| count as f64),
+                1.0..=512.0,
+            ),
+            (
+                "model.default_temperature",
+                Some(self.model.default_temperature.into()),
+                0.0..=2.0,
+            ),
+            (
+                "http.queue_capacity",
+                Some(self.http.queue_capacity as f64),
+                1.0..=4096.0,
+            ),
+            (
+                "mesh.neighbor_count",
+                Some(self.mesh.neighbor_count as f64),
+                1.0..=1000.0,
+            ),
+            (
+                "lab.throttle_tokens_per_s",
+                self.lab.throttle_tokens_per_s,
+                0.01..=1e12,
+            ),
+            (
+                "lab.stand_in.prefill_tokens_per_s",
+                stand_in.prefill_tokens_per_s.filter(|rate| *rate != 0.0),
+                0.01..=1e12,
+            ),
+            (
+                "lab.stand_in.decode_time_s",
+                stand_in.decode_time_s,
+                0.0..=3600.0,
+            ),
+        ] {
+            if let Some(value) = value {
+                ensure!(
+                    range.contains(&value),
+                    "{key} is {value}, but must be from {} to {}",
+                    range.start(),
+                    range.end()
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads a UTF-8 file of at most `max_bytes`.
+pub fn read_text_file(path: &Path, max_bytes: u64) -> anyhow::Result<String> {
+    let mut bytes = Vec::new();
+    std::fs::File::open(path)
+        .and_then(|file| file.take(max_bytes + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(
+        bytes.len() as u64 <= max_bytes,
+        "{} exceeds the limit of {max_bytes} bytes",
+        path.display()
+    );
+    String::from_utf8(bytes).with_context(|| format!("{} is not UTF-8 text", path.display()))
+}
+
+fn get_default_data_directory() -> PathBuf {
+    let get_path = |name| {
+        std::env::var_os(name)
+            .filter(|value| !value.is_empty())
+            .map(PathBuf::from)
+    };
+    get_path("XDG_DATA_HOME")
+        .or_else(|| get_path("HOME").map(|home| home.join(".local/share")))
+        .unwrap_or_else(|| PathBuf::from("/var/lib"))
+        .join("kvmesh")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn serialized_config_loads_unchanged() {
+        let mut config = Config::default();
+        config.lab.policy = Some(Policy::TEXTBOOK);
+        config.lab.stand_in = Some(StandInSettings::default());
+        assert_eq!(
+            toml::from_str::<Config>(&config.to_toml().unwrap()).unwrap(),
+            config
+        );
+        config.validate().unwrap();
+    }
+
+    #[test]
+    fn unknown_key_is_named() {
+        let error = toml::from_str::<Config>("[mesh]\nshareing = false").unwrap_err();
+        assert!(error.to_string().contains("unknown field `shareing`"));
+    }
+
+    #[test]
+    fn non_loopback_address_requires_api_key() {
+        let mut config = Config::default();
+        config.http.listen_address = (Ipv4Addr::UNSPECIFIED, 0).into();
+        assert!(
+            config
+                .validate()
+                .unwrap_err()
+                .to_string()
+                .contains("http.api_key")
+        );
+        config.http.api_key = Some("short".into());
+        assert!(config.validate().is_err());
+        config.http.api_key = Some("0123456789abcdef".into());
+        config.validate().unwrap();
+    }
+}

@@ -1,0 +1,90 @@
+//! The lock on a data directory, and the file through which local commands find its server.
+
+use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::{Context, bail};
+use serde::{Deserialize, Serialize};
+
+use crate::config::read_text_file;
+
+const LOCK_FILE_NAME: &str = "lock";
+const ENDPOINT_FILE_NAME: &str = "endpoint.json";
+const MAX_ENDPOINT_BYTES: u64 = 4096;
+
+/// Excludes other processes from the data directory until it is dropped or the process ends.
+pub struct DirectoryLock {
+    _file: File,
+}
+
+impl DirectoryLock {
+    /// Creates `data_directory`, accessible to its owner alone, if needed.
+    pub fn acquire(data_directory: &Path) -> anyhow::Result<Self> {
+        let file = DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(data_directory)
+            .and_then(|()| {
+                let path = data_directory.join(LOCK_FILE_NAME);
+                // A read-only descriptor suffices for the lock, and works on read-only flash.
+                File::open(&path).or_else(|_| create_private_file(&path))
+            })
+            .with_context(|| {
+                format!(
+                    "cannot open the data directory {}",
+                    data_directory.display()
+                )
+            })?;
+        match file.try_lock() {
+            Ok(()) => Ok(Self { _file: file }),
+            Err(TryLockError::WouldBlock) => bail!(
+                "another kvmesh process is using the data directory {}; stop it first",
+                data_directory.display()
+            ),
+            Err(TryLockError::Error(error)) => Err(error).with_context(|| {
+                format!(
+                    "cannot lock the data directory {}",
+                    data_directory.display()
+                )
+            }),
+        }
+    }
+}
+
+/// Describes the latest server of a data directory. The file outlives the server.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub url: String,
+    pub address: SocketAddr,
+    pub pid: u32,
+    /// Proves that a client can read the data directory. It changes at every start.
+    pub owner_token: String,
+}
+
+impl Endpoint {
+    pub fn load(data_directory: &Path) -> anyhow::Result<Self> {
+        let path = data_directory.join(ENDPOINT_FILE_NAME);
+        serde_json::from_str(&read_text_file(&path, MAX_ENDPOINT_BYTES)?)
+            .with_context(|| format!("{} is malformed", path.display()))
+    }
+
+    /// Replaces the file atomically. It needs no fsync, because every start rewrites it.
+    pub(crate) fn save(&self, data_directory: &Path) -> std::io::Result<()> {
+        let path = data_directory.join(ENDPOINT_FILE_NAME);
+        let temporary_path = path.with_extension("tmp");
+        create_private_file(&temporary_path)?.write_all(&serde_json::to_vec(self)?)?;
+        std::fs::rename(temporary_path, path)
+    }
+}
+
+fn create_private_file(path: &Path) -> std::io::Result<File> {
+    OpenOptions::new()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(0o600)
+        .open(path)
+}

@@ -1,0 +1,269 @@
+//! `kvmesh serve`: starts the node and its HTTP server, and stops them on a signal.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use axum::serve::ListenerExt;
+use clap::Args;
+use kvmesh_core::identity::KeyPair;
+use kvmesh_engine::Model;
+use kvmesh_engine::stand_in::{self, StandInConfig};
+use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig};
+use kvmesh_net::neighbors::NeighborConfig;
+use kvmesh_node::{Node, NodeConfig, Policy};
+use kvmesh_platform::os::{OsConfig, OsDisk, create_platform};
+use kvmesh_platform::{Disk, Platform, commit_file};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::api;
+use crate::cli::ConfigOptions;
+use crate::config::{Config, StandInSettings};
+use crate::data_directory::{DirectoryLock, Endpoint};
+
+/// The key of a box that is not enrolled. It salts the keys of private blocks.
+const LOCAL_KEY_PATH: &str = "state/local-key.v1";
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub type ConfigureHook = Box<dyn FnOnce(&mut NodeConfig, &Platform, Option<&Mesh>)>;
+pub type StartHook = Box<dyn FnOnce(&Node, &Platform)>;
+
+/// Lets another program, such as the lab, run `serve` with its own additions.
+#[derive(Default)]
+pub struct Customization {
+    /// Called after the mesh has started and before the node starts.
+    pub configure_node: Option<ConfigureHook>,
+    /// Called after the node has started and before it accepts requests.
+    pub on_start: Option<StartHook>,
+}
+
+/// Each option overrides the configuration file.
+#[derive(Args)]
+pub struct ServeOptions {
+    #[command(flatten)]
+    config_options: ConfigOptions,
+    /// The model, a GGUF file
+    #[arg(long, value_name = "FILE")]
+    model: Option<PathBuf>,
+    /// Use the stand-in engine of the lab, whose answers are meaningless
+    #[arg(long, conflicts_with = "model")]
+    stand_in: bool,
+    /// The address of the HTTP API [default: 127.0.0.1:11435]
+    #[arg(long, value_name = "IP:PORT")]
+    http_address: Option<SocketAddr>,
+    /// The UDP address for other boxes [default: 0.0.0.0:11436]
+    #[arg(long, value_name = "IP:PORT")]
+    mesh_address: Option<SocketAddr>,
+    /// The UDP address of any enrolled box; may be repeated
+    #[arg(long, value_name = "IP:PORT")]
+    join_address: Vec<SocketAddr>,
+    /// The least severe messages to log: error, warn, info, debug or trace
+    #[arg(long, env = "KVMESH_LOG", value_name = "LEVEL", default_value = "info")]
+    log_level: tracing::Level,
+}
+
+impl ServeOptions {
+    fn into_config(self) -> anyhow::Result<Config> {
+        let mut config = self.config_options.load_config()?;
+        if self.model.is_some() {
+            config.model.path = self.model;
+            config.lab.stand_in = None;
+        }
+        if self.stand_in {
+            config.lab.stand_in.get_or_insert_default();
+        }
+        config.http.listen_address = self.http_address.unwrap_or(config.http.listen_address);
+        config.mesh.listen_address = self.mesh_address.unwrap_or(config.mesh.listen_address);
+        config.mesh.join_addresses.extend(self.join_address);
+        config.validate()?;
+        Ok(config)
+    }
+}
+
+pub async fn run_server(options: ServeOptions, customization: Customization) -> anyhow::Result<()> {
+    // The embedding program may have installed a subscriber already.
+    let _ = tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_max_level(options.log_level)
+        .try_init();
+    let config = options.into_config()?;
+    let _lock = DirectoryLock::acquire(&config.data_directory)?;
+    let model = load_model(&config)?;
+    let listener = bind_http_listener(&config).await?;
+    let mut terminate_signal = signal(SignalKind::terminate())?;
+    let mut interrupt_signal = signal(SignalKind::interrupt())?;
+    let (node, platform) = start_node(&config, model, customization).await?;
+
+    let endpoint = create_endpoint(listener.local_addr()?);
+    let router = api::create_router(
+        node.clone(),
+        platform,
+        &config,
+        endpoint.owner_token.clone(),
+    )
+    .await;
+    if let Err(error) = endpoint.save(&config.data_directory) {
+        tracing::warn!(
+            "cannot write the endpoint file, so local commands will not find this server: {error}"
+        );
+    }
+    tracing::info!("serving {} at {}", node.model_info().name, endpoint.url);
+    // Without TCP_NODELAY, the first token can wait 40 ms for the ACK of the response header.
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    tokio::select! {
+        biased;
+        _ = terminate_signal.recv() => {}
+        _ = interrupt_signal.recv() => {}
+        result = axum::serve(listener, router).into_future() => result?,
+    }
+    tokio::time::timeout(FLUSH_TIMEOUT, node.flush())
+        .await
+        .with_context(|| format!("the node's state was not written within {FLUSH_TIMEOUT:?}"))
+}
+
+async fn start_node(
+    config: &Config,
+    model: Model,
+    customization: Customization,
+) -> anyhow::Result<(Node, Platform)> {
+    let credentials = Credentials::load(&OsDisk::new(config.data_directory.clone()))
+        .await
+        .with_context(|| {
+            format!(
+                "cannot load the identity in {}",
+                config.data_directory.display()
+            )
+        })?;
+    let listen_address = match credentials {
+        Some(_) => config.mesh.listen_address,
+        None => (Ipv4Addr::LOCALHOST, 0).into(),
+    };
+    let platform = create_platform(OsConfig {
+        data_directory: config.data_directory.clone(),
+        listen_address,
+        relay_port: config.lab.relay_port,
+        trace_file: config.lab.trace_file.clone(),
+    })
+    .with_context(|| format!("cannot start with mesh.listen_address {listen_address}"))?;
+
+    let (key_pair, mesh) = match credentials {
+        Some(credentials) => {
+            let key_pair = credentials.key_pair.clone();
+            let mesh_config = MeshConfig {
+                credentials,
+                join_addresses: config.mesh.join_addresses.clone(),
+                fingerprint: model.info.fingerprint,
+            };
+            (key_pair, Some(Mesh::start(&platform, mesh_config).await?))
+        }
+        None => {
+            tracing::info!(
+                "this box is not enrolled, so it uses only its own cache; see `kvmesh join --help`"
+            );
+            (load_local_key(&*platform.disk).await, None)
+        }
+    };
+    let mut node_config = NodeConfig {
+        key_pair,
+        policy: if config.mesh.sharing {
+            config.lab.policy.unwrap_or(Policy::DEFAULT)
+        } else {
+            Policy::LOCAL_PRECOMPUTE
+        },
+        cache_budget_bytes: config.cache.budget_bytes,
+        queue_capacity: config.http.queue_capacity,
+        neighbors: NeighborConfig {
+            neighbor_count: config.mesh.neighbor_count,
+            fixed_neighbors: None,
+        },
+        locator: None,
+    };
+    if let Some(configure_node) = customization.configure_node {
+        configure_node(&mut node_config, &platform, mesh.as_ref());
+    }
+    let node = Node::start(&platform, node_config, model, mesh).await;
+    if let Some(on_start) = customization.on_start {
+        on_start(&node, &platform);
+    }
+    Ok((node, platform))
+}
+
+fn load_model(config: &Config) -> anyhow::Result<Model> {
+    let mut model = match (&config.lab.stand_in, &config.model.path) {
+        (Some(settings), _) => stand_in::load_model(create_stand_in_config(settings)),
+        (None, Some(model_path)) => bail!("this build cannot load {}", model_path.display()),
+        (None, None) => bail!(
+            "no model is configured; pass --model FILE.gguf, or set model.path in the configuration file"
+        ),
+    };
+    if let Some(name) = &config.model.name {
+        model.info.name.clone_from(name);
+    }
+    Ok(match config.lab.throttle_tokens_per_s {
+        Some(tokens_per_s) => kvmesh_engine::throttle_model(model, tokens_per_s),
+        None => model,
+    })
+}
+
+fn create_stand_in_config(settings: &StandInSettings) -> StandInConfig {
+    let calibration = StandInConfig::default();
+    StandInConfig {
+        model_version: settings.model_version.unwrap_or(calibration.model_version),
+        tokenizer_version: settings
+            .tokenizer_version
+            .unwrap_or(calibration.tokenizer_version),
+        prefill_tokens_per_s: settings
+            .prefill_tokens_per_s
+            .or(calibration.prefill_tokens_per_s)
+            .filter(|rate| *rate > 0.0),
+        decode_time: settings
+            .decode_time_s
+            .map_or(calibration.decode_time, Duration::from_secs_f64),
+        is_compact: settings.is_compact,
+    }
+}
+
+/// Losing this key only costs the private cache, so a disk error is not fatal.
+async fn load_local_key(disk: &dyn Disk) -> KeyPair {
+    if let Ok(bytes) = disk.read(LOCAL_KEY_PATH).await
+        && let Ok(seed) = bytes[..].try_into()
+    {
+        return KeyPair::from_seed(seed);
+    }
+    let seed: [u8; 32] = rand::random();
+    if let Err(error) = commit_file(disk, LOCAL_KEY_PATH, vec![seed.to_vec().into()]).await {
+        tracing::warn!(
+            "cannot save {LOCAL_KEY_PATH}, so the private cache will not survive a restart: {error}"
+        );
+    }
+    KeyPair::from_seed(seed)
+}
+
+async fn bind_http_listener(config: &Config) -> anyhow::Result<TcpListener> {
+    let address = config.http.listen_address;
+    if address.port() == 0
+        && let Ok(previous) = Endpoint::load(&config.data_directory)
+        && let Ok(listener) = TcpListener::bind((address.ip(), previous.address.port())).await
+    {
+        return Ok(listener);
+    }
+    TcpListener::bind(address)
+        .await
+        .with_context(|| format!("cannot listen on http.listen_address {address}"))
+}
+
+fn create_endpoint(mut address: SocketAddr) -> Endpoint {
+    match address.ip() {
+        IpAddr::V4(ip) if ip.is_unspecified() => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(ip) if ip.is_unspecified() => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    Endpoint {
+        url: format!("http://{address}"),
+        address,
+        pid: std::process::id(),
+        owner_token: hex::encode(rand::random::<[u8; 32]>()),
+    }
+}
