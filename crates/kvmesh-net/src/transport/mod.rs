@@ -1,14 +1,41 @@
 //! Mutually authenticated, encrypted datagrams (Noise) and streams (QUIC) on one UDP socket.
-#![allow(unused_variables, clippy::todo)] // INTERFACE STUB
 
+mod datagrams;
+mod endpoint;
+mod identify;
+mod noise;
+mod packet;
+mod pool;
+mod quic_config;
+mod quic_runtime;
+mod replay;
+mod requests;
+mod sessions;
+mod stream;
+mod tls;
+
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::{KeyPair, NodeId};
-use kvmesh_platform::Platform;
+use kvmesh_platform::{MAX_UDP_PAYLOAD_BYTES, Platform};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
+
+use datagrams::DatagramLayer;
+pub use datagrams::{Datagram, Responder};
+use endpoint::QuicEndpoint;
+use identify::Identifier;
+use packet::{PacketKind, PacketSocket};
+pub use packet::{Traffic, TrafficClass, TrafficCounters, classify_packet};
+pub use stream::{Stream, StreamReader, StreamWriter};
+
+pub const MAX_CREDENTIAL_BYTES: usize = 400;
+const STREAM_QUEUE_CAPACITY: usize = 256;
+const SOCKET_ERROR_DELAY: Duration = Duration::from_millis(10);
 
 /// The largest payload of a datagram, a request or a response.
 pub const MAX_DATAGRAM_BYTES: usize = 1380;
@@ -30,21 +57,43 @@ pub enum Service {
     Extension = 8,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TrafficClass {
-    Control,
-    /// A block transfer, with its handshakes and ACKs.
-    Block,
+const SERVICE_COUNT: usize = Service::Extension as usize + 1;
+
+/// One bounded queue per service. It buffers from the start, before the service takes its receiver.
+struct ServiceQueues<Item> {
+    senders: Vec<mpsc::Sender<Item>>,
+    receivers: Mutex<Vec<Option<mpsc::Receiver<Item>>>>,
 }
 
-/// Classifies a UDP payload by its cleartext first byte.
-pub fn classify_packet(payload: &[u8]) -> TrafficClass {
-    todo!()
+impl<Item> ServiceQueues<Item> {
+    fn new(capacity: usize) -> Self {
+        let (senders, receivers) = (0..SERVICE_COUNT)
+            .map(|_| mpsc::channel(capacity))
+            .map(|(sender, receiver)| (sender, Some(receiver)))
+            .unzip();
+        Self {
+            senders,
+            receivers: Mutex::new(receivers),
+        }
+    }
+
+    /// Drops `item` if `service_code` is unknown or its queue is full.
+    fn try_push(&self, service_code: u8, item: Item) {
+        if let Some(sender) = self.senders.get(usize::from(service_code)) {
+            let _ = sender.try_send(item);
+        }
+    }
+
+    fn take_receiver(&self, service: Service) -> mpsc::Receiver<Item> {
+        let receiver = self.receivers.lock()[service as usize].take();
+        receiver.unwrap_or_else(|| panic!("the receiver of {service:?} was taken twice"))
+    }
 }
 
-/// Decides who is a member and where members are.
+/// Decides who is a member and where members are. Its methods must not call the [`Transport`],
+/// and their locks must not be held during calls to it.
 pub trait PeerDirectory: Send + Sync {
-    /// This box's proof of membership, at most 400 bytes, for peers that do not know it yet.
+    /// This box's proof of membership, at most [`MAX_CREDENTIAL_BYTES`], for peers that do not know it.
     fn get_credential(&self) -> Bytes;
 
     /// Whether `peer` is a member, by the member list or by `credential` (which may be empty).
@@ -62,56 +111,16 @@ pub enum TransportError {
     Failed { peer: NodeId, cause: String },
 }
 
-pub struct Datagram {
-    pub peer: NodeId,
-    pub payload: Bytes,
-    /// Set if the peer used [`Transport::call`].
-    pub responder: Option<Responder>,
-}
-
-/// Answers one request. Dropping it sends nothing.
-pub struct Responder {}
-
-impl Responder {
-    pub fn respond(self, payload: &[u8]) {
-        todo!()
-    }
-}
-
-/// A bidirectional stream. Dropping it before `finish` returns resets it in both directions, and
-/// the peer stops sending at once.
-pub struct Stream {}
-
-impl Stream {
-    pub fn peer(&self) -> NodeId {
-        todo!()
-    }
-
-    /// Sends one length-prefixed frame. Waits while the send buffer (about 64 KB) is full, so that
-    /// a sender can change what it sends next.
-    pub async fn write_frame(&mut self, frame: Bytes) -> Result<(), TransportError> {
-        todo!()
-    }
-
-    /// Returns the next frame, or `None` at the end. Fails on a frame above `max_bytes` before
-    /// allocating it, and after `stall_timeout` without stream data arriving in any order, with
-    /// stall probes meanwhile. Cancel-safe.
-    pub async fn read_frame(
-        &mut self,
-        max_bytes: usize,
-        stall_timeout: Duration,
-    ) -> Result<Option<Bytes>, TransportError> {
-        todo!()
-    }
-
-    /// Ends the sending direction, and waits until the peer has everything or gave up.
-    pub async fn finish(&mut self) -> Result<(), TransportError> {
-        todo!()
-    }
-}
-
 #[derive(Clone)]
-pub struct Transport {}
+pub struct Transport {
+    socket: Arc<PacketSocket>,
+    directory: Arc<dyn PeerDirectory>,
+    identifier: Arc<Identifier>,
+    datagrams: Arc<DatagramLayer>,
+    control_endpoint: Arc<QuicEndpoint>,
+    block_endpoint: Arc<QuicEndpoint>,
+    stream_queues: Arc<ServiceQueues<Stream>>,
+}
 
 impl Transport {
     pub fn start(
@@ -119,12 +128,50 @@ impl Transport {
         key_pair: &KeyPair,
         directory: Arc<dyn PeerDirectory>,
     ) -> Self {
-        todo!()
+        let socket = Arc::new(PacketSocket {
+            socket: platform.socket.clone(),
+            traffic: Mutex::default(),
+        });
+        let tls =
+            tls::create_tls_configs(key_pair).expect("rustls supports Ed25519 keys and TLS 1.3");
+        let stream_queues = Arc::new(ServiceQueues::new(STREAM_QUEUE_CAPACITY));
+        let [control_endpoint, block_endpoint] =
+            [TrafficClass::Control, TrafficClass::Block].map(|class| {
+                QuicEndpoint::start(
+                    class,
+                    platform,
+                    key_pair,
+                    &tls,
+                    socket.clone(),
+                    directory.clone(),
+                    stream_queues.clone(),
+                )
+            });
+        let transport = Self {
+            identifier: Arc::new(Identifier::new(
+                key_pair.public_key(),
+                socket.clone(),
+                platform.fork_rng(),
+            )),
+            datagrams: Arc::new(DatagramLayer::new(
+                platform,
+                key_pair,
+                socket.clone(),
+                directory.clone(),
+            )),
+            socket,
+            directory,
+            control_endpoint,
+            block_endpoint,
+            stream_queues,
+        };
+        platform.spawn(transport.clone().receive_packets());
+        transport
     }
 
     /// Sends at most once, with a handshake if there is no session. Never blocks.
     pub fn send(&self, peer: NodeId, service: Service, payload: &[u8]) {
-        todo!()
+        self.datagrams.send(peer, service, payload);
     }
 
     /// Sends a request up to `attempt_count` times, evenly over `timeout`, until it is answered.
@@ -137,12 +184,14 @@ impl Transport {
         attempt_count: u32,
         timeout: Duration,
     ) -> Result<Bytes, TransportError> {
-        todo!()
+        self.datagrams
+            .call(peer, Some(service), payload, attempt_count, timeout)
+            .await
     }
 
     /// The datagrams and requests of `service`. Called once per service. The queue is bounded.
     pub fn receive_datagrams(&self, service: Service) -> mpsc::Receiver<Datagram> {
-        todo!()
+        self.datagrams.queues.take_receiver(service)
     }
 
     /// Connects on demand. The peer sees the stream once a frame is written.
@@ -152,21 +201,87 @@ impl Transport {
         service: Service,
         timeout: Duration,
     ) -> Result<Stream, TransportError> {
-        todo!()
+        let open = async {
+            let is_member = self.datagrams.sessions.lock().has_session(&peer)
+                || self.directory.authorize_peer(&peer, &[]);
+            if !is_member {
+                // A Noise handshake fetches and checks the peer's credential.
+                self.datagrams.call(peer, None, &[], 3, timeout).await?;
+            }
+            let fail = |cause| TransportError::Failed { peer, cause };
+            let address = self.datagrams.sessions.lock().get_address(&peer);
+            let address = address.ok_or_else(|| fail("no address is known".to_owned()))?;
+            let endpoint = if service == Service::Blocks {
+                &self.block_endpoint
+            } else {
+                &self.control_endpoint
+            };
+            endpoint
+                .open_stream(peer, address, service)
+                .await
+                .map_err(|error| fail(error.to_string()))
+        };
+        tokio::time::timeout(timeout, Box::pin(open))
+            .await
+            .unwrap_or_else(|_| {
+                self.datagrams.sessions.lock().reset_address(&peer);
+                Err(TransportError::Timeout { peer, timeout })
+            })
     }
 
     /// The streams that peers open for `service`. Called once per service. The queue is bounded.
     pub fn accept_streams(&self, service: Service) -> mpsc::Receiver<Stream> {
-        todo!()
+        self.stream_queues.take_receiver(service)
     }
 
     /// Asks the box at `address` for its ID, for joining. Later traffic authenticates the answer.
     pub async fn identify_peer(&self, address: SocketAddr, timeout: Duration) -> Option<NodeId> {
-        todo!()
+        let peer = self.identifier.identify_peer(address, timeout).await?;
+        self.datagrams
+            .sessions
+            .lock()
+            .suggest_address(peer, address);
+        Some(peer)
     }
 
     /// Drops all sessions and connections with `peer`, after a revocation.
     pub fn disconnect_peer(&self, peer: &NodeId) {
-        todo!()
+        self.datagrams.sessions.lock().remove_peer(peer);
+        self.control_endpoint.pool.remove_peer(peer);
+        self.block_endpoint.pool.remove_peer(peer);
+    }
+
+    pub fn get_traffic(&self) -> Traffic {
+        *self.socket.traffic.lock()
+    }
+
+    async fn receive_packets(self) {
+        loop {
+            match poll_fn(|context| self.socket.socket.poll_receive(context)).await {
+                Ok((source, payload)) => self.dispatch_packet(source, payload),
+                Err(error) => {
+                    tracing::debug!(%error, "receiving from the socket failed");
+                    tokio::time::sleep(SOCKET_ERROR_DELAY).await;
+                }
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    fn dispatch_packet(&self, source: SocketAddr, payload: Bytes) {
+        let Some(kind) = PacketKind::parse(&payload) else {
+            return;
+        };
+        if payload.len() > MAX_UDP_PAYLOAD_BYTES {
+            return;
+        }
+        self.socket.count_received(&payload);
+        match kind {
+            PacketKind::BlockQuic => self.block_endpoint.receive_packet(source, payload),
+            PacketKind::ControlQuic => self.control_endpoint.receive_packet(source, payload),
+            PacketKind::IdentifyRequest => self.identifier.receive_request(source, &payload[1..]),
+            PacketKind::IdentifyResponse => self.identifier.receive_response(&payload[1..]),
+            _ => self.datagrams.receive_packet(kind, source, &payload[1..]),
+        }
     }
 }

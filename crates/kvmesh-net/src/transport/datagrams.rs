@@ -1,0 +1,200 @@
+//! One-way messages, requests and responses on top of the Noise sessions.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_platform::{Platform, Spawner};
+use parking_lot::Mutex;
+use rand::RngExt;
+
+use super::packet::{PacketKind, PacketSocket, take_array};
+use super::requests::PendingRequests;
+use super::sessions::SessionTable;
+use super::{MAX_DATAGRAM_BYTES, PeerDirectory, Service, ServiceQueues, TransportError};
+
+const QUEUE_CAPACITY: usize = 1024;
+/// How long a handshake response waits for a reply to carry.
+const HANDSHAKE_RESPONSE_DELAY: Duration = Duration::from_millis(10);
+
+// A message begins with its type in the high nibble and its service in the low nibble. Requests and
+// responses continue with a request ID.
+const TYPE_MASK: u8 = 0xf0;
+const ONE_WAY: u8 = 0x00;
+const REQUEST: u8 = 0x10;
+const RESPONSE: u8 = 0x20;
+/// A request that the transport answers itself.
+const PING: u8 = 0x30;
+
+type RequestId = [u8; 4];
+
+pub struct Datagram {
+    pub peer: NodeId,
+    pub payload: Bytes,
+    /// Set if the peer used [`Transport::call`](super::Transport::call).
+    pub responder: Option<Responder>,
+}
+
+/// Answers one request. Dropping it sends nothing.
+pub struct Responder {
+    layer: Weak<DatagramLayer>,
+    peer: NodeId,
+    request_id: RequestId,
+}
+
+impl Responder {
+    pub fn respond(self, payload: &[u8]) {
+        if let Some(layer) = self.layer.upgrade() {
+            layer.send_payload(self.peer, RESPONSE, &self.request_id, payload);
+        }
+    }
+}
+
+pub(super) struct DatagramLayer {
+    local_id: NodeId,
+    spawner: Arc<dyn Spawner>,
+    pub sessions: Mutex<SessionTable>,
+    pub queues: ServiceQueues<Datagram>,
+    /// Starts at random, so that a response from before a restart matches no request.
+    next_request_id: Mutex<u32>,
+    requests: PendingRequests<(NodeId, RequestId), Bytes>,
+}
+
+impl DatagramLayer {
+    pub fn new(
+        platform: &Platform,
+        key_pair: &KeyPair,
+        socket: Arc<PacketSocket>,
+        directory: Arc<dyn PeerDirectory>,
+    ) -> Self {
+        let mut rng = platform.fork_rng();
+        Self {
+            local_id: key_pair.public_key(),
+            spawner: platform.spawner.clone(),
+            next_request_id: Mutex::new(rng.random()),
+            sessions: Mutex::new(SessionTable::new(key_pair, socket, directory, rng)),
+            queues: ServiceQueues::new(QUEUE_CAPACITY),
+            requests: PendingRequests::default(),
+        }
+    }
+
+    pub fn send(self: &Arc<Self>, peer: NodeId, service: Service, payload: &[u8]) {
+        self.send_payload(peer, ONE_WAY | service as u8, &[], payload);
+    }
+
+    fn send_payload(self: &Arc<Self>, peer: NodeId, header: u8, request_id: &[u8], payload: &[u8]) {
+        match encode_message(header, request_id, payload) {
+            Ok(message) => self.send_message(peer, message),
+            Err(cause) => tracing::error!(?peer, header, cause, "datagram dropped"),
+        }
+    }
+
+    fn send_message(self: &Arc<Self>, peer: NodeId, message: Bytes) {
+        if peer == self.local_id {
+            self.dispatch_message(peer, message);
+        } else {
+            self.sessions.lock().send_message(peer, message);
+        }
+    }
+
+    /// Calls `service`, or pings the peer's transport if it is `None`.
+    pub async fn call(
+        self: &Arc<Self>,
+        peer: NodeId,
+        service: Option<Service>,
+        payload: &[u8],
+        attempt_count: u32,
+        timeout: Duration,
+    ) -> Result<Bytes, TransportError> {
+        let request_id = {
+            let mut next_request_id = self.next_request_id.lock();
+            *next_request_id = next_request_id.wrapping_add(1);
+            next_request_id.to_le_bytes()
+        };
+        let header = service.map_or(PING, |service| REQUEST | service as u8);
+        let message = encode_message(header, &request_id, payload)
+            .map_err(|cause| TransportError::Failed { peer, cause })?;
+        let send_request = || self.send_message(peer, message.clone());
+        let response =
+            self.requests
+                .run_request((peer, request_id), attempt_count, timeout, send_request);
+        response.await.ok_or_else(|| {
+            self.sessions.lock().reset_address(&peer);
+            TransportError::Timeout { peer, timeout }
+        })
+    }
+
+    pub fn receive_packet(self: &Arc<Self>, kind: PacketKind, source: SocketAddr, body: &[u8]) {
+        let received = {
+            let mut sessions = self.sessions.lock();
+            match kind {
+                PacketKind::Data => sessions.receive_data(source, body),
+                PacketKind::Initiation => sessions.receive_initiation(source, body),
+                PacketKind::HandshakeResponse => sessions.receive_handshake_response(source, body),
+                PacketKind::UnknownSession => sessions.receive_unknown_session(body),
+                _ => None,
+            }
+        };
+        let Some(received) = received else { return };
+        let peer = received.peer;
+        if received.is_response_deferred {
+            let layer = self.clone();
+            self.spawner.spawn(Box::pin(async move {
+                tokio::time::sleep(HANDSHAKE_RESPONSE_DELAY).await;
+                layer.sessions.lock().respond_to_handshake(peer);
+            }));
+        }
+        if let Some(message) = received.plaintext {
+            self.dispatch_message(peer, message);
+        }
+    }
+
+    fn dispatch_message(self: &Arc<Self>, peer: NodeId, message: Bytes) -> Option<()> {
+        let (&header, mut payload) = message.split_first()?;
+        let responder = match header & TYPE_MASK {
+            ONE_WAY => None,
+            REQUEST => {
+                let request_id = take_array(&mut payload)?;
+                Some(Responder {
+                    layer: Arc::downgrade(self),
+                    peer,
+                    request_id,
+                })
+            }
+            RESPONSE => {
+                let request_id = take_array(&mut payload)?;
+                self.requests
+                    .complete_request(&(peer, request_id), message.slice_ref(payload));
+                return Some(());
+            }
+            PING => {
+                let request_id: RequestId = take_array(&mut payload)?;
+                self.send_payload(peer, RESPONSE, &request_id, &[]);
+                return Some(());
+            }
+            _ => return None,
+        };
+        let payload = message.slice_ref(payload);
+        self.queues.try_push(
+            header & !TYPE_MASK,
+            Datagram {
+                peer,
+                payload,
+                responder,
+            },
+        );
+        Some(())
+    }
+}
+
+fn encode_message(header: u8, request_id: &[u8], payload: &[u8]) -> Result<Bytes, String> {
+    if payload.len() > MAX_DATAGRAM_BYTES {
+        return Err(format!(
+            "payload of {} bytes exceeds {MAX_DATAGRAM_BYTES} bytes",
+            payload.len()
+        ));
+    }
+    Ok([&[header], request_id, payload].concat().into())
+}

@@ -1,0 +1,262 @@
+//! The QUIC endpoint of one traffic class: connects on demand and admits members.
+//!
+//! Only the client of a connection opens streams. Its first unidirectional stream holds its
+//! credential, and later ones are empty liveness checks.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_platform::Platform;
+use parking_lot::Mutex;
+use quinn::{Connection, Incoming};
+use rand::RngExt;
+use tokio::sync::mpsc;
+
+use super::packet::{PacketKind, PacketSocket};
+use super::pool::{ConnectionPool, PooledConnection, close_connection};
+use super::quic_config::{create_endpoint_config, create_transport_config};
+use super::quic_runtime::{PlatformRuntime, QuicSocket};
+use super::tls::{TlsConfigs, get_peer_id};
+use super::{MAX_CREDENTIAL_BYTES, PeerDirectory, Service, ServiceQueues, Stream, TrafficClass};
+
+const PACKET_QUEUE_CAPACITY: usize = 1024;
+const MAX_HANDSHAKES: usize = 256;
+const MAX_HANDSHAKES_PER_ADDRESS: usize = 4;
+/// For an incoming handshake with its credential, and for the first byte of an incoming stream.
+const ACCEPT_TIMEOUT: Duration = Duration::from_secs(15);
+/// After this idle time the peer may have restarted, so a connection is checked before reuse.
+const LIVENESS_CHECK_IDLE_TIME: Duration = Duration::from_secs(1);
+
+type BoxedError = Box<dyn Error + Send + Sync>;
+
+pub(super) struct QuicEndpoint {
+    class: TrafficClass,
+    platform: Platform,
+    directory: Arc<dyn PeerDirectory>,
+    endpoint: quinn::Endpoint,
+    packet_sender: mpsc::Sender<(SocketAddr, Bytes)>,
+    stream_queues: Arc<ServiceQueues<Stream>>,
+    pub pool: ConnectionPool,
+    /// Makes concurrent callers share one handshake.
+    connect_locks: Mutex<BTreeMap<NodeId, Weak<tokio::sync::Mutex<()>>>>,
+    /// The sources of the incoming handshakes in progress.
+    handshake_sources: Mutex<Vec<SocketAddr>>,
+}
+
+/// Closes a connection whose liveness check fails, times out or is cancelled. Its retransmission
+/// back-off would otherwise delay later streams by minutes.
+struct CloseGuard<'a>(Option<&'a Connection>);
+
+impl Drop for CloseGuard<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|connection| close_connection(connection));
+    }
+}
+
+impl QuicEndpoint {
+    pub fn start(
+        class: TrafficClass,
+        platform: &Platform,
+        key_pair: &KeyPair,
+        tls: &TlsConfigs,
+        socket: Arc<PacketSocket>,
+        directory: Arc<dyn PeerDirectory>,
+        stream_queues: Arc<ServiceQueues<Stream>>,
+    ) -> Arc<Self> {
+        let transport_config = Arc::new(create_transport_config(class));
+        let mut server_config = quinn::ServerConfig::with_crypto(tls.server.clone());
+        server_config
+            .transport_config(transport_config.clone())
+            .max_incoming(MAX_HANDSHAKES)
+            .incoming_buffer_size(16 << 10);
+        server_config.validation_token.sent(0);
+        let mut client_config = quinn::ClientConfig::new(tls.client.clone());
+        client_config.transport_config(transport_config);
+
+        let kind = match class {
+            TrafficClass::Control => PacketKind::ControlQuic,
+            TrafficClass::Block => PacketKind::BlockQuic,
+        };
+        let (packet_sender, packets) = mpsc::channel(PACKET_QUEUE_CAPACITY);
+        let mut endpoint = quinn::Endpoint::new_with_abstract_socket(
+            create_endpoint_config(key_pair, platform.fork_rng().random()),
+            Some(server_config),
+            Arc::new(QuicSocket {
+                kind,
+                socket,
+                packets: Mutex::new(packets),
+            }),
+            Arc::new(PlatformRuntime(platform.spawner.clone())),
+        )
+        .expect("QuicSocket::local_addr is infallible");
+        endpoint.set_default_client_config(client_config);
+
+        let endpoint = Arc::new(Self {
+            class,
+            platform: platform.clone(),
+            directory,
+            endpoint,
+            packet_sender,
+            stream_queues,
+            pool: ConnectionPool::default(),
+            connect_locks: Mutex::default(),
+            handshake_sources: Mutex::default(),
+        });
+        platform.spawn(endpoint.clone().accept_connections());
+        endpoint
+    }
+
+    pub fn receive_packet(&self, source: SocketAddr, payload: Bytes) {
+        let _ = self.packet_sender.try_send((source, payload));
+    }
+
+    /// The caller has established that `peer` is a member, and applies the timeout.
+    pub async fn open_stream(
+        &self,
+        peer: NodeId,
+        address: SocketAddr,
+        service: Service,
+    ) -> Result<Stream, BoxedError> {
+        let entry = self.get_connection(peer, address).await?;
+        let (send_stream, receive_stream) = entry.connection.open_bi().await?;
+        Ok(Stream::new(
+            entry,
+            send_stream,
+            receive_stream,
+            Some(service),
+        ))
+    }
+
+    async fn get_connection(
+        &self,
+        peer: NodeId,
+        address: SocketAddr,
+    ) -> Result<Arc<PooledConnection>, BoxedError> {
+        let connect_lock = self.get_connect_lock(peer);
+        let _guard = connect_lock.lock().await;
+        if let Some(entry) = self.pool.find_outgoing(&peer) {
+            if entry.get_idle_time() < LIVENESS_CHECK_IDLE_TIME {
+                return Ok(entry);
+            }
+            let mut close_guard = CloseGuard(Some(&entry.connection));
+            let is_same_host = entry.connection.remote_address().ip().to_canonical()
+                == address.ip().to_canonical();
+            if is_same_host && check_liveness(&entry.connection).await.is_ok() {
+                close_guard.0 = None;
+                entry.mark_used();
+                return Ok(entry.clone());
+            }
+        }
+        let connection = self.endpoint.connect(address, "kvmesh")?.await?;
+        let actual_peer = get_peer_id(&connection);
+        if actual_peer != Some(peer) {
+            return Err(format!("the box at {address} has the ID {actual_peer:?}").into());
+        }
+        // Dropping the stream finishes it.
+        connection
+            .open_uni()
+            .await?
+            .write_chunk(self.directory.get_credential())
+            .await?;
+        Ok(self.pool.insert(peer, connection))
+    }
+
+    fn get_connect_lock(&self, peer: NodeId) -> Arc<tokio::sync::Mutex<()>> {
+        let mut locks = self.connect_locks.lock();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(&peer).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(peer, Arc::downgrade(&lock));
+        lock
+    }
+
+    async fn accept_connections(self: Arc<Self>) {
+        while let Some(incoming) = self.endpoint.accept().await {
+            let source = incoming.remote_address();
+            let mut sources = self.handshake_sources.lock();
+            let same_source_count = sources.iter().filter(|other| **other == source).count();
+            if sources.len() >= MAX_HANDSHAKES || same_source_count >= MAX_HANDSHAKES_PER_ADDRESS {
+                incoming.ignore();
+            } else {
+                sources.push(source);
+                self.platform.spawn(self.clone().serve_connection(incoming));
+            }
+        }
+    }
+
+    async fn authenticate_client(&self, incoming: Incoming) -> Option<Arc<PooledConnection>> {
+        let connection = incoming.await.ok()?;
+        let peer = get_peer_id(&connection)?;
+        let mut credential_stream = connection.accept_uni().await.ok()?;
+        let credential = credential_stream
+            .read_to_end(MAX_CREDENTIAL_BYTES)
+            .await
+            .ok()?;
+        self.directory
+            .authorize_peer(&peer, &credential)
+            .then(|| self.pool.insert(peer, connection))
+    }
+
+    async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
+        let source = incoming.remote_address();
+        let result =
+            tokio::time::timeout(ACCEPT_TIMEOUT, Box::pin(self.authenticate_client(incoming)))
+                .await;
+        {
+            let mut sources = self.handshake_sources.lock();
+            if let Some(index) = sources.iter().position(|other| *other == source) {
+                sources.swap_remove(index);
+            }
+        }
+        // A weak reference leaves the connection idle between streams.
+        let Some((connection, weak_entry)) = result
+            .ok()
+            .flatten()
+            .map(|entry| (entry.connection.clone(), Arc::downgrade(&entry)))
+        else {
+            return;
+        };
+        loop {
+            tokio::select! {
+                biased;
+                result = connection.accept_bi() => {
+                    let (Ok((send_stream, receive_stream)), Some(entry)) = (result, weak_entry.upgrade()) else {
+                        return;
+                    };
+                    entry.mark_used();
+                    let stream = Stream::new(entry, send_stream, receive_stream, None);
+                    self.platform.spawn(self.clone().dispatch_stream(stream));
+                }
+                result = connection.accept_uni() => {
+                    let (Ok(mut liveness_check), Some(entry)) = (result, weak_entry.upgrade()) else {
+                        return;
+                    };
+                    entry.mark_used();
+                    // Reading the end avoids a STOP_SENDING frame.
+                    let _ = liveness_check.read_to_end(0).await;
+                }
+            }
+        }
+    }
+
+    async fn dispatch_stream(self: Arc<Self>, mut stream: Stream) {
+        if let Ok(Some(service_code)) =
+            tokio::time::timeout(ACCEPT_TIMEOUT, stream.read_service_code()).await
+            && (service_code == Service::Blocks as u8) == (self.class == TrafficClass::Block)
+        {
+            self.stream_queues.try_push(service_code, stream);
+        }
+    }
+}
+
+/// Waits for the peer to acknowledge an empty stream. A restarted peer resets the connection instead.
+async fn check_liveness(connection: &Connection) -> Result<(), BoxedError> {
+    let mut stream = connection.open_uni().await?;
+    stream.finish()?;
+    stream.stopped().await?;
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! The cleartext first byte of every UDP payload, and the traffic counters.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use kvmesh_platform::Socket;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::Instant;
+
+/// The high nibble is the wire format version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(super) enum PacketKind {
+    BlockQuic = 0x10,
+    ControlQuic = 0x11,
+    Data = 0x12,
+    Initiation = 0x13,
+    HandshakeResponse = 0x14,
+    UnknownSession = 0x15,
+    IdentifyRequest = 0x16,
+    IdentifyResponse = 0x17,
+}
+
+impl PacketKind {
+    pub fn parse(payload: &[u8]) -> Option<Self> {
+        const KINDS: [PacketKind; 8] = [
+            PacketKind::BlockQuic,
+            PacketKind::ControlQuic,
+            PacketKind::Data,
+            PacketKind::Initiation,
+            PacketKind::HandshakeResponse,
+            PacketKind::UnknownSession,
+            PacketKind::IdentifyRequest,
+            PacketKind::IdentifyResponse,
+        ];
+        let first_byte = *payload.first()?;
+        KINDS.into_iter().find(|kind| *kind as u8 == first_byte)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrafficClass {
+    Control,
+    /// A block transfer, with its handshakes and ACKs.
+    Block,
+}
+
+/// Classifies a UDP payload by its cleartext first byte.
+pub fn classify_packet(payload: &[u8]) -> TrafficClass {
+    if payload.first() == Some(&(PacketKind::BlockQuic as u8)) {
+        TrafficClass::Block
+    } else {
+        TrafficClass::Control
+    }
+}
+
+/// UDP packets and their payload bytes since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct TrafficCounters {
+    pub sent_packets: u64,
+    pub sent_bytes: u64,
+    pub received_packets: u64,
+    pub received_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Traffic {
+    pub control: TrafficCounters,
+    pub block: TrafficCounters,
+}
+
+impl Traffic {
+    fn select_counters(&mut self, payload: &[u8]) -> &mut TrafficCounters {
+        match classify_packet(payload) {
+            TrafficClass::Control => &mut self.control,
+            TrafficClass::Block => &mut self.block,
+        }
+    }
+}
+
+/// The node's socket, with counters.
+pub(super) struct PacketSocket {
+    pub socket: Arc<dyn Socket>,
+    pub traffic: Mutex<Traffic>,
+}
+
+impl PacketSocket {
+    /// Sends the concatenation of `kind` and `parts`.
+    pub fn send_packet(&self, destination: SocketAddr, kind: PacketKind, parts: &[&[u8]]) {
+        let body_length: usize = parts.iter().map(|part| part.len()).sum();
+        let mut payload = Vec::with_capacity(1 + body_length);
+        payload.put_u8(kind as u8);
+        for part in parts {
+            payload.put_slice(part);
+        }
+        {
+            let mut traffic = self.traffic.lock();
+            let counters = traffic.select_counters(&payload);
+            counters.sent_packets += 1;
+            counters.sent_bytes += payload.len() as u64;
+        }
+        self.socket.send(destination, Bytes::from(payload));
+    }
+
+    pub fn count_received(&self, payload: &[u8]) {
+        let mut traffic = self.traffic.lock();
+        let counters = traffic.select_counters(payload);
+        counters.received_packets += 1;
+        counters.received_bytes += payload.len() as u64;
+    }
+}
+
+/// Removes the first `N` bytes of `input`.
+pub(super) fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+    let (head, tail) = input.split_first_chunk()?;
+    *input = tail;
+    Some(*head)
+}
+
+/// A token bucket that holds one second of tokens. Bounds the work that unauthenticated packets cause.
+pub(super) struct RateLimiter {
+    tokens_per_s: f64,
+    token_count: f64,
+    updated_at: Instant,
+}
+
+impl RateLimiter {
+    pub fn new(tokens_per_s: f64) -> Self {
+        Self {
+            tokens_per_s,
+            token_count: tokens_per_s,
+            updated_at: Instant::now(),
+        }
+    }
+
+    pub fn try_acquire(&mut self) -> bool {
+        let now = Instant::now();
+        let refill = (now - self.updated_at).as_secs_f64() * self.tokens_per_s;
+        self.token_count = (self.token_count + refill).min(self.tokens_per_s);
+        self.updated_at = now;
+        let is_available = self.token_count >= 1.0;
+        if is_available {
+            self.token_count -= 1.0;
+        }
+        is_available
+    }
+}

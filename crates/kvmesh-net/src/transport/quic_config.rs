@@ -1,0 +1,101 @@
+//! The QUIC settings of each traffic class.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use aws_lc_rs::hmac;
+use kvmesh_core::identity::KeyPair;
+use kvmesh_platform::MAX_UDP_PAYLOAD_BYTES;
+use quinn::congestion::{Controller, ControllerFactory};
+use quinn::{AckFrequencyConfig, EndpointConfig, TransportConfig};
+use quinn_proto::HashedConnectionIdGenerator;
+
+use super::TrafficClass;
+
+/// The packet kind takes one byte.
+const MTU: u16 = MAX_UDP_PAYLOAD_BYTES as u16 - 1;
+const BLOCK_WINDOW_BYTES: u64 = 16 * MTU as u64;
+const MAX_STREAMS_PER_CONNECTION: u32 = 32;
+
+/// Both keys derive from `key_pair`, so that a restarted box resets its old connections at once.
+pub(super) fn create_endpoint_config(key_pair: &KeyPair, rng_seed: [u8; 32]) -> EndpointConfig {
+    let reset_key = hmac::Key::new(
+        hmac::HMAC_SHA256,
+        &key_pair.derive_secret("kvmesh QUIC reset key 1"),
+    );
+    let id_secret = key_pair.derive_secret("kvmesh QUIC connection ID key 1");
+    let id_key = u64::from_le_bytes(std::array::from_fn(|index| id_secret[index]));
+    let mut config = EndpointConfig::new(Arc::new(reset_key));
+    config
+        .cid_generator(move || Box::new(HashedConnectionIdGenerator::from_key(id_key)))
+        .rng_seed(Some(rng_seed))
+        .min_reset_interval(Duration::from_millis(2))
+        .max_udp_payload_size(MTU)
+        .expect("MTU is within QUIC's limits");
+    config
+}
+
+pub(super) fn create_transport_config(class: TrafficClass) -> TransportConfig {
+    let mut config = TransportConfig::default();
+    config
+        .max_idle_timeout(None)
+        .keep_alive_interval(None)
+        .mtu_discovery_config(None)
+        .initial_mtu(MTU)
+        .min_mtu(MTU)
+        .initial_rtt(Duration::from_millis(100))
+        .max_concurrent_bidi_streams(MAX_STREAMS_PER_CONNECTION.into())
+        .max_concurrent_uni_streams(MAX_STREAMS_PER_CONNECTION.into())
+        .stream_receive_window((512u32 << 10).into())
+        .receive_window((1u32 << 20).into())
+        // Datagrams are only stall probes, which nothing reads.
+        .datagram_receive_buffer_size(Some(256))
+        .datagram_send_buffer_size(256);
+    match class {
+        // Nothing caps the number of control streams, so they keep Cubic, which backs off. The
+        // send window bounds the queue that one connection can build.
+        TrafficClass::Control => config.send_window(32 << 10),
+        TrafficClass::Block => {
+            let mut ack_frequency = AckFrequencyConfig::default();
+            ack_frequency.ack_eliciting_threshold(9u32.into());
+            config
+                .send_window(64 << 10)
+                .ack_frequency_config(Some(ack_frequency))
+                .congestion_controller_factory(Arc::new(FixedWindow))
+        }
+    };
+    config
+}
+
+/// Radio loss is not congestion, so the window ignores it. Holders limit their uploads instead.
+#[derive(Clone)]
+struct FixedWindow;
+
+impl ControllerFactory for FixedWindow {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        Box::new(Self)
+    }
+}
+
+impl Controller for FixedWindow {
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        BLOCK_WINDOW_BYTES
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(Self)
+    }
+
+    fn initial_window(&self) -> u64 {
+        BLOCK_WINDOW_BYTES
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
