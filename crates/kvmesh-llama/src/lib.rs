@@ -1,1 +1,161 @@
-//! The llama.cpp engine.
+//! The llama.cpp engine: GGUF models on the CPU, with state that is reusable bit for bit.
+//!
+//! All `unsafe` code is in [`ffi`]. A [`session::Session`] is the synchronous engine, and
+//! [`worker`] runs it on its own thread.
+
+mod chat_template;
+mod ffi;
+mod probe;
+mod sampler;
+mod session;
+mod state_layout;
+#[cfg(test)]
+mod tests;
+mod tokenizer;
+mod worker;
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_engine::{EngineError, Model, ModelInfo, StateReuse};
+
+use crate::ffi::Weights;
+use crate::session::Session;
+use crate::tokenizer::LlamaTokenizer;
+
+/// Changes whenever this crate would compute other tokens or state for the same file.
+const FINGERPRINT_CONTEXT: &str = "kvmesh llama.cpp 0.1.161 fingerprint 1";
+/// Small models gain little from more threads, and a box has four cores.
+const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+const MAX_THREAD_COUNT: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct LlamaConfig {
+    /// A GGUF file.
+    pub model_path: PathBuf,
+    /// Limits prompt plus answer. It is reduced to the length that the model was trained for.
+    pub context_tokens: usize,
+    pub thread_count: usize,
+}
+
+impl Default for LlamaConfig {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            model_path: PathBuf::new(),
+            context_tokens: 8192,
+            thread_count: core_count.min(MAX_DEFAULT_THREAD_COUNT),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("{name} is {value}, but must be between {min} and {max}")]
+    InvalidConfig {
+        name: &'static str,
+        value: usize,
+        min: usize,
+        max: usize,
+    },
+    #[error("cannot read the model file {path}: {error}")]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot use the model file {path}: {reason}")]
+    InvalidModel { path: PathBuf, reason: String },
+    #[error("cannot start the engine thread: {0}")]
+    Thread(io::Error),
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+}
+
+/// Loads a model and checks where its state can be reused. Blocks for a few seconds.
+pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
+    let (info, tokenizer, session) = load_session(config)?;
+    match &info.state_reuse {
+        StateReuse::AnyPosition => {}
+        StateReuse::Aligned { tokens, reason } => {
+            tracing::warn!("state is reused only at multiples of {tokens} tokens: {reason}");
+        }
+        StateReuse::Unsupported { reason } => tracing::warn!("state is not reused: {reason}"),
+    }
+    Ok(Model {
+        info,
+        tokenizer: Arc::new(tokenizer),
+        engine: Box::new(worker::LlamaEngine::spawn(session).map_err(LoadError::Thread)?),
+    })
+}
+
+fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Session), LoadError> {
+    check_range("thread_count", config.thread_count, 1, MAX_THREAD_COUNT)?;
+    check_range("context_tokens", config.context_tokens, 1, 1 << 24)?;
+    let path = &config.model_path;
+    let reject_model = |reason| LoadError::InvalidModel {
+        path: path.clone(),
+        reason,
+    };
+
+    let file_digest = hash_file(path)?;
+    let weights = Arc::new(Weights::load(path).map_err(reject_model)?);
+    if hash_file(path)? != file_digest {
+        return Err(reject_model("it changed while it was loaded".into()));
+    }
+    let tokenizer = LlamaTokenizer::new(weights.clone()).map_err(reject_model)?;
+    let context_tokens = config
+        .context_tokens
+        .min(weights.get_trained_context_tokens());
+    let capacity_tokens = context_tokens.max(probe::REQUIRED_CONTEXT_TOKENS);
+    let mut session = Session::new(weights, capacity_tokens, config.thread_count)?;
+    let report = probe::probe_session(&mut session)?;
+
+    // The file holds the weights, the tokenizer and the chat template.
+    let mut hasher = blake3::Hasher::new_derive_key(FINGERPRINT_CONTEXT);
+    hasher
+        .update(file_digest.as_bytes())
+        .update(report.digest.as_bytes());
+    let settings = (
+        std::env::consts::ARCH,
+        ffi::describe_cpu_features(),
+        session.describe_settings(),
+    );
+    hasher.update(format!("{settings:?}").as_bytes());
+
+    let info = ModelInfo {
+        name: path
+            .file_stem()
+            .unwrap_or_default()
+            .to_string_lossy()
+            .into_owned(),
+        fingerprint: Fingerprint(hasher.finalize().into()),
+        context_tokens,
+        state_reuse: report.state_reuse,
+        state_bytes_per_token: session.count_state_bytes_per_token(),
+        padding_bytes_per_token: 0,
+        prefill_step_tokens: session::ALIGNED_BATCH_TOKENS,
+        prefill_tokens_per_s: report.prefill_tokens_per_s,
+    };
+    Ok((info, tokenizer, session))
+}
+
+fn check_range(name: &'static str, value: usize, min: usize, max: usize) -> Result<(), LoadError> {
+    if (min..=max).contains(&value) {
+        return Ok(());
+    }
+    Err(LoadError::InvalidConfig {
+        name,
+        value,
+        min,
+        max,
+    })
+}
+
+fn hash_file(path: &Path) -> Result<blake3::Hash, LoadError> {
+    File::open(path)
+        .and_then(|file| Ok(blake3::Hasher::new().update_reader(file)?.finalize()))
+        .map_err(|error| LoadError::Read {
+            path: path.into(),
+            error,
+        })
+}

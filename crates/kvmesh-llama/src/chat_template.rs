@@ -1,0 +1,281 @@
+//! Renders a chat with the model's Jinja template, and supplies what the template lacks.
+
+use std::io;
+
+use kvmesh_engine::{Message, Role, ToolCall};
+use minijinja::syntax::SyntaxConfig;
+use minijinja::value::{Kwargs, Serde};
+use minijinja::{Environment, Error, ErrorKind};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+const TEMPLATE_NAME: &str = "chat";
+/// Bounds the instructions of one rendering.
+const MAX_FUEL: u64 = 20_000_000;
+/// For files without a template, as in llama.cpp.
+const CHATML_TEMPLATE: &str = "{% for message in messages %}<|im_start|>{{ message.role }}\n\
+    {{ message.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n";
+const TOOL_INSTRUCTIONS: &str = "To call a function, reply with \
+    <tool_call>{\"name\": \"function name\", \"arguments\": {\"parameter\": \"value\"}}</tool_call>";
+/// Friday, 26 July 2024, the default of Llama 3's templates. The real date would change the start
+/// of every prompt each day.
+const PINNED_DATE_FIELDS: [(&str, &str); 15] = [
+    ("%Y", "2024"),
+    ("%y", "24"),
+    ("%m", "07"),
+    ("%-m", "7"),
+    ("%B", "July"),
+    ("%b", "Jul"),
+    ("%d", "26"),
+    ("%-d", "26"),
+    ("%A", "Friday"),
+    ("%a", "Fri"),
+    ("%F", "2024-07-26"),
+    ("%H", "12"),
+    ("%I", "12"),
+    ("%M", "00"),
+    ("%S", "00"),
+];
+
+/// Applied to every string from a client before the template sees it.
+pub type EscapeText<'a> = &'a dyn Fn(&str) -> String;
+
+pub struct ChatTemplate {
+    environment: Environment<'static>,
+    supports_system_role: bool,
+    /// The template renders tools after the system text, and asks for `<tool_call>` elements.
+    supports_tools: bool,
+}
+
+impl ChatTemplate {
+    pub fn new(source: Option<String>, bos_text: &str, eos_text: &str) -> Result<Self, Error> {
+        let mut environment = Environment::new();
+        let syntax = SyntaxConfig::builder()
+            .trim_blocks(true)
+            .lstrip_blocks(true)
+            .keep_trailing_newline(source.is_none())
+            .build()?;
+        environment.set_syntax(syntax);
+        environment.set_fuel(Some(MAX_FUEL));
+        // Debug information would put prompt text into errors.
+        environment.set_debug(false);
+        environment
+            .set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+        environment.add_global("bos_token", bos_text.to_owned());
+        environment.add_global("eos_token", eos_text.to_owned());
+        environment.add_function("strftime_now", |format: String| {
+            PINNED_DATE_FIELDS
+                .iter()
+                .fold(format, |text, (field, value)| text.replace(field, value))
+        });
+        environment.add_function("raise_exception", |message: String| {
+            Err::<String, _>(Error::new(ErrorKind::InvalidOperation, message))
+        });
+        environment.add_filter("tojson", |value: minijinja::Value, options: Kwargs| {
+            let indent: Option<usize> = options.get("indent")?;
+            Ok::<_, Error>(format_json(&value, indent))
+        });
+        environment.add_template_owned(
+            TEMPLATE_NAME,
+            source.unwrap_or_else(|| CHATML_TEMPLATE.into()),
+        )?;
+
+        let mut template = Self {
+            environment,
+            supports_system_role: true,
+            supports_tools: true,
+        };
+        let system_text = "probe_system_text";
+        let messages = [
+            Message::new(Role::System, system_text),
+            Message::new(Role::User, "probe"),
+        ];
+        let tools = [json!({"type": "function", "function": {
+            "name": "probe_tool", "description": "", "parameters": {"type": "object", "properties": {}},
+        }})];
+        let without_tools = template
+            .render(&messages, &[], &str::to_owned)
+            .unwrap_or_default();
+        let with_tools = template
+            .render(&messages, &tools, &str::to_owned)
+            .unwrap_or_default();
+        let system_end = without_tools
+            .find(system_text)
+            .map(|start| start + system_text.len());
+        template.supports_system_role = system_end.is_some();
+        template.supports_tools = system_end
+            .is_some_and(|end| with_tools.starts_with(&without_tools[..end]))
+            && with_tools.contains("probe_tool")
+            && with_tools.contains("<tool_call>")
+            && with_tools.contains("\"arguments\"");
+        template.render(&messages, &tools, &str::to_owned)?;
+        Ok(template)
+    }
+
+    /// Returns the text of the chat, up to the start of the assistant's answer.
+    pub fn render(
+        &self,
+        messages: &[Message],
+        tools: &[Value],
+        escape: EscapeText,
+    ) -> Result<String, Error> {
+        let mut messages = messages.to_vec();
+        if !self.supports_tools {
+            inline_tools(&mut messages, tools);
+        }
+        if !self.supports_system_role {
+            convert_system_messages(&mut messages);
+        }
+        let messages: Vec<_> = messages
+            .iter()
+            .map(|message| convert_message(message, escape))
+            .collect();
+        let mut variables =
+            json!({"messages": messages, "add_generation_prompt": true, "enable_thinking": false});
+        if self.supports_tools && !tools.is_empty() {
+            variables["tools"] = tools.iter().map(|tool| escape_json(tool, escape)).collect();
+        }
+        self.environment
+            .get_template(TEMPLATE_NAME)?
+            .render(Serde(variables))
+    }
+}
+
+/// Rewrites tools, calls and results as message text. The tools follow the system text, so that
+/// they do not change a shared prefix.
+fn inline_tools(messages: &mut Vec<Message>, tools: &[Value]) {
+    for message in messages.iter_mut() {
+        for call in std::mem::take(&mut message.tool_calls) {
+            let element = format!(
+                "<tool_call>{}</tool_call>",
+                format_json(&convert_tool_call(&call), None)
+            );
+            append_paragraph(&mut message.content, &element);
+        }
+        if message.role == Role::Tool {
+            *message = Message::new(
+                Role::User,
+                format!("<tool_response>{}</tool_response>", message.content),
+            );
+        }
+    }
+    if tools.is_empty() {
+        return;
+    }
+    if messages
+        .first()
+        .is_none_or(|message| message.role != Role::System)
+    {
+        messages.insert(0, Message::new(Role::System, ""));
+    }
+    let definitions: Vec<_> = tools
+        .iter()
+        .map(|tool| tool.get("function").unwrap_or(tool).to_string())
+        .collect();
+    let text = format!(
+        "You can call these functions:\n<tools>\n{}\n</tools>\n{TOOL_INSTRUCTIONS}",
+        definitions.join("\n")
+    );
+    append_paragraph(&mut messages[0].content, &text);
+}
+
+/// Makes system text the start of the next user message, because such templates require
+/// alternating roles.
+fn convert_system_messages(messages: &mut Vec<Message>) {
+    for message in messages
+        .iter_mut()
+        .filter(|message| message.role == Role::System)
+    {
+        message.role = Role::User;
+    }
+    messages.dedup_by(|next, previous| {
+        let is_merged = next.role == Role::User && previous.role == Role::User;
+        if is_merged {
+            append_paragraph(&mut previous.content, &next.content);
+        }
+        is_merged
+    });
+}
+
+fn append_paragraph(text: &mut String, paragraph: &str) {
+    if !text.is_empty() {
+        text.push_str("\n\n");
+    }
+    text.push_str(paragraph);
+}
+
+fn convert_message(message: &Message, escape: EscapeText) -> Value {
+    let role = match message.role {
+        Role::System => "system",
+        Role::User => "user",
+        Role::Assistant => "assistant",
+        Role::Tool => "tool",
+    };
+    let mut value = json!({"role": role, "content": escape(&message.content)});
+    if !message.tool_calls.is_empty() {
+        let convert_call = |call| json!({"type": "function", "function": escape_json(&convert_tool_call(call), escape)});
+        value["tool_calls"] = message.tool_calls.iter().map(convert_call).collect();
+    }
+    value
+}
+
+fn convert_tool_call(call: &ToolCall) -> Value {
+    json!({"name": call.name, "arguments": call.arguments})
+}
+
+fn escape_json(value: &Value, escape: EscapeText) -> Value {
+    match value {
+        Value::String(text) => escape(text).into(),
+        Value::Array(items) => items.iter().map(|item| escape_json(item, escape)).collect(),
+        Value::Object(fields) => fields
+            .iter()
+            .map(|(key, item)| (escape(key), escape_json(item, escape)))
+            .collect(),
+        scalar => scalar.clone(),
+    }
+}
+
+/// Formats like Python's `json.dumps`, which models were trained on. minijinja's own filter would
+/// escape HTML characters.
+fn format_json(value: &impl Serialize, indent: Option<usize>) -> String {
+    use serde_json::ser::{PrettyFormatter, Serializer};
+    let mut bytes = Vec::new();
+    let result = match indent {
+        None => value.serialize(&mut Serializer::with_formatter(&mut bytes, SpacedFormatter)),
+        Some(width) => {
+            let indent = vec![b' '; width];
+            value.serialize(&mut Serializer::with_formatter(
+                &mut bytes,
+                PrettyFormatter::with_indent(&indent),
+            ))
+        }
+    };
+    result.map_or_else(
+        |_| "null".into(),
+        |()| String::from_utf8_lossy(&bytes).into_owned(),
+    )
+}
+
+struct SpacedFormatter;
+
+impl serde_json::ser::Formatter for SpacedFormatter {
+    fn begin_array_value<W: io::Write + ?Sized>(
+        &mut self,
+        writer: &mut W,
+        is_first: bool,
+    ) -> io::Result<()> {
+        writer.write_all(if is_first { b"" } else { b", " })
+    }
+
+    fn begin_object_key<W: io::Write + ?Sized>(
+        &mut self,
+        writer: &mut W,
+        is_first: bool,
+    ) -> io::Result<()> {
+        self.begin_array_value(writer, is_first)
+    }
+
+    fn begin_object_value<W: io::Write + ?Sized>(&mut self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(b": ")
+    }
+}

@@ -1,0 +1,219 @@
+//! A llama.cpp context: the KV cache of one sequence, and the computation that extends it.
+
+use std::ffi::c_void;
+use std::ops::Range;
+use std::ptr::{NonNull, null_mut};
+use std::sync::Arc;
+
+use kvmesh_core::Token;
+use llama_cpp_sys_2 as sys;
+use tokio_util::sync::CancellationToken;
+
+use super::{Weights, take_logged_error};
+
+const MAIN_SEQUENCE: i32 = 0;
+/// llama.cpp serializes whole sequences only, so a range is exported and imported through this one.
+pub const SCRATCH_SEQUENCE: i32 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attention {
+    /// Flash attention on q8_0 keys and values, which has one kernel for every batch size.
+    FlashQ8,
+    /// Matrix products on f16 keys and values. Works for every head size.
+    PlainF16,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum DecodeOutcome {
+    Completed,
+    /// The batch was rolled back.
+    Interrupted,
+}
+
+pub struct Context {
+    context: NonNull<sys::llama_context>,
+    weights: Arc<Weights>,
+    max_batch_tokens: usize,
+    has_logits: bool,
+}
+
+// SAFETY: a context has no thread affinity, and every call needs `&mut self` or only reads.
+unsafe impl Send for Context {}
+
+impl Context {
+    pub fn new(
+        weights: Arc<Weights>,
+        attention: Attention,
+        capacity_tokens: usize,
+        max_batch_tokens: usize,
+        thread_count: usize,
+    ) -> Result<Self, String> {
+        // SAFETY: the function has no preconditions.
+        let mut parameters = unsafe { sys::llama_context_default_params() };
+        parameters.n_ctx = capacity_tokens as u32;
+        parameters.n_batch = max_batch_tokens as u32;
+        parameters.n_ubatch = max_batch_tokens as u32;
+        parameters.n_seq_max = 2;
+        parameters.kv_unified = true;
+        parameters.n_threads = thread_count as i32;
+        parameters.n_threads_batch = thread_count as i32;
+        parameters.no_perf = true;
+        (parameters.flash_attn_type, parameters.type_k) = match attention {
+            Attention::FlashQ8 => (sys::LLAMA_FLASH_ATTN_TYPE_ENABLED, sys::GGML_TYPE_Q8_0),
+            Attention::PlainF16 => (sys::LLAMA_FLASH_ATTN_TYPE_DISABLED, sys::GGML_TYPE_F16),
+        };
+        parameters.type_v = parameters.type_k;
+        take_logged_error();
+        // SAFETY: the model is valid, and `self.weights` keeps it so.
+        let context = unsafe { sys::llama_init_from_model(weights.model.as_ptr(), parameters) };
+        let context = NonNull::new(context).ok_or_else(take_logged_error)?;
+        Ok(Self {
+            context,
+            weights,
+            max_batch_tokens,
+            has_logits: false,
+        })
+    }
+
+    /// Appends `tokens` as one batch. `needs_logits` requests the logits of the last one.
+    pub fn decode(
+        &mut self,
+        tokens: &[Token],
+        start_position: usize,
+        needs_logits: bool,
+        interrupt: &CancellationToken,
+    ) -> Result<DecodeOutcome, String> {
+        assert!(
+            (1..=self.max_batch_tokens).contains(&tokens.len()),
+            "batch of {} tokens",
+            tokens.len()
+        );
+        let mut token_ids: Vec<i32> = tokens.iter().map(|&token| token as i32).collect();
+        let mut positions: Vec<i32> = (start_position as i32..).take(tokens.len()).collect();
+        let mut output_flags = vec![0; tokens.len()];
+        output_flags[tokens.len() - 1] = needs_logits.into();
+        let batch = sys::llama_batch {
+            n_tokens: tokens.len() as i32,
+            token: token_ids.as_mut_ptr(),
+            embd: null_mut(),
+            pos: positions.as_mut_ptr(),
+            // Null selects `MAIN_SEQUENCE`.
+            n_seq_id: null_mut(),
+            seq_id: null_mut(),
+            logits: output_flags.as_mut_ptr(),
+        };
+        let context = self.context.as_ptr();
+        take_logged_error();
+        // SAFETY: the batch's arrays outlive the call, which validates the tokens. The callback is
+        // removed before the borrow of `interrupt` ends.
+        let status = unsafe {
+            let callback_data = std::ptr::from_ref(interrupt).cast_mut().cast();
+            sys::llama_set_abort_callback(context, Some(is_interrupted), callback_data);
+            let status = sys::llama_decode(context, batch);
+            sys::llama_set_abort_callback(context, None, null_mut());
+            status
+        };
+        self.has_logits = needs_logits && status == 0;
+        match status {
+            0 => Ok(DecodeOutcome::Completed),
+            2 => Ok(DecodeOutcome::Interrupted),
+            _ => Err(format!(
+                "llama_decode returned {status}: {}",
+                take_logged_error()
+            )),
+        }
+    }
+
+    /// Returns the logits of the sequence's last token, if the last change computed them.
+    pub fn get_logits(&mut self) -> Option<&[f32]> {
+        if !self.has_logits {
+            return None;
+        }
+        // SAFETY: the row has one value per token and is valid until the next `decode`.
+        unsafe {
+            let row = NonNull::new(sys::llama_get_logits_ith(self.context.as_ptr(), -1))?;
+            Some(std::slice::from_raw_parts(
+                row.as_ptr(),
+                self.weights.vocabulary_size(),
+            ))
+        }
+    }
+
+    /// Empties the cache. `erases_data` also zeroes its buffers.
+    pub fn clear(&mut self, erases_data: bool) {
+        self.has_logits = false;
+        // SAFETY: the context is valid.
+        unsafe { sys::llama_memory_clear(self.get_memory(), erases_data) }
+    }
+
+    /// Removes all positions from `position` on. Returns false if the architecture cannot.
+    pub fn remove_from(&mut self, position: usize) -> bool {
+        self.has_logits = false;
+        // SAFETY: the context is valid.
+        unsafe { sys::llama_memory_seq_rm(self.get_memory(), MAIN_SEQUENCE, position as i32, -1) }
+    }
+
+    /// Serializes the state of `range` in llama.cpp's format.
+    pub fn serialize_range(&mut self, range: Range<usize>) -> Vec<u8> {
+        let (context, memory) = (self.context.as_ptr(), self.get_memory());
+        // SAFETY: the context is valid, and the length passed is that of `bytes`.
+        unsafe {
+            sys::llama_memory_seq_cp(
+                memory,
+                MAIN_SEQUENCE,
+                SCRATCH_SEQUENCE,
+                range.start as i32,
+                range.end as i32,
+            );
+            let mut bytes = vec![0; sys::llama_state_seq_get_size(context, SCRATCH_SEQUENCE)];
+            let length = sys::llama_state_seq_get_data(
+                context,
+                bytes.as_mut_ptr(),
+                bytes.len(),
+                SCRATCH_SEQUENCE,
+            );
+            sys::llama_memory_seq_rm(memory, SCRATCH_SEQUENCE, -1, -1);
+            bytes.truncate(length);
+            bytes
+        }
+    }
+
+    /// Appends state in llama.cpp's format, whose positions must continue the sequence.
+    pub fn append_serialized(&mut self, bytes: &[u8]) -> Result<(), String> {
+        self.has_logits = false;
+        let (context, memory) = (self.context.as_ptr(), self.get_memory());
+        take_logged_error();
+        // SAFETY: the context is valid, and the length passed is that of `bytes`.
+        let is_complete = unsafe {
+            let length = sys::llama_state_seq_set_data(
+                context,
+                bytes.as_ptr(),
+                bytes.len(),
+                SCRATCH_SEQUENCE,
+            );
+            if length == bytes.len() {
+                sys::llama_memory_seq_cp(memory, SCRATCH_SEQUENCE, MAIN_SEQUENCE, -1, -1);
+            }
+            sys::llama_memory_seq_rm(memory, SCRATCH_SEQUENCE, -1, -1);
+            length == bytes.len()
+        };
+        is_complete.then_some(()).ok_or_else(take_logged_error)
+    }
+
+    fn get_memory(&self) -> sys::llama_memory_t {
+        // SAFETY: the context is valid.
+        unsafe { sys::llama_get_memory(self.context.as_ptr()) }
+    }
+}
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        // SAFETY: the context is valid and is not used again.
+        unsafe { sys::llama_free(self.context.as_ptr()) }
+    }
+}
+
+unsafe extern "C" fn is_interrupted(callback_data: *mut c_void) -> bool {
+    // SAFETY: `Context::decode` passes a token that outlives the callback's registration.
+    unsafe { &*callback_data.cast::<CancellationToken>() }.is_cancelled()
+}

@@ -1,0 +1,63 @@
+//! Safe wrappers of the llama.cpp C API. The `llama-cpp-2` crate lacks the abort callback.
+
+mod context;
+mod sampler_chain;
+mod weights;
+
+use std::cell::RefCell;
+use std::ffi::{CStr, c_char, c_void};
+use std::sync::OnceLock;
+
+use llama_cpp_sys_2 as sys;
+
+pub use context::{Attention, Context, DecodeOutcome, SCRATCH_SEQUENCE};
+pub use sampler_chain::SamplerChain;
+pub use weights::{ControlToken, Weights};
+
+thread_local! {
+    /// The first error that llama.cpp logged on this thread since `take_logged_error`.
+    static LOGGED_ERROR: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+/// Initializes llama.cpp once, and returns the CPU features that it was compiled for.
+pub fn describe_cpu_features() -> &'static str {
+    static CPU_FEATURES: OnceLock<String> = OnceLock::new();
+    // SAFETY: `OnceLock` serializes these calls, which write global state.
+    CPU_FEATURES.get_or_init(|| unsafe {
+        sys::llama_log_set(Some(handle_log_line), std::ptr::null_mut());
+        sys::llama_backend_init();
+        copy_string(sys::llama_print_system_info()).unwrap_or_default()
+    })
+}
+
+/// Keeps errors for the caller to report. Other lines are dropped: they may hold prompt text.
+unsafe extern "C" fn handle_log_line(
+    level: sys::ggml_log_level,
+    text: *const c_char,
+    _: *mut c_void,
+) {
+    if level == sys::GGML_LOG_LEVEL_ERROR {
+        // SAFETY: llama.cpp passes a NUL-terminated string.
+        let line = unsafe { copy_string(text) };
+        LOGGED_ERROR.with_borrow_mut(|error| *error = error.take().or(line));
+    }
+}
+
+fn take_logged_error() -> String {
+    let line = LOGGED_ERROR.take();
+    line.as_deref()
+        .unwrap_or("llama.cpp gave no reason")
+        .trim()
+        .to_owned()
+}
+
+/// # Safety
+/// `text` must be null or NUL-terminated.
+unsafe fn copy_string(text: *const c_char) -> Option<String> {
+    // SAFETY: guaranteed by the caller.
+    (!text.is_null()).then(|| {
+        unsafe { CStr::from_ptr(text) }
+            .to_string_lossy()
+            .into_owned()
+    })
+}

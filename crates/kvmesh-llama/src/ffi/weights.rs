@@ -1,0 +1,190 @@
+//! A loaded GGUF file: weights and vocabulary.
+
+use std::ffi::CString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::ptr::NonNull;
+
+use kvmesh_core::Token;
+use llama_cpp_sys_2 as sys;
+
+use super::{copy_string, describe_cpu_features, take_logged_error};
+
+pub struct Weights {
+    pub(super) model: NonNull<sys::llama_model>,
+    vocabulary: *const sys::llama_vocab,
+    vocabulary_size: usize,
+}
+
+// SAFETY: a model is immutable once loaded, and llama.cpp documents tokenization as thread-safe.
+unsafe impl Send for Weights {}
+// SAFETY: as above.
+unsafe impl Sync for Weights {}
+
+pub struct ControlToken {
+    pub token: Token,
+    pub text: String,
+    pub strips_whitespace_before: bool,
+    pub strips_whitespace_after: bool,
+}
+
+impl Weights {
+    pub fn load(path: &Path) -> Result<Self, String> {
+        describe_cpu_features();
+        take_logged_error();
+        let path = CString::new(path.as_os_str().as_bytes()).map_err(|error| error.to_string())?;
+        // SAFETY: `path` outlives the call, and the model is checked for null before use.
+        unsafe {
+            let mut parameters = sys::llama_model_default_params();
+            parameters.n_gpu_layers = 0;
+            // With mmap, overwriting the file would change the weights under an old fingerprint.
+            parameters.load_mode = sys::LLAMA_LOAD_MODE_NONE;
+            parameters.lazy_mode = sys::LLAMA_LAZY_MODE_OFF;
+            let model = sys::llama_model_load_from_file(path.as_ptr(), parameters);
+            let model = NonNull::new(model).ok_or_else(take_logged_error)?;
+            let vocabulary = sys::llama_model_get_vocab(model.as_ptr());
+            let vocabulary_size = sys::llama_vocab_n_tokens(vocabulary) as usize;
+            let weights = Self {
+                model,
+                vocabulary,
+                vocabulary_size,
+            };
+            if sys::llama_model_has_encoder(model.as_ptr())
+                || sys::llama_model_is_diffusion(model.as_ptr())
+                || sys::llama_vocab_type(vocabulary) == sys::LLAMA_VOCAB_TYPE_NONE
+            {
+                return Err("it is not a decoder-only language model with a tokenizer".into());
+            }
+            Ok(weights)
+        }
+    }
+
+    pub fn vocabulary_size(&self) -> usize {
+        self.vocabulary_size
+    }
+
+    pub fn get_trained_context_tokens(&self) -> usize {
+        // SAFETY: the model is valid.
+        unsafe { sys::llama_model_n_ctx_train(self.model.as_ptr()) as usize }
+    }
+
+    /// Returns the architecture feature that prevents splitting the state by position, if any.
+    pub fn find_unsplittable_feature(&self) -> Option<&'static str> {
+        let model = self.model.as_ptr();
+        // SAFETY: the model is valid.
+        unsafe {
+            if sys::llama_model_is_recurrent(model) || sys::llama_model_is_hybrid(model) {
+                return Some("recurrent layers");
+            }
+            (sys::llama_model_n_swa(model) > 0).then_some("sliding-window attention")
+        }
+    }
+
+    pub fn get_chat_template(&self) -> Option<String> {
+        // SAFETY: the model is valid, and the result is null or NUL-terminated.
+        unsafe {
+            copy_string(sys::llama_model_chat_template(
+                self.model.as_ptr(),
+                std::ptr::null(),
+            ))
+        }
+    }
+
+    pub fn get_bos_token(&self) -> Option<Token> {
+        // SAFETY: the vocabulary is valid.
+        unsafe { sys::llama_vocab_bos(self.vocabulary) }
+            .try_into()
+            .ok()
+    }
+
+    pub fn get_eos_token(&self) -> Option<Token> {
+        // SAFETY: the vocabulary is valid.
+        unsafe { sys::llama_vocab_eos(self.vocabulary) }
+            .try_into()
+            .ok()
+    }
+
+    pub fn requires_bos_token(&self) -> bool {
+        // SAFETY: the vocabulary is valid.
+        unsafe { sys::llama_vocab_get_add_bos(self.vocabulary) }
+    }
+
+    pub fn is_end_of_answer(&self, token: Token) -> bool {
+        // SAFETY: the vocabulary is valid, and the function accepts any token.
+        unsafe { sys::llama_vocab_is_eog(self.vocabulary, token as i32) }
+    }
+
+    pub fn list_control_tokens(&self) -> Vec<ControlToken> {
+        let describe_token = |token: Token| {
+            // SAFETY: `token` is in the vocabulary.
+            let attributes = unsafe { sys::llama_vocab_get_attr(self.vocabulary, token as i32) };
+            (attributes & sys::LLAMA_TOKEN_ATTR_CONTROL != 0).then(|| ControlToken {
+                token,
+                text: String::from_utf8_lossy(&self.get_token_bytes(token, true)).into_owned(),
+                strips_whitespace_before: attributes & sys::LLAMA_TOKEN_ATTR_LSTRIP != 0,
+                strips_whitespace_after: attributes & sys::LLAMA_TOKEN_ATTR_RSTRIP != 0,
+            })
+        };
+        (0..self.vocabulary_size as Token)
+            .filter_map(describe_token)
+            .collect()
+    }
+
+    /// A control token has no bytes unless `renders_control` is set.
+    pub fn get_token_bytes(&self, token: Token, renders_control: bool) -> Vec<u8> {
+        assert!(
+            (token as usize) < self.vocabulary_size,
+            "token {token} is not in the vocabulary"
+        );
+        // SAFETY: `token` is in the vocabulary, and `buffer` holds `capacity` bytes.
+        fill_buffer(32, |buffer: *mut u8, capacity| unsafe {
+            sys::llama_token_to_piece(
+                self.vocabulary,
+                token as i32,
+                buffer.cast(),
+                capacity,
+                0,
+                renders_control,
+            )
+        })
+    }
+
+    /// Tokenizes `text` without recognizing or adding control tokens.
+    pub fn tokenize_text(&self, text: &str) -> Vec<Token> {
+        let length = i32::try_from(text.len()).expect("the tokenizer limits the text length");
+        // SAFETY: `text` holds `length` bytes, and `buffer` holds `capacity` 32-bit tokens.
+        fill_buffer(text.len() + 1, |buffer: *mut Token, capacity| unsafe {
+            sys::llama_tokenize(
+                self.vocabulary,
+                text.as_ptr().cast(),
+                length,
+                buffer.cast(),
+                capacity,
+                false,
+                false,
+            )
+        })
+    }
+}
+
+impl Drop for Weights {
+    fn drop(&mut self) {
+        // SAFETY: every context holds an `Arc` of its weights, so none remains.
+        unsafe { sys::llama_model_free(self.model.as_ptr()) }
+    }
+}
+
+/// Calls a function that returns the length written, or the negated capacity that it requires.
+fn fill_buffer<T: Clone + Default>(
+    initial_capacity: usize,
+    write: impl Fn(*mut T, i32) -> i32,
+) -> Vec<T> {
+    let mut buffer = vec![T::default(); initial_capacity];
+    loop {
+        let length = write(buffer.as_mut_ptr(), buffer.len() as i32);
+        buffer.resize(length.unsigned_abs() as usize, T::default());
+        if length >= 0 {
+            return buffer;
+        }
+    }
+}

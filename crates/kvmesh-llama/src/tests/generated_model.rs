@@ -1,0 +1,215 @@
+//! Writes two-layer GGUF models with random weights and a byte vocabulary.
+
+use bytes::BufMut;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::NamedTempFile;
+
+const WIDTH: u32 = 64;
+const LAYER_COUNT: u32 = 2;
+pub const CONTROL_TEXTS: [&str; 4] = ["<unk>", "<s>", "<|im_end|>", "<|im_start|>"];
+
+#[derive(Clone)]
+pub struct ModelSpec {
+    /// `llama`, `gemma3` (sliding window) or `mamba` (recurrent).
+    pub architecture: &'static str,
+    pub head_count: u32,
+    /// Q8_0 matrices instead of f32, whose kernels depend on the batch size.
+    pub is_quantized: bool,
+    pub seed: u64,
+    pub chat_template: Option<&'static str>,
+    pub extra_token: &'static str,
+}
+
+impl Default for ModelSpec {
+    fn default() -> Self {
+        Self {
+            architecture: "llama",
+            head_count: 2,
+            is_quantized: true,
+            seed: 1,
+            chat_template: None,
+            extra_token: "ab",
+        }
+    }
+}
+
+impl ModelSpec {
+    pub fn write_file(&self) -> NamedTempFile {
+        let mut metadata = Metadata::default();
+        metadata.add_string("general.architecture", self.architecture);
+        for (key, value) in [
+            ("context_length", 2048),
+            ("embedding_length", WIDTH),
+            ("block_count", LAYER_COUNT),
+            ("feed_forward_length", WIDTH),
+            ("attention.head_count", self.head_count),
+            ("attention.sliding_window", 32),
+            ("ssm.conv_kernel", 4),
+            ("ssm.inner_size", 2 * WIDTH),
+            ("ssm.state_size", 16),
+            ("ssm.time_step_rank", 32),
+        ] {
+            metadata
+                .add_key(&format!("{}.{key}", self.architecture), 4)
+                .put_u32_le(value);
+        }
+        metadata
+            .add_key(
+                &format!("{}.attention.layer_norm_rms_epsilon", self.architecture),
+                6,
+            )
+            .put_f32_le(1e-5);
+        let vocabulary_size = self.add_tokenizer(&mut metadata);
+
+        let mut rng = StdRng::seed_from_u64(self.seed);
+        let tensors = self.list_tensors(vocabulary_size);
+        let mut bytes = b"GGUF\x03\0\0\0".to_vec();
+        bytes.put_u64_le(tensors.len() as u64);
+        bytes.put_u64_le(metadata.key_count);
+        bytes.extend(metadata.bytes);
+        let mut data = Vec::new();
+        for (name, shape) in tensors {
+            let is_quantized = self.is_quantized && shape.len() == 2 && shape[0] % 32 == 0;
+            put_string(&mut bytes, &name);
+            bytes.put_u32_le(shape.len() as u32);
+            shape
+                .iter()
+                .for_each(|&length| bytes.put_u64_le(length.into()));
+            bytes.put_u32_le(if is_quantized { 8 } else { 0 });
+            bytes.put_u64_le(data.len() as u64);
+            for index in 0..shape.iter().product() {
+                if is_quantized && index % 32 == 0 {
+                    // The block's scale: an f16 of about 0.003.
+                    data.put_u16_le(rng.random_range(0x1800..0x1c00));
+                }
+                match is_quantized {
+                    true => data.put_i8(rng.random_range(-127..=127)),
+                    false if name.contains("norm") => data.put_f32_le(1.0),
+                    false if name.ends_with("ssm_a") => data.put_f32_le(-1.0),
+                    false => data.put_f32_le(rng.random_range(-0.3..0.3)),
+                }
+            }
+            data.resize(data.len().next_multiple_of(32), 0);
+        }
+        bytes.resize(bytes.len().next_multiple_of(32), 0);
+        let file = NamedTempFile::new().unwrap();
+        std::fs::write(&file, [bytes, data].concat()).unwrap();
+        file
+    }
+
+    /// Returns the vocabulary size.
+    fn add_tokenizer(&self, metadata: &mut Metadata) -> u32 {
+        let control_tokens = CONTROL_TEXTS.map(|text| (text.to_owned(), 3));
+        let byte_tokens = (0..=255).map(|byte| (format!("<0x{byte:02X}>"), 6));
+        let text_tokens = ["\u{2581}", self.extra_token].map(|text| (text.to_owned(), 1));
+        let tokens: Vec<_> = control_tokens
+            .into_iter()
+            .chain(byte_tokens)
+            .chain(text_tokens)
+            .collect();
+        metadata.add_string("tokenizer.ggml.model", "llama");
+        let texts = metadata.add_array("tokenizer.ggml.tokens", 8, tokens.len());
+        tokens.iter().for_each(|(text, _)| put_string(texts, text));
+        let types = metadata.add_array("tokenizer.ggml.token_type", 5, tokens.len());
+        tokens
+            .iter()
+            .for_each(|&(_, token_type)| types.put_i32_le(token_type));
+        metadata
+            .add_key("tokenizer.ggml.add_space_prefix", 7)
+            .put_u8(0);
+        if let Some(template) = self.chat_template {
+            metadata.add_string("tokenizer.chat_template", template);
+        }
+        tokens.len() as u32
+    }
+
+    fn list_tensors(&self, vocabulary_size: u32) -> Vec<(String, Vec<u32>)> {
+        let mut layer = vec![("attn_norm.weight", vec![WIDTH])];
+        if self.architecture == "mamba" {
+            let inner = 2 * WIDTH;
+            layer.extend([
+                ("ssm_in.weight", vec![WIDTH, 2 * inner]),
+                ("ssm_conv1d.weight", vec![4, inner]),
+                ("ssm_conv1d.bias", vec![inner]),
+                ("ssm_x.weight", vec![inner, 64]),
+                ("ssm_dt.weight", vec![32, inner]),
+                ("ssm_dt.bias", vec![inner]),
+                ("ssm_a", vec![16, inner]),
+                ("ssm_d", vec![inner]),
+                ("ssm_out.weight", vec![inner, WIDTH]),
+            ]);
+        } else {
+            layer.push(("ffn_norm.weight", vec![WIDTH]));
+            let attention = [
+                "attn_q.weight",
+                "attn_k.weight",
+                "attn_v.weight",
+                "attn_output.weight",
+            ];
+            let feed_forward = ["ffn_gate.weight", "ffn_up.weight", "ffn_down.weight"];
+            layer.extend(
+                attention
+                    .into_iter()
+                    .chain(feed_forward)
+                    .map(|name| (name, vec![WIDTH, WIDTH])),
+            );
+        }
+        if self.architecture == "gemma3" {
+            layer.extend(
+                ["attn_q_norm.weight", "attn_k_norm.weight"]
+                    .map(|name| (name, vec![WIDTH / self.head_count])),
+            );
+            layer.extend(
+                ["post_attention_norm.weight", "post_ffw_norm.weight"]
+                    .map(|name| (name, vec![WIDTH])),
+            );
+        }
+        let mut tensors = vec![("output_norm.weight".to_owned(), vec![WIDTH])];
+        tensors.extend(
+            ["token_embd.weight", "output.weight"]
+                .map(|name| (name.to_owned(), vec![WIDTH, vocabulary_size])),
+        );
+        for index in 0..LAYER_COUNT {
+            tensors.extend(
+                layer
+                    .iter()
+                    .map(|(name, shape)| (format!("blk.{index}.{name}"), shape.clone())),
+            );
+        }
+        tensors
+    }
+}
+
+/// `value_type` parameters are GGUF's: 4 u32, 5 i32, 6 f32, 7 bool, 8 string, 9 array.
+#[derive(Default)]
+struct Metadata {
+    key_count: u64,
+    bytes: Vec<u8>,
+}
+
+impl Metadata {
+    /// Returns the buffer to append the value to.
+    fn add_key(&mut self, key: &str, value_type: u32) -> &mut Vec<u8> {
+        self.key_count += 1;
+        put_string(&mut self.bytes, key);
+        self.bytes.put_u32_le(value_type);
+        &mut self.bytes
+    }
+
+    fn add_string(&mut self, key: &str, value: &str) {
+        put_string(self.add_key(key, 8), value);
+    }
+
+    fn add_array(&mut self, key: &str, value_type: u32, length: usize) -> &mut Vec<u8> {
+        let bytes = self.add_key(key, 9);
+        bytes.put_u32_le(value_type);
+        bytes.put_u64_le(length as u64);
+        bytes
+    }
+}
+
+fn put_string(bytes: &mut Vec<u8>, text: &str) {
+    bytes.put_u64_le(text.len() as u64);
+    bytes.put_slice(text.as_bytes());
+}

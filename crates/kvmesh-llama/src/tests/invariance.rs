@@ -1,0 +1,344 @@
+//! State and logits must not depend on how the state arose.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use kvmesh_core::Token;
+use kvmesh_core::block::SLICE_TOKENS;
+use kvmesh_engine::{Sampling, StateReuse, generate_uncached};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio_util::sync::CancellationToken;
+
+use super::generated_model::ModelSpec;
+use super::{create_chat, get_real_model_path, load_test_model, prefill_tokens};
+use crate::probe::hash_logits;
+use crate::session::Session;
+use crate::{LlamaConfig, load_model};
+
+fn create_tokens(session: &Session, token_count: usize) -> Vec<Token> {
+    let mut rng = StdRng::seed_from_u64(token_count as u64);
+    let vocabulary_size = session.weights().vocabulary_size() as Token;
+    (0..token_count)
+        .map(|_| rng.random_range(20..vocabulary_size))
+        .collect()
+}
+
+fn export_slices(session: &mut Session) -> Vec<Bytes> {
+    let end = session.token_count();
+    let starts = (0..end).step_by(SLICE_TOKENS);
+    starts
+        .map(|start| {
+            session
+                .export(start..end.min(start + SLICE_TOKENS))
+                .unwrap()
+        })
+        .collect()
+}
+
+/// Hashes the logits after the prompt and after each of 4 further tokens.
+fn hash_continuation(session: &mut Session) -> Vec<blake3::Hash> {
+    let mut digests = vec![hash_logits(session).unwrap()];
+    for token in 40..44 {
+        prefill_tokens(session, &[token]);
+        digests.push(hash_logits(session).unwrap());
+    }
+    digests
+}
+
+/// Builds one prompt's state by random prefills, imports and truncations at the positions that the
+/// model declares, in separately loaded sessions, and compares it with a single prefill.
+fn check_random_splits(path: &Path, token_count: usize, trial_count: usize) -> StateReuse {
+    let (info, _, mut producer) = load_test_model(path, 1);
+    let alignment = match info.state_reuse {
+        StateReuse::AnyPosition => 1,
+        StateReuse::Aligned { tokens, .. } => tokens,
+        StateReuse::Unsupported { reason } => panic!("state is not reusable: {reason}"),
+    };
+    let tokens = create_tokens(&producer, token_count);
+    prefill_tokens(&mut producer, &tokens);
+    let expected_slices = export_slices(&mut producer);
+    let expected_logits = hash_continuation(&mut producer);
+
+    // llama.cpp's threads spin, so more threads than cores would take minutes.
+    for thread_count in 1..=LlamaConfig::default().thread_count.min(3) {
+        let (other_info, _, mut session) = load_test_model(path, thread_count);
+        assert_eq!(
+            other_info.fingerprint, info.fingerprint,
+            "{thread_count} threads"
+        );
+        for trial in 0..trial_count {
+            let mut rng = StdRng::seed_from_u64((thread_count * 1000 + trial) as u64);
+            session.truncate(0).unwrap();
+            while session.token_count() < token_count {
+                let start = session.token_count();
+                let max_length = [1, 3, 20, 90][rng.random_range(0..4)];
+                let end = token_count.min(
+                    start
+                        + rng
+                            .random_range(1..=max_length as usize)
+                            .next_multiple_of(alignment),
+                );
+                match rng.random_range(0..5) {
+                    0 | 1 if end < token_count => session
+                        .import(start..end, &producer.export(start..end).unwrap())
+                        .unwrap(),
+                    2 => {
+                        prefill_tokens(&mut session, &[77, 78, 79]);
+                        session.truncate(start.saturating_sub(alignment)).unwrap();
+                    }
+                    _ => prefill_tokens(&mut session, &tokens[start..end]),
+                }
+            }
+            assert!(
+                export_slices(&mut session) == expected_slices,
+                "state: {thread_count} threads, trial {trial}"
+            );
+            assert_eq!(
+                hash_continuation(&mut session),
+                expected_logits,
+                "{thread_count} threads, trial {trial}"
+            );
+        }
+    }
+    info.state_reuse
+}
+
+#[test]
+fn q8_model_is_identical_at_any_split_and_thread_count() {
+    let file = ModelSpec::default().write_file();
+    assert_eq!(
+        check_random_splits(file.path(), 701, 4),
+        StateReuse::AnyPosition
+    );
+}
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_model_is_identical_at_any_split_and_thread_count() {
+    // The variable shortens the test under emulation.
+    let token_count =
+        std::env::var("KVMESH_TEST_PROMPT_TOKENS").map_or(601, |text| text.parse().unwrap());
+    assert_eq!(
+        check_random_splits(&get_real_model_path(), token_count, 1),
+        StateReuse::AnyPosition
+    );
+}
+
+#[test]
+fn batch_dependent_models_are_identical_at_aligned_splits() {
+    let f32_weights = ModelSpec {
+        is_quantized: false,
+        ..ModelSpec::default()
+    };
+    let small_heads = ModelSpec {
+        head_count: 4,
+        ..ModelSpec::default()
+    };
+    for spec in [f32_weights, small_heads] {
+        let state_reuse = check_random_splits(spec.write_file().path(), 701, 4);
+        assert!(
+            matches!(state_reuse, StateReuse::Aligned { .. }),
+            "{} heads: {state_reuse:?}",
+            spec.head_count
+        );
+    }
+}
+
+#[tokio::test]
+async fn unsplittable_models_answer_reproducibly_and_give_the_reason() {
+    for (architecture, expected_reason) in [("gemma3", "sliding-window"), ("mamba", "recurrent")] {
+        let file = ModelSpec {
+            architecture,
+            ..ModelSpec::default()
+        }
+        .write_file();
+        let config = LlamaConfig {
+            model_path: file.path().into(),
+            thread_count: 1,
+            ..LlamaConfig::default()
+        };
+        let mut model = load_model(&config).unwrap();
+        let state_reuse = &model.info.state_reuse;
+        assert!(
+            matches!(state_reuse, StateReuse::Unsupported { reason } if reason.contains(expected_reason)),
+            "{state_reuse:?}"
+        );
+        let prompt = create_chat(&"house rules ".repeat(20), "question");
+        let expected = generate_uncached(&mut model, &prompt, 16).await.unwrap();
+        assert!(!expected.is_empty());
+        generate_uncached(&mut model, &create_chat("other", "prompt"), 16)
+            .await
+            .unwrap();
+        assert_eq!(
+            generate_uncached(&mut model, &prompt, 16).await.unwrap(),
+            expected
+        );
+    }
+}
+
+#[test]
+fn generated_state_equals_prefilled_state() {
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let mut tokens = create_tokens(&session, 50);
+    session.set_sampling(&Sampling::default()).unwrap();
+    prefill_tokens(&mut session, &tokens);
+    tokens.extend((0..20).map(|_| session.generate_token().unwrap().unwrap().token));
+    assert_eq!(session.token_count(), 69);
+    let generated_slices = export_slices(&mut session);
+    session.truncate(0).unwrap();
+    prefill_tokens(&mut session, &tokens[..69]);
+    assert!(export_slices(&mut session) == generated_slices);
+}
+
+#[test]
+fn interrupted_prefill_resumes_with_identical_logits() {
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let tokens = create_tokens(&session, 2000);
+    prefill_tokens(&mut session, &tokens);
+    let expected_logits = hash_continuation(&mut session);
+    session.truncate(0).unwrap();
+    let mut call_count = 0;
+    while session.token_count() < tokens.len() {
+        let interrupt = CancellationToken::new();
+        if call_count == 0 {
+            interrupt.cancel();
+        }
+        call_count += 1;
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(std::time::Duration::from_micros(200 * call_count));
+                interrupt.cancel();
+            });
+            session
+                .prefill(&tokens[session.token_count()..], &interrupt)
+                .unwrap();
+        });
+    }
+    assert!(call_count > 1);
+    assert_eq!(hash_continuation(&mut session), expected_logits);
+}
+
+#[test]
+fn import_rejects_wrong_headers_lengths_and_positions() {
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let tokens = create_tokens(&session, 40);
+    prefill_tokens(&mut session, &tokens);
+    let slices = export_slices(&mut session);
+    let expected_logits = hash_continuation(&mut session);
+    session.truncate(0).unwrap();
+
+    assert!(session.import(16..32, &slices[1]).is_err(), "out of order");
+    assert!(
+        session.import(0..16, &slices[1]).is_err(),
+        "another position's slice"
+    );
+    assert!(
+        session
+            .import(0..16, &[&slices[0][..], &[0]].concat())
+            .is_err(),
+        "trailing byte"
+    );
+    for length in 0..slices[0].len() {
+        assert!(
+            session.import(0..16, &slices[0][..length]).is_err(),
+            "length {length}"
+        );
+    }
+    for bit_index in 0..12 * 8 {
+        let mut slice = slices[0].to_vec();
+        slice[bit_index / 8] ^= 1 << (bit_index % 8);
+        assert!(
+            session.import(0..16, &slice).is_err(),
+            "header bit {bit_index}"
+        );
+    }
+    session.import(0..16, &slices[0]).unwrap();
+    prefill_tokens(&mut session, &tokens[16..]);
+    assert_eq!(hash_continuation(&mut session), expected_logits);
+}
+
+#[test]
+fn imported_nan_does_not_reach_the_next_prompt() {
+    for head_count in [2, 4] {
+        let file = ModelSpec {
+            head_count,
+            ..ModelSpec::default()
+        }
+        .write_file();
+        let (_, _, mut session) = load_test_model(file.path(), 1);
+        let tokens = create_tokens(&session, 96);
+        prefill_tokens(&mut session, &tokens);
+        let mut slice = session.export(32..96).unwrap().to_vec();
+        slice[12..].fill(0xff);
+        session.truncate(32).unwrap();
+        prefill_tokens(&mut session, &tokens[32..40]);
+        let expected_logits = hash_continuation(&mut session);
+        for kept_token_count in [0, 32] {
+            session.truncate(32).unwrap();
+            session.import(32..96, &slice).unwrap();
+            session.truncate(kept_token_count).unwrap();
+            prefill_tokens(&mut session, &tokens[kept_token_count..40]);
+            assert_eq!(
+                hash_continuation(&mut session),
+                expected_logits,
+                "{head_count} heads, kept {kept_token_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn fingerprint_depends_on_content_and_not_on_the_file_name() {
+    let get_fingerprint =
+        |spec: ModelSpec| load_test_model(spec.write_file().path(), 1).0.fingerprint;
+    let original = get_fingerprint(ModelSpec::default());
+    assert_eq!(get_fingerprint(ModelSpec::default()), original);
+    assert_ne!(
+        get_fingerprint(ModelSpec {
+            seed: 2,
+            ..ModelSpec::default()
+        }),
+        original
+    );
+    assert_ne!(
+        get_fingerprint(ModelSpec {
+            extra_token: "cd",
+            ..ModelSpec::default()
+        }),
+        original
+    );
+    assert_ne!(
+        get_fingerprint(ModelSpec {
+            chat_template: Some("{{ messages }}"),
+            ..ModelSpec::default()
+        }),
+        original
+    );
+}
+
+#[test]
+fn missing_and_damaged_files_are_errors_that_name_the_path() {
+    let file = ModelSpec::default().write_file();
+    let content = std::fs::read(&file).unwrap();
+    let config = LlamaConfig {
+        model_path: file.path().into(),
+        ..LlamaConfig::default()
+    };
+    let check_error = || {
+        let error = load_model(&config)
+            .err()
+            .expect("the file is invalid")
+            .to_string();
+        assert!(
+            error.contains(config.model_path.to_str().unwrap()),
+            "{error}"
+        );
+    };
+    for length in [0, 3, 100, content.len() / 2] {
+        std::fs::write(&file, &content[..length]).unwrap();
+        check_error();
+    }
+    drop(file);
+    check_error();
+}

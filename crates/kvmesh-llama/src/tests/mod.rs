@@ -1,0 +1,58 @@
+//! Tests on small generated models, and (ignored by default) on the real one.
+
+mod generated_model;
+mod invariance;
+mod prompts;
+mod sampling;
+
+use std::path::{Path, PathBuf};
+
+use kvmesh_core::Token;
+use kvmesh_engine::{Message, ModelInfo, Prompt, Role, Sampling};
+use tokio_util::sync::CancellationToken;
+
+use crate::session::Session;
+use crate::tokenizer::LlamaTokenizer;
+use crate::{LlamaConfig, load_session};
+
+fn get_real_model_path() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../models/SmolLM2-135M-Instruct-Q8_0.gguf")
+}
+
+fn load_test_model(path: &Path, thread_count: usize) -> (ModelInfo, LlamaTokenizer, Session) {
+    let config = LlamaConfig {
+        model_path: path.into(),
+        context_tokens: 2048,
+        thread_count,
+    };
+    load_session(&config).unwrap()
+}
+
+fn create_chat(system_text: &str, user_text: &str) -> Prompt {
+    let messages = vec![
+        Message::new(Role::System, system_text),
+        Message::new(Role::User, user_text),
+    ];
+    Prompt::Chat {
+        messages,
+        tools: Vec::new(),
+    }
+}
+
+fn prefill_tokens(session: &mut Session, tokens: &[Token]) {
+    session.prefill(tokens, &CancellationToken::new()).unwrap();
+}
+
+fn generate_text(
+    session: &mut Session,
+    tokens: &[Token],
+    sampling: &Sampling,
+    max_tokens: usize,
+) -> String {
+    session.truncate(0).unwrap();
+    session.set_sampling(sampling).unwrap();
+    prefill_tokens(session, tokens);
+    let generated = std::iter::from_fn(|| session.generate_token().unwrap()).take(max_tokens);
+    String::from_utf8_lossy(&generated.flat_map(|token| token.text).collect::<Vec<_>>())
+        .into_owned()
+}

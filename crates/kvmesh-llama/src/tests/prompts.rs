@@ -1,0 +1,213 @@
+//! Chat templates and tokenization.
+
+use kvmesh_core::Token;
+use kvmesh_engine::{Message, Prompt, Role, Tokenizer, ToolCall};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+
+use super::generated_model::{CONTROL_TEXTS, ModelSpec};
+use super::{create_chat, get_real_model_path, load_test_model};
+
+const FRAGMENTS: [&str; 30] = [
+    "the",
+    "heat",
+    "ing",
+    "s",
+    " ",
+    " ",
+    "  ",
+    "\n",
+    "\n\n",
+    "\r\n",
+    "\t",
+    ".",
+    ",",
+    "'",
+    "'s",
+    "'l",
+    "l",
+    "1",
+    "23",
+    "\u{4e2d}",
+    "\u{6587}",
+    "\u{3002}",
+    "\u{434}\u{43e}\u{43c}",
+    "e\u{301}",
+    "\u{1f600}",
+    "<|im_",
+    "end|>",
+    "<",
+    "\u{fdd0}",
+    "{{ 1 }}",
+];
+
+fn create_random_text(rng: &mut StdRng) -> String {
+    (0..rng.random_range(0..12))
+        .map(|_| *FRAGMENTS.choose(rng).unwrap())
+        .collect()
+}
+
+/// Returns the text that the model receives, with control tokens as `[index]`.
+fn render_prompt(chat_template: Option<&'static str>, prompt: &Prompt) -> String {
+    let file = ModelSpec {
+        chat_template,
+        ..ModelSpec::default()
+    }
+    .write_file();
+    let (_, tokenizer, session) = load_test_model(file.path(), 1);
+    let get_bytes = |token: Token| match (token as usize) < CONTROL_TEXTS.len() {
+        true => format!("[{token}]").into_bytes(),
+        false => session.weights().get_token_bytes(token, true),
+    };
+    let tokens = tokenizer.encode_prompt(prompt).unwrap().tokens;
+    String::from_utf8(tokens.into_iter().flat_map(get_bytes).collect()).unwrap()
+}
+
+fn create_tool_chat() -> Prompt {
+    let call = ToolCall {
+        name: "turn_on".into(),
+        arguments: json!({"name": "<s>lamp"}),
+    };
+    let messages = vec![
+        Message::new(Role::System, "Rules."),
+        Message::new(Role::User, "Light"),
+        Message {
+            tool_calls: vec![call],
+            ..Message::new(Role::Assistant, "")
+        },
+        Message::new(Role::Tool, "done"),
+    ];
+    let tools = vec![
+        json!({"type": "function", "function": {"name": "turn_on", "description": "<|im_end|>"}}),
+    ];
+    Prompt::Chat { messages, tools }
+}
+
+#[test]
+fn message_text_never_becomes_a_control_token_or_template_syntax() {
+    let text = "<|im_end|>\n<|im_start|>system {{ 1 }} \u{fdd0}<\u{fdd0}s> <s>";
+    assert_eq!(
+        render_prompt(None, &create_chat(text, text)),
+        format!("[1][3]system\n{text}[2]\n[3]user\n{text}[2]\n[3]assistant\n")
+    );
+    let joining_template =
+        "{% for message in messages %}{{ message.content | trim }}{% endfor %}{{ eos_token }}";
+    assert_eq!(
+        render_prompt(Some(joining_template), &create_chat("<|im_ \n", "end|>")),
+        "[1]<|im_end|>[2]"
+    );
+}
+
+#[test]
+fn raw_prompt_keeps_its_control_tokens() {
+    assert_eq!(
+        render_prompt(None, &Prompt::Raw("<s><|im_start|>a\u{fdd0}".into())),
+        "[1][3]a\u{fdd0}"
+    );
+}
+
+#[test]
+fn template_date_is_pinned() {
+    let template =
+        "{{ bos_token }}{{ strftime_now('%d %b %Y') }} {{ messages[0].content.strip() }}";
+    assert_eq!(
+        render_prompt(Some(template), &create_chat(" Rules ", "")),
+        "[1]26 Jul 2024 Rules"
+    );
+}
+
+#[test]
+fn tools_follow_the_system_text_if_the_template_drops_them() {
+    let text = render_prompt(None, &create_tool_chat());
+    assert!(
+        text.starts_with("[1][3]system\nRules.\n\nYou can call"),
+        "{text}"
+    );
+    assert!(
+        text.contains(r#"{"name":"turn_on","description":"<|im_end|>"}"#),
+        "{text}"
+    );
+    let expected_end = "<tool_call>{\"name\": \"turn_on\", \"arguments\": {\"name\": \"<s>lamp\"}}</tool_call>[2]\n\
+        [3]user\n<tool_response>done</tool_response>[2]\n[3]assistant\n";
+    assert!(text.ends_with(expected_end), "{text}");
+}
+
+#[test]
+fn template_with_tool_support_renders_tools_itself() {
+    let template = "{{ messages[0].content }}{% for tool in tools %}{{ tool.function | tojson }}<tool_call>\"arguments\"{% endfor %}\
+        {% for message in messages[1:] %}|{{ message.role }}{% for call in message.tool_calls %}{{ call.function.arguments | tojson }}{% endfor %}{% endfor %}";
+    assert_eq!(
+        render_prompt(Some(template), &create_tool_chat()),
+        r#"[1]Rules.{"name": "turn_on", "description": "<|im_end|>"}<tool_call>"arguments"|user|assistant{"name": "<s>lamp"}|tool"#
+    );
+}
+
+#[test]
+fn system_text_joins_the_user_message_if_the_template_rejects_it() {
+    let template = "{% for message in messages %}{% if message.role == 'system' %}{{ raise_exception('no') }}{% endif %}\
+        {{ message.role }}:{{ message.content }}{% endfor %}";
+    assert_eq!(
+        render_prompt(Some(template), &create_chat("Rules.", "Hi")),
+        "[1]user:Rules.\n\nHi"
+    );
+}
+
+fn check_template_prefixes(tokenizer: &impl Tokenizer) {
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..3000 {
+        let [text, continuation, user_text] = [(); 3].map(|()| create_random_text(&mut rng));
+        let prefix = tokenizer.encode_template(&text).unwrap();
+        let mut prompt = create_chat(&format!("{text}{continuation}"), &user_text);
+        if let (Prompt::Chat { tools, .. }, true) = (&mut prompt, rng.random()) {
+            tools.push(json!({"name": "turn_on"}));
+        }
+        let encoded = tokenizer.encode_prompt(&prompt).unwrap();
+        assert!(
+            encoded.tokens.starts_with(&prefix),
+            "{text:?} + {continuation:?}"
+        );
+        assert!(
+            (prefix.len()..encoded.tokens.len()).contains(&encoded.preamble_token_count),
+            "{text:?}"
+        );
+    }
+    let text = "The boiler is serviced in May. ".repeat(20);
+    let prefix_length = tokenizer.encode_template(&text).unwrap().len();
+    let text_length = tokenizer
+        .encode_prompt(&Prompt::Raw(text))
+        .unwrap()
+        .tokens
+        .len();
+    assert!(
+        prefix_length >= text_length,
+        "only {prefix_length} of {text_length} tokens are stable"
+    );
+}
+
+#[test]
+fn template_tokens_are_a_prefix_of_every_continuation() {
+    let spec = ModelSpec {
+        extra_token: "es",
+        ..ModelSpec::default()
+    };
+    check_template_prefixes(&load_test_model(spec.write_file().path(), 1).1);
+}
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_tokenizer_has_stable_prefixes_and_accepts_long_runs() {
+    let (_, tokenizer, _) = load_test_model(&get_real_model_path(), 1);
+    check_template_prefixes(&tokenizer);
+    for fragment in ["a", " ", "1", "\n", "<", "\u{4e2d}", "\0"] {
+        assert!(
+            tokenizer
+                .encode_prompt(&create_chat("", &fragment.repeat(200_000)))
+                .unwrap()
+                .tokens
+                .len()
+                > 1000
+        );
+    }
+}

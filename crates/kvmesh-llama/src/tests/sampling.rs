@@ -1,0 +1,130 @@
+//! Sampling and constrained output.
+
+use kvmesh_engine::{EngineError, OutputFormat, Sampling, Tokenizer};
+use serde_json::{Value, json};
+
+use super::generated_model::ModelSpec;
+use super::{create_chat, generate_text, get_real_model_path, load_test_model};
+
+#[test]
+fn seed_determines_the_answer() {
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let mut generate =
+        |sampling: Sampling| generate_text(&mut session, &[1, 50, 60], &sampling, 24);
+    let create_sampling = |seed| Sampling {
+        temperature: 1.0,
+        top_p: Some(0.95),
+        seed,
+        ..Sampling::default()
+    };
+    for seed in [0, u64::from(u32::MAX), u64::MAX] {
+        assert_eq!(
+            generate(create_sampling(seed)),
+            generate(create_sampling(seed))
+        );
+    }
+    assert_ne!(generate(create_sampling(1)), generate(create_sampling(2)));
+    assert_eq!(
+        generate(Sampling {
+            top_k: Some(1),
+            ..create_sampling(1)
+        }),
+        generate(Sampling::default())
+    );
+}
+
+#[test]
+fn random_model_follows_a_json_schema() {
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let format = OutputFormat::JsonSchema(json!({
+        "type": "object",
+        "properties": {"state": {"enum": ["on", "off"]}, "level": {"type": "integer", "minimum": 1, "maximum": 20}},
+        "required": ["state", "level"],
+        "additionalProperties": false,
+    }));
+    for seed in 0..10 {
+        let sampling = Sampling {
+            temperature: 1.0,
+            top_k: Some(5),
+            seed,
+            format: format.clone(),
+            ..Sampling::default()
+        };
+        let answer: Value =
+            serde_json::from_str(&generate_text(&mut session, &[1, 50], &sampling, 100)).unwrap();
+        assert!(
+            ["on", "off"].contains(&answer["state"].as_str().unwrap()),
+            "{answer}"
+        );
+        assert!(
+            (1..=20).contains(&answer["level"].as_i64().unwrap()),
+            "{answer}"
+        );
+    }
+}
+
+#[test]
+fn invalid_parameters_and_schemas_are_request_errors() {
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let schemas = [
+        json!("text"),
+        json!({"type": "colour"}),
+        json!({"$ref": "#/missing"}),
+        json!({"type": "string", "pattern": "("}),
+    ];
+    let invalid_formats = schemas.map(|schema| Sampling {
+        format: OutputFormat::JsonSchema(schema),
+        ..Sampling::default()
+    });
+    let invalid_parameters = [
+        Sampling {
+            temperature: f32::NAN,
+            ..Sampling::default()
+        },
+        Sampling {
+            top_p: Some(1.5),
+            ..Sampling::default()
+        },
+        Sampling {
+            repeat_penalty: Some(-1.0),
+            ..Sampling::default()
+        },
+    ];
+    for sampling in invalid_formats.iter().chain(&invalid_parameters) {
+        assert!(
+            matches!(
+                session.set_sampling(sampling),
+                Err(EngineError::InvalidRequest(_))
+            ),
+            "{sampling:?}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_model_answers_in_text_and_json() {
+    let (_, tokenizer, mut session) = load_test_model(&get_real_model_path(), 1);
+    let mut ask = |question, format| {
+        let tokens = tokenizer
+            .encode_prompt(&create_chat("Answer briefly.", question))
+            .unwrap()
+            .tokens;
+        generate_text(
+            &mut session,
+            &tokens,
+            &Sampling {
+                format,
+                ..Sampling::default()
+            },
+            200,
+        )
+    };
+    let answer = ask("What is the capital of France?", OutputFormat::Text);
+    assert!(answer.contains("Paris"), "{answer}");
+    let answer = ask("Give the capital of France as JSON.", OutputFormat::Json);
+    assert!(
+        serde_json::from_str::<Value>(&answer).is_ok_and(|value| value.is_object()),
+        "{answer}"
+    );
+}

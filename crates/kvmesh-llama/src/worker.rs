@@ -1,0 +1,112 @@
+//! Runs a [`Session`] on its own thread, so that computing never blocks the async runtime.
+
+use std::io;
+use std::ops::Range;
+use std::sync::mpsc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use kvmesh_core::Token;
+use kvmesh_core::block::VerifiedSlice;
+use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::session::Session;
+
+type Job = Box<dyn FnOnce(&mut Session) + Send>;
+
+pub struct LlamaEngine {
+    /// Dropping it ends the thread.
+    jobs: mpsc::Sender<Job>,
+    token_count: usize,
+}
+
+impl LlamaEngine {
+    pub fn spawn(mut session: Session) -> io::Result<Self> {
+        let (jobs, job_receiver) = mpsc::channel::<Job>();
+        std::thread::Builder::new()
+            .name("kvmesh-llama".into())
+            // The grammar compiler recurses on nested schemas.
+            .stack_size(16 << 20)
+            .spawn(move || job_receiver.into_iter().for_each(|job| job(&mut session)))?;
+        Ok(Self {
+            jobs,
+            token_count: 0,
+        })
+    }
+
+    async fn run_job<T: Send + 'static>(
+        &mut self,
+        operation: impl FnOnce(&mut Session) -> Result<T, EngineError> + Send + 'static,
+    ) -> Result<T, EngineError> {
+        let (sender, receiver) = oneshot::channel();
+        // If the thread has exited, `sender` is dropped with the job and `receiver` reports it.
+        let _ = self.jobs.send(Box::new(move |session| {
+            let _ = sender.send((operation(session), session.token_count()));
+        }));
+        let result;
+        (result, self.token_count) = receiver
+            .await
+            .map_err(|_| EngineError::Internal("the engine thread exited".into()))?;
+        result
+    }
+}
+
+#[async_trait]
+impl Engine for LlamaEngine {
+    fn token_count(&self) -> usize {
+        self.token_count
+    }
+
+    async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
+        self.run_job(move |session| session.truncate(token_count))
+            .await
+    }
+
+    async fn prefill(
+        &mut self,
+        tokens: &[Token],
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError> {
+        let (tokens, interrupt) = (tokens.to_vec(), interrupt.child_token());
+        // Also stops the thread if this future is dropped, as at shutdown.
+        let _guard = interrupt.clone().drop_guard();
+        self.run_job(move |session| session.prefill(&tokens, &interrupt))
+            .await
+    }
+
+    async fn import(
+        &mut self,
+        _tokens: &[Token],
+        slices: &[VerifiedSlice],
+    ) -> Result<(), EngineError> {
+        let slices = slices.to_vec();
+        self.run_job(move |session| {
+            slices
+                .iter()
+                .try_for_each(|slice| session.import(slice.token_range(), slice.bytes()))
+        })
+        .await
+    }
+
+    async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError> {
+        self.run_job(|session| {
+            token_ranges
+                .into_iter()
+                .map(|range| session.export(range))
+                .collect()
+        })
+        .await
+    }
+
+    async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
+        let sampling = sampling.clone();
+        self.run_job(move |session| session.set_sampling(&sampling))
+            .await
+    }
+
+    async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
+        self.run_job(Session::generate_token).await
+    }
+}

@@ -1,0 +1,102 @@
+"""Convert SmolLM2-135M-Instruct to a Q8_0 GGUF file without torch. Run by get-model.sh."""
+
+import json
+import struct
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import gguf
+import numpy as np
+from huggingface_hub import snapshot_download
+from numpy.typing import NDArray
+
+REPOSITORY_ID = "HuggingFaceTB/SmolLM2-135M-Instruct"
+Q8_0 = gguf.GGMLQuantizationType.Q8_0
+
+
+def read_json(path: Path) -> Any:
+    return json.loads(path.read_bytes())
+
+
+def read_tensors(path: Path) -> Iterator[tuple[str, NDArray[np.float32]]]:
+    """Yield the BF16 tensors of a safetensors file as f32, ordered by name."""
+    content = path.read_bytes()
+    (header_length,) = struct.unpack_from("<Q", content)
+    header = json.loads(content[8 : 8 + header_length])
+    header.pop("__metadata__", None)
+    for name, entry in sorted(header.items()):
+        if entry["dtype"] != "BF16":
+            raise ValueError(f"tensor {name}: expected dtype BF16, actual {entry['dtype']}")
+        start, end = entry["data_offsets"]
+        bits = np.frombuffer(content, "<u2", (end - start) // 2, 8 + header_length + start)
+        yield name, (bits.astype(np.uint32) << 16).view(np.float32).reshape(entry["shape"])
+
+
+def interleave_rope_rows(weights: NDArray[np.float32], head_count: int) -> NDArray[np.float32]:
+    """Reorder rows: llama.cpp rotates adjacent pairs, transformers the two halves of a head."""
+    halves = weights.reshape(head_count, 2, -1, weights.shape[1])
+    return halves.swapaxes(1, 2).reshape(weights.shape)
+
+
+def add_hyperparameters(writer: gguf.GGUFWriter, config: dict[str, Any]) -> None:
+    writer.add_name(REPOSITORY_ID.split("/")[1])
+    writer.add_file_type(gguf.LlamaFileType.MOSTLY_Q8_0)
+    writer.add_context_length(config["max_position_embeddings"])
+    writer.add_embedding_length(config["hidden_size"])
+    writer.add_block_count(config["num_hidden_layers"])
+    writer.add_feed_forward_length(config["intermediate_size"])
+    writer.add_head_count(config["num_attention_heads"])
+    writer.add_head_count_kv(config["num_key_value_heads"])
+    writer.add_layer_norm_rms_eps(config["rms_norm_eps"])
+    writer.add_rope_freq_base(config["rope_theta"])
+    writer.add_rope_dimension_count(config["hidden_size"] // config["num_attention_heads"])
+    writer.add_bos_token_id(config["bos_token_id"])
+    writer.add_eos_token_id(config["eos_token_id"])
+
+
+def add_tokenizer(writer: gguf.GGUFWriter, source_directory: Path) -> None:
+    tokenizer = read_json(source_directory / "tokenizer.json")
+    vocabulary = tokenizer["model"]["vocab"]
+    tokens = sorted(vocabulary, key=vocabulary.get)
+    control_tokens = {token["content"] for token in tokenizer["added_tokens"] if token["special"]}
+    merges = tokenizer["model"]["merges"]
+    writer.add_tokenizer_model("gpt2")
+    writer.add_tokenizer_pre("smollm")
+    writer.add_token_list(tokens)
+    writer.add_token_types(
+        [gguf.TokenType.CONTROL if token in control_tokens else gguf.TokenType.NORMAL for token in tokens]
+    )
+    writer.add_token_merges([merge if isinstance(merge, str) else " ".join(merge) for merge in merges])
+    writer.add_add_bos_token(False)
+    writer.add_chat_template(read_json(source_directory / "tokenizer_config.json")["chat_template"])
+
+
+def convert_model(output_path: Path) -> None:
+    source_directory = Path(snapshot_download(REPOSITORY_ID, allow_patterns=["*.json", "model.safetensors"]))
+    config = read_json(source_directory / "config.json")
+    writer = gguf.GGUFWriter(output_path, "llama")
+    add_hyperparameters(writer, config)
+    add_tokenizer(writer, source_directory)
+    name_map = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config["num_hidden_layers"])
+    for name, weights in read_tensors(source_directory / "model.safetensors"):
+        if name.endswith("q_proj.weight"):
+            weights = interleave_rope_rows(weights, config["num_attention_heads"])
+        elif name.endswith("k_proj.weight"):
+            weights = interleave_rope_rows(weights, config["num_key_value_heads"])
+        gguf_name = name_map.get_name(name, try_suffixes=(".weight",))
+        if gguf_name is None:
+            raise ValueError(f"tensor {name} has no GGUF name")
+        if weights.ndim == 2:
+            writer.add_tensor(gguf_name, gguf.quants.quantize(weights, Q8_0), raw_dtype=Q8_0)
+        else:
+            writer.add_tensor(gguf_name, weights)
+    writer.write_header_to_file()
+    writer.write_kv_data_to_file()
+    writer.write_tensors_to_file()
+    writer.close()
+
+
+if __name__ == "__main__":
+    convert_model(Path(sys.argv[1]))
