@@ -1,8 +1,10 @@
 //! The data types and decisions of kvmesh. Nothing here performs I/O or reads a clock.
 
 pub mod block;
+pub mod catalog;
 pub mod codec;
 pub mod digest;
+pub mod filter;
 pub mod identity;
 pub mod key;
 pub mod path;

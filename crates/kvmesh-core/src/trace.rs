@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::filter::BloomFilter;
 use crate::identity::NodeId;
 use crate::key::{BlockId, BlockKey};
 
@@ -16,6 +17,14 @@ pub enum Event {
     BlockSaved { id: BlockId },
     /// The store is about to delete the block, or found it damaged.
     BlockRemoved { key: BlockKey },
+    /// The whole neighbor set, reachable or not: at start, and after every change. The box drops
+    /// the summaries of all other boxes.
+    NeighborsChanged { neighbors: Vec<NodeId> },
+    /// The summary that this box now holds of `neighbor`. A box holds none when it starts.
+    SummaryUpdated {
+        neighbor: NodeId,
+        summary: BloomFilter,
+    },
     /// This box was asked for blocks, or for their holders, whatever it answered.
     LookupReceived {
         requester: NodeId,

@@ -1,0 +1,240 @@
+//! Versioned summaries: the one that a box publishes, and those that it holds of its neighbors.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use crate::filter::{
+    BloomFilter, CountingFilter, FilterKey, MAX_FILTER_BYTES, compute_filter_bytes,
+};
+use crate::identity::NodeId;
+use crate::key::{BlockId, BlockKey, KeyHash, Scope};
+
+/// Changed bit indexes kept for deltas. A neighbor that is further behind gets a snapshot.
+const MAX_HISTORY_INDEXES: usize = 16 * 1024;
+
+/// Random at every start, so that sequence numbers need not be stored.
+pub type Incarnation = [u8; 8];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryVersion {
+    pub incarnation: Incarnation,
+    pub sequence: u64,
+}
+
+/// Brings a neighbor's copy of a summary to `version`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryUpdate {
+    pub version: SummaryVersion,
+    pub content: UpdateContent,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UpdateContent {
+    Snapshot(BloomFilter),
+    /// Every bit that changed at any time after `base_sequence`. The values are absolute, so the
+    /// delta applies to that version and to each later one.
+    Delta {
+        base_sequence: u64,
+        /// In index order: twice the distance from the previous index, plus the bit's value.
+        entries: Vec<u32>,
+    },
+}
+
+/// The summary of this box's shared blocks. Changes take effect at [`Self::publish`].
+pub struct LocalSummary {
+    summary_count: usize,
+    keys: BTreeSet<BlockKey>,
+    filter: CountingFilter,
+    published: BloomFilter,
+    version: SummaryVersion,
+    /// The indexes that each of the latest versions changed, oldest first.
+    history: VecDeque<Vec<u32>>,
+}
+
+impl LocalSummary {
+    /// `summary_count` is the number of summaries that a neighbor's lookup checks.
+    pub fn new(incarnation: Incarnation, summary_count: usize) -> Self {
+        let filter = CountingFilter::new(0);
+        Self {
+            summary_count,
+            keys: BTreeSet::new(),
+            published: filter.bits().clone(),
+            filter,
+            version: SummaryVersion {
+                incarnation,
+                sequence: 0,
+            },
+            history: VecDeque::new(),
+        }
+    }
+
+    pub fn version(&self) -> SummaryVersion {
+        self.version
+    }
+
+    /// Returns whether the set of keys changed. Private blocks are ignored.
+    pub fn insert(&mut self, id: &BlockId) -> bool {
+        let is_new = id.scope == Scope::Shared && self.keys.insert(id.key);
+        if is_new {
+            self.filter.insert(id.key.to_key_hash());
+        }
+        is_new
+    }
+
+    /// Returns whether the set of keys changed.
+    pub fn remove(&mut self, key: &BlockKey) -> bool {
+        let was_present = self.keys.remove(key);
+        if was_present {
+            self.filter.remove(key.to_key_hash());
+        }
+        was_present
+    }
+
+    /// Starts a new version if any bit differs from the last one, and returns whether it did.
+    pub fn publish(&mut self) -> bool {
+        self.resize_filter();
+        match self.published.list_differences(self.filter.bits()) {
+            Some(indexes) if indexes.is_empty() => return false,
+            Some(indexes) => self.history.push_back(indexes),
+            None => self.history.clear(),
+        }
+        let mut index_count: usize = self.history.iter().map(Vec::len).sum();
+        while index_count > MAX_HISTORY_INDEXES {
+            index_count -= self.history.pop_front().map_or(0, |indexes| indexes.len());
+        }
+        self.published = self.filter.bits().clone();
+        self.version.sequence += 1;
+        true
+    }
+
+    /// Returns the smaller of a delta and a snapshot for a neighbor that holds `held_version`, or
+    /// `None` if that is the published version.
+    pub fn create_update(&self, held_version: Option<SummaryVersion>) -> Option<SummaryUpdate> {
+        (held_version != Some(self.version)).then(|| SummaryUpdate {
+            version: self.version,
+            content: held_version
+                .and_then(|base| self.create_delta(base))
+                .unwrap_or_else(|| UpdateContent::Snapshot(self.published.clone())),
+        })
+    }
+
+    fn create_delta(&self, base: SummaryVersion) -> Option<UpdateContent> {
+        if base.incarnation != self.version.incarnation {
+            return None;
+        }
+        let version_count = usize::try_from(self.version.sequence.checked_sub(base.sequence)?);
+        let first_version = self.history.len().checked_sub(version_count.ok()?)?;
+        let indexes: BTreeSet<u32> = self
+            .history
+            .range(first_version..)
+            .flatten()
+            .copied()
+            .collect();
+        let mut previous_index = 0;
+        let encode_entry = |index: u32| {
+            let distance = index - std::mem::replace(&mut previous_index, index);
+            distance * 2 + u32::from(self.published.get_bit(index as usize))
+        };
+        let entries: Vec<u32> = indexes.into_iter().map(encode_entry).collect();
+        (crate::codec::encode(&entries).len() < self.published.byte_count()).then_some(
+            UpdateContent::Delta {
+                base_sequence: base.sequence,
+                entries,
+            },
+        )
+    }
+
+    /// A new size costs every neighbor a snapshot, so it leaves room in both directions.
+    fn resize_filter(&mut self) {
+        let required_bytes = compute_filter_bytes(self.keys.len(), self.summary_count);
+        if (required_bytes..=required_bytes * 4).contains(&self.filter.bits().byte_count()) {
+            return;
+        }
+        self.filter = CountingFilter::new(required_bytes * 3 / 2);
+        for key in &self.keys {
+            self.filter.insert(key.to_key_hash());
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UpdateError {
+    #[error("the catalog already holds this version or a later one")]
+    Obsolete,
+    #[error("the catalog does not hold the delta's base version")]
+    Gap,
+    #[error("the snapshot exceeds {MAX_FILTER_BYTES} bytes, or a delta index is out of range")]
+    OutOfRange,
+}
+
+/// The summaries that this box holds of its neighbors.
+#[derive(Default)]
+pub struct Catalog {
+    summaries: BTreeMap<NodeId, (SummaryVersion, BloomFilter)>,
+    change_count: u64,
+}
+
+impl Catalog {
+    /// Returns the resulting summary. On an error the catalog is unchanged.
+    pub fn apply_update(
+        &mut self,
+        neighbor: NodeId,
+        update: SummaryUpdate,
+    ) -> Result<&BloomFilter, UpdateError> {
+        let held = (self.summaries.get(&neighbor))
+            .filter(|(version, _)| version.incarnation == update.version.incarnation);
+        if held.is_some_and(|(version, _)| version.sequence >= update.version.sequence) {
+            return Err(UpdateError::Obsolete);
+        }
+        let filter = match update.content {
+            UpdateContent::Snapshot(filter) if filter.byte_count() <= MAX_FILTER_BYTES => filter,
+            UpdateContent::Snapshot(_) => return Err(UpdateError::OutOfRange),
+            UpdateContent::Delta {
+                base_sequence,
+                entries,
+            } => {
+                let base = held.filter(|(version, _)| version.sequence >= base_sequence);
+                apply_delta(base.ok_or(UpdateError::Gap)?.1.clone(), &entries)?
+            }
+        };
+        self.change_count += 1;
+        self.summaries.insert(neighbor, (update.version, filter));
+        Ok(&self.summaries[&neighbor].1)
+    }
+
+    pub fn remove(&mut self, neighbor: &NodeId) {
+        self.change_count += u64::from(self.summaries.remove(neighbor).is_some());
+    }
+
+    pub fn get_version(&self, neighbor: &NodeId) -> Option<SummaryVersion> {
+        self.summaries.get(neighbor).map(|(version, _)| *version)
+    }
+
+    /// The neighbors whose summaries contain `key_hash`, in ID order.
+    pub fn find_holders(&self, key_hash: KeyHash) -> Vec<NodeId> {
+        let key = FilterKey::from(key_hash);
+        self.summaries
+            .iter()
+            .filter(|(_, (_, filter))| filter.contains(key))
+            .map(|(neighbor, _)| *neighbor)
+            .collect()
+    }
+
+    /// Increases whenever a summary changes.
+    pub fn change_count(&self) -> u64 {
+        self.change_count
+    }
+}
+
+fn apply_delta(mut filter: BloomFilter, entries: &[u32]) -> Result<BloomFilter, UpdateError> {
+    let mut index = 0_usize;
+    for entry in entries {
+        index = index.saturating_add((entry / 2) as usize);
+        if index >= filter.bit_count() {
+            return Err(UpdateError::OutOfRange);
+        }
+        filter.set_bit(index, entry % 2 == 1);
+    }
+    Ok(filter)
+}

@@ -1,0 +1,152 @@
+//! Bloom filters over block keys: a counting one at the holder, and its bit vector at neighbors.
+
+use serde::{Deserialize, Serialize};
+
+use crate::key::KeyHash;
+
+/// Bits set per key. The optimum is 12 to 13; 8 needs 5 % more bits, and a third fewer per delta.
+const HASH_COUNT: usize = 8;
+/// The probability that a lookup of an absent key hits in any of the summaries that it checks.
+pub const FALSE_HIT_RATE: f64 = 0.01;
+const MIN_FILTER_BYTES: usize = 64;
+/// Holds over 200,000 keys at the target rate. Larger filters from the network are rejected.
+pub const MAX_FILTER_BYTES: usize = 512 * 1024;
+
+/// Returns the filter size at which `key_count` keys meet [`FALSE_HIT_RATE`] across
+/// `summary_count` such filters.
+pub fn compute_filter_bytes(key_count: usize, summary_count: usize) -> usize {
+    // The fill of a small filter varies, which raises its mean rate above the formula's.
+    const MARGIN: f64 = 0.7;
+    let rate_per_filter = MARGIN * FALSE_HIT_RATE / summary_count.max(1) as f64;
+    let fill = rate_per_filter.powf(1.0 / HASH_COUNT as f64);
+    let bits_per_key = -(HASH_COUNT as f64) / (1.0 - fill).ln();
+    let byte_count = (key_count as f64 * bits_per_key / 8.0).ceil() as usize;
+    byte_count.clamp(MIN_FILTER_BYTES, MAX_FILTER_BYTES)
+}
+
+/// The hash values of one key, computed once for a lookup in many filters.
+#[derive(Clone, Copy, Debug)]
+pub struct FilterKey([u32; HASH_COUNT]);
+
+impl From<KeyHash> for FilterKey {
+    /// SplitMix64 outputs. Double hashing would exceed the target rate in small filters.
+    fn from(key_hash: KeyHash) -> Self {
+        let mut state = u64::from_le_bytes(key_hash.0);
+        Self(std::array::from_fn(|_| {
+            state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
+            let value = (state ^ (state >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+            let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+            (value >> 32) as u32
+        }))
+    }
+}
+
+impl FilterKey {
+    fn iter_indexes(self, bit_count: usize) -> impl Iterator<Item = usize> {
+        let scale = move |hash| ((u64::from(hash) * bit_count as u64) >> 32) as usize;
+        self.0.into_iter().map(scale)
+    }
+}
+
+/// A plain bit vector. The default has no bits and contains nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BloomFilter(#[serde(with = "hex_or_bytes")] Vec<u8>);
+
+impl BloomFilter {
+    /// Has false positives, and no false negatives.
+    pub fn contains(&self, key: impl Into<FilterKey>) -> bool {
+        let mut indexes = key.into().iter_indexes(self.bit_count());
+        !self.0.is_empty() && indexes.all(|index| self.get_bit(index))
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn bit_count(&self) -> usize {
+        self.0.len() * 8
+    }
+
+    pub(crate) fn get_bit(&self, index: usize) -> bool {
+        self.0[index / 8] & (1 << (index % 8)) != 0
+    }
+
+    pub(crate) fn set_bit(&mut self, index: usize, value: bool) {
+        let byte = &mut self.0[index / 8];
+        *byte = *byte & !(1 << (index % 8)) | u8::from(value) << (index % 8);
+    }
+
+    /// The ascending indexes of the bits that differ, or `None` if the sizes differ.
+    pub(crate) fn list_differences(&self, other: &Self) -> Option<Vec<u32>> {
+        (self.0.len() == other.0.len()).then(|| {
+            (0..self.0.len())
+                .filter(|&byte_index| self.0[byte_index] != other.0[byte_index])
+                .flat_map(|byte_index| byte_index * 8..byte_index * 8 + 8)
+                .filter(|&index| self.get_bit(index) != other.get_bit(index))
+                .map(|index| index as u32)
+                .collect()
+        })
+    }
+}
+
+/// A Bloom filter that supports removal.
+#[derive(Clone, Debug)]
+pub struct CountingFilter {
+    /// A counter that reaches the maximum stays there, so overflow causes no false negative.
+    counters: Vec<u8>,
+    bits: BloomFilter,
+}
+
+impl CountingFilter {
+    pub fn new(byte_count: usize) -> Self {
+        let byte_count = byte_count.clamp(MIN_FILTER_BYTES, MAX_FILTER_BYTES);
+        Self {
+            counters: vec![0; byte_count * 8],
+            bits: BloomFilter(vec![0; byte_count]),
+        }
+    }
+
+    pub fn insert(&mut self, key_hash: KeyHash) {
+        self.add_to_counters(key_hash, 1);
+    }
+
+    /// `key_hash` must have been inserted more often than removed.
+    pub fn remove(&mut self, key_hash: KeyHash) {
+        self.add_to_counters(key_hash, -1);
+    }
+
+    pub fn bits(&self) -> &BloomFilter {
+        &self.bits
+    }
+
+    fn add_to_counters(&mut self, key_hash: KeyHash, increment: i8) {
+        for index in FilterKey::from(key_hash).iter_indexes(self.counters.len()) {
+            let counter = &mut self.counters[index];
+            if *counter < u8::MAX {
+                *counter = counter.saturating_add_signed(increment);
+            }
+            self.bits.set_bit(index, *counter > 0);
+        }
+    }
+}
+
+/// Hexadecimal in text formats, raw bytes in binary ones.
+mod hex_or_bytes {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.serialize_str(&hex::encode(bytes))
+        } else {
+            serializer.serialize_bytes(bytes)
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+        if deserializer.is_human_readable() {
+            hex::decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+        } else {
+            bytes::Bytes::deserialize(deserializer).map(Vec::from)
+        }
+    }
+}
