@@ -1,22 +1,45 @@
 //! Membership, and the signed records that every box stores.
-#![allow(unused_variables, clippy::todo)] // INTERFACE STUB
+//!
+//! One replicated set carries the member list, the operator's records and the members' own. New
+//! records are pushed over a few links per box, and digest comparisons repair what pushes miss.
+
+mod administration;
+mod credentials;
+mod join;
+mod links;
+mod operator;
+mod protocol;
+mod pull;
+mod record;
+mod record_set;
+mod scheduler;
+mod server;
+mod state;
+mod storage;
+mod sync;
+mod view;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use kvmesh_core::digest::Fingerprint;
-use kvmesh_core::identity::NodeId;
+use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_platform::Platform;
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::transport::Transport;
-
-mod credentials;
-mod operator;
-
+use crate::transport::{Service, Transport};
 pub use credentials::{Credentials, Invitation, MAX_LABEL_BYTES};
-pub use operator::Operator;
+pub use operator::{HISTORY_LENGTH, Operator, SignedChange, TemplateEdit};
+use record::{Content, Topic};
+pub use record::{MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, RecordError};
+pub use record_set::InsertError;
+use state::State;
+use storage::Storage;
+pub use view::{MeshView, ViewScope};
 
 #[derive(Clone)]
 pub struct MeshConfig {
@@ -33,9 +56,11 @@ pub struct Member {
     pub label: String,
     pub address: SocketAddr,
     pub fingerprint: Fingerprint,
+    /// The invitation that enrolled the box.
+    pub invitation: PublicKey,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublishedTemplate {
     pub name: String,
     pub version: u64,
@@ -47,8 +72,17 @@ pub struct PublishedTemplate {
     pub trusted_boxes: Vec<NodeId>,
 }
 
+/// An earlier text of a published template.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TemplateRevision {
+    pub name: String,
+    /// The last version in which `text` was in effect.
+    pub version: u64,
+    pub text: Arc<str>,
+}
+
 /// The kinds of record that any member may sign. Each has a limit of slots per member and of size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberTopic {
     /// Payload digests of a published template. 1,024 slots of 4 KB, from trusted boxes only.
     DigestList,
@@ -58,9 +92,13 @@ pub enum MemberTopic {
     Evidence,
 }
 
+impl MemberTopic {
+    const ALL: [Self; 3] = [Self::DigestList, Self::TemplateAdvertisement, Self::Evidence];
+}
+
 /// How long each box may hold a record before passing it on. Whenever a box passes on one record,
 /// all records pending for that peer go with it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
     /// No delay.
     Immediate,
@@ -92,69 +130,144 @@ pub enum MeshChange {
 pub enum MeshError {
     #[error("mesh records: {0}")]
     Io(#[from] std::io::Error),
+    #[error(transparent)]
+    InvalidRecord(#[from] RecordError),
+    #[error("record refused: {0}")]
+    Refused(#[from] InsertError),
+    #[error("invalid template: {0}")]
+    InvalidTemplate(String),
+    #[error("a concurrent change replaced this one; check the current state and repeat the command")]
+    Superseded,
+    #[error(
+        "only {reached_count} of the {required_count} required boxes responded; \
+         check that the other boxes are running and repeat the command"
+    )]
+    NoQuorum { reached_count: usize, required_count: usize },
 }
 
 #[derive(Clone)]
-pub struct Mesh {}
+pub struct Mesh {
+    inner: Arc<Inner>,
+}
+
+struct Inner {
+    platform: Platform,
+    transport: Transport,
+    local_id: NodeId,
+    operator_key: PublicKey,
+    fingerprint: Fingerprint,
+    join_addresses: Vec<SocketAddr>,
+    /// Whether one of `join_addresses` is this box's own.
+    is_join_target: AtomicBool,
+    /// The transport locks it too, so it is never held during a call into the transport.
+    state: Arc<Mutex<State>>,
+    storage: tokio::sync::Mutex<Storage>,
+    sync_lock: tokio::sync::Mutex<()>,
+}
 
 impl Mesh {
     /// Loads the stored records and starts the transport. Joining continues in the background.
     pub async fn start(platform: &Platform, config: MeshConfig) -> Result<Self, MeshError> {
-        todo!()
+        let MeshConfig { credentials, join_addresses, fingerprint } = config;
+        let (storage, records) = Storage::load(&*platform.disk, &credentials.operator).await?;
+        let state = Arc::new(Mutex::new(State::new(credentials.clone(), &records, platform.fork_rng())));
+        let inner = Inner {
+            platform: platform.clone(),
+            transport: Transport::start(platform, &credentials.key_pair, state.clone()),
+            local_id: credentials.key_pair.public_key(),
+            operator_key: credentials.operator,
+            fingerprint,
+            join_addresses,
+            is_join_target: AtomicBool::new(false),
+            state,
+            storage: storage.into(),
+            sync_lock: tokio::sync::Mutex::default(),
+        };
+        let mesh = Self { inner: Arc::new(inner) };
+        mesh.publish_membership(None);
+        mesh.lock_state().schedule_link_selection();
+        let datagrams = mesh.transport().receive_datagrams(Service::Records);
+        platform.spawn(mesh.clone().serve_requests(datagrams));
+        platform.spawn(mesh.clone().run_scheduler());
+        platform.spawn(mesh.clone().keep_joined());
+        Ok(mesh)
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.inner.state.lock()
     }
 
     pub fn transport(&self) -> &Transport {
-        todo!()
+        &self.inner.transport
     }
 
     pub fn local_id(&self) -> NodeId {
-        todo!()
+        self.inner.local_id
+    }
+
+    pub fn operator_key(&self) -> PublicKey {
+        self.inner.operator_key
     }
 
     /// The members that are not revoked, this box included, in ID order. Cheap to call.
     pub fn get_members(&self) -> Arc<[Arc<Member>]> {
-        todo!()
+        self.lock_state().records.get_member_list()
     }
 
     pub fn get_member(&self, id: &NodeId) -> Option<Arc<Member>> {
-        todo!()
+        self.lock_state().records.members().get(id).cloned()
     }
 
+    /// In name order.
     pub fn get_published_templates(&self) -> Vec<PublishedTemplate> {
-        todo!()
+        let state = self.lock_state();
+        let mut templates = state.records.get_templates();
+        for template in &mut templates {
+            template.trusted_boxes.retain(|id| !state.records.is_revoked(id));
+        }
+        templates
     }
 
     pub fn get_records(&self, topic: MemberTopic) -> Vec<MemberRecord> {
-        todo!()
+        let state = self.lock_state();
+        let records = state.records.iter_topic(Topic::Member(topic));
+        records
+            .filter_map(|record| match &record.content {
+                Content::Member(record) => Some(record.clone()),
+                _ => None,
+            })
+            .collect()
     }
 
-    /// Signs `body` as the next version of this box's `slot`, and spreads it.
-    pub fn publish_record(
-        &self,
-        topic: MemberTopic,
-        slot: u16,
-        body: Bytes,
-        urgency: Urgency,
-    ) -> Result<(), MeshError> {
-        todo!()
+    /// Signs `body` as the next version of this box's `slot`, and spreads it. An unchanged body
+    /// has no effect.
+    pub fn publish_record(&self, topic: MemberTopic, slot: u16, body: Bytes, urgency: Urgency) -> Result<(), MeshError> {
+        self.lock_state().publish(Topic::Member(topic), slot.into(), body, urgency)
     }
 
     pub fn subscribe(&self) -> mpsc::UnboundedReceiver<MeshChange> {
-        todo!()
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.lock_state().subscribers.push(sender);
+        receiver
     }
 
     /// Tells the mesh its reachable neighbors, nearest first. Records travel over a few of them.
     pub fn set_nearby_peers(&self, peers: Vec<NodeId>) {
-        todo!()
+        let mut state = self.lock_state();
+        if state.link_table.set_nearby_peers(peers) {
+            state.schedule_link_selection();
+        }
     }
 
     /// Tells the mesh that `peer` restarted or is reachable again, so it may have missed records.
     pub fn report_peer_recovered(&self, peer: NodeId) {
-        todo!()
+        self.lock_state().schedule_sync(&peer);
     }
 
     /// Writes state that is otherwise saved lazily.
     pub async fn flush(&self) {
-        todo!()
+        if let Err(error) = self.save_records().await {
+            tracing::warn!(%error, "cannot save the mesh records");
+        }
     }
 }

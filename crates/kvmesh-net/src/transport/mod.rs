@@ -234,6 +234,11 @@ impl Transport {
         self.stream_queues.take_receiver(service)
     }
 
+    /// The source of the last authenticated packet of `peer`, or else its listed address.
+    pub fn get_peer_address(&self, peer: &NodeId) -> Option<SocketAddr> {
+        self.datagrams.sessions.lock().get_address(peer)
+    }
+
     /// Asks the box at `address` for its ID, for joining. Later traffic authenticates the answer.
     pub async fn identify_peer(&self, address: SocketAddr, timeout: Duration) -> Option<NodeId> {
         let peer = self.identifier.identify_peer(address, timeout).await?;

@@ -1,0 +1,79 @@
+//! Publishes this box's membership record, and joins through an address.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kvmesh_core::codec::encode;
+use tokio::time::Instant;
+
+use super::links::add_jitter;
+use super::protocol::{JoinResponse, Request, RetryPolicy};
+use super::record::{MembershipBody, RecordKey, Topic};
+use super::{Mesh, Urgency};
+
+const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(30);
+const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+
+impl Mesh {
+    /// Lists this box. One that listens on all interfaces lists the address that peers observe.
+    pub(super) fn publish_membership(&self, observed_address: Option<SocketAddr>) {
+        let mut address = self.inner.platform.socket.local_address();
+        let mut state = self.lock_state();
+        if address.ip().is_unspecified() {
+            let listed_address = state.records.members().get(&state.local_id).map(|member| member.address);
+            let candidates = [listed_address, observed_address].into_iter().flatten().map(|address| address.ip());
+            // On a tie, the observed address wins.
+            let best_ip = candidates.max_by_key(|ip| (!ip.is_unspecified(), !ip.is_loopback()));
+            address.set_ip(best_ip.unwrap_or(address.ip()));
+        }
+        let certificate = state.credentials.certificate.clone();
+        let body = MembershipBody { certificate, address, fingerprint: self.inner.fingerprint };
+        if let Err(error) = state.publish(Topic::Membership, 0, encode(&body).into(), Urgency::Normal) {
+            tracing::warn!(%error, "this box is revoked, or its invitation is closed");
+        }
+    }
+
+    /// Tries the join addresses in turn whenever the box has no working link.
+    pub(super) async fn keep_joined(self) {
+        let mut interval = MIN_JOIN_INTERVAL;
+        for &address in self.inner.join_addresses.iter().cycle() {
+            let delay = if !self.is_isolated() || self.join_through(address).await.is_some() {
+                interval = MIN_JOIN_INTERVAL;
+                ISOLATION_CHECK_INTERVAL
+            } else {
+                interval = (2 * interval).min(MAX_JOIN_INTERVAL);
+                interval
+            };
+            let delay = add_jitter(delay, &mut self.lock_state().rng);
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    fn is_isolated(&self) -> bool {
+        let state = self.lock_state();
+        let is_selection_pending = state.link_table.links.is_empty() && state.records.members().len() > 1;
+        !is_selection_pending && !state.link_table.has_working_link()
+    }
+
+    async fn join_through(&self, address: SocketAddr) -> Option<()> {
+        let peer = self.transport().identify_peer(address, IDENTIFY_TIMEOUT).await?;
+        if peer == self.local_id() {
+            self.inner.is_join_target.store(true, std::sync::atomic::Ordering::Relaxed);
+            return None;
+        }
+        let record = {
+            let state = self.lock_state();
+            let key = RecordKey { topic: Topic::Membership, signer: state.local_id, slot: 0 };
+            state.records.get_by_key(&key)?.encoded.clone()
+        };
+        let response: JoinResponse = self.call_peer(peer, &Request::Join { record }, RetryPolicy::NORMAL).await?;
+        self.publish_membership(response.observed_address);
+        let mut state = self.lock_state();
+        state.receive_records(peer, &response.records);
+        state.selection_deadline = Some(Instant::now());
+        state.scheduler_wakeup.notify_one();
+        Some(())
+    }
+}

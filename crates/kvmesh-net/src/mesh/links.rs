@@ -1,0 +1,192 @@
+//! The few peers that a box exchanges records with.
+//!
+//! A box selects its nearest peers, which makes spreading cheap, and its successor in ID order,
+//! which keeps the graph connected however the nearest peers cluster. A link carries records in
+//! both directions while either end selects it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+use rand::RngExt;
+use rand::rngs::StdRng;
+use tokio::time::Instant;
+
+use super::Member;
+use super::record::RecordId;
+
+/// Besides the successor. Random members stand in for missing nearby peers.
+const NEARBY_LINK_COUNT: usize = 3;
+const RANDOM_LINK_COUNT: usize = 2;
+/// A nearby link is kept while its peer is among this many nearest, which avoids churn.
+const NEARBY_CANDIDATE_COUNT: usize = 10;
+/// Bounds the retries of a box whose peers are all unreachable.
+const MAX_FAILED_LINK_COUNT: usize = 6;
+const MAX_LINK_COUNT: usize = 48;
+/// After this many failures, only the selecting end keeps retrying.
+const MAX_UNSELECTED_FAILURE_COUNT: u32 = 3;
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(90);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SelectionReason {
+    Nearby,
+    Random,
+    Successor,
+}
+
+pub struct Link {
+    selection_reason: Option<SelectionReason>,
+    pub is_selected_by_peer: bool,
+    /// Consecutive requests that timed out. Nothing is pushed over a failed link.
+    pub failure_count: u32,
+    pub last_receive_time: Instant,
+    pub pending_ids: BTreeSet<RecordId>,
+    pub push_deadline: Option<Instant>,
+    pub sync_deadline: Option<Instant>,
+    pub is_syncing: bool,
+}
+
+impl Link {
+    fn new() -> Self {
+        Self {
+            selection_reason: None,
+            is_selected_by_peer: false,
+            failure_count: 0,
+            last_receive_time: Instant::now(),
+            pending_ids: BTreeSet::new(),
+            push_deadline: None,
+            sync_deadline: None,
+            is_syncing: false,
+        }
+    }
+
+    pub fn is_selected(&self) -> bool {
+        self.selection_reason.is_some()
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.failure_count == 0
+    }
+}
+
+/// Sets `deadline` to `time` unless it is earlier already.
+pub fn advance_deadline(deadline: &mut Option<Instant>, time: Instant) {
+    *deadline = Some(deadline.map_or(time, |deadline| deadline.min(time)));
+}
+
+/// Returns whether `deadline` has passed, and then clears it.
+pub fn take_expired(deadline: &mut Option<Instant>, now: Instant) -> bool {
+    deadline.take_if(|deadline| *deadline <= now).is_some()
+}
+
+/// Returns 0.5 to 1.5 times `interval`, so that boxes do not act in step.
+pub fn add_jitter(interval: Duration, rng: &mut StdRng) -> Duration {
+    interval.mul_f64(rng.random_range(0.5..1.5))
+}
+
+#[derive(Default)]
+pub struct LinkTable {
+    pub links: BTreeMap<NodeId, Link>,
+    nearby_peers: Vec<NodeId>,
+}
+
+impl LinkTable {
+    /// Returns whether the candidates changed.
+    pub fn set_nearby_peers(&mut self, mut peers: Vec<NodeId>) -> bool {
+        peers.truncate(NEARBY_CANDIDATE_COUNT);
+        let has_changed = peers != self.nearby_peers;
+        self.nearby_peers = peers;
+        has_changed
+    }
+
+    pub fn is_nearby(&self, peer: &NodeId) -> bool {
+        self.nearby_peers.contains(peer)
+    }
+
+    pub fn has_working_link(&self) -> bool {
+        self.links.values().any(Link::is_up)
+    }
+
+    /// Selects links among `members`, which are in ID order. Returns the deselected peers.
+    pub fn select_links(&mut self, local_id: NodeId, members: &[Arc<Member>], rng: &mut StdRng) -> Vec<NodeId> {
+        let is_member = |id: &NodeId| members.binary_search_by_key(id, |member| member.id).is_ok();
+        let is_up = |id: &NodeId| self.links.get(id).is_none_or(Link::is_up);
+        let get_reason = |id: &NodeId| self.links.get(id).and_then(|link| link.selection_reason);
+        let mut selection = BTreeMap::new();
+        // Failed links stay selected besides their replacements: their retries notice a recovery.
+        let mut select = |candidates: &mut dyn Iterator<Item = NodeId>, count: usize, reason| {
+            let (mut up_count, mut failed_count) = (0, 0);
+            for id in candidates {
+                if up_count == count || failed_count == MAX_FAILED_LINK_COUNT {
+                    break;
+                }
+                let is_new = !selection.contains_key(&id);
+                if id == local_id || !is_member(&id) || (!is_new && reason == SelectionReason::Random) {
+                    continue;
+                }
+                selection.entry(id).or_insert(reason);
+                *(if is_up(&id) { &mut up_count } else { &mut failed_count }) += 1;
+            }
+            up_count
+        };
+
+        let mut nearby = self.nearby_peers.clone();
+        nearby.sort_by_key(|id| get_reason(id) != Some(SelectionReason::Nearby));
+        let nearby_count = select(&mut nearby.into_iter(), NEARBY_LINK_COUNT, SelectionReason::Nearby);
+
+        let (earlier, later) = members.split_at(members.partition_point(|member| member.id <= local_id));
+        select(&mut later.iter().chain(earlier).map(|member| member.id), 1, SelectionReason::Successor);
+
+        let current = self.links.keys().copied().filter(|id| get_reason(id) == Some(SelectionReason::Random));
+        let drawn = (0..members.len().min(16)).map(|_| members[rng.random_range(0..members.len())].id);
+        select(&mut current.chain(drawn), RANDOM_LINK_COUNT.saturating_sub(nearby_count), SelectionReason::Random);
+
+        let mut deselected = Vec::new();
+        self.links.retain(|peer, link| {
+            if !selection.contains_key(peer) && link.selection_reason.take().is_some() && link.is_up() {
+                deselected.push(*peer);
+            }
+            link.is_selected() || link.is_selected_by_peer || selection.contains_key(peer)
+        });
+        for (peer, reason) in selection {
+            let link = self.links.entry(peer).or_insert_with(Link::new);
+            if link.selection_reason.replace(reason).is_none() {
+                advance_deadline(&mut link.sync_deadline, Instant::now());
+            }
+        }
+        deselected
+    }
+
+    /// Records whether `peer` selects this box. Returns whether the link exists afterwards.
+    pub fn set_selected_by_peer(&mut self, peer: NodeId, is_selected: bool) -> bool {
+        if is_selected && self.links.len() < MAX_LINK_COUNT {
+            self.links.entry(peer).or_insert_with(Link::new);
+        }
+        let Some(link) = self.links.get_mut(&peer) else { return false };
+        link.is_selected_by_peer = is_selected;
+        let is_kept = is_selected || link.is_selected();
+        if !is_kept {
+            self.links.remove(&peer);
+        }
+        is_kept
+    }
+
+    pub fn record_failure(&mut self, peer: &NodeId, rng: &mut StdRng) {
+        let Some(link) = self.links.get_mut(peer) else { return };
+        let interval = MIN_RETRY_INTERVAL * (1 << link.failure_count.min(8));
+        link.failure_count = link.failure_count.saturating_add(1);
+        link.sync_deadline = Some(Instant::now() + add_jitter(interval.min(MAX_RETRY_INTERVAL), rng));
+        link.pending_ids.clear();
+        link.push_deadline = None;
+        if !link.is_selected() && link.failure_count >= MAX_UNSELECTED_FAILURE_COUNT {
+            self.links.remove(peer);
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let get_deadlines = |link: &Link| [link.push_deadline, link.sync_deadline.filter(|_| !link.is_syncing)];
+        self.links.values().flat_map(get_deadlines).flatten().min()
+    }
+}

@@ -1,0 +1,183 @@
+//! Downloads announced records, each from one peer at a time.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use kvmesh_core::identity::NodeId;
+
+use super::Mesh;
+use super::protocol::{Announcement, MAX_CHUNK_BYTES, Request, RetryPolicy};
+use super::record::{MAX_RECORD_BYTES, RecordId};
+
+const MAX_QUEUED_COUNT_PER_PEER: usize = 8192;
+const MAX_HOLDER_COUNT: usize = 16;
+/// Requests in flight to one peer. A 7 KB record takes one round trip.
+const WINDOW_SIZE: usize = 6;
+/// Longer downloads retry slowly, because they can be the cause of the delay.
+const MAX_FAST_RETRY_BYTES: usize = 12 << 10;
+const BATCH_BYTES: usize = 16 << 10;
+/// No record is shorter, so a request for one chunk has few IDs.
+const MIN_RECORD_BYTES: usize = 100;
+
+struct MissingRecord {
+    size_bytes: usize,
+    /// The first is being asked, and the others are the fallback.
+    holders: Vec<NodeId>,
+}
+
+#[derive(Default)]
+pub struct PullQueue {
+    missing_records: BTreeMap<RecordId, MissingRecord>,
+    /// A peer has an entry while its download task runs.
+    queues: BTreeMap<NodeId, VecDeque<RecordId>>,
+    /// Peers whose download task has yet to be started.
+    new_peers: Vec<NodeId>,
+}
+
+/// Records that fit in one chunk, or one larger record.
+struct PullGroup {
+    ids: Vec<RecordId>,
+    size_bytes: usize,
+}
+
+impl PullQueue {
+    pub fn contains(&self, id: &RecordId) -> bool {
+        self.missing_records.contains_key(id)
+    }
+
+    /// Returns the peers that announced `id`.
+    pub fn complete(&mut self, id: &RecordId) -> Vec<NodeId> {
+        self.missing_records.remove(id).map(|missing| missing.holders).unwrap_or_default()
+    }
+
+    fn add_holder(&mut self, peer: NodeId, announcement: Announcement) {
+        let size_bytes = announcement.size_bytes as usize;
+        let is_queue_full = self.queues.get(&peer).is_some_and(|queue| queue.len() >= MAX_QUEUED_COUNT_PER_PEER);
+        match self.missing_records.entry(announcement.id) {
+            Entry::Occupied(entry) => {
+                let holders = &mut entry.into_mut().holders;
+                if holders.len() < MAX_HOLDER_COUNT && !holders.contains(&peer) {
+                    holders.push(peer);
+                }
+            }
+            Entry::Vacant(entry) => {
+                if !is_queue_full && (MIN_RECORD_BYTES..=MAX_RECORD_BYTES).contains(&size_bytes) {
+                    entry.insert(MissingRecord { size_bytes, holders: vec![peer] });
+                    self.enqueue(peer, announcement.id);
+                }
+            }
+        }
+    }
+
+    fn enqueue(&mut self, peer: NodeId, id: RecordId) {
+        let create_queue = || {
+            self.new_peers.push(peer);
+            VecDeque::new()
+        };
+        self.queues.entry(peer).or_insert_with(create_queue).push_back(id);
+    }
+
+    /// Passes `id` to its next holder, if it is still missing after a request to `peer`.
+    fn remove_holder(&mut self, peer: &NodeId, id: RecordId) {
+        let Some(missing) = self.missing_records.get_mut(&id) else { return };
+        missing.holders.retain(|holder| holder != peer);
+        match missing.holders.first().copied() {
+            Some(next_peer) => self.enqueue(next_peer, id),
+            None => drop(self.missing_records.remove(&id)),
+        }
+    }
+
+    /// Returns no groups once the queue of `peer` is empty. Its download task must then end.
+    fn take_batch(&mut self, peer: &NodeId) -> Vec<PullGroup> {
+        let mut groups: Vec<PullGroup> = Vec::new();
+        let mut batch_bytes = 0;
+        while batch_bytes < BATCH_BYTES
+            && let Some(id) = self.queues.get_mut(peer).and_then(VecDeque::pop_front)
+        {
+            let Some(&MissingRecord { size_bytes, .. }) = self.missing_records.get(&id) else { continue };
+            batch_bytes += size_bytes;
+            match groups.last_mut() {
+                Some(group) if group.size_bytes + size_bytes <= MAX_CHUNK_BYTES => {
+                    group.ids.push(id);
+                    group.size_bytes += size_bytes;
+                }
+                _ => groups.push(PullGroup { ids: vec![id], size_bytes }),
+            }
+        }
+        if groups.is_empty() {
+            self.queues.remove(peer);
+        }
+        groups
+    }
+}
+
+impl Mesh {
+    /// Notes that `peer` has the announced records, and downloads those that this box lacks.
+    pub(super) fn receive_announcements(&self, peer: NodeId, announcements: &[Announcement]) {
+        let mut state = self.lock_state();
+        for announcement in announcements {
+            state.cancel_push(&peer, &announcement.id);
+            if state.records.get_by_id(&announcement.id).is_none() {
+                state.pull_queue.add_holder(peer, *announcement);
+            }
+        }
+        drop(state);
+        self.start_downloads();
+    }
+
+    fn start_downloads(&self) {
+        let peers = std::mem::take(&mut self.lock_state().pull_queue.new_peers);
+        for peer in peers {
+            self.inner.platform.spawn(self.clone().download_records(peer));
+        }
+    }
+
+    async fn download_records(self, peer: NodeId) {
+        let mut is_reachable = true;
+        loop {
+            let groups = self.lock_state().pull_queue.take_batch(&peer);
+            if groups.is_empty() {
+                return;
+            }
+            if is_reachable && self.download_batch(peer, &groups).await.is_none() {
+                is_reachable = false;
+                self.lock_state().record_failure(&peer);
+            }
+            let mut state = self.lock_state();
+            for id in groups.into_iter().flat_map(|group| group.ids) {
+                state.pull_queue.remove_holder(&peer, id);
+            }
+            drop(state);
+            self.start_downloads();
+        }
+    }
+
+    async fn download_batch(&self, peer: NodeId, groups: &[PullGroup]) -> Option<()> {
+        let is_short = groups.iter().map(|group| group.size_bytes).sum::<usize>() <= MAX_FAST_RETRY_BYTES;
+        let mut calls = Vec::new();
+        for group in groups {
+            for offset in (0..group.size_bytes).step_by(MAX_CHUNK_BYTES) {
+                let request = Request::Pull { ids: group.ids.clone(), offset: offset as u32 };
+                let is_last_chunk = offset + MAX_CHUNK_BYTES >= group.size_bytes;
+                calls.push(async move {
+                    if is_short && let Some(chunk) = self.call_peer::<Bytes>(peer, &request, RetryPolicy::FAST).await {
+                        return Some((chunk, is_last_chunk));
+                    }
+                    Some((self.call_peer(peer, &request, RetryPolicy::NORMAL).await?, is_last_chunk))
+                });
+            }
+        }
+        let mut responses = stream::iter(calls).buffered(WINDOW_SIZE);
+        let mut encoded = Vec::new();
+        while let Some(response) = responses.next().await {
+            let (chunk, is_last_chunk) = response?;
+            encoded.extend_from_slice(&chunk);
+            if is_last_chunk {
+                self.lock_state().receive_records(peer, &std::mem::take(&mut encoded));
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,165 @@
+//! Acts on the deadlines in [`State`]: selects links, pushes, syncs and saves.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::identity::NodeId;
+use rand::seq::IteratorRandom;
+use tokio::time::Instant;
+
+use super::Mesh;
+use super::links::{Link, add_jitter, advance_deadline, take_expired};
+use super::protocol::{MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request, RetryPolicy};
+use super::record::{Record, Topic};
+use super::record_set::RecordSet;
+use super::state::State;
+
+/// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
+/// and is the only traffic of an idle mesh.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(1200);
+/// A push over a link that was silent for this long asks for a response, to notice a failure.
+const LINK_SILENCE_TIMEOUT: Duration = Duration::from_secs(900);
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+enum Action {
+    Send(NodeId, Request),
+    /// Pushes that are retried until acknowledged.
+    Call(NodeId, Vec<Request>),
+    Sync(NodeId, RetryPolicy),
+    Disconnect(NodeId),
+    Save,
+}
+
+impl Mesh {
+    pub(super) async fn run_scheduler(self) {
+        let wakeup = self.lock_state().scheduler_wakeup.clone();
+        let mut repair_time = Instant::now() + add_jitter(REPAIR_INTERVAL, &mut self.lock_state().rng);
+        loop {
+            let (actions, next_deadline) = {
+                let state = &mut *self.lock_state();
+                if repair_time <= Instant::now() {
+                    repair_time = Instant::now() + add_jitter(REPAIR_INTERVAL, &mut state.rng);
+                    let working_links = state.link_table.links.values_mut().filter(|link| link.is_up());
+                    if let Some(link) = working_links.choose(&mut state.rng) {
+                        link.sync_deadline = Some(Instant::now());
+                    }
+                }
+                let actions = collect_due_actions(state);
+                let deadlines = [state.link_table.get_next_deadline(), state.selection_deadline, state.save_deadline];
+                (actions, deadlines.into_iter().flatten().fold(repair_time, Instant::min))
+            };
+            for action in actions {
+                self.start_action(action);
+            }
+            let _ = tokio::time::timeout_at(next_deadline, wakeup.notified()).await;
+        }
+    }
+
+    fn start_action(&self, action: Action) {
+        let (mesh, platform) = (self.clone(), &self.inner.platform);
+        match action {
+            Action::Send(peer, request) => self.send_request(peer, &request),
+            Action::Disconnect(peer) => self.transport().disconnect_peer(&peer),
+            Action::Save => platform.spawn(async move { mesh.flush().await }),
+            Action::Call(peer, requests) => platform.spawn(async move {
+                for request in requests {
+                    if mesh.call_peer::<()>(peer, &request, RetryPolicy::NORMAL).await.is_none() {
+                        return mesh.lock_state().record_failure(&peer);
+                    }
+                }
+                let mut state = mesh.lock_state();
+                if state.record_contact(&peer) {
+                    state.schedule_sync(&peer);
+                }
+            }),
+            Action::Sync(peer, policy) => platform.spawn(async move {
+                let result = mesh.sync_with_peer(peer, policy).await;
+                let mut state = mesh.lock_state();
+                if let Some(link) = state.link_table.links.get_mut(&peer) {
+                    link.is_syncing = false;
+                }
+                if result.is_none() {
+                    state.record_failure(&peer);
+                }
+                state.scheduler_wakeup.notify_one();
+            }),
+        }
+    }
+
+    /// Writes all unsaved records to flash. After a failure, a retry is scheduled.
+    pub(super) async fn save_records(&self) -> io::Result<()> {
+        let mut storage = self.inner.storage.lock().await;
+        let (replaced_indices, records) = {
+            let state = self.lock_state();
+            if state.unsaved_ids.is_empty() {
+                return Ok(());
+            }
+            let get_current = |id: &_| state.records.get_by_id(id).cloned();
+            let (replaced_indices, mut records) = storage.plan_compaction(get_current);
+            records.extend(state.unsaved_ids.iter().filter_map(get_current));
+            (replaced_indices, records)
+        };
+        let result = storage.save(&*self.inner.platform.disk, records.clone(), &replaced_indices).await;
+        let mut state = self.lock_state();
+        if result.is_ok() {
+            for record in records {
+                state.unsaved_ids.remove(&record.id);
+            }
+        } else {
+            advance_deadline(&mut state.save_deadline, Instant::now() + SAVE_RETRY_INTERVAL);
+            state.scheduler_wakeup.notify_one();
+        }
+        result
+    }
+}
+
+fn collect_due_actions(state: &mut State) -> Vec<Action> {
+    let now = Instant::now();
+    let mut actions: Vec<_> = state.removed_peers.drain(..).map(Action::Disconnect).collect();
+    if take_expired(&mut state.save_deadline, now) {
+        actions.push(Action::Save);
+    }
+    if take_expired(&mut state.selection_deadline, now) {
+        let members = state.records.get_member_list();
+        let deselected = state.link_table.select_links(state.local_id, &members, &mut state.rng);
+        actions.extend(deselected.into_iter().map(|peer| Action::Send(peer, Request::Unlink)));
+    }
+    for (&peer, link) in &mut state.link_table.links {
+        if !link.is_syncing && take_expired(&mut link.sync_deadline, now) {
+            link.is_syncing = true;
+            actions.push(Action::Sync(peer, if link.is_up() { RetryPolicy::NORMAL } else { RetryPolicy::PROBE }));
+        }
+        if take_expired(&mut link.push_deadline, now) {
+            actions.extend(create_push(peer, link, &state.records));
+        }
+    }
+    actions
+}
+
+/// Sends the pending records inline if they fit in one datagram, and otherwise announces them, so
+/// that the peer downloads each from one link only.
+fn create_push(peer: NodeId, link: &mut Link, record_set: &RecordSet) -> Option<Action> {
+    let pending_ids = std::mem::take(&mut link.pending_ids);
+    let mut records: Vec<&Arc<Record>> = pending_ids.iter().filter_map(|id| record_set.get_by_id(id)).collect();
+    records.sort_by_key(|record| record.header.key);
+    let is_selected = link.is_selected();
+    let mut requests = Vec::new();
+    if records.iter().map(|record| record.encoded.len()).sum::<usize>() <= MAX_CHUNK_BYTES {
+        let records = records.iter().flat_map(|record| record.encoded.iter().copied()).collect();
+        requests.push(Request::Push { is_selected, records, announcements: Vec::new() });
+    } else {
+        requests.extend(records.chunks(MAX_ANNOUNCEMENT_COUNT).map(|chunk| Request::Push {
+            is_selected,
+            records: Bytes::new(),
+            announcements: chunk.iter().map(|record| record.as_ref().into()).collect(),
+        }));
+    }
+    // A box that misses one push gets the record over its other links. Acknowledgements would
+    // double the packets, so only records that decide membership or templates get them.
+    let needs_response = records.first()?.header.key.topic <= Topic::Membership
+        || requests.len() > 1
+        || link.last_receive_time.elapsed() > LINK_SILENCE_TIMEOUT;
+    Some(if needs_response { Action::Call(peer, requests) } else { Action::Send(peer, requests.pop()?) })
+}

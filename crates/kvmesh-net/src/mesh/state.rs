@@ -1,0 +1,319 @@
+//! A box's records and links, and what follows from accepting a record. No I/O happens here.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::{NodeId, PublicKey};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::Instant;
+
+use super::credentials::Certificate;
+use super::links::{LinkTable, add_jitter, advance_deadline};
+use super::pull::PullQueue;
+use super::record::{Content, Header, MAX_MEMBER_COUNT, Record, RecordId, RecordKey, Topic};
+use super::record_set::{InsertError, RecordSet};
+use super::{Credentials, MemberTopic, MeshChange, MeshError, Urgency};
+use crate::transport::PeerDirectory;
+
+const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
+const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
+/// Lets a box pull an immediate record over one hop before a distant peer offers it.
+const DISTANT_PUSH_DELAY: Duration = Duration::from_millis(100);
+const MEMBERSHIP_SAVE_DELAY: Duration = Duration::from_secs(10);
+const MEMBER_RECORD_SAVE_DELAY: Duration = Duration::from_secs(300);
+const LINK_SELECTION_DELAY: Duration = Duration::from_secs(5);
+/// Records that wait for the record that authorizes them.
+const MAX_DEFERRED_RECORD_COUNT: usize = 32;
+/// Bounds the conflict between two boxes with a copy of one key.
+const MAX_REPUBLISH_COUNT: u32 = 3;
+/// A member's records are forwarded at their urgency up to this rate, and lazily beyond it.
+const FORWARDING_BYTES_PER_S: f64 = 100.0;
+const FORWARDING_BURST_BYTES: f64 = 256_000.0;
+const MIN_FORWARDING_COST_BYTES: usize = 1000;
+
+pub struct State {
+    pub credentials: Credentials,
+    pub local_id: NodeId,
+    pub records: RecordSet,
+    pub link_table: LinkTable,
+    pub pull_queue: PullQueue,
+    pub rng: StdRng,
+    pub unsaved_ids: BTreeSet<RecordId>,
+    pub save_deadline: Option<Instant>,
+    pub selection_deadline: Option<Instant>,
+    /// Wakes the task that acts on the deadlines.
+    pub scheduler_wakeup: Arc<Notify>,
+    pub subscribers: Vec<mpsc::UnboundedSender<MeshChange>>,
+    /// Peers that lost their membership and may still have a session.
+    pub removed_peers: Vec<NodeId>,
+    /// The invitations of peers that were authorized by certificate and are not listed yet.
+    unlisted_peers: BTreeMap<NodeId, PublicKey>,
+    deferred_records: VecDeque<Arc<Record>>,
+    /// What this process published, and how often it had to raise the version.
+    own_records: BTreeMap<RecordKey, (Arc<Record>, u32)>,
+    /// When each member's forwarding budget is full again.
+    budget_refill_times: BTreeMap<NodeId, Instant>,
+}
+
+impl State {
+    pub fn new(credentials: Credentials, stored_records: &[Arc<Record>], rng: StdRng) -> Self {
+        let mut records = RecordSet::new(credentials.operator);
+        for record in stored_records {
+            // Segments also contain outdated records.
+            let _ = records.insert(record);
+        }
+        Self {
+            local_id: credentials.key_pair.public_key(),
+            credentials,
+            records,
+            link_table: LinkTable::default(),
+            pull_queue: PullQueue::default(),
+            rng,
+            unsaved_ids: BTreeSet::new(),
+            save_deadline: None,
+            selection_deadline: None,
+            scheduler_wakeup: Arc::default(),
+            subscribers: Vec::new(),
+            removed_peers: Vec::new(),
+            unlisted_peers: BTreeMap::new(),
+            deferred_records: VecDeque::new(),
+            own_records: BTreeMap::new(),
+            budget_refill_times: BTreeMap::new(),
+        }
+    }
+
+    /// Signs the next version of one of this box's slots, unless the body is unchanged.
+    pub fn publish(&mut self, topic: Topic, slot: u128, body: Bytes, urgency: Urgency) -> Result<(), MeshError> {
+        let key = RecordKey { topic, signer: self.local_id, slot };
+        let record = match self.records.get_by_key(&key).cloned() {
+            Some(stored) if stored.body == body => stored,
+            stored => {
+                let version = stored.map_or(1, |stored| stored.header.version.saturating_add(1));
+                let Credentials { operator, key_pair, .. } = &self.credentials;
+                let record = Record::sign(operator, key_pair, Header { key, version, urgency }, body)?;
+                self.insert(&record, &[])?;
+                record
+            }
+        };
+        let republish_count = self.own_records.get(&key).map_or(0, |(_, count)| *count);
+        self.own_records.insert(key, (record, republish_count));
+        Ok(())
+    }
+
+    /// Accepts the concatenated `encoded` records from `peer`.
+    pub fn receive_records(&mut self, peer: NodeId, encoded: &[u8]) {
+        let operator = self.credentials.operator;
+        // An invalid record ends the batch, which bounds the cost of verifying it.
+        for record in Record::verify_all(&operator, encoded).map_while(Result::ok) {
+            let mut holders = self.pull_queue.complete(&record.id);
+            holders.push(peer);
+            self.cancel_push(&peer, &record.id);
+            match self.insert(&record, &holders) {
+                Ok(()) => self.republish_own_record(&record),
+                Err(InsertError::Outdated) => {}
+                Err(InsertError::Unauthorized) => self.defer_record(record),
+            }
+        }
+        for record in std::mem::take(&mut self.deferred_records) {
+            if self.insert(&record, &[]) == Err(InsertError::Unauthorized) {
+                self.deferred_records.push_back(record);
+            }
+        }
+    }
+
+    fn defer_record(&mut self, record: Arc<Record>) {
+        self.deferred_records.retain(|deferred| deferred.id != record.id);
+        if self.deferred_records.len() == MAX_DEFERRED_RECORD_COUNT {
+            self.deferred_records.pop_front();
+        }
+        self.deferred_records.push_back(record);
+    }
+
+    /// After a start from an old disk, the mesh can hold a higher version than this box signed.
+    fn republish_own_record(&mut self, received: &Record) {
+        let key = received.header.key;
+        if let Some((own, republish_count)) = self.own_records.get_mut(&key)
+            && *republish_count < MAX_REPUBLISH_COUNT
+        {
+            *republish_count += 1;
+            let own = own.clone();
+            if let Err(error) = self.publish(key.topic, key.slot, own.body.clone(), own.header.urgency) {
+                tracing::warn!(%error, ?key, "cannot publish a record again");
+            }
+        }
+    }
+
+    /// Stores `record`, and schedules its save and its push to all links but `holders`.
+    pub fn insert(&mut self, record: &Arc<Record>, holders: &[NodeId]) -> Result<(), InsertError> {
+        let removed_records = self.records.insert(record)?;
+        let now = Instant::now();
+        self.unsaved_ids.insert(record.id);
+        let save_delay = match record.header.key.topic {
+            Topic::Membership => MEMBERSHIP_SAVE_DELAY,
+            Topic::Member(_) => MEMBER_RECORD_SAVE_DELAY,
+            _ => Duration::ZERO,
+        };
+        advance_deadline(&mut self.save_deadline, now + save_delay);
+        for removed in &removed_records {
+            self.unsaved_ids.remove(&removed.id);
+            for link in self.link_table.links.values_mut() {
+                link.pending_ids.remove(&removed.id);
+            }
+            if let Content::Membership(member) = &removed.content
+                && removed.header.key != record.header.key
+            {
+                self.remove_peer(member.id);
+            }
+        }
+        self.schedule_push(record, holders);
+        self.scheduler_wakeup.notify_one();
+        match &record.content {
+            Content::Membership(member) => {
+                self.unlisted_peers.remove(&member.id);
+                self.schedule_link_selection();
+                self.notify_subscribers(MeshChange::Member(member.id));
+            }
+            Content::Member(record) => self.notify_subscribers(MeshChange::Record(record.clone())),
+            Content::Template(_) => self.notify_subscribers(MeshChange::PublishedTemplates),
+            Content::TemplateHistory(_) => {}
+            Content::Revocation(_) | Content::InvitationClosure(_) => {
+                for (peer, invitation) in self.unlisted_peers.clone() {
+                    if !self.records.is_admitted(&peer, &invitation) {
+                        self.remove_peer(peer);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_peer(&mut self, peer: NodeId) {
+        self.unlisted_peers.remove(&peer);
+        self.link_table.links.remove(&peer);
+        self.removed_peers.push(peer);
+        self.schedule_link_selection();
+        self.notify_subscribers(MeshChange::Member(peer));
+        if self.records.iter_templates().any(|template| template.trusted_boxes.contains(&peer)) {
+            self.notify_subscribers(MeshChange::PublishedTemplates);
+        }
+    }
+
+    fn notify_subscribers(&mut self, change: MeshChange) {
+        self.subscribers.retain(|subscriber| subscriber.send(change.clone()).is_ok());
+    }
+
+    fn schedule_push(&mut self, record: &Record, holders: &[NodeId]) {
+        let urgency = if self.charge_forwarding_budget(record) { record.header.urgency } else { Urgency::Lazy };
+        let peers: Vec<_> = self.link_table.links.keys().copied().filter(|peer| !holders.contains(peer)).collect();
+        for peer in peers {
+            // With independent delays, the two ends of a link rarely push the same record at once.
+            let delay = match urgency {
+                Urgency::Immediate if self.link_table.is_nearby(&peer) => Duration::ZERO,
+                Urgency::Immediate => DISTANT_PUSH_DELAY,
+                Urgency::Normal => add_jitter(NORMAL_PUSH_DELAY, &mut self.rng),
+                Urgency::Lazy => add_jitter(LAZY_PUSH_DELAY, &mut self.rng),
+            };
+            self.queue_push(&peer, record.id, delay);
+        }
+    }
+
+    pub fn queue_push(&mut self, peer: &NodeId, id: RecordId, delay: Duration) {
+        if let Some(link) = self.link_table.links.get_mut(peer).filter(|link| link.is_up()) {
+            link.pending_ids.insert(id);
+            advance_deadline(&mut link.push_deadline, Instant::now() + delay);
+        }
+    }
+
+    /// Notes that `peer` has the record `id`.
+    pub fn cancel_push(&mut self, peer: &NodeId, id: &RecordId) {
+        if let Some(link) = self.link_table.links.get_mut(peer)
+            && link.pending_ids.remove(id)
+            && link.pending_ids.is_empty()
+        {
+            link.push_deadline = None;
+        }
+    }
+
+    /// Returns whether the signer's budget covers `record`.
+    fn charge_forwarding_budget(&mut self, record: &Record) -> bool {
+        let RecordKey { topic, signer, .. } = record.header.key;
+        let is_first_membership = topic == Topic::Membership && record.header.version == 1;
+        if topic.is_operator_topic() || topic == Topic::Member(MemberTopic::DigestList) || is_first_membership {
+            return true;
+        }
+        let now = Instant::now();
+        let refill_time = self.budget_refill_times.entry(signer).or_insert(now);
+        let cost_bytes = record.encoded.len().max(MIN_FORWARDING_COST_BYTES);
+        let next_refill_time = now.max(*refill_time) + Duration::from_secs_f64(cost_bytes as f64 / FORWARDING_BYTES_PER_S);
+        let is_covered = (next_refill_time - now).as_secs_f64() * FORWARDING_BYTES_PER_S <= FORWARDING_BURST_BYTES;
+        if is_covered {
+            *refill_time = next_refill_time;
+        }
+        is_covered
+    }
+
+    pub fn schedule_link_selection(&mut self) {
+        if self.selection_deadline.is_none() {
+            self.selection_deadline = Some(Instant::now() + add_jitter(LINK_SELECTION_DELAY, &mut self.rng));
+            self.scheduler_wakeup.notify_one();
+        }
+    }
+
+    pub fn schedule_sync(&mut self, peer: &NodeId) {
+        if let Some(link) = self.link_table.links.get_mut(peer) {
+            link.sync_deadline = Some(Instant::now());
+            self.scheduler_wakeup.notify_one();
+        }
+    }
+
+    /// Notes a request or response from `peer`. Returns whether its link had failed.
+    pub fn record_contact(&mut self, peer: &NodeId) -> bool {
+        let Some(link) = self.link_table.links.get_mut(peer) else { return false };
+        link.last_receive_time = Instant::now();
+        let had_failed = std::mem::take(&mut link.failure_count) > 0;
+        if had_failed {
+            self.schedule_link_selection();
+        }
+        had_failed
+    }
+
+    pub fn record_failure(&mut self, peer: &NodeId) {
+        self.link_table.record_failure(peer, &mut self.rng);
+        self.selection_deadline = Some(Instant::now());
+        self.scheduler_wakeup.notify_one();
+    }
+}
+
+/// The transport's view of the member list.
+impl PeerDirectory for Mutex<State> {
+    fn get_credential(&self) -> Bytes {
+        encode(&self.lock().credentials.certificate).into()
+    }
+
+    fn authorize_peer(&self, peer: &NodeId, credential: &[u8]) -> bool {
+        let mut state = self.lock();
+        if state.records.members().contains_key(peer) || state.unlisted_peers.contains_key(peer) {
+            return true;
+        }
+        let Ok(certificate) = decode::<Certificate>(credential) else { return false };
+        let is_member = state.unlisted_peers.len() < MAX_MEMBER_COUNT
+            && state.records.is_admitted(peer, &certificate.invitation)
+            && certificate.is_valid(&state.credentials.operator, peer);
+        if is_member {
+            state.unlisted_peers.insert(*peer, certificate.invitation);
+        }
+        is_member
+    }
+
+    fn get_address(&self, peer: &NodeId) -> Option<SocketAddr> {
+        let state = self.lock();
+        let listed_address = state.records.members().get(peer).map(|member| member.address);
+        listed_address.filter(|address| !address.ip().is_unspecified())
+    }
+}

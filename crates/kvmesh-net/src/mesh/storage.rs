@@ -1,0 +1,96 @@
+//! Stores records in immutable segment files. A save writes the new records, and rewrites only
+//! segments that are mostly outdated or too numerous.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kvmesh_core::identity::PublicKey;
+use kvmesh_platform::{Disk, TEMPORARY_SUFFIX, commit_file};
+
+use super::record::{Record, RecordId};
+
+const DIRECTORY: &str = "records";
+const FORMAT_HEADER: &[u8] = b"kvmesh records 1\n";
+const SMALL_SEGMENT_BYTES: usize = 64 << 10;
+const MAX_SMALL_SEGMENT_COUNT: usize = 16;
+
+struct Segment {
+    ids: Vec<RecordId>,
+    size_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Storage {
+    segments: BTreeMap<u64, Segment>,
+    next_segment_index: u64,
+}
+
+fn format_path(segment_index: u64) -> String {
+    format!("{DIRECTORY}/{segment_index:010}")
+}
+
+impl Storage {
+    /// Returns the intact records in key order. Peers replace the damaged ones.
+    pub async fn load(disk: &dyn Disk, operator: &PublicKey) -> io::Result<(Self, Vec<Arc<Record>>)> {
+        let mut storage = Self::default();
+        let mut records = Vec::new();
+        for file in disk.list(DIRECTORY).await? {
+            let path = format!("{DIRECTORY}/{}", file.name);
+            if file.name.ends_with(TEMPORARY_SUFFIX) {
+                // A read-only disk must not prevent the start.
+                let _ = disk.remove(&path).await;
+            }
+            let Ok(index) = file.name.parse::<u64>() else { continue };
+            storage.next_segment_index = storage.next_segment_index.max(index.saturating_add(1));
+            let content = disk.read(&path).await.unwrap_or_default();
+            let Some(encoded) = content.strip_prefix(FORMAT_HEADER) else {
+                tracing::warn!(path, "skipping an unreadable record segment");
+                continue;
+            };
+            let intact: Vec<_> = Record::verify_all(operator, encoded).flatten().collect();
+            let ids = intact.iter().map(|record| record.id).collect();
+            storage.segments.insert(index, Segment { ids, size_bytes: encoded.len() });
+            records.extend(intact);
+        }
+        records.sort_by_key(|record| (record.header.key, std::cmp::Reverse(record.header.version)));
+        Ok((storage, records))
+    }
+
+    /// Returns the segments that the next save should replace, and the records in them for which
+    /// `get_current` returns a record.
+    pub fn plan_compaction(&self, get_current: impl Fn(&RecordId) -> Option<Arc<Record>>) -> (Vec<u64>, Vec<Arc<Record>>) {
+        let is_small = |segment: &Segment| segment.size_bytes < SMALL_SEGMENT_BYTES;
+        let merges_small = self.segments.values().filter(|segment| is_small(segment)).count() >= MAX_SMALL_SEGMENT_COUNT;
+        let (mut indices, mut records) = (Vec::new(), Vec::new());
+        for (&index, segment) in &self.segments {
+            let current: Vec<_> = segment.ids.iter().filter_map(&get_current).collect();
+            let current_bytes: usize = current.iter().map(|record| record.encoded.len()).sum();
+            if 2 * current_bytes <= segment.size_bytes || (merges_small && is_small(segment)) {
+                indices.push(index);
+                records.extend(current);
+            }
+        }
+        (indices, records)
+    }
+
+    /// Writes `records` durably, and then deletes the segments `replaced_indices`.
+    pub async fn save(&mut self, disk: &dyn Disk, mut records: Vec<Arc<Record>>, replaced_indices: &[u64]) -> io::Result<()> {
+        let mut ids = BTreeSet::new();
+        records.retain(|record| ids.insert(record.id));
+        let index = self.next_segment_index;
+        self.next_segment_index = index.saturating_add(1);
+        let mut parts = vec![Bytes::from_static(FORMAT_HEADER)];
+        parts.extend(records.iter().map(|record| record.encoded.clone()));
+        commit_file(disk, &format_path(index), parts).await?;
+        let size_bytes = records.iter().map(|record| record.encoded.len()).sum();
+        self.segments.insert(index, Segment { ids: ids.into_iter().collect(), size_bytes });
+        for index in replaced_indices {
+            self.segments.remove(index);
+            // A segment that survives is loaded again, and loses to the newer versions.
+            let _ = disk.remove(&format_path(*index)).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! Repairs differences between two boxes by comparing digests. Equal boxes exchange two packets.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+
+use super::Mesh;
+use super::protocol::{CompareResponse, ListResponse, Request, RetryPolicy};
+use super::record_set::get_bucket_index;
+
+/// Bounds the memory and the requests of one sync, at about 60,000 records.
+const MAX_PAGE_COUNT: usize = 512;
+const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Mesh {
+    /// Downloads the records that only `peer` has, and offers it those that it lacks.
+    /// Returns `None` if `peer` is unreachable.
+    pub(super) async fn sync_with_peer(&self, peer: NodeId, policy: RetryPolicy) -> Option<()> {
+        let mut bucket_mask = self.compare_digests(peer, policy).await?;
+        if bucket_mask == 0 {
+            return Some(());
+        }
+        // One listing at a time: the first peer usually has all that the others would list.
+        let _guard = match self.inner.sync_lock.try_lock() {
+            Ok(guard) => guard,
+            Err(_) => {
+                let guard = self.inner.sync_lock.lock().await;
+                bucket_mask = self.compare_digests(peer, RetryPolicy::NORMAL).await?;
+                guard
+            }
+        };
+        if bucket_mask == 0 {
+            return Some(());
+        }
+
+        let mut peer_ids = BTreeSet::new();
+        let mut cursor = None;
+        for _ in 0..MAX_PAGE_COUNT {
+            let request = Request::List { bucket_mask, cursor };
+            let page: ListResponse = self.call_peer(peer, &request, RetryPolicy::NORMAL).await?;
+            self.receive_announcements(peer, &page.announcements);
+            peer_ids.extend(page.announcements.iter().map(|announcement| announcement.id));
+            cursor = page.next_cursor;
+            if cursor.is_none() {
+                break;
+            }
+        }
+        // Downloading first keeps an old disk from offering its outdated records.
+        for id in &peer_ids {
+            while self.lock_state().pull_queue.contains(id) {
+                tokio::time::sleep(DOWNLOAD_POLL_INTERVAL).await;
+            }
+        }
+        let mut state = self.lock_state();
+        let missing_ids: Vec<_> = state
+            .records
+            .iter_after(None)
+            .map(|record| record.id)
+            .filter(|id| bucket_mask >> get_bucket_index(*id) & 1 == 1 && !peer_ids.contains(id))
+            .collect();
+        for id in missing_ids {
+            state.queue_push(&peer, id, Duration::ZERO);
+        }
+        state.scheduler_wakeup.notify_one();
+        Some(())
+    }
+
+    /// Returns a bit for each bucket that differs.
+    async fn compare_digests(&self, peer: NodeId, policy: RetryPolicy) -> Option<u128> {
+        let request = {
+            let state = self.lock_state();
+            let is_selected = state.link_table.links.get(&peer).is_some_and(|link| link.is_selected());
+            Request::Compare { is_selected, digest: state.records.compute_digest() }
+        };
+        let response: CompareResponse = self.call_peer(peer, &request, policy).await?;
+        self.publish_membership(response.observed_address);
+        let mut state = self.lock_state();
+        state.record_contact(&peer);
+        let pairs = state.records.bucket_digests().iter().zip(response.bucket_digests);
+        let bits = pairs.map(|(own, other)| u128::from(own.to_le_bytes() != other));
+        Some(bits.enumerate().fold(0, |mask, (index, bit)| mask | bit << index))
+    }
+}

@@ -1,0 +1,84 @@
+//! The records that a box shows the operator, who verifies them before signing a change.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kvmesh_core::identity::{NodeId, PublicKey};
+
+use super::record::{Content, Record, RecordError, Topic};
+use super::record_set::RecordSet;
+use super::{Member, MeshError, PublishedTemplate, TemplateRevision};
+
+#[derive(Clone, Debug)]
+pub enum ViewScope {
+    /// Members, revocations and closed invitations.
+    Members,
+    /// All templates, without their history.
+    Templates,
+    /// The template of this name, with its history.
+    Template(String),
+}
+
+impl ViewScope {
+    fn contains(&self, record: &Record) -> bool {
+        match (self, &record.content) {
+            (Self::Members, Content::Membership(_) | Content::Revocation(_) | Content::InvitationClosure(_))
+            | (Self::Templates, Content::Template(_)) => true,
+            (Self::Template(name), Content::Template(template)) => *name == template.name,
+            (Self::Template(name), Content::TemplateHistory(revision)) => *name == revision.name,
+            _ => false,
+        }
+    }
+}
+
+pub fn encode_view(box_id: NodeId, records: &RecordSet, scope: &ViewScope) -> Bytes {
+    let mut encoded = box_id.0.to_vec();
+    for record in records.iter_after(None).filter(|record| scope.contains(record)) {
+        encoded.extend_from_slice(&record.encoded);
+    }
+    encoded.into()
+}
+
+pub struct MeshView {
+    /// The box that exported the view.
+    pub box_id: NodeId,
+    pub(super) records: RecordSet,
+}
+
+impl MeshView {
+    pub fn decode(operator: PublicKey, encoded: &[u8]) -> Result<Self, MeshError> {
+        let (box_id, encoded) = encoded.split_first_chunk().ok_or_else(|| RecordError("truncated view".into()))?;
+        let mut records = RecordSet::new(operator);
+        for record in Record::verify_all(&operator, encoded) {
+            records.insert(&record?)?;
+        }
+        Ok(Self { box_id: PublicKey(*box_id), records })
+    }
+
+    pub fn get_members(&self) -> Arc<[Arc<Member>]> {
+        self.records.get_member_list()
+    }
+
+    pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
+        self.records.get_operator_record(Topic::InvitationClosure, super::record::derive_slot(invitation)).is_some()
+    }
+
+    pub fn get_templates(&self) -> Vec<PublishedTemplate> {
+        self.records.get_templates()
+    }
+
+    pub fn get_template(&self, name: &str) -> Option<&PublishedTemplate> {
+        self.records.iter_templates().find(|template| template.name == name)
+    }
+
+    /// Returns the earlier texts of the template `name`, newest first.
+    pub fn get_history(&self, name: &str) -> Vec<TemplateRevision> {
+        let get_revision = |record: &Arc<Record>| match &record.content {
+            Content::TemplateHistory(revision) if revision.name == name => Some(revision.clone()),
+            _ => None,
+        };
+        let mut history: Vec<_> = self.records.iter_topic(Topic::TemplateHistory).filter_map(get_revision).collect();
+        history.sort_by_key(|revision| std::cmp::Reverse(revision.version));
+        history
+    }
+}
