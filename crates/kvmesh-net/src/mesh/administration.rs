@@ -27,15 +27,25 @@ const CONCURRENT_PEER_COUNT: usize = 4;
 impl Mesh {
     /// Catches up with peers, and encodes the records in `scope` for [`super::MeshView::decode`].
     pub async fn export_view(&self, scope: &ViewScope) -> Result<Bytes, MeshError> {
-        self.reach_quorum(|peer| self.sync_with_peer(peer, RetryPolicy::NORMAL)).await?;
-        Ok(encode_view(self.local_id(), &self.lock_state().records, scope))
+        self.reach_quorum(|peer| self.sync_with_peer(peer, RetryPolicy::NORMAL))
+            .await?;
+        Ok(encode_view(
+            self.local_id(),
+            &self.lock_state().records,
+            scope,
+        ))
     }
 
     /// Applies records that the operator signed. Resolves once they are on the flash of three
     /// boxes, or of all in a smaller mesh. After an error, they may still take effect.
     pub async fn submit_change(&self, encoded: &[u8]) -> Result<(), MeshError> {
-        let records: Vec<_> = Record::verify_all(&self.operator_key(), encoded).collect::<Result<_, _>>()?;
-        if records.is_empty() || !records.iter().all(|record| record.header.key.topic.is_operator_topic()) {
+        let records: Vec<_> =
+            Record::verify_all(&self.operator_key(), encoded).collect::<Result<_, _>>()?;
+        if records.is_empty()
+            || !records
+                .iter()
+                .all(|record| record.header.key.topic.is_operator_topic())
+        {
             return Err(RecordError("a change must consist of operator records".into()).into());
         }
         for record in &records {
@@ -46,21 +56,30 @@ impl Mesh {
         }
         self.check_current(&records)?;
         self.save_records().await?;
-        let result = self.reach_quorum(|peer| self.wait_until_saved(peer, &records)).await;
+        let result = self
+            .reach_quorum(|peer| self.wait_until_saved(peer, &records))
+            .await;
         self.check_current(&records).and(result)
     }
 
     fn check_current(&self, records: &[Arc<Record>]) -> Result<(), MeshError> {
         let state = self.lock_state();
         let is_current = |record: &Arc<Record>| state.records.get_by_id(&record.id).is_some();
-        if records.iter().all(is_current) { Ok(()) } else { Err(MeshError::Superseded) }
+        if records.iter().all(is_current) {
+            Ok(())
+        } else {
+            Err(MeshError::Superseded)
+        }
     }
 
     async fn wait_until_saved(&self, peer: NodeId, records: &[Arc<Record>]) -> Option<()> {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
         for record in records {
             let request = Request::Confirm(record.as_ref().into());
-            while !self.call_peer::<bool>(peer, &request, RetryPolicy::NORMAL).await? {
+            while !self
+                .call_peer::<bool>(peer, &request, RetryPolicy::NORMAL)
+                .await?
+            {
                 if Instant::now() > deadline {
                     return None;
                 }
@@ -80,7 +99,11 @@ impl Mesh {
             // The member list can grow meanwhile, on a box that is joining.
             while reached_peers.len() + 1 < self.get_quorum_size() {
                 let mut calls = Vec::new();
-                for peer in self.rank_peers().into_iter().filter(|peer| !reached_peers.contains(peer)) {
+                for peer in self
+                    .rank_peers()
+                    .into_iter()
+                    .filter(|peer| !reached_peers.contains(peer))
+                {
                     let operation = &operation;
                     calls.push(async move { operation(peer).await.map(|()| peer) });
                 }
@@ -107,15 +130,31 @@ impl Mesh {
         let has_yet_to_join = !self.inner.join_addresses.is_empty()
             && !self.inner.is_join_target.load(Ordering::Relaxed)
             && state.records.iter_topic(Topic::Revocation).next().is_none();
-        state.records.members().len().clamp(1 + usize::from(has_yet_to_join), REPLICA_COUNT)
+        state
+            .records
+            .members()
+            .len()
+            .clamp(1 + usize::from(has_yet_to_join), REPLICA_COUNT)
     }
 
     /// Returns the other members: working links first, the rest in random order.
     fn rank_peers(&self) -> Vec<NodeId> {
         let state = &mut *self.lock_state();
-        let mut peers: Vec<_> = state.records.members().keys().copied().filter(|id| *id != state.local_id).collect();
+        let mut peers: Vec<_> = state
+            .records
+            .members()
+            .keys()
+            .copied()
+            .filter(|id| *id != state.local_id)
+            .collect();
         peers.shuffle(&mut state.rng);
-        peers.sort_by_key(|peer| !state.link_table.links.get(peer).is_some_and(|link| link.is_up()));
+        peers.sort_by_key(|peer| {
+            !state
+                .link_table
+                .links
+                .get(peer)
+                .is_some_and(|link| link.is_up())
+        });
         peers
     }
 }

@@ -22,15 +22,28 @@ impl Mesh {
         let mut address = self.inner.platform.socket.local_address();
         let mut state = self.lock_state();
         if address.ip().is_unspecified() {
-            let listed_address = state.records.members().get(&state.local_id).map(|member| member.address);
-            let candidates = [listed_address, observed_address].into_iter().flatten().map(|address| address.ip());
+            let listed_address = state
+                .records
+                .members()
+                .get(&state.local_id)
+                .map(|member| member.address);
+            let candidates = [listed_address, observed_address]
+                .into_iter()
+                .flatten()
+                .map(|address| address.ip());
             // On a tie, the observed address wins.
             let best_ip = candidates.max_by_key(|ip| (!ip.is_unspecified(), !ip.is_loopback()));
             address.set_ip(best_ip.unwrap_or(address.ip()));
         }
         let certificate = state.credentials.certificate.clone();
-        let body = MembershipBody { certificate, address, fingerprint: self.inner.fingerprint };
-        if let Err(error) = state.publish(Topic::Membership, 0, encode(&body).into(), Urgency::Normal) {
+        let body = MembershipBody {
+            certificate,
+            address,
+            fingerprint: self.inner.fingerprint,
+        };
+        if let Err(error) =
+            state.publish(Topic::Membership, 0, encode(&body).into(), Urgency::Normal)
+        {
             tracing::warn!(%error, "this box is revoked, or its invitation is closed");
         }
     }
@@ -53,22 +66,34 @@ impl Mesh {
 
     fn is_isolated(&self) -> bool {
         let state = self.lock_state();
-        let is_selection_pending = state.link_table.links.is_empty() && state.records.members().len() > 1;
+        let is_selection_pending =
+            state.link_table.links.is_empty() && state.records.members().len() > 1;
         !is_selection_pending && !state.link_table.has_working_link()
     }
 
     async fn join_through(&self, address: SocketAddr) -> Option<()> {
-        let peer = self.transport().identify_peer(address, IDENTIFY_TIMEOUT).await?;
+        let peer = self
+            .transport()
+            .identify_peer(address, IDENTIFY_TIMEOUT)
+            .await?;
         if peer == self.local_id() {
-            self.inner.is_join_target.store(true, std::sync::atomic::Ordering::Relaxed);
+            self.inner
+                .is_join_target
+                .store(true, std::sync::atomic::Ordering::Relaxed);
             return None;
         }
         let record = {
             let state = self.lock_state();
-            let key = RecordKey { topic: Topic::Membership, signer: state.local_id, slot: 0 };
+            let key = RecordKey {
+                topic: Topic::Membership,
+                signer: state.local_id,
+                slot: 0,
+            };
             state.records.get_by_key(&key)?.encoded.clone()
         };
-        let response: JoinResponse = self.call_peer(peer, &Request::Join { record }, RetryPolicy::NORMAL).await?;
+        let response: JoinResponse = self
+            .call_peer(peer, &Request::Join { record }, RetryPolicy::NORMAL)
+            .await?;
         self.publish_membership(response.observed_address);
         let mut state = self.lock_state();
         state.receive_records(peer, &response.records);

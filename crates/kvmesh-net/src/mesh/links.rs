@@ -110,7 +110,12 @@ impl LinkTable {
     }
 
     /// Selects links among `members`, which are in ID order. Returns the deselected peers.
-    pub fn select_links(&mut self, local_id: NodeId, members: &[Arc<Member>], rng: &mut StdRng) -> Vec<NodeId> {
+    pub fn select_links(
+        &mut self,
+        local_id: NodeId,
+        members: &[Arc<Member>],
+        rng: &mut StdRng,
+    ) -> Vec<NodeId> {
         let is_member = |id: &NodeId| members.binary_search_by_key(id, |member| member.id).is_ok();
         let is_up = |id: &NodeId| self.links.get(id).is_none_or(Link::is_up);
         let get_reason = |id: &NodeId| self.links.get(id).and_then(|link| link.selection_reason);
@@ -123,29 +128,57 @@ impl LinkTable {
                     break;
                 }
                 let is_new = !selection.contains_key(&id);
-                if id == local_id || !is_member(&id) || (!is_new && reason == SelectionReason::Random) {
+                if id == local_id
+                    || !is_member(&id)
+                    || (!is_new && reason == SelectionReason::Random)
+                {
                     continue;
                 }
                 selection.entry(id).or_insert(reason);
-                *(if is_up(&id) { &mut up_count } else { &mut failed_count }) += 1;
+                *(if is_up(&id) {
+                    &mut up_count
+                } else {
+                    &mut failed_count
+                }) += 1;
             }
             up_count
         };
 
         let mut nearby = self.nearby_peers.clone();
         nearby.sort_by_key(|id| get_reason(id) != Some(SelectionReason::Nearby));
-        let nearby_count = select(&mut nearby.into_iter(), NEARBY_LINK_COUNT, SelectionReason::Nearby);
+        let nearby_count = select(
+            &mut nearby.into_iter(),
+            NEARBY_LINK_COUNT,
+            SelectionReason::Nearby,
+        );
 
-        let (earlier, later) = members.split_at(members.partition_point(|member| member.id <= local_id));
-        select(&mut later.iter().chain(earlier).map(|member| member.id), 1, SelectionReason::Successor);
+        let (earlier, later) =
+            members.split_at(members.partition_point(|member| member.id <= local_id));
+        select(
+            &mut later.iter().chain(earlier).map(|member| member.id),
+            1,
+            SelectionReason::Successor,
+        );
 
-        let current = self.links.keys().copied().filter(|id| get_reason(id) == Some(SelectionReason::Random));
-        let drawn = (0..members.len().min(16)).map(|_| members[rng.random_range(0..members.len())].id);
-        select(&mut current.chain(drawn), RANDOM_LINK_COUNT.saturating_sub(nearby_count), SelectionReason::Random);
+        let current = self
+            .links
+            .keys()
+            .copied()
+            .filter(|id| get_reason(id) == Some(SelectionReason::Random));
+        let drawn =
+            (0..members.len().min(16)).map(|_| members[rng.random_range(0..members.len())].id);
+        select(
+            &mut current.chain(drawn),
+            RANDOM_LINK_COUNT.saturating_sub(nearby_count),
+            SelectionReason::Random,
+        );
 
         let mut deselected = Vec::new();
         self.links.retain(|peer, link| {
-            if !selection.contains_key(peer) && link.selection_reason.take().is_some() && link.is_up() {
+            if !selection.contains_key(peer)
+                && link.selection_reason.take().is_some()
+                && link.is_up()
+            {
                 deselected.push(*peer);
             }
             link.is_selected() || link.is_selected_by_peer || selection.contains_key(peer)
@@ -164,7 +197,9 @@ impl LinkTable {
         if is_selected && self.links.len() < MAX_LINK_COUNT {
             self.links.entry(peer).or_insert_with(Link::new);
         }
-        let Some(link) = self.links.get_mut(&peer) else { return false };
+        let Some(link) = self.links.get_mut(&peer) else {
+            return false;
+        };
         link.is_selected_by_peer = is_selected;
         let is_kept = is_selected || link.is_selected();
         if !is_kept {
@@ -174,10 +209,13 @@ impl LinkTable {
     }
 
     pub fn record_failure(&mut self, peer: &NodeId, rng: &mut StdRng) {
-        let Some(link) = self.links.get_mut(peer) else { return };
+        let Some(link) = self.links.get_mut(peer) else {
+            return;
+        };
         let interval = MIN_RETRY_INTERVAL * (1 << link.failure_count.min(8));
         link.failure_count = link.failure_count.saturating_add(1);
-        link.sync_deadline = Some(Instant::now() + add_jitter(interval.min(MAX_RETRY_INTERVAL), rng));
+        link.sync_deadline =
+            Some(Instant::now() + add_jitter(interval.min(MAX_RETRY_INTERVAL), rng));
         link.pending_ids.clear();
         link.push_deadline = None;
         if !link.is_selected() && link.failure_count >= MAX_UNSELECTED_FAILURE_COUNT {
@@ -186,7 +224,12 @@ impl LinkTable {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let get_deadlines = |link: &Link| [link.push_deadline, link.sync_deadline.filter(|_| !link.is_syncing)];
+        let get_deadlines = |link: &Link| {
+            [
+                link.push_deadline,
+                link.sync_deadline.filter(|_| !link.is_syncing),
+            ]
+        };
         self.links.values().flat_map(get_deadlines).flatten().min()
     }
 }

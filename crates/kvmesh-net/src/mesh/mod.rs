@@ -93,7 +93,11 @@ pub enum MemberTopic {
 }
 
 impl MemberTopic {
-    const ALL: [Self; 3] = [Self::DigestList, Self::TemplateAdvertisement, Self::Evidence];
+    const ALL: [Self; 3] = [
+        Self::DigestList,
+        Self::TemplateAdvertisement,
+        Self::Evidence,
+    ];
 }
 
 /// How long each box may hold a record before passing it on. Whenever a box passes on one record,
@@ -136,13 +140,18 @@ pub enum MeshError {
     Refused(#[from] InsertError),
     #[error("invalid template: {0}")]
     InvalidTemplate(String),
-    #[error("a concurrent change replaced this one; check the current state and repeat the command")]
+    #[error(
+        "a concurrent change replaced this one; check the current state and repeat the command"
+    )]
     Superseded,
     #[error(
         "only {reached_count} of the {required_count} required boxes responded; \
          check that the other boxes are running and repeat the command"
     )]
-    NoQuorum { reached_count: usize, required_count: usize },
+    NoQuorum {
+        reached_count: usize,
+        required_count: usize,
+    },
 }
 
 #[derive(Clone)]
@@ -168,9 +177,17 @@ struct Inner {
 impl Mesh {
     /// Loads the stored records and starts the transport. Joining continues in the background.
     pub async fn start(platform: &Platform, config: MeshConfig) -> Result<Self, MeshError> {
-        let MeshConfig { credentials, join_addresses, fingerprint } = config;
+        let MeshConfig {
+            credentials,
+            join_addresses,
+            fingerprint,
+        } = config;
         let (storage, records) = Storage::load(&*platform.disk, &credentials.operator).await?;
-        let state = Arc::new(Mutex::new(State::new(credentials.clone(), &records, platform.fork_rng())));
+        let state = Arc::new(Mutex::new(State::new(
+            credentials.clone(),
+            &records,
+            platform.fork_rng(),
+        )));
         let inner = Inner {
             platform: platform.clone(),
             transport: Transport::start(platform, &credentials.key_pair, state.clone()),
@@ -183,7 +200,9 @@ impl Mesh {
             storage: storage.into(),
             sync_lock: tokio::sync::Mutex::default(),
         };
-        let mesh = Self { inner: Arc::new(inner) };
+        let mesh = Self {
+            inner: Arc::new(inner),
+        };
         mesh.publish_membership(None);
         mesh.lock_state().schedule_link_selection();
         let datagrams = mesh.transport().receive_datagrams(Service::Records);
@@ -223,7 +242,9 @@ impl Mesh {
         let state = self.lock_state();
         let mut templates = state.records.get_templates();
         for template in &mut templates {
-            template.trusted_boxes.retain(|id| !state.records.is_revoked(id));
+            template
+                .trusted_boxes
+                .retain(|id| !state.records.is_revoked(id));
         }
         templates
     }
@@ -241,8 +262,15 @@ impl Mesh {
 
     /// Signs `body` as the next version of this box's `slot`, and spreads it. An unchanged body
     /// has no effect.
-    pub fn publish_record(&self, topic: MemberTopic, slot: u16, body: Bytes, urgency: Urgency) -> Result<(), MeshError> {
-        self.lock_state().publish(Topic::Member(topic), slot.into(), body, urgency)
+    pub fn publish_record(
+        &self,
+        topic: MemberTopic,
+        slot: u16,
+        body: Bytes,
+        urgency: Urgency,
+    ) -> Result<(), MeshError> {
+        self.lock_state()
+            .publish(Topic::Member(topic), slot.into(), body, urgency)
     }
 
     pub fn subscribe(&self) -> mpsc::UnboundedReceiver<MeshChange> {

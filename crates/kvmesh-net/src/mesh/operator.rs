@@ -7,8 +7,13 @@ use kvmesh_core::codec::encode;
 use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
 use serde::Serialize;
 
-use super::record::{Header, InvitationClosure, MAX_TEMPLATE_BYTES, Record, RecordError, RecordKey, Topic, derive_slot};
-use super::{Invitation, Mesh, MeshError, MeshView, PublishedTemplate, TemplateRevision, Urgency, ViewScope};
+use super::record::{
+    Header, InvitationClosure, MAX_TEMPLATE_BYTES, Record, RecordError, RecordKey, Topic,
+    derive_slot,
+};
+use super::{
+    Invitation, Mesh, MeshError, MeshView, PublishedTemplate, TemplateRevision, Urgency, ViewScope,
+};
 
 pub const MAX_TEMPLATE_NAME_BYTES: usize = 64;
 /// Earlier texts that boxes keep of each template.
@@ -54,8 +59,15 @@ impl Operator {
     }
 
     /// Publishes `text` through `mesh`, with immediate effect. Resolves when confirmed.
-    pub async fn publish_template(&self, mesh: &Mesh, name: &str, text: &str) -> Result<(), MeshError> {
-        let view = self.get_view(mesh, &ViewScope::Template(name.into())).await?;
+    pub async fn publish_template(
+        &self,
+        mesh: &Mesh,
+        name: &str,
+        text: &str,
+    ) -> Result<(), MeshError> {
+        let view = self
+            .get_view(mesh, &ViewScope::Template(name.into()))
+            .await?;
         let change = self.sign_template_edit(&view, name, TemplateEdit::Publish(text.into()), 0)?;
         mesh.submit_change(&change.encoded).await
     }
@@ -67,10 +79,20 @@ impl Operator {
     /// Signs the next version of the template `name`, which trusts the box that exported `view`.
     /// The version also exceeds `last_signed_version`, in case that box is in a partition that
     /// missed the previous edit.
-    pub fn sign_template_edit(&self, view: &MeshView, name: &str, edit: TemplateEdit, last_signed_version: u64) -> Result<SignedChange, MeshError> {
+    pub fn sign_template_edit(
+        &self,
+        view: &MeshView,
+        name: &str,
+        edit: TemplateEdit,
+        last_signed_version: u64,
+    ) -> Result<SignedChange, MeshError> {
         validate_edit(name, &edit)?;
         let slot = derive_slot(name);
-        let get_version = |topic, slot| view.records.get_operator_record(topic, slot).map_or(0, |record| record.header.version);
+        let get_version = |topic, slot| {
+            view.records
+                .get_operator_record(topic, slot)
+                .map_or(0, |record| record.header.version)
+        };
         let version = get_version(Topic::Template, slot).max(last_signed_version) + 1;
         let current = view.get_template(name);
         let current_text = current.and_then(|template| template.text.clone());
@@ -84,43 +106,110 @@ impl Operator {
             && text.as_ref() != Some(&current_text)
         {
             let history_slots = (0..HISTORY_LENGTH).map(|index| derive_slot(&(name, index)));
-            let oldest_slot = history_slots.min_by_key(|slot| get_version(Topic::TemplateHistory, *slot));
-            let revision = TemplateRevision { name: name.into(), version: current.version, text: current_text };
+            let oldest_slot =
+                history_slots.min_by_key(|slot| get_version(Topic::TemplateHistory, *slot));
+            let revision = TemplateRevision {
+                name: name.into(),
+                version: current.version,
+                text: current_text,
+            };
             let slot = oldest_slot.expect("HISTORY_LENGTH is not 0");
             encoded.extend(self.sign_record(Topic::TemplateHistory, slot, version, &revision)?);
         }
         let mut trusted_boxes = vec![view.box_id];
         let earlier_boxes = current.iter().flat_map(|template| &template.trusted_boxes);
-        trusted_boxes.extend(earlier_boxes.filter(|id| **id != view.box_id).take(MAX_TRUSTED_BOX_COUNT - 1));
-        let template = PublishedTemplate { name: name.into(), version, text, staged_text, trusted_boxes };
+        trusted_boxes.extend(
+            earlier_boxes
+                .filter(|id| **id != view.box_id)
+                .take(MAX_TRUSTED_BOX_COUNT - 1),
+        );
+        let template = PublishedTemplate {
+            name: name.into(),
+            version,
+            text,
+            staged_text,
+            trusted_boxes,
+        };
         encoded.extend(self.sign_record(Topic::Template, slot, version, &template)?);
-        Ok(SignedChange { encoded: encoded.into(), version })
+        Ok(SignedChange {
+            encoded: encoded.into(),
+            version,
+        })
     }
 
     /// A revocation is permanent. The box can enrol again under a new key.
     pub fn sign_revocation(&self, id: NodeId) -> Result<SignedChange, MeshError> {
         let encoded = self.sign_record(Topic::Revocation, derive_slot(&id), 1, &id)?;
-        Ok(SignedChange { encoded, version: 1 })
+        Ok(SignedChange {
+            encoded,
+            version: 1,
+        })
     }
 
     /// Fixes the boxes that `invitation` admits to those in `view`.
-    pub fn sign_invitation_closure(&self, view: &MeshView, invitation: PublicKey) -> Result<SignedChange, MeshError> {
+    pub fn sign_invitation_closure(
+        &self,
+        view: &MeshView,
+        invitation: PublicKey,
+    ) -> Result<SignedChange, MeshError> {
         let slot = derive_slot(&invitation);
         // Repeating a closure confirms the first one, whose list stays fixed.
-        if let Some(record) = view.records.get_operator_record(Topic::InvitationClosure, slot) {
-            return Ok(SignedChange { encoded: record.encoded.clone(), version: record.header.version });
+        if let Some(record) = view
+            .records
+            .get_operator_record(Topic::InvitationClosure, slot)
+        {
+            return Ok(SignedChange {
+                encoded: record.encoded.clone(),
+                version: record.header.version,
+            });
         }
         let members = view.records.members().values();
-        let admitted_boxes = members.filter(|member| member.invitation == invitation).map(|member| member.id).collect();
-        let encoded = self.sign_record(Topic::InvitationClosure, slot, 1, &InvitationClosure { invitation, admitted_boxes })?;
-        Ok(SignedChange { encoded, version: 1 })
+        let admitted_boxes = members
+            .filter(|member| member.invitation == invitation)
+            .map(|member| member.id)
+            .collect();
+        let encoded = self.sign_record(
+            Topic::InvitationClosure,
+            slot,
+            1,
+            &InvitationClosure {
+                invitation,
+                admitted_boxes,
+            },
+        )?;
+        Ok(SignedChange {
+            encoded,
+            version: 1,
+        })
     }
 
-    fn sign_record(&self, topic: Topic, slot: u128, version: u64, body: &impl Serialize) -> Result<Bytes, RecordError> {
+    fn sign_record(
+        &self,
+        topic: Topic,
+        slot: u128,
+        version: u64,
+        body: &impl Serialize,
+    ) -> Result<Bytes, RecordError> {
         let signer = self.public_key();
-        let urgency = if topic == Topic::TemplateHistory { Urgency::Lazy } else { Urgency::Immediate };
-        let header = Header { key: RecordKey { topic, signer, slot }, version, urgency };
-        Ok(Record::sign(&signer, &self.key_pair, header, encode(body).into())?.encoded.clone())
+        let urgency = if topic == Topic::TemplateHistory {
+            Urgency::Lazy
+        } else {
+            Urgency::Immediate
+        };
+        let header = Header {
+            key: RecordKey {
+                topic,
+                signer,
+                slot,
+            },
+            version,
+            urgency,
+        };
+        Ok(
+            Record::sign(&signer, &self.key_pair, header, encode(body).into())?
+                .encoded
+                .clone(),
+        )
     }
 }
 
@@ -132,8 +221,13 @@ fn validate_edit(name: &str, edit: &TemplateEdit) -> Result<(), MeshError> {
         )));
     }
     match edit {
-        TemplateEdit::Publish(text) | TemplateEdit::Stage(text) if !(1..=MAX_TEMPLATE_BYTES).contains(&text.len()) => {
-            Err(MeshError::InvalidTemplate(format!("text has {} bytes; expected 1 to {MAX_TEMPLATE_BYTES}", text.len())))
+        TemplateEdit::Publish(text) | TemplateEdit::Stage(text)
+            if !(1..=MAX_TEMPLATE_BYTES).contains(&text.len()) =>
+        {
+            Err(MeshError::InvalidTemplate(format!(
+                "text has {} bytes; expected 1 to {MAX_TEMPLATE_BYTES}",
+                text.len()
+            )))
         }
         _ => Ok(()),
     }

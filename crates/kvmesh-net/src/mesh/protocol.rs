@@ -28,7 +28,10 @@ pub struct Announcement {
 
 impl From<&Record> for Announcement {
     fn from(record: &Record) -> Self {
-        Self { id: record.id, size_bytes: record.encoded.len() as u32 }
+        Self {
+            id: record.id,
+            size_bytes: record.encoded.len() as u32,
+        }
     }
 }
 
@@ -38,13 +41,20 @@ pub enum Request {
     Join { record: Bytes },
     /// New records. `is_selected` tells whether the sender selected the receiver as a link.
     /// The response, if requested, is `()`.
-    Push { is_selected: bool, records: Bytes, announcements: Vec<Announcement> },
+    Push {
+        is_selected: bool,
+        records: Bytes,
+        announcements: Vec<Announcement>,
+    },
     /// The sender no longer selects the receiver as a link. There is no response.
     Unlink,
     /// The response is a [`CompareResponse`].
     Compare { is_selected: bool, digest: u64 },
     /// Asks for the records in the buckets of `bucket_mask`. The response is a [`ListResponse`].
-    List { bucket_mask: u128, cursor: Option<RecordKey> },
+    List {
+        bucket_mask: u128,
+        cursor: Option<RecordKey>,
+    },
     /// The response is one chunk, from `offset`, of the concatenation of the records in `ids` that
     /// the receiver has.
     Pull { ids: Vec<RecordId>, offset: u32 },
@@ -81,11 +91,20 @@ pub struct RetryPolicy {
 
 impl RetryPolicy {
     /// For the first attempts of a request that someone waits for.
-    pub const FAST: Self = Self { attempt_count: 3, timeout: Duration::from_millis(1200) };
+    pub const FAST: Self = Self {
+        attempt_count: 3,
+        timeout: Duration::from_millis(1200),
+    };
     /// Spaced widely enough not to add to congestion.
-    pub const NORMAL: Self = Self { attempt_count: 4, timeout: Duration::from_secs(8) };
+    pub const NORMAL: Self = Self {
+        attempt_count: 4,
+        timeout: Duration::from_secs(8),
+    };
     /// For a peer that is probably down.
-    pub const PROBE: Self = Self { attempt_count: 1, timeout: Duration::from_secs(2) };
+    pub const PROBE: Self = Self {
+        attempt_count: 1,
+        timeout: Duration::from_secs(2),
+    };
 }
 
 pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
@@ -98,13 +117,25 @@ pub fn decode_message<T: DeserializeOwned>(payload: &[u8]) -> Option<T> {
 
 impl Mesh {
     /// Returns `None` on a timeout or a malformed response.
-    pub(super) async fn call_peer<T: DeserializeOwned>(&self, peer: NodeId, request: &Request, policy: RetryPolicy) -> Option<T> {
+    pub(super) async fn call_peer<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        request: &Request,
+        policy: RetryPolicy,
+    ) -> Option<T> {
         let payload = encode_message(request);
-        let call = self.transport().call(peer, Service::Records, &payload, policy.attempt_count, policy.timeout);
+        let call = self.transport().call(
+            peer,
+            Service::Records,
+            &payload,
+            policy.attempt_count,
+            policy.timeout,
+        );
         decode_message(&call.await.ok()?)
     }
 
     pub(super) fn send_request(&self, peer: NodeId, request: &Request) {
-        self.transport().send(peer, Service::Records, &encode_message(request));
+        self.transport()
+            .send(peer, Service::Records, &encode_message(request));
     }
 }

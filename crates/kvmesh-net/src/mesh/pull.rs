@@ -49,12 +49,18 @@ impl PullQueue {
 
     /// Returns the peers that announced `id`.
     pub fn complete(&mut self, id: &RecordId) -> Vec<NodeId> {
-        self.missing_records.remove(id).map(|missing| missing.holders).unwrap_or_default()
+        self.missing_records
+            .remove(id)
+            .map(|missing| missing.holders)
+            .unwrap_or_default()
     }
 
     fn add_holder(&mut self, peer: NodeId, announcement: Announcement) {
         let size_bytes = announcement.size_bytes as usize;
-        let is_queue_full = self.queues.get(&peer).is_some_and(|queue| queue.len() >= MAX_QUEUED_COUNT_PER_PEER);
+        let is_queue_full = self
+            .queues
+            .get(&peer)
+            .is_some_and(|queue| queue.len() >= MAX_QUEUED_COUNT_PER_PEER);
         match self.missing_records.entry(announcement.id) {
             Entry::Occupied(entry) => {
                 let holders = &mut entry.into_mut().holders;
@@ -64,7 +70,10 @@ impl PullQueue {
             }
             Entry::Vacant(entry) => {
                 if !is_queue_full && (MIN_RECORD_BYTES..=MAX_RECORD_BYTES).contains(&size_bytes) {
-                    entry.insert(MissingRecord { size_bytes, holders: vec![peer] });
+                    entry.insert(MissingRecord {
+                        size_bytes,
+                        holders: vec![peer],
+                    });
                     self.enqueue(peer, announcement.id);
                 }
             }
@@ -76,12 +85,17 @@ impl PullQueue {
             self.new_peers.push(peer);
             VecDeque::new()
         };
-        self.queues.entry(peer).or_insert_with(create_queue).push_back(id);
+        self.queues
+            .entry(peer)
+            .or_insert_with(create_queue)
+            .push_back(id);
     }
 
     /// Passes `id` to its next holder, if it is still missing after a request to `peer`.
     fn remove_holder(&mut self, peer: &NodeId, id: RecordId) {
-        let Some(missing) = self.missing_records.get_mut(&id) else { return };
+        let Some(missing) = self.missing_records.get_mut(&id) else {
+            return;
+        };
         missing.holders.retain(|holder| holder != peer);
         match missing.holders.first().copied() {
             Some(next_peer) => self.enqueue(next_peer, id),
@@ -96,14 +110,19 @@ impl PullQueue {
         while batch_bytes < BATCH_BYTES
             && let Some(id) = self.queues.get_mut(peer).and_then(VecDeque::pop_front)
         {
-            let Some(&MissingRecord { size_bytes, .. }) = self.missing_records.get(&id) else { continue };
+            let Some(&MissingRecord { size_bytes, .. }) = self.missing_records.get(&id) else {
+                continue;
+            };
             batch_bytes += size_bytes;
             match groups.last_mut() {
                 Some(group) if group.size_bytes + size_bytes <= MAX_CHUNK_BYTES => {
                     group.ids.push(id);
                     group.size_bytes += size_bytes;
                 }
-                _ => groups.push(PullGroup { ids: vec![id], size_bytes }),
+                _ => groups.push(PullGroup {
+                    ids: vec![id],
+                    size_bytes,
+                }),
             }
         }
         if groups.is_empty() {
@@ -130,7 +149,9 @@ impl Mesh {
     fn start_downloads(&self) {
         let peers = std::mem::take(&mut self.lock_state().pull_queue.new_peers);
         for peer in peers {
-            self.inner.platform.spawn(self.clone().download_records(peer));
+            self.inner
+                .platform
+                .spawn(self.clone().download_records(peer));
         }
     }
 
@@ -155,17 +176,28 @@ impl Mesh {
     }
 
     async fn download_batch(&self, peer: NodeId, groups: &[PullGroup]) -> Option<()> {
-        let is_short = groups.iter().map(|group| group.size_bytes).sum::<usize>() <= MAX_FAST_RETRY_BYTES;
+        let is_short =
+            groups.iter().map(|group| group.size_bytes).sum::<usize>() <= MAX_FAST_RETRY_BYTES;
         let mut calls = Vec::new();
         for group in groups {
             for offset in (0..group.size_bytes).step_by(MAX_CHUNK_BYTES) {
-                let request = Request::Pull { ids: group.ids.clone(), offset: offset as u32 };
+                let request = Request::Pull {
+                    ids: group.ids.clone(),
+                    offset: offset as u32,
+                };
                 let is_last_chunk = offset + MAX_CHUNK_BYTES >= group.size_bytes;
                 calls.push(async move {
-                    if is_short && let Some(chunk) = self.call_peer::<Bytes>(peer, &request, RetryPolicy::FAST).await {
+                    if is_short
+                        && let Some(chunk) = self
+                            .call_peer::<Bytes>(peer, &request, RetryPolicy::FAST)
+                            .await
+                    {
                         return Some((chunk, is_last_chunk));
                     }
-                    Some((self.call_peer(peer, &request, RetryPolicy::NORMAL).await?, is_last_chunk))
+                    Some((
+                        self.call_peer(peer, &request, RetryPolicy::NORMAL).await?,
+                        is_last_chunk,
+                    ))
                 });
             }
         }
@@ -175,7 +207,8 @@ impl Mesh {
             let (chunk, is_last_chunk) = response?;
             encoded.extend_from_slice(&chunk);
             if is_last_chunk {
-                self.lock_state().receive_records(peer, &std::mem::take(&mut encoded));
+                self.lock_state()
+                    .receive_records(peer, &std::mem::take(&mut encoded));
             }
         }
         Some(())

@@ -54,7 +54,11 @@ impl MemberTopic {
             Self::TemplateAdvertisement => (32, 64 << 10, 128 << 10),
             Self::Evidence => (4, 64 << 10, 256 << 10),
         };
-        TopicLimits { slot_count, body_bytes, total_bytes }
+        TopicLimits {
+            slot_count,
+            body_bytes,
+            total_bytes,
+        }
     }
 }
 
@@ -134,7 +138,12 @@ impl Drop for Record {
 
 impl Record {
     /// The signature covers `operator`, so that a record is valid in one mesh only.
-    pub fn sign(operator: &PublicKey, key_pair: &KeyPair, header: Header, body: Bytes) -> Result<Arc<Self>, RecordError> {
+    pub fn sign(
+        operator: &PublicKey,
+        key_pair: &KeyPair,
+        header: Header,
+        body: Bytes,
+    ) -> Result<Arc<Self>, RecordError> {
         let signature = key_pair.sign(SIGNATURE_CONTEXT, &(operator, &header, &body));
         let payload = encode(&(header, signature, body));
         let length = (payload.len() as u32).to_le_bytes();
@@ -156,7 +165,10 @@ impl Record {
 
     fn verify(operator: &PublicKey, encoded: &[u8]) -> Result<Arc<Self>, RecordError> {
         if encoded.len() > MAX_RECORD_BYTES {
-            return Err(RecordError(format!("{} bytes exceed the limit of {MAX_RECORD_BYTES}", encoded.len())));
+            return Err(RecordError(format!(
+                "{} bytes exceed the limit of {MAX_RECORD_BYTES}",
+                encoded.len()
+            )));
         }
         let hash = Digest(blake3::keyed_hash(&operator.0, encoded).into());
         let cached = VERIFIED_RECORDS.lock().get(&hash).and_then(Weak::upgrade);
@@ -186,7 +198,9 @@ impl Record {
             encoded,
             hash,
         });
-        VERIFIED_RECORDS.lock().insert(hash, Arc::downgrade(&record));
+        VERIFIED_RECORDS
+            .lock()
+            .insert(hash, Arc::downgrade(&record));
         Ok(record)
     }
 
@@ -202,10 +216,20 @@ pub fn derive_slot(subject: &(impl Serialize + ?Sized)) -> u128 {
     u128::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }
 
-fn decode_content(operator: &PublicKey, header: &Header, body: &Bytes) -> Result<Content, RecordError> {
-    let RecordKey { topic, signer, slot } = header.key;
+fn decode_content(
+    operator: &PublicKey,
+    header: &Header,
+    body: &Bytes,
+) -> Result<Content, RecordError> {
+    let RecordKey {
+        topic,
+        signer,
+        slot,
+    } = header.key;
     if topic.is_operator_topic() && signer != *operator {
-        return Err(RecordError(format!("signer {signer:?} is not the operator of this mesh, {operator:?}")));
+        return Err(RecordError(format!(
+            "signer {signer:?} is not the operator of this mesh, {operator:?}"
+        )));
     }
     let content = match topic {
         Topic::Revocation => decode(body).map(Content::Revocation),
@@ -213,9 +237,15 @@ fn decode_content(operator: &PublicKey, header: &Header, body: &Bytes) -> Result
         Topic::Template => decode(body).map(Content::Template),
         Topic::TemplateHistory => decode(body).map(Content::TemplateHistory),
         Topic::Membership => {
-            let MembershipBody { certificate, address, fingerprint } = decode(body).map_err(RecordError::from_cause)?;
+            let MembershipBody {
+                certificate,
+                address,
+                fingerprint,
+            } = decode(body).map_err(RecordError::from_cause)?;
             if slot != 0 || !certificate.is_valid(operator, &signer) {
-                return Err(RecordError(format!("box {signer:?} has no valid certificate")));
+                return Err(RecordError(format!(
+                    "box {signer:?} has no valid certificate"
+                )));
             }
             Ok(Content::Membership(Arc::new(Member {
                 id: signer,
@@ -235,7 +265,12 @@ fn decode_content(operator: &PublicKey, header: &Header, body: &Bytes) -> Result
                     limits.body_bytes
                 )));
             }
-            Ok(Content::Member(MemberRecord { topic, signer, slot: slot as u16, body: body.clone() }))
+            Ok(Content::Member(MemberRecord {
+                topic,
+                signer,
+                slot: slot as u16,
+                body: body.clone(),
+            }))
         }
     };
     content.map_err(RecordError::from_cause)

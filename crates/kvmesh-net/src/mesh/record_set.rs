@@ -50,7 +50,10 @@ impl RecordSet {
     /// Returns the records that `record` replaced or deprived of their authorization.
     pub fn insert(&mut self, record: &Arc<Record>) -> Result<Vec<Arc<Record>>, InsertError> {
         let key = record.header.key;
-        if self.get_by_key(&key).is_some_and(|stored| !record.is_newer_than(stored)) {
+        if self
+            .get_by_key(&key)
+            .is_some_and(|stored| !record.is_newer_than(stored))
+        {
             return Err(InsertError::Outdated);
         }
         if !self.is_authorized(record) || !self.is_within_quota(record) {
@@ -109,7 +112,9 @@ impl RecordSet {
             Content::Member(record) => {
                 self.members.contains_key(&record.signer)
                     && (record.topic != MemberTopic::DigestList
-                        || self.iter_templates().any(|template| template.trusted_boxes.contains(&record.signer)))
+                        || self
+                            .iter_templates()
+                            .any(|template| template.trusted_boxes.contains(&record.signer)))
             }
             _ => true,
         }
@@ -118,11 +123,18 @@ impl RecordSet {
     fn is_within_quota(&self, record: &Record) -> bool {
         let key = record.header.key;
         match key.topic {
-            Topic::Membership => self.members.len() < MAX_MEMBER_COUNT || self.members.contains_key(&key.signer),
+            Topic::Membership => {
+                self.members.len() < MAX_MEMBER_COUNT || self.members.contains_key(&key.signer)
+            }
             Topic::Member(topic) => {
                 let other_bytes: usize = self
                     .records_by_key
-                    .range(RecordKey { slot: 0, ..key }..=RecordKey { slot: u128::MAX, ..key })
+                    .range(
+                        RecordKey { slot: 0, ..key }..=RecordKey {
+                            slot: u128::MAX,
+                            ..key
+                        },
+                    )
                     .filter(|(other_key, _)| **other_key != key)
                     .map(|(_, other)| other.body.len())
                     .sum();
@@ -143,11 +155,16 @@ impl RecordSet {
     }
 
     pub fn is_revoked(&self, id: &NodeId) -> bool {
-        self.get_operator_record(Topic::Revocation, derive_slot(id)).is_some()
+        self.get_operator_record(Topic::Revocation, derive_slot(id))
+            .is_some()
     }
 
     pub fn get_operator_record(&self, topic: Topic, slot: u128) -> Option<&Arc<Record>> {
-        self.get_by_key(&RecordKey { topic, signer: self.operator, slot })
+        self.get_by_key(&RecordKey {
+            topic,
+            signer: self.operator,
+            slot,
+        })
     }
 
     pub fn get_by_key(&self, key: &RecordKey) -> Option<&Arc<Record>> {
@@ -161,11 +178,17 @@ impl RecordSet {
     /// Iterates in key order over the records after `cursor`, or over all.
     pub fn iter_after(&self, cursor: Option<RecordKey>) -> impl Iterator<Item = &Arc<Record>> {
         let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        self.records_by_key.range((start, Bound::Unbounded)).map(|(_, record)| record)
+        self.records_by_key
+            .range((start, Bound::Unbounded))
+            .map(|(_, record)| record)
     }
 
     pub fn iter_topic(&self, topic: Topic) -> impl Iterator<Item = &Arc<Record>> {
-        let start = RecordKey { topic, signer: PublicKey::default(), slot: 0 };
+        let start = RecordKey {
+            topic,
+            signer: PublicKey::default(),
+            slot: 0,
+        };
         self.records_by_key
             .range(start..)
             .take_while(move |(key, _)| key.topic == topic)
@@ -174,10 +197,15 @@ impl RecordSet {
 
     /// Skips removed templates.
     pub fn iter_templates(&self) -> impl Iterator<Item = &PublishedTemplate> {
-        self.iter_topic(Topic::Template).filter_map(|record| match &record.content {
-            Content::Template(template) if template.text.is_some() || template.staged_text.is_some() => Some(template),
-            _ => None,
-        })
+        self.iter_topic(Topic::Template)
+            .filter_map(|record| match &record.content {
+                Content::Template(template)
+                    if template.text.is_some() || template.staged_text.is_some() =>
+                {
+                    Some(template)
+                }
+                _ => None,
+            })
     }
 
     /// In name order.
@@ -192,7 +220,9 @@ impl RecordSet {
     }
 
     pub fn get_member_list(&self) -> Arc<[Arc<Member>]> {
-        self.member_list.get_or_init(|| self.members.values().cloned().collect()).clone()
+        self.member_list
+            .get_or_init(|| self.members.values().cloned().collect())
+            .clone()
     }
 
     pub fn bucket_digests(&self) -> &[u64; BUCKET_COUNT] {
@@ -200,6 +230,8 @@ impl RecordSet {
     }
 
     pub fn compute_digest(&self) -> u64 {
-        self.bucket_digests.iter().fold(0, |digest, bucket| digest ^ bucket)
+        self.bucket_digests
+            .iter()
+            .fold(0, |digest, bucket| digest ^ bucket)
     }
 }

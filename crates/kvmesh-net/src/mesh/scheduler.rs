@@ -35,20 +35,35 @@ enum Action {
 impl Mesh {
     pub(super) async fn run_scheduler(self) {
         let wakeup = self.lock_state().scheduler_wakeup.clone();
-        let mut repair_time = Instant::now() + add_jitter(REPAIR_INTERVAL, &mut self.lock_state().rng);
+        let mut repair_time =
+            Instant::now() + add_jitter(REPAIR_INTERVAL, &mut self.lock_state().rng);
         loop {
             let (actions, next_deadline) = {
                 let state = &mut *self.lock_state();
                 if repair_time <= Instant::now() {
                     repair_time = Instant::now() + add_jitter(REPAIR_INTERVAL, &mut state.rng);
-                    let working_links = state.link_table.links.values_mut().filter(|link| link.is_up());
+                    let working_links = state
+                        .link_table
+                        .links
+                        .values_mut()
+                        .filter(|link| link.is_up());
                     if let Some(link) = working_links.choose(&mut state.rng) {
                         link.sync_deadline = Some(Instant::now());
                     }
                 }
                 let actions = collect_due_actions(state);
-                let deadlines = [state.link_table.get_next_deadline(), state.selection_deadline, state.save_deadline];
-                (actions, deadlines.into_iter().flatten().fold(repair_time, Instant::min))
+                let deadlines = [
+                    state.link_table.get_next_deadline(),
+                    state.selection_deadline,
+                    state.save_deadline,
+                ];
+                (
+                    actions,
+                    deadlines
+                        .into_iter()
+                        .flatten()
+                        .fold(repair_time, Instant::min),
+                )
             };
             for action in actions {
                 self.start_action(action);
@@ -65,7 +80,11 @@ impl Mesh {
             Action::Save => platform.spawn(async move { mesh.flush().await }),
             Action::Call(peer, requests) => platform.spawn(async move {
                 for request in requests {
-                    if mesh.call_peer::<()>(peer, &request, RetryPolicy::NORMAL).await.is_none() {
+                    if mesh
+                        .call_peer::<()>(peer, &request, RetryPolicy::NORMAL)
+                        .await
+                        .is_none()
+                    {
                         return mesh.lock_state().record_failure(&peer);
                     }
                 }
@@ -101,14 +120,23 @@ impl Mesh {
             records.extend(state.unsaved_ids.iter().filter_map(get_current));
             (replaced_indices, records)
         };
-        let result = storage.save(&*self.inner.platform.disk, records.clone(), &replaced_indices).await;
+        let result = storage
+            .save(
+                &*self.inner.platform.disk,
+                records.clone(),
+                &replaced_indices,
+            )
+            .await;
         let mut state = self.lock_state();
         if result.is_ok() {
             for record in records {
                 state.unsaved_ids.remove(&record.id);
             }
         } else {
-            advance_deadline(&mut state.save_deadline, Instant::now() + SAVE_RETRY_INTERVAL);
+            advance_deadline(
+                &mut state.save_deadline,
+                Instant::now() + SAVE_RETRY_INTERVAL,
+            );
             state.scheduler_wakeup.notify_one();
         }
         result
@@ -117,19 +145,36 @@ impl Mesh {
 
 fn collect_due_actions(state: &mut State) -> Vec<Action> {
     let now = Instant::now();
-    let mut actions: Vec<_> = state.removed_peers.drain(..).map(Action::Disconnect).collect();
+    let mut actions: Vec<_> = state
+        .removed_peers
+        .drain(..)
+        .map(Action::Disconnect)
+        .collect();
     if take_expired(&mut state.save_deadline, now) {
         actions.push(Action::Save);
     }
     if take_expired(&mut state.selection_deadline, now) {
         let members = state.records.get_member_list();
-        let deselected = state.link_table.select_links(state.local_id, &members, &mut state.rng);
-        actions.extend(deselected.into_iter().map(|peer| Action::Send(peer, Request::Unlink)));
+        let deselected = state
+            .link_table
+            .select_links(state.local_id, &members, &mut state.rng);
+        actions.extend(
+            deselected
+                .into_iter()
+                .map(|peer| Action::Send(peer, Request::Unlink)),
+        );
     }
     for (&peer, link) in &mut state.link_table.links {
         if !link.is_syncing && take_expired(&mut link.sync_deadline, now) {
             link.is_syncing = true;
-            actions.push(Action::Sync(peer, if link.is_up() { RetryPolicy::NORMAL } else { RetryPolicy::PROBE }));
+            actions.push(Action::Sync(
+                peer,
+                if link.is_up() {
+                    RetryPolicy::NORMAL
+                } else {
+                    RetryPolicy::PROBE
+                },
+            ));
         }
         if take_expired(&mut link.push_deadline, now) {
             actions.extend(create_push(peer, link, &state.records));
@@ -142,24 +187,47 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
 /// that the peer downloads each from one link only.
 fn create_push(peer: NodeId, link: &mut Link, record_set: &RecordSet) -> Option<Action> {
     let pending_ids = std::mem::take(&mut link.pending_ids);
-    let mut records: Vec<&Arc<Record>> = pending_ids.iter().filter_map(|id| record_set.get_by_id(id)).collect();
+    let mut records: Vec<&Arc<Record>> = pending_ids
+        .iter()
+        .filter_map(|id| record_set.get_by_id(id))
+        .collect();
     records.sort_by_key(|record| record.header.key);
     let is_selected = link.is_selected();
     let mut requests = Vec::new();
-    if records.iter().map(|record| record.encoded.len()).sum::<usize>() <= MAX_CHUNK_BYTES {
-        let records = records.iter().flat_map(|record| record.encoded.iter().copied()).collect();
-        requests.push(Request::Push { is_selected, records, announcements: Vec::new() });
-    } else {
-        requests.extend(records.chunks(MAX_ANNOUNCEMENT_COUNT).map(|chunk| Request::Push {
+    if records
+        .iter()
+        .map(|record| record.encoded.len())
+        .sum::<usize>()
+        <= MAX_CHUNK_BYTES
+    {
+        let records = records
+            .iter()
+            .flat_map(|record| record.encoded.iter().copied())
+            .collect();
+        requests.push(Request::Push {
             is_selected,
-            records: Bytes::new(),
-            announcements: chunk.iter().map(|record| record.as_ref().into()).collect(),
-        }));
+            records,
+            announcements: Vec::new(),
+        });
+    } else {
+        requests.extend(
+            records
+                .chunks(MAX_ANNOUNCEMENT_COUNT)
+                .map(|chunk| Request::Push {
+                    is_selected,
+                    records: Bytes::new(),
+                    announcements: chunk.iter().map(|record| record.as_ref().into()).collect(),
+                }),
+        );
     }
     // A box that misses one push gets the record over its other links. Acknowledgements would
     // double the packets, so only records that decide membership or templates get them.
     let needs_response = records.first()?.header.key.topic <= Topic::Membership
         || requests.len() > 1
         || link.last_receive_time.elapsed() > LINK_SILENCE_TIMEOUT;
-    Some(if needs_response { Action::Call(peer, requests) } else { Action::Send(peer, requests.pop()?) })
+    Some(if needs_response {
+        Action::Call(peer, requests)
+    } else {
+        Action::Send(peer, requests.pop()?)
+    })
 }

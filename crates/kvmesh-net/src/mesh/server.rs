@@ -19,8 +19,15 @@ const JOIN_SAMPLE_COUNT: usize = 3;
 
 impl Mesh {
     pub(super) async fn serve_requests(self, mut datagrams: mpsc::Receiver<Datagram>) {
-        while let Some(Datagram { peer, payload, responder }) = datagrams.recv().await {
-            let Some(request) = decode_message(&payload) else { continue };
+        while let Some(Datagram {
+            peer,
+            payload,
+            responder,
+        }) = datagrams.recv().await
+        {
+            let Some(request) = decode_message(&payload) else {
+                continue;
+            };
             let mut state = self.lock_state();
             if state.record_contact(&peer) {
                 state.schedule_sync(&peer);
@@ -39,9 +46,16 @@ impl Mesh {
                 let observed_address = self.transport().get_peer_address(&peer);
                 let records = self.sample_membership_records(peer);
                 self.lock_state().receive_records(peer, &record);
-                encode_message(&JoinResponse { observed_address, records })
+                encode_message(&JoinResponse {
+                    observed_address,
+                    records,
+                })
             }
-            Request::Push { is_selected, records, announcements } => {
+            Request::Push {
+                is_selected,
+                records,
+                announcements,
+            } => {
                 let mut state = self.lock_state();
                 let is_linked = state.link_table.set_selected_by_peer(peer, is_selected);
                 state.receive_records(peer, &records);
@@ -54,10 +68,15 @@ impl Mesh {
                 encode_message(&())
             }
             Request::Unlink => {
-                self.lock_state().link_table.set_selected_by_peer(peer, false);
+                self.lock_state()
+                    .link_table
+                    .set_selected_by_peer(peer, false);
                 encode_message(&())
             }
-            Request::Compare { is_selected, digest } => {
+            Request::Compare {
+                is_selected,
+                digest,
+            } => {
                 let observed_address = self.transport().get_peer_address(&peer);
                 let mut state = self.lock_state();
                 state.link_table.set_selected_by_peer(peer, is_selected);
@@ -65,14 +84,24 @@ impl Mesh {
                 if digest != state.records.compute_digest() {
                     bucket_digests.extend(state.records.bucket_digests().map(u64::to_le_bytes));
                 }
-                encode_message(&CompareResponse { observed_address, bucket_digests })
+                encode_message(&CompareResponse {
+                    observed_address,
+                    bucket_digests,
+                })
             }
-            Request::List { bucket_mask, cursor } => {
-                encode_message(&list_records(&self.lock_state().records, bucket_mask, cursor))
-            }
-            Request::Pull { ids, offset } => {
-                encode_message(&read_chunk(&self.lock_state().records, &ids, offset as usize))
-            }
+            Request::List {
+                bucket_mask,
+                cursor,
+            } => encode_message(&list_records(
+                &self.lock_state().records,
+                bucket_mask,
+                cursor,
+            )),
+            Request::Pull { ids, offset } => encode_message(&read_chunk(
+                &self.lock_state().records,
+                &ids,
+                offset as usize,
+            )),
             Request::Confirm(announcement) => {
                 self.receive_announcements(peer, &[announcement]);
                 let state = self.lock_state();
@@ -86,10 +115,20 @@ impl Mesh {
     fn sample_membership_records(&self, joining_peer: NodeId) -> Bytes {
         let state = &mut *self.lock_state();
         let members = state.records.get_member_list();
-        let sample = members.sample(&mut state.rng, JOIN_SAMPLE_COUNT + 1).filter(|member| member.id != joining_peer);
-        let keys = sample.map(|member| RecordKey { topic: Topic::Membership, signer: member.id, slot: 0 });
-        let records = keys.filter_map(|key| state.records.get_by_key(&key)).take(JOIN_SAMPLE_COUNT);
-        records.flat_map(|record| record.encoded.iter().copied()).collect()
+        let sample = members
+            .sample(&mut state.rng, JOIN_SAMPLE_COUNT + 1)
+            .filter(|member| member.id != joining_peer);
+        let keys = sample.map(|member| RecordKey {
+            topic: Topic::Membership,
+            signer: member.id,
+            slot: 0,
+        });
+        let records = keys
+            .filter_map(|key| state.records.get_by_key(&key))
+            .take(JOIN_SAMPLE_COUNT);
+        records
+            .flat_map(|record| record.encoded.iter().copied())
+            .collect()
     }
 }
 
@@ -101,7 +140,9 @@ fn list_records(records: &RecordSet, bucket_mask: u128, cursor: Option<RecordKey
         .collect();
     ListResponse {
         announcements: page.iter().map(|record| record.as_ref().into()).collect(),
-        next_cursor: page.get(MAX_ANNOUNCEMENT_COUNT - 1).map(|record| record.header.key),
+        next_cursor: page
+            .get(MAX_ANNOUNCEMENT_COUNT - 1)
+            .map(|record| record.header.key),
     }
 }
 

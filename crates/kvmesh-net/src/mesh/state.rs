@@ -89,14 +89,35 @@ impl State {
     }
 
     /// Signs the next version of one of this box's slots, unless the body is unchanged.
-    pub fn publish(&mut self, topic: Topic, slot: u128, body: Bytes, urgency: Urgency) -> Result<(), MeshError> {
-        let key = RecordKey { topic, signer: self.local_id, slot };
+    pub fn publish(
+        &mut self,
+        topic: Topic,
+        slot: u128,
+        body: Bytes,
+        urgency: Urgency,
+    ) -> Result<(), MeshError> {
+        let key = RecordKey {
+            topic,
+            signer: self.local_id,
+            slot,
+        };
         let record = match self.records.get_by_key(&key).cloned() {
             Some(stored) if stored.body == body => stored,
             stored => {
                 let version = stored.map_or(1, |stored| stored.header.version.saturating_add(1));
-                let Credentials { operator, key_pair, .. } = &self.credentials;
-                let record = Record::sign(operator, key_pair, Header { key, version, urgency }, body)?;
+                let Credentials {
+                    operator, key_pair, ..
+                } = &self.credentials;
+                let record = Record::sign(
+                    operator,
+                    key_pair,
+                    Header {
+                        key,
+                        version,
+                        urgency,
+                    },
+                    body,
+                )?;
                 self.insert(&record, &[])?;
                 record
             }
@@ -128,7 +149,8 @@ impl State {
     }
 
     fn defer_record(&mut self, record: Arc<Record>) {
-        self.deferred_records.retain(|deferred| deferred.id != record.id);
+        self.deferred_records
+            .retain(|deferred| deferred.id != record.id);
         if self.deferred_records.len() == MAX_DEFERRED_RECORD_COUNT {
             self.deferred_records.pop_front();
         }
@@ -143,7 +165,9 @@ impl State {
         {
             *republish_count += 1;
             let own = own.clone();
-            if let Err(error) = self.publish(key.topic, key.slot, own.body.clone(), own.header.urgency) {
+            if let Err(error) =
+                self.publish(key.topic, key.slot, own.body.clone(), own.header.urgency)
+            {
                 tracing::warn!(%error, ?key, "cannot publish a record again");
             }
         }
@@ -199,18 +223,33 @@ impl State {
         self.removed_peers.push(peer);
         self.schedule_link_selection();
         self.notify_subscribers(MeshChange::Member(peer));
-        if self.records.iter_templates().any(|template| template.trusted_boxes.contains(&peer)) {
+        if self
+            .records
+            .iter_templates()
+            .any(|template| template.trusted_boxes.contains(&peer))
+        {
             self.notify_subscribers(MeshChange::PublishedTemplates);
         }
     }
 
     fn notify_subscribers(&mut self, change: MeshChange) {
-        self.subscribers.retain(|subscriber| subscriber.send(change.clone()).is_ok());
+        self.subscribers
+            .retain(|subscriber| subscriber.send(change.clone()).is_ok());
     }
 
     fn schedule_push(&mut self, record: &Record, holders: &[NodeId]) {
-        let urgency = if self.charge_forwarding_budget(record) { record.header.urgency } else { Urgency::Lazy };
-        let peers: Vec<_> = self.link_table.links.keys().copied().filter(|peer| !holders.contains(peer)).collect();
+        let urgency = if self.charge_forwarding_budget(record) {
+            record.header.urgency
+        } else {
+            Urgency::Lazy
+        };
+        let peers: Vec<_> = self
+            .link_table
+            .links
+            .keys()
+            .copied()
+            .filter(|peer| !holders.contains(peer))
+            .collect();
         for peer in peers {
             // With independent delays, the two ends of a link rarely push the same record at once.
             let delay = match urgency {
@@ -224,7 +263,12 @@ impl State {
     }
 
     pub fn queue_push(&mut self, peer: &NodeId, id: RecordId, delay: Duration) {
-        if let Some(link) = self.link_table.links.get_mut(peer).filter(|link| link.is_up()) {
+        if let Some(link) = self
+            .link_table
+            .links
+            .get_mut(peer)
+            .filter(|link| link.is_up())
+        {
             link.pending_ids.insert(id);
             advance_deadline(&mut link.push_deadline, Instant::now() + delay);
         }
@@ -244,14 +288,19 @@ impl State {
     fn charge_forwarding_budget(&mut self, record: &Record) -> bool {
         let RecordKey { topic, signer, .. } = record.header.key;
         let is_first_membership = topic == Topic::Membership && record.header.version == 1;
-        if topic.is_operator_topic() || topic == Topic::Member(MemberTopic::DigestList) || is_first_membership {
+        if topic.is_operator_topic()
+            || topic == Topic::Member(MemberTopic::DigestList)
+            || is_first_membership
+        {
             return true;
         }
         let now = Instant::now();
         let refill_time = self.budget_refill_times.entry(signer).or_insert(now);
         let cost_bytes = record.encoded.len().max(MIN_FORWARDING_COST_BYTES);
-        let next_refill_time = now.max(*refill_time) + Duration::from_secs_f64(cost_bytes as f64 / FORWARDING_BYTES_PER_S);
-        let is_covered = (next_refill_time - now).as_secs_f64() * FORWARDING_BYTES_PER_S <= FORWARDING_BURST_BYTES;
+        let next_refill_time = now.max(*refill_time)
+            + Duration::from_secs_f64(cost_bytes as f64 / FORWARDING_BYTES_PER_S);
+        let is_covered = (next_refill_time - now).as_secs_f64() * FORWARDING_BYTES_PER_S
+            <= FORWARDING_BURST_BYTES;
         if is_covered {
             *refill_time = next_refill_time;
         }
@@ -260,7 +309,8 @@ impl State {
 
     pub fn schedule_link_selection(&mut self) {
         if self.selection_deadline.is_none() {
-            self.selection_deadline = Some(Instant::now() + add_jitter(LINK_SELECTION_DELAY, &mut self.rng));
+            self.selection_deadline =
+                Some(Instant::now() + add_jitter(LINK_SELECTION_DELAY, &mut self.rng));
             self.scheduler_wakeup.notify_one();
         }
     }
@@ -274,7 +324,9 @@ impl State {
 
     /// Notes a request or response from `peer`. Returns whether its link had failed.
     pub fn record_contact(&mut self, peer: &NodeId) -> bool {
-        let Some(link) = self.link_table.links.get_mut(peer) else { return false };
+        let Some(link) = self.link_table.links.get_mut(peer) else {
+            return false;
+        };
         link.last_receive_time = Instant::now();
         let had_failed = std::mem::take(&mut link.failure_count) > 0;
         if had_failed {
@@ -301,7 +353,9 @@ impl PeerDirectory for Mutex<State> {
         if state.records.members().contains_key(peer) || state.unlisted_peers.contains_key(peer) {
             return true;
         }
-        let Ok(certificate) = decode::<Certificate>(credential) else { return false };
+        let Ok(certificate) = decode::<Certificate>(credential) else {
+            return false;
+        };
         let is_member = state.unlisted_peers.len() < MAX_MEMBER_COUNT
             && state.records.is_admitted(peer, &certificate.invitation)
             && certificate.is_valid(&state.credentials.operator, peer);
@@ -313,7 +367,11 @@ impl PeerDirectory for Mutex<State> {
 
     fn get_address(&self, peer: &NodeId) -> Option<SocketAddr> {
         let state = self.lock();
-        let listed_address = state.records.members().get(peer).map(|member| member.address);
+        let listed_address = state
+            .records
+            .members()
+            .get(peer)
+            .map(|member| member.address);
         listed_address.filter(|address| !address.ip().is_unspecified())
     }
 }

@@ -33,7 +33,10 @@ fn format_path(segment_index: u64) -> String {
 
 impl Storage {
     /// Returns the intact records in key order. Peers replace the damaged ones.
-    pub async fn load(disk: &dyn Disk, operator: &PublicKey) -> io::Result<(Self, Vec<Arc<Record>>)> {
+    pub async fn load(
+        disk: &dyn Disk,
+        operator: &PublicKey,
+    ) -> io::Result<(Self, Vec<Arc<Record>>)> {
         let mut storage = Self::default();
         let mut records = Vec::new();
         for file in disk.list(DIRECTORY).await? {
@@ -42,7 +45,9 @@ impl Storage {
                 // A read-only disk must not prevent the start.
                 let _ = disk.remove(&path).await;
             }
-            let Ok(index) = file.name.parse::<u64>() else { continue };
+            let Ok(index) = file.name.parse::<u64>() else {
+                continue;
+            };
             storage.next_segment_index = storage.next_segment_index.max(index.saturating_add(1));
             let content = disk.read(&path).await.unwrap_or_default();
             let Some(encoded) = content.strip_prefix(FORMAT_HEADER) else {
@@ -51,7 +56,13 @@ impl Storage {
             };
             let intact: Vec<_> = Record::verify_all(operator, encoded).flatten().collect();
             let ids = intact.iter().map(|record| record.id).collect();
-            storage.segments.insert(index, Segment { ids, size_bytes: encoded.len() });
+            storage.segments.insert(
+                index,
+                Segment {
+                    ids,
+                    size_bytes: encoded.len(),
+                },
+            );
             records.extend(intact);
         }
         records.sort_by_key(|record| (record.header.key, std::cmp::Reverse(record.header.version)));
@@ -60,9 +71,17 @@ impl Storage {
 
     /// Returns the segments that the next save should replace, and the records in them for which
     /// `get_current` returns a record.
-    pub fn plan_compaction(&self, get_current: impl Fn(&RecordId) -> Option<Arc<Record>>) -> (Vec<u64>, Vec<Arc<Record>>) {
+    pub fn plan_compaction(
+        &self,
+        get_current: impl Fn(&RecordId) -> Option<Arc<Record>>,
+    ) -> (Vec<u64>, Vec<Arc<Record>>) {
         let is_small = |segment: &Segment| segment.size_bytes < SMALL_SEGMENT_BYTES;
-        let merges_small = self.segments.values().filter(|segment| is_small(segment)).count() >= MAX_SMALL_SEGMENT_COUNT;
+        let merges_small = self
+            .segments
+            .values()
+            .filter(|segment| is_small(segment))
+            .count()
+            >= MAX_SMALL_SEGMENT_COUNT;
         let (mut indices, mut records) = (Vec::new(), Vec::new());
         for (&index, segment) in &self.segments {
             let current: Vec<_> = segment.ids.iter().filter_map(&get_current).collect();
@@ -76,7 +95,12 @@ impl Storage {
     }
 
     /// Writes `records` durably, and then deletes the segments `replaced_indices`.
-    pub async fn save(&mut self, disk: &dyn Disk, mut records: Vec<Arc<Record>>, replaced_indices: &[u64]) -> io::Result<()> {
+    pub async fn save(
+        &mut self,
+        disk: &dyn Disk,
+        mut records: Vec<Arc<Record>>,
+        replaced_indices: &[u64],
+    ) -> io::Result<()> {
         let mut ids = BTreeSet::new();
         records.retain(|record| ids.insert(record.id));
         let index = self.next_segment_index;
@@ -85,7 +109,13 @@ impl Storage {
         parts.extend(records.iter().map(|record| record.encoded.clone()));
         commit_file(disk, &format_path(index), parts).await?;
         let size_bytes = records.iter().map(|record| record.encoded.len()).sum();
-        self.segments.insert(index, Segment { ids: ids.into_iter().collect(), size_bytes });
+        self.segments.insert(
+            index,
+            Segment {
+                ids: ids.into_iter().collect(),
+                size_bytes,
+            },
+        );
         for index in replaced_indices {
             self.segments.remove(index);
             // A segment that survives is loaded again, and loses to the newer versions.

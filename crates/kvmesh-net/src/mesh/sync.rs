@@ -37,10 +37,17 @@ impl Mesh {
         let mut peer_ids = BTreeSet::new();
         let mut cursor = None;
         for _ in 0..MAX_PAGE_COUNT {
-            let request = Request::List { bucket_mask, cursor };
+            let request = Request::List {
+                bucket_mask,
+                cursor,
+            };
             let page: ListResponse = self.call_peer(peer, &request, RetryPolicy::NORMAL).await?;
             self.receive_announcements(peer, &page.announcements);
-            peer_ids.extend(page.announcements.iter().map(|announcement| announcement.id));
+            peer_ids.extend(
+                page.announcements
+                    .iter()
+                    .map(|announcement| announcement.id),
+            );
             cursor = page.next_cursor;
             if cursor.is_none() {
                 break;
@@ -70,15 +77,29 @@ impl Mesh {
     async fn compare_digests(&self, peer: NodeId, policy: RetryPolicy) -> Option<u128> {
         let request = {
             let state = self.lock_state();
-            let is_selected = state.link_table.links.get(&peer).is_some_and(|link| link.is_selected());
-            Request::Compare { is_selected, digest: state.records.compute_digest() }
+            let is_selected = state
+                .link_table
+                .links
+                .get(&peer)
+                .is_some_and(|link| link.is_selected());
+            Request::Compare {
+                is_selected,
+                digest: state.records.compute_digest(),
+            }
         };
         let response: CompareResponse = self.call_peer(peer, &request, policy).await?;
         self.publish_membership(response.observed_address);
         let mut state = self.lock_state();
         state.record_contact(&peer);
-        let pairs = state.records.bucket_digests().iter().zip(response.bucket_digests);
+        let pairs = state
+            .records
+            .bucket_digests()
+            .iter()
+            .zip(response.bucket_digests);
         let bits = pairs.map(|(own, other)| u128::from(own.to_le_bytes() != other));
-        Some(bits.enumerate().fold(0, |mask, (index, bit)| mask | bit << index))
+        Some(
+            bits.enumerate()
+                .fold(0, |mask, (index, bit)| mask | bit << index),
+        )
     }
 }

@@ -22,7 +22,10 @@ pub enum ViewScope {
 impl ViewScope {
     fn contains(&self, record: &Record) -> bool {
         match (self, &record.content) {
-            (Self::Members, Content::Membership(_) | Content::Revocation(_) | Content::InvitationClosure(_))
+            (
+                Self::Members,
+                Content::Membership(_) | Content::Revocation(_) | Content::InvitationClosure(_),
+            )
             | (Self::Templates, Content::Template(_)) => true,
             (Self::Template(name), Content::Template(template)) => *name == template.name,
             (Self::Template(name), Content::TemplateHistory(revision)) => *name == revision.name,
@@ -33,7 +36,10 @@ impl ViewScope {
 
 pub fn encode_view(box_id: NodeId, records: &RecordSet, scope: &ViewScope) -> Bytes {
     let mut encoded = box_id.0.to_vec();
-    for record in records.iter_after(None).filter(|record| scope.contains(record)) {
+    for record in records
+        .iter_after(None)
+        .filter(|record| scope.contains(record))
+    {
         encoded.extend_from_slice(&record.encoded);
     }
     encoded.into()
@@ -47,12 +53,17 @@ pub struct MeshView {
 
 impl MeshView {
     pub fn decode(operator: PublicKey, encoded: &[u8]) -> Result<Self, MeshError> {
-        let (box_id, encoded) = encoded.split_first_chunk().ok_or_else(|| RecordError("truncated view".into()))?;
+        let (box_id, encoded) = encoded
+            .split_first_chunk()
+            .ok_or_else(|| RecordError("truncated view".into()))?;
         let mut records = RecordSet::new(operator);
         for record in Record::verify_all(&operator, encoded) {
             records.insert(&record?)?;
         }
-        Ok(Self { box_id: PublicKey(*box_id), records })
+        Ok(Self {
+            box_id: PublicKey(*box_id),
+            records,
+        })
     }
 
     pub fn get_members(&self) -> Arc<[Arc<Member>]> {
@@ -60,7 +71,12 @@ impl MeshView {
     }
 
     pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
-        self.records.get_operator_record(Topic::InvitationClosure, super::record::derive_slot(invitation)).is_some()
+        self.records
+            .get_operator_record(
+                Topic::InvitationClosure,
+                super::record::derive_slot(invitation),
+            )
+            .is_some()
     }
 
     pub fn get_templates(&self) -> Vec<PublishedTemplate> {
@@ -68,7 +84,9 @@ impl MeshView {
     }
 
     pub fn get_template(&self, name: &str) -> Option<&PublishedTemplate> {
-        self.records.iter_templates().find(|template| template.name == name)
+        self.records
+            .iter_templates()
+            .find(|template| template.name == name)
     }
 
     /// Returns the earlier texts of the template `name`, newest first.
@@ -77,7 +95,11 @@ impl MeshView {
             Content::TemplateHistory(revision) if revision.name == name => Some(revision.clone()),
             _ => None,
         };
-        let mut history: Vec<_> = self.records.iter_topic(Topic::TemplateHistory).filter_map(get_revision).collect();
+        let mut history: Vec<_> = self
+            .records
+            .iter_topic(Topic::TemplateHistory)
+            .filter_map(get_revision)
+            .collect();
         history.sort_by_key(|revision| std::cmp::Reverse(revision.version));
         history
     }
