@@ -1,6 +1,6 @@
 //! What the replay needs from a set of nodes, whether they are processes or simulated.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -33,8 +33,7 @@ pub struct ClusterSettings {
 
 impl ClusterSettings {
     pub fn get_node_address(&self, node: usize) -> SocketAddr {
-        let ip = Ipv4Addr::new(127, 77, (node / 250) as u8, (node % 250 + 1) as u8);
-        SocketAddr::from((ip, self.node_port))
+        SocketAddr::from((kvmesh_sim::get_node_ip(node), self.node_port))
     }
 
     pub fn derive_node_key(&self, node: usize) -> KeyPair {

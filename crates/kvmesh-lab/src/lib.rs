@@ -2,5 +2,8 @@
 
 pub mod cluster;
 pub mod evidence;
+pub mod links;
 pub mod policy;
+pub mod relay;
+pub mod simulation;
 pub mod workload;

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-const SIMULATED_PORT: u16 = 7400;
+pub(crate) const DEFAULT_PORT: u16 = 7400;
 /// Leaves out the host numbers 0 and 255, so that no node has a broadcast address.
 const NODES_PER_SUBNET: usize = 250;
 
@@ -16,12 +16,12 @@ pub enum Destination {
 
 pub fn get_node_ip(node: usize) -> Ipv4Addr {
     let (subnet, host) = (node / NODES_PER_SUBNET, node % NODES_PER_SUBNET + 1);
-    Ipv4Addr::new(127, 1, subnet as u8, host as u8)
+    Ipv4Addr::new(127, 77, subnet as u8, host as u8)
 }
 
-/// The address of `node` in a [`crate::SimNetwork`], which ignores destination ports.
+/// The address of `node` in a network from [`crate::SimNetwork::new`].
 pub fn get_node_address(node: usize) -> SocketAddr {
-    (get_node_ip(node), SIMULATED_PORT).into()
+    (get_node_ip(node), DEFAULT_PORT).into()
 }
 
 pub fn resolve_destination(ip: IpAddr, node_count: usize) -> Destination {
@@ -33,9 +33,11 @@ pub fn resolve_destination(ip: IpAddr, node_count: usize) -> Destination {
     };
     match ip.octets().map(usize::from) {
         [.., 255] => Destination::Broadcast,
-        [127, 1, subnet, host @ 1..=NODES_PER_SUBNET] => Some(subnet * NODES_PER_SUBNET + host - 1)
-            .filter(|&node| node < node_count)
-            .map_or(Destination::Unknown, Destination::Node),
+        [127, 77, subnet, host @ 1..=NODES_PER_SUBNET] => {
+            Some(subnet * NODES_PER_SUBNET + host - 1)
+                .filter(|&node| node < node_count)
+                .map_or(Destination::Unknown, Destination::Node)
+        }
         _ => Destination::Unknown,
     }
 }

@@ -139,6 +139,17 @@ impl State {
             .or_insert(previous);
     }
 
+    fn list_files(&self, directory: &str) -> Vec<FileEntry> {
+        let entries = self.files.iter().filter_map(|(path, file)| {
+            let name = strip_directory(path, directory)?.to_owned();
+            Some(FileEntry {
+                name,
+                size_bytes: file.count_bytes(),
+            })
+        });
+        entries.collect()
+    }
+
     fn get_file(&self, path: &str) -> io::Result<&File> {
         self.files
             .get(path)
@@ -307,13 +318,43 @@ impl Disk for SimDisk {
         self.wait_for_latency().await;
         let state = &mut *self.0.lock();
         state.inject_error(state.faults.read_error_share, directory)?;
-        let entries = state.files.iter().filter_map(|(path, file)| {
-            let name = strip_directory(path, directory)?.to_owned();
-            Some(FileEntry {
-                name,
-                size_bytes: file.count_bytes(),
-            })
-        });
-        Ok(entries.collect())
+        Ok(state.list_files(directory))
+    }
+}
+
+/// A [`SimDisk`] as an outside observer sees it: without latency or errors, and always synced.
+pub struct ExternalDisk(pub SimDisk);
+
+#[async_trait]
+impl Disk for ExternalDisk {
+    async fn read(&self, path: &str) -> io::Result<Bytes> {
+        self.0.0.lock().get_file(path).map(File::join_parts)
+    }
+
+    async fn write(&self, path: &str, parts: Vec<Bytes>, _sync: bool) -> io::Result<()> {
+        self.0.set_file(path, parts.concat().into());
+        Ok(())
+    }
+
+    async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {
+        let content = self.read(source).await?;
+        self.remove(source).await?;
+        self.write(destination, vec![content], true).await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        let mut state = self.0.0.lock();
+        state.get_file(path)?;
+        state.durable_entries.remove(path);
+        state.set_entry(path, None);
+        Ok(())
+    }
+
+    async fn sync_directory(&self, _directory: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
+        Ok(self.0.0.lock().list_files(directory))
     }
 }

@@ -20,7 +20,7 @@ mod network;
 mod process;
 
 pub use address::{Destination, get_node_address, get_node_ip, resolve_destination};
-pub use disk::{DiskFaults, PartPool, SimDisk};
+pub use disk::{DiskFaults, ExternalDisk, PartPool, SimDisk};
 pub use link::{Counters, LinkConfig, LinkFault, LinkModel, Topology};
 pub use network::{DeliveryFaults, SimNetwork, TracedEvent};
 

@@ -15,7 +15,7 @@ use rand::rngs::{StdRng, Xoshiro256PlusPlus};
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
-use crate::address::get_node_address;
+use crate::address::{DEFAULT_PORT, get_node_ip};
 use crate::disk::SimDisk;
 use crate::link::{Counters, LinkConfig, LinkFault, LinkModel, Packet};
 use crate::process::Process;
@@ -53,6 +53,7 @@ struct Host {
 
 struct State {
     model: LinkModel,
+    port: u16,
     hosts: Vec<Host>,
     classify_packet: fn(&[u8]) -> usize,
     packet_filter: Option<PacketFilter>,
@@ -102,8 +103,10 @@ impl State {
     fn deliver_packet(&mut self, packet: Packet) {
         let host = &mut self.hosts[packet.destination];
         if host.process.is_some() && host.inbox.len() < INBOX_CAPACITY_PACKETS {
-            host.inbox
-                .push_back((get_node_address(packet.source), packet.payload));
+            host.inbox.push_back((
+                (get_node_ip(packet.source), self.port).into(),
+                packet.payload,
+            ));
             if let Some(waker) = host.receive_waker.take() {
                 waker.wake();
             }
@@ -140,6 +143,11 @@ pub struct SimNetwork {
 impl SimNetwork {
     /// Must be called on a single-threaded runtime with a paused clock. No node runs yet.
     pub fn new(config: LinkConfig) -> Self {
+        Self::with_port(config, DEFAULT_PORT)
+    }
+
+    /// Every node's address has `port`. Destination ports are ignored.
+    pub fn with_port(config: LinkConfig, port: u16) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed.rotate_left(32));
         let hosts = (0..config.node_count).map(|_| Host {
             disk: SimDisk::new(rng.random()),
@@ -149,6 +157,7 @@ impl SimNetwork {
         });
         let state = State {
             model: LinkModel::new(&config),
+            port,
             hosts: hosts.collect(),
             classify_packet: |_| 0,
             packet_filter: None,
@@ -316,7 +325,7 @@ struct NodeHandle {
 
 impl Socket for NodeHandle {
     fn local_address(&self) -> SocketAddr {
-        get_node_address(self.node)
+        (get_node_ip(self.node), self.network.state.lock().port).into()
     }
 
     fn send(&self, destination: SocketAddr, payload: Bytes) {

@@ -150,16 +150,17 @@ impl Graph {
     }
 
     /// The nodes that cannot use their radio while `link` carries a frame.
-    pub fn list_blocked_nodes(&self, link: &Link) -> Vec<usize> {
+    pub fn list_blocked_nodes(&self, link: &Link) -> impl Iterator<Item = usize> {
         let [first, second] = link.endpoints.map(|node| node as usize);
-        if self.topology == Topology::Flat {
-            return vec![first, second];
-        }
-        let (near_first, near_second) =
-            (self.get_interference(first), self.get_interference(second));
-        (0..self.node_count)
-            .filter(|&node| near_first[node] || near_second[node])
-            .collect()
+        let list_interfering = |node: usize| {
+            let adjacent = match self.topology {
+                Topology::Flat => &[][..],
+                Topology::Building => &self.adjacency[node],
+            };
+            adjacent.iter().map(|entry| entry.0 as usize).chain([node])
+        };
+        let near_first = self.get_interference(first);
+        list_interfering(first).chain(list_interfering(second).filter(|&node| !near_first[node]))
     }
 }
 

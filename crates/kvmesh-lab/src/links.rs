@@ -1,0 +1,65 @@
+//! Conversions between the lab's types and the link model's, for the relay and the simulator.
+
+use kvmesh_net::transport::{TrafficClass, classify_packet};
+use kvmesh_sim::{Counters, LinkConfig, Topology};
+
+use crate::cluster::{NodeTraffic, TrafficCounters};
+use crate::workload::{LinkFault, Scenario, TopologyKind};
+
+const CONTROL_CLASS: usize = 0;
+const BLOCK_CLASS: usize = 1;
+
+pub fn create_link_config(scenario: &Scenario) -> LinkConfig {
+    LinkConfig {
+        topology: match scenario.topology {
+            TopologyKind::Building => Topology::Building,
+            TopologyKind::Flat => Topology::Flat,
+        },
+        node_count: scenario.node_count,
+        link_mbps: scenario.link_mbps,
+        loss: scenario.loss,
+        seed: scenario.seed,
+    }
+}
+
+pub(crate) fn get_packet_class(payload: &[u8]) -> usize {
+    match classify_packet(payload) {
+        TrafficClass::Control => CONTROL_CLASS,
+        TrafficClass::Block => BLOCK_CLASS,
+    }
+}
+
+pub(crate) fn convert_fault(fault: LinkFault, nodes: &[usize]) -> kvmesh_sim::LinkFault {
+    let nodes = nodes.to_vec();
+    match fault {
+        LinkFault::Partition => kvmesh_sim::LinkFault::Partition(nodes),
+        LinkFault::Heal => kvmesh_sim::LinkFault::Heal,
+        LinkFault::Degrade {
+            mbps,
+            loss,
+            corruption,
+        } => kvmesh_sim::LinkFault::Degrade {
+            nodes,
+            mbps,
+            loss,
+            corruption,
+        },
+    }
+}
+
+pub(crate) fn convert_counters(counters: &Counters) -> TrafficCounters {
+    let airtimes = counters.timeline.iter().flat_map(|second| second.airtime);
+    let nodes = counters.nodes.iter().map(|node| NodeTraffic {
+        sent_bytes: node.sent.iter().map(|volume| volume.bytes).sum(),
+        control_airtime_s: node.airtime_around[CONTROL_CLASS].as_secs_f64(),
+    });
+    TrafficCounters {
+        control_packets: counters.sent[CONTROL_CLASS].packets,
+        control_bytes: counters.sent[CONTROL_CLASS].bytes,
+        block_packets: counters.sent[BLOCK_CLASS].packets,
+        block_bytes: counters.sent[BLOCK_CLASS].bytes,
+        broadcast_packets: counters.broadcast_packets + counters.unknown_destination_packets,
+        airtime_s: airtimes.sum::<std::time::Duration>().as_secs_f64(),
+        nodes: nodes.collect(),
+    }
+}

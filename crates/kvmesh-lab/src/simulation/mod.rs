@@ -1,0 +1,261 @@
+//! A cluster of nodes in virtual time.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use async_trait::async_trait;
+use kvmesh_core::trace::Event;
+use kvmesh_engine::Sampling;
+use kvmesh_engine::stand_in::{self, StandInConfig};
+use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
+use kvmesh_net::neighbors::NeighborConfig;
+use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, TokenSources};
+use kvmesh_platform::Disk;
+use kvmesh_sim::{ExternalDisk, PartPool, SimNetwork};
+use tokio::time::Instant;
+
+use crate::cluster::{
+    Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, QUEUE_CAPACITY, TrafficCounters,
+};
+use crate::links::{convert_counters, convert_fault, create_link_config, get_packet_class};
+use crate::workload::{LinkFault, Publication};
+
+/// Boxes are installed one after another.
+const INSTALLATION_INTERVAL: Duration = Duration::from_millis(250);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(3600);
+/// For neighbor discovery, after every box knows every member.
+const COMMISSIONING_PERIOD: Duration = Duration::from_secs(600);
+
+pub struct SimulatedCluster {
+    settings: ClusterSettings,
+    is_compact: bool,
+    network: SimNetwork,
+    epoch: Instant,
+    /// By node index. `None` while a node is stopped or starting.
+    nodes: RefCell<Vec<Option<Node>>>,
+    /// By node index: the events that were not taken yet.
+    traces: RefCell<Vec<Vec<(Instant, Event)>>>,
+    has_history_ended: Cell<bool>,
+}
+
+impl SimulatedCluster {
+    /// Enrols and starts all nodes, and resolves when the mesh has formed. Needs a single-threaded
+    /// runtime with a paused clock. With `is_compact`, blocks are small in memory and on the
+    /// simulated disks, but keep their full size on the links and in the budgets.
+    pub async fn start(settings: &ClusterSettings, is_compact: bool) -> Result<Self> {
+        let node_count = settings.scenario.node_count;
+        let network =
+            SimNetwork::with_port(create_link_config(&settings.scenario), settings.node_port);
+        network.set_classifier(get_packet_class);
+        let cluster = Self {
+            settings: settings.clone(),
+            is_compact,
+            network,
+            epoch: Instant::now(),
+            nodes: RefCell::new(vec![None; node_count]),
+            traces: RefCell::new(vec![Vec::new(); node_count]),
+            has_history_ended: Cell::new(false),
+        };
+        let invitation = cluster
+            .create_operator()
+            .create_invitation(settings.derive_seed("invitation"));
+        let pool = PartPool::default();
+        for node in 0..node_count {
+            let disk = cluster.network.get_disk(node);
+            disk.set_pool(pool.clone());
+            let credentials = Credentials::enrol(
+                &invitation,
+                settings.derive_node_key(node),
+                format!("flat {node}"),
+            );
+            credentials.save(&disk).await?;
+            cluster.start_node(node, ModelVariant::default()).await?;
+            tokio::time::sleep(INSTALLATION_INTERVAL).await;
+        }
+        cluster.wait_until_joined().await?;
+        tokio::time::sleep(COMMISSIONING_PERIOD).await;
+        Ok(cluster)
+    }
+
+    pub fn network(&self) -> &SimNetwork {
+        &self.network
+    }
+
+    pub fn get_node(&self, node: usize) -> Result<Node> {
+        self.nodes.borrow()[node]
+            .clone()
+            .with_context(|| format!("node {node} is not running"))
+    }
+
+    /// Makes every running node write the state that it otherwise saves lazily.
+    pub async fn flush_nodes(&self) {
+        let nodes: Vec<Node> = self.nodes.borrow().iter().flatten().cloned().collect();
+        futures::future::join_all(nodes.iter().map(Node::flush)).await;
+    }
+
+    fn create_operator(&self) -> Operator {
+        Operator::new(self.settings.derive_operator_key())
+    }
+
+    async fn wait_until_joined(&self) -> Result<()> {
+        let node_count = self.settings.scenario.node_count;
+        let deadline = Instant::now() + JOIN_TIMEOUT;
+        for index in 0..node_count {
+            let node = self.get_node(index)?;
+            let count_members = || node.mesh().map_or(0, |mesh| mesh.get_members().len());
+            while count_members() < node_count {
+                if Instant::now() > deadline {
+                    bail!(
+                        "node {index} knows {} of {node_count} members after {JOIN_TIMEOUT:?}",
+                        count_members()
+                    );
+                }
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_on_node<T: Send + 'static>(
+        &self,
+        node: usize,
+        future: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let result = self.network.run_on_node(node, future).await;
+        result.with_context(|| format!("node {node} stopped or panicked"))?
+    }
+}
+
+#[async_trait(?Send)]
+impl Cluster for SimulatedCluster {
+    async fn send_prompt(&self, node: usize, request: &ChatRequest) -> Result<Answer> {
+        let running_node = self.get_node(node)?;
+        let request = CompletionRequest {
+            prompt: request.to_prompt(),
+            shared_prefix_bytes: request.shared_prefix_bytes,
+            sampling: Sampling::default(),
+            max_tokens: Some(request.max_tokens),
+        };
+        let mut completion = self
+            .run_on_node(node, async move { Ok(running_node.submit(request)?) })
+            .await?;
+        let (mut text, mut first_token_time, mut sources) =
+            (Vec::new(), None, TokenSources::default());
+        loop {
+            match completion.next_event().await {
+                Some(CompletionEvent::Prefilled(prefilled)) => sources = prefilled,
+                Some(CompletionEvent::Token(token)) => {
+                    first_token_time.get_or_insert_with(Instant::now);
+                    text.extend_from_slice(&token);
+                }
+                Some(CompletionEvent::Finished(_)) => break,
+                Some(CompletionEvent::Failed(error)) => return Err(error.into()),
+                None => bail!("node {node} ended the completion without a result"),
+            }
+        }
+        Ok(Answer {
+            text: String::from_utf8(text)?,
+            first_token_time: first_token_time.context("the answer has no tokens")?,
+            sources,
+        })
+    }
+
+    async fn publish_template(&self, publication: &Publication) -> Result<()> {
+        let Publication { node, name, text } = publication.clone();
+        let mesh = self
+            .get_node(node)?
+            .mesh()
+            .cloned()
+            .context("the node is not enrolled")?;
+        let operator = self.create_operator();
+        self.run_on_node(node, async move {
+            Ok(operator.publish_template(&mesh, &name, &text).await?)
+        })
+        .await
+    }
+
+    async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {
+        if is_power_off {
+            self.network.power_off_node(node);
+        } else {
+            self.network.kill_node(node);
+        }
+        self.nodes.borrow_mut()[node] = None;
+        Ok(())
+    }
+
+    async fn start_node(&self, node: usize, variant: ModelVariant) -> Result<()> {
+        let platform = self.network.start_node(node);
+        let model = stand_in::load_model(StandInConfig {
+            model_version: variant.model_version,
+            tokenizer_version: variant.tokenizer_version,
+            is_compact: self.is_compact,
+            ..StandInConfig::default()
+        });
+        let config = NodeConfig {
+            key_pair: self.settings.derive_node_key(node),
+            policy: self.settings.node_policy,
+            cache_budget_bytes: self.settings.scenario.get_cache_budget_bytes(),
+            queue_capacity: QUEUE_CAPACITY,
+            neighbors: NeighborConfig {
+                neighbor_count: 24,
+                fixed_neighbors: None,
+            },
+            locator: None,
+        };
+        let join_addresses = vec![self.settings.get_node_address(0)];
+        let start = async move {
+            let credentials = Credentials::load(&*platform.disk)
+                .await?
+                .context("the disk has no credentials")?;
+            let mesh_config = MeshConfig {
+                credentials,
+                join_addresses,
+                fingerprint: model.info.fingerprint,
+            };
+            let mesh = Mesh::start(&platform, mesh_config).await?;
+            Ok(Node::start(&platform, config, model, Some(mesh)).await)
+        };
+        let running_node = self
+            .run_on_node(node, start)
+            .await
+            .with_context(|| format!("cannot start node {node}"))?;
+        self.nodes.borrow_mut()[node] = Some(running_node);
+        Ok(())
+    }
+
+    fn set_paused(&self, node: usize, is_paused: bool) -> Result<()> {
+        if is_paused {
+            self.network.pause_node(node);
+        } else {
+            self.network.resume_node(node);
+        }
+        Ok(())
+    }
+
+    fn apply_link_fault(&self, fault: LinkFault, nodes: &[usize]) {
+        self.network.apply_fault(&convert_fault(fault, nodes));
+    }
+
+    fn get_disk(&self, node: usize) -> Arc<dyn Disk> {
+        Arc::new(ExternalDisk(self.network.get_disk(node)))
+    }
+
+    fn get_traffic(&self) -> TrafficCounters {
+        convert_counters(&self.network.access_model(|model| model.get_counters()))
+    }
+
+    fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>> {
+        let mut traces = self.traces.borrow_mut();
+        for traced in self.network.take_events() {
+            traces[traced.node].push((self.epoch + traced.time, traced.event));
+        }
+        Ok(std::mem::take(&mut traces[node]))
+    }
+
+    fn end_history(&self) {
+        self.has_history_ended.set(true);
+    }
+}
