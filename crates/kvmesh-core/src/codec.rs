@@ -21,3 +21,25 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
         cause: format!("{error:?}"),
     })
 }
+
+/// Encodes `value` after one byte that names its format.
+pub fn encode_versioned<T: Serialize + ?Sized>(format_version: u8, value: &T) -> Vec<u8> {
+    encode(&(format_version, value))
+}
+
+/// Fails unless `bytes` begins with `format_version`.
+pub fn decode_versioned<T: DeserializeOwned>(
+    format_version: u8,
+    bytes: &[u8],
+) -> Result<T, DecodeError> {
+    match bytes.strip_prefix(&[format_version]) {
+        Some(body) => decode(body),
+        None => Err(DecodeError {
+            type_name: std::any::type_name::<T>(),
+            cause: format!(
+                "format version {:?}, expected {format_version}",
+                bytes.first()
+            ),
+        }),
+    }
+}

@@ -1,17 +1,53 @@
 //! The bounded, symmetric set of nearby members, chosen by measurement.
-#![allow(unused_variables, clippy::todo)] // INTERFACE STUB
+//!
+//! There are no heartbeats. Users of a neighbor report timeouts and traffic, and only neighbors
+//! that timed out are retried.
+
+mod discovery;
+mod links;
+mod messages;
+mod probe;
+mod recovery;
+mod search;
+mod state;
+mod table;
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{PathEstimate, Position};
 use kvmesh_platform::Platform;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep};
 
-use crate::mesh::Mesh;
+use self::messages::Message;
+use self::state::{SavedState, State};
+use self::table::Measurement;
+use crate::mesh::{Mesh, MeshChange};
+use crate::transport::Service;
+
+/// Batches changes before they reach the mesh and the disk.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
+/// Stands in for the probe time of a fixed neighbor until it is measured.
+const UNMEASURED_PROBE_US: u32 = 100_000;
 
 #[derive(Clone, Debug)]
 pub struct NeighborConfig {
+    /// The target. A box accepts an eighth more from boxes that would otherwise be isolated.
     pub neighbor_count: usize,
     /// Replaces discovery, for the lab's `central` baseline.
     pub fixed_neighbors: Option<Vec<NodeId>>,
+}
+
+impl Default for NeighborConfig {
+    fn default() -> Self {
+        Self {
+            neighbor_count: 24,
+            fixed_neighbors: None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,36 +57,240 @@ pub struct Neighbor {
     pub is_reachable: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NeighborChange {
+    Added(NodeId),
+    Removed(NodeId),
+    /// An unreachable neighbor was heard from.
+    Recovered(NodeId),
+}
+
 #[derive(Clone)]
-pub struct Neighbors {}
+pub struct Neighbors(Arc<Shared>);
+
+struct Shared {
+    platform: Platform,
+    mesh: Mesh,
+    config: NeighborConfig,
+    state: Mutex<State>,
+    /// The content of the file. The lock also serializes writes.
+    written_state: tokio::sync::Mutex<SavedState>,
+    discovery_wakeup: Notify,
+    recovery_wakeup: Notify,
+    announcement_wakeup: Notify,
+}
 
 impl Neighbors {
     pub async fn start(platform: &Platform, mesh: &Mesh, config: NeighborConfig) -> Self {
-        todo!()
+        let member_changes = mesh.subscribe();
+        let loaded = SavedState::load(&*platform.disk).await.unwrap_or_default();
+        let mut saved = loaded.clone();
+        if let Some(fixed_neighbors) = &config.fixed_neighbors {
+            saved.table.neighbors = fixed_neighbors.iter().copied().collect();
+            saved.table.neighbors.remove(&mesh.local_id());
+            for id in fixed_neighbors {
+                let measurement = Measurement::from_probe_us(UNMEASURED_PROBE_US);
+                saved.table.record_measurement(*id, measurement, true);
+            }
+        }
+        let shared = Arc::new(Shared {
+            platform: platform.clone(),
+            mesh: mesh.clone(),
+            config,
+            state: Mutex::new(State {
+                saved,
+                ..State::default()
+            }),
+            written_state: tokio::sync::Mutex::new(loaded),
+            discovery_wakeup: Notify::new(),
+            recovery_wakeup: Notify::new(),
+            announcement_wakeup: Notify::new(),
+        });
+        shared.refresh_fingerprints();
+        shared.trim_neighbors();
+        shared.report_neighbor_set(&shared.state.lock());
+        mesh.set_nearby_peers(shared.list_reachable_neighbors());
+
+        let datagrams = mesh.transport().receive_datagrams(Service::Neighbors);
+        platform.spawn(shared.clone().answer_messages(datagrams));
+        platform.spawn(shared.clone().follow_members(member_changes));
+        platform.spawn(shared.clone().announce_changes());
+        platform.spawn(recovery::retry_unreachable_neighbors(shared.clone()));
+        platform.spawn(discovery::run_discovery(shared.clone()));
+        Self(shared)
     }
 
     /// Fastest first.
     pub fn get_neighbors(&self) -> Vec<Neighbor> {
-        todo!()
+        self.0.list_neighbors()
     }
 
     /// The estimate for any peer that this box has measured.
     pub fn get_path(&self, peer: &NodeId) -> Option<PathEstimate> {
-        todo!()
+        self.0.get_measurement(peer).map(Measurement::to_path)
     }
 
     pub fn get_position(&self) -> Position {
-        todo!()
+        self.0.state.lock().saved.position.clone()
+    }
+
+    /// The bound on the neighbor set of a box that uses discovery.
+    pub fn get_max_neighbor_count(&self) -> usize {
+        table::compute_max_neighbor_count(self.0.config.neighbor_count)
+    }
+
+    /// Whether `peer` is a neighbor with no outstanding timeout.
+    pub fn is_reachable(&self, peer: &NodeId) -> bool {
+        let state = self.0.state.lock();
+        state.is_neighbor(peer) && !state.unreachable.contains_key(peer)
+    }
+
+    /// Whether discovery has nothing left to do for the members that this box knows.
+    pub fn is_settled(&self) -> bool {
+        self.0.state.lock().is_settled
+    }
+
+    /// Yields `Added` for every current neighbor, and then every change.
+    pub fn subscribe(&self) -> mpsc::UnboundedReceiver<NeighborChange> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let mut state = self.0.state.lock();
+        for id in &state.saved.table.neighbors {
+            let _ = sender.send(NeighborChange::Added(*id));
+        }
+        state.subscribers.push(sender);
+        receiver
     }
 
     /// Reports that a request to `peer` timed out. A neighbor then counts as unreachable until it
     /// is heard from or answers a retry.
     pub fn report_timeout(&self, peer: &NodeId) {
-        todo!()
+        let mut state = self.0.state.lock();
+        if state.is_neighbor(peer) && !state.unreachable.contains_key(peer) {
+            state.unreachable.insert(*peer, Instant::now());
+            self.0.recovery_wakeup.notify_one();
+            self.0.announcement_wakeup.notify_one();
+        }
+    }
+
+    /// Reports a message that only a neighbor would send. Returns whether `peer` is one; if not,
+    /// tells it so, which restores symmetry after lost messages or lost state.
+    pub fn confirm_neighbor(&self, peer: &NodeId) -> bool {
+        self.0.confirm_neighbor(peer)
     }
 
     /// Writes state that is otherwise saved lazily.
     pub async fn flush(&self) {
-        todo!()
+        self.0.save_state().await;
+    }
+}
+
+impl Shared {
+    fn list_neighbors(&self) -> Vec<Neighbor> {
+        let state = self.state.lock();
+        let table = &state.saved.table;
+        let describe_neighbor = |id: &NodeId| Neighbor {
+            id: *id,
+            path: table.peers[id].measurement.to_path(),
+            is_reachable: !state.unreachable.contains_key(id),
+        };
+        let mut neighbors: Vec<_> = table.neighbors.iter().map(describe_neighbor).collect();
+        neighbors.sort_by(|left, right| right.path.bytes_per_s.total_cmp(&left.path.bytes_per_s));
+        neighbors
+    }
+
+    fn list_reachable_neighbors(&self) -> Vec<NodeId> {
+        let neighbors = self.list_neighbors().into_iter();
+        neighbors
+            .filter_map(|neighbor| neighbor.is_reachable.then_some(neighbor.id))
+            .collect()
+    }
+
+    fn get_measurement(&self, id: &NodeId) -> Option<Measurement> {
+        Some(self.state.lock().saved.table.peers.get(id)?.measurement)
+    }
+
+    fn record_measurement(&self, id: NodeId, measurement: Measurement) {
+        let has_same_fingerprint = self.has_same_fingerprint(&id);
+        let table = &mut self.state.lock().saved.table;
+        table.record_measurement(id, measurement, has_same_fingerprint);
+    }
+
+    fn get_local_fingerprint(&self) -> kvmesh_core::digest::Fingerprint {
+        let member = self.mesh.get_member(&self.mesh.local_id());
+        member.map(|member| member.fingerprint).unwrap_or_default()
+    }
+
+    /// A peer whose record has not arrived yet is assumed to match.
+    fn has_same_fingerprint(&self, id: &NodeId) -> bool {
+        let member = self.mesh.get_member(id);
+        member.is_none_or(|member| member.fingerprint == self.get_local_fingerprint())
+    }
+
+    fn refresh_fingerprints(&self) {
+        let ids: Vec<_> = self
+            .state
+            .lock()
+            .saved
+            .table
+            .peers
+            .keys()
+            .copied()
+            .collect();
+        for id in ids {
+            self.refresh_fingerprint(&id);
+        }
+    }
+
+    fn refresh_fingerprint(&self, id: &NodeId) {
+        let has_same_fingerprint = self.has_same_fingerprint(id);
+        if let Some(peer) = self.state.lock().saved.table.peers.get_mut(id) {
+            peer.has_same_fingerprint = has_same_fingerprint;
+        }
+    }
+
+    fn send(&self, peer: NodeId, message: &Message) {
+        let transport = self.mesh.transport();
+        transport.send(peer, Service::Neighbors, &messages::encode(message));
+    }
+
+    async fn follow_members(self: Arc<Self>, mut changes: mpsc::UnboundedReceiver<MeshChange>) {
+        while let Some(change) = changes.recv().await {
+            let MeshChange::Member(id) = change else {
+                continue;
+            };
+            if id == self.mesh.local_id() {
+                self.refresh_fingerprints();
+            } else if self.mesh.get_member(&id).is_some() {
+                self.refresh_fingerprint(&id);
+            } else {
+                self.forget_peer(&id);
+            }
+            self.discovery_wakeup.notify_one();
+        }
+    }
+
+    async fn announce_changes(self: Arc<Self>) {
+        let mut announced_peers = self.list_reachable_neighbors();
+        loop {
+            self.announcement_wakeup.notified().await;
+            sleep(ANNOUNCEMENT_DELAY).await;
+            let peers = self.list_reachable_neighbors();
+            if peers != announced_peers {
+                self.mesh.set_nearby_peers(peers.clone());
+                announced_peers = peers;
+            }
+            self.save_state().await;
+        }
+    }
+
+    async fn save_state(&self) {
+        let mut written_state = self.written_state.lock().await;
+        let current_state = self.state.lock().saved.clone();
+        if current_state != *written_state {
+            match current_state.save(&*self.platform.disk).await {
+                Ok(()) => *written_state = current_state,
+                Err(error) => tracing::warn!(%error, "cannot save the neighbor set"),
+            }
+        }
     }
 }

@@ -249,6 +249,11 @@ impl Transport {
         Some(peer)
     }
 
+    /// Whether a datagram to `peer` is sent without a handshake first.
+    pub fn has_session(&self, peer: &NodeId) -> bool {
+        self.datagrams.sessions.lock().has_session(peer)
+    }
+
     /// Drops all sessions and connections with `peer`, after a revocation.
     pub fn disconnect_peer(&self, peer: &NodeId) {
         self.datagrams.sessions.lock().remove_peer(peer);

@@ -1,0 +1,211 @@
+//! Decides what to measure next: a search, proposals, neighbors' goodput, and then the position.
+//! With nothing left to do, the task waits without a timer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::path::{LANDMARK_COUNT, Position};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Shared;
+use super::probe::{Prober, Sampling};
+use super::search::search_peers;
+
+/// A joining box finds its own neighbors, so others search again only after this much growth.
+const SEARCH_GROWTH_RATIO: f64 = 1.25;
+/// The member list must be unchanged for this long plus a few pacing intervals before a search.
+const MEMBER_DEBOUNCE: Duration = Duration::from_millis(200);
+const MAX_MEMBER_DEBOUNCE_COUNT: usize = 20;
+/// The backoff of a box that stays isolated because peers do not answer.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
+
+struct Discovery {
+    shared: Arc<Shared>,
+    prober: Prober,
+    /// Neighbors whose goodput this run has tried to measure.
+    attempted_neighbors: BTreeSet<NodeId>,
+    /// Whether the last search met peers that did not answer, or none has run since the start.
+    may_have_missed_peers: bool,
+    retry_delay: Duration,
+    retry_time: Option<Instant>,
+}
+
+pub async fn run_discovery(shared: Arc<Shared>) {
+    let mut discovery = Discovery {
+        prober: Prober {
+            shared: shared.clone(),
+            rng: shared.platform.fork_rng(),
+        },
+        shared,
+        attempted_neighbors: BTreeSet::new(),
+        may_have_missed_peers: true,
+        retry_delay: MIN_RETRY_DELAY,
+        retry_time: None,
+    };
+    loop {
+        discovery.shared.state.lock().is_settled = false;
+        while discovery.run_step().await {
+            discovery.shared.announcement_wakeup.notify_one();
+        }
+        discovery.shared.state.lock().is_settled = true;
+        discovery.wait_for_work().await;
+    }
+}
+
+impl Discovery {
+    /// Performs the most urgent step. Returns whether there was one.
+    async fn run_step(&mut self) -> bool {
+        let config = &self.shared.config;
+        let is_automatic = config.fixed_neighbors.is_none() && config.neighbor_count > 0;
+        if is_automatic && self.needs_search() {
+            self.search().await;
+        } else if is_automatic && self.choose_proposal().is_some() {
+            self.prober.wait_intervals(1).await;
+            if let Some((peer, is_isolated)) = self.choose_proposal() {
+                self.shared.propose_link(peer, is_isolated).await;
+            }
+        } else if let Some(neighbor) = self.choose_unmeasured_neighbor() {
+            self.attempted_neighbors.insert(neighbor);
+            let has_answered = self.prober.measure_goodput(neighbor).await;
+            if has_answered && self.shared.state.lock().is_neighbor(&neighbor) {
+                self.shared.propose_link(neighbor, false).await;
+            }
+        } else if is_automatic && self.needs_position() {
+            self.measure_position().await;
+        } else {
+            return false;
+        }
+        true
+    }
+
+    async fn wait_for_work(&mut self) {
+        let wakeup = self.shared.discovery_wakeup.notified();
+        let member_count = self.shared.mesh.get_members().len();
+        let is_isolated = {
+            let table = &self.shared.state.lock().saved.table;
+            table.is_isolated(self.shared.config.neighbor_count)
+                && table.neighbors.len() + 1 < member_count
+        };
+        if is_isolated && self.may_have_missed_peers && self.shared.config.fixed_neighbors.is_none()
+        {
+            let retry_time = *self
+                .retry_time
+                .get_or_insert(Instant::now() + self.retry_delay);
+            let _ = timeout_at(retry_time, wakeup).await;
+        } else {
+            self.retry_time = None;
+            wakeup.await;
+        }
+    }
+
+    fn needs_search(&self) -> bool {
+        let member_count = self.shared.mesh.get_members().len();
+        let fingerprint = self.shared.get_local_fingerprint();
+        let saved = &self.shared.state.lock().saved;
+        // Where every member can be a neighbor, none may be missed.
+        let is_small = member_count <= self.shared.config.neighbor_count + 1;
+        let growth_ratio = if is_small { 1.0 } else { SEARCH_GROWTH_RATIO };
+        member_count > 1
+            && (member_count as f64 > saved.searched_member_count as f64 * growth_ratio
+                || fingerprint != saved.searched_fingerprint
+                || self.retry_time.is_some_and(|time| time <= Instant::now()))
+    }
+
+    async fn search(&mut self) {
+        if self.retry_time.take().is_some() {
+            self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
+        }
+        let member_count = self.wait_for_stable_members().await;
+        let fingerprint = self.shared.get_local_fingerprint();
+        self.may_have_missed_peers = !search_peers(&mut self.prober).await;
+        let saved = &mut self.shared.state.lock().saved;
+        saved.searched_member_count = member_count;
+        saved.searched_fingerprint = fingerprint;
+        for peer in saved.table.peers.values_mut() {
+            peer.refusal_count = 0;
+        }
+    }
+
+    /// Returns the number of members.
+    async fn wait_for_stable_members(&mut self) -> usize {
+        let mut member_count = self.shared.mesh.get_members().len();
+        for _ in 0..MAX_MEMBER_DEBOUNCE_COUNT {
+            sleep(MEMBER_DEBOUNCE).await;
+            self.prober.wait_intervals(16).await;
+            let previous_count = member_count;
+            member_count = self.shared.mesh.get_members().len();
+            if member_count == previous_count {
+                break;
+            }
+        }
+        member_count
+    }
+
+    fn choose_proposal(&self) -> Option<(NodeId, bool)> {
+        let local_id = self.shared.mesh.local_id();
+        let table = &self.shared.state.lock().saved.table;
+        table.choose_proposal(&local_id, self.shared.config.neighbor_count)
+    }
+
+    /// One end of each pair measures, and tells the other.
+    fn choose_unmeasured_neighbor(&self) -> Option<NodeId> {
+        let local_id = self.shared.mesh.local_id();
+        let config = &self.shared.config;
+        let is_responsible = |id: &NodeId| match &config.fixed_neighbors {
+            // The spokes of a star measure, not its hub.
+            Some(fixed_neighbors) => fixed_neighbors.len() <= config.neighbor_count.max(1),
+            // The parity divides the work evenly, whatever a box's rank in ID order.
+            None => (local_id < *id) == (local_id.0[6] ^ id.0[6]).is_multiple_of(2),
+        };
+        let table = &self.shared.state.lock().saved.table;
+        table.neighbors.iter().copied().find(|id| {
+            table.peers[id].measurement.train_us.is_none()
+                && is_responsible(id)
+                && !self.attempted_neighbors.contains(id)
+        })
+    }
+
+    /// IDs are uniformly random, so the lowest ones are a sample on which all boxes agree.
+    fn choose_landmarks(&self) -> Vec<NodeId> {
+        let members = self.shared.mesh.get_members();
+        members
+            .iter()
+            .take(LANDMARK_COUNT)
+            .map(|member| member.id)
+            .collect()
+    }
+
+    /// Every box sees a new landmark at the same time, so a single one is not worth the traffic.
+    fn needs_position(&self) -> bool {
+        let landmarks = self.choose_landmarks();
+        let saved = &self.shared.state.lock().saved;
+        let new_count = landmarks
+            .iter()
+            .filter(|id| !saved.landmarks.contains(id))
+            .count();
+        new_count > landmarks.len() / 4
+    }
+
+    async fn measure_position(&mut self) {
+        let landmarks = self.choose_landmarks();
+        let mut order = landmarks.clone();
+        rand::seq::SliceRandom::shuffle(&mut order[..], &mut self.prober.rng);
+        let mut probe_times = Vec::new();
+        for landmark in order {
+            let probe_us = if landmark == self.shared.mesh.local_id() {
+                Some(0)
+            } else {
+                self.prober
+                    .measure_round_trip(landmark, Sampling::LANDMARK)
+                    .await
+            };
+            probe_times.extend(probe_us.map(|us| (landmark, Duration::from_micros(us.into()))));
+        }
+        let saved = &mut self.shared.state.lock().saved;
+        saved.position = Position::new(probe_times);
+        saved.landmarks = landmarks;
+    }
+}

@@ -1,0 +1,68 @@
+//! The messages of [`Service::Neighbors`](crate::transport::Service::Neighbors).
+
+use kvmesh_core::codec;
+use kvmesh_core::identity::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::table::Measurement;
+use crate::transport::MAX_DATAGRAM_BYTES;
+
+const FORMAT_VERSION: u8 = 1;
+/// Entries in a [`PeerList`]. Further ones are ignored.
+pub const MAX_LISTED_PEERS: usize = 24;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Answered with an empty payload, if it is a request.
+    Probe {
+        padding: Vec<u8>,
+    },
+    /// Answered with a [`PeerList`]. The measurement saves the peer from repeating it.
+    ListPeers {
+        measurement: Measurement,
+    },
+    /// Proposes or confirms the neighbor relation. Answered with whether it now holds.
+    Link {
+        measurement: Measurement,
+        /// The sender has too few neighbors, and asks for a reserve slot.
+        is_isolated: bool,
+    },
+    /// The sender does not list the receiver as a neighbor.
+    Unlink,
+    /// Sent to an unreachable neighbor. Not a request, so that a late `Pong` still counts.
+    Ping,
+    Pong,
+}
+
+impl Message {
+    /// A probe that fills a datagram.
+    pub fn create_full_probe() -> Self {
+        // The version, the variant and the length take 4 bytes.
+        let padding = vec![0; MAX_DATAGRAM_BYTES - 4];
+        Self::Probe { padding }
+    }
+}
+
+/// The first bytes of a member's ID. A collision only wastes a probe.
+pub type IdPrefix = [u8; 4];
+
+pub fn get_id_prefix(id: &NodeId) -> IdPrefix {
+    *id.0.first_chunk().expect("an ID has 32 bytes")
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PeerList {
+    /// The nearest peers that the sender has measured, with their probe times in microseconds.
+    pub peers: Vec<(IdPrefix, u32)>,
+    /// Whether the sender lists the requester as a neighbor.
+    pub is_neighbor: bool,
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    codec::encode_versioned(FORMAT_VERSION, value)
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    codec::decode_versioned(FORMAT_VERSION, bytes).ok()
+}

@@ -1,0 +1,84 @@
+//! Retries unreachable neighbors at a cost that does not grow with their number.
+//!
+//! A box that restarts contacts its neighbors itself, so retries exist for partitions and pauses.
+//! Those end for many neighbors at once: a box pings one neighbor per interval, and all of them
+//! when one recovers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+use rand::RngExt;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Shared;
+use super::messages::Message;
+
+const PING_INTERVAL: Duration = Duration::from_secs(4);
+/// Applies once every unreachable neighbor has been so for `LONG_OUTAGE`.
+const LONG_OUTAGE_PING_INTERVAL: Duration = Duration::from_secs(12);
+const LONG_OUTAGE: Duration = Duration::from_secs(600);
+/// After this time a neighbor's slot goes to another peer.
+const MAX_OUTAGE: Duration = Duration::from_secs(6 * 3600);
+/// A recovery pings all unreachable neighbors this often, because a ping may be lost.
+const SWEEP_COUNT: usize = 2;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
+    let mut rng = shared.platform.fork_rng();
+    let mut last_pinged = NodeId::default();
+    loop {
+        let Some(latest_timeout) = shared.state.lock().unreachable.values().max().copied() else {
+            shared.state.lock().has_recovery = false;
+            shared.recovery_wakeup.notified().await;
+            continue;
+        };
+        let is_long_outage = latest_timeout.elapsed() > LONG_OUTAGE;
+        let interval = if is_long_outage {
+            LONG_OUTAGE_PING_INTERVAL
+        } else {
+            PING_INTERVAL
+        };
+        let deadline = Instant::now() + interval.mul_f64(rng.random_range(0.8..1.2));
+        if wait_for_recovery(&shared, deadline).await {
+            for _ in 0..SWEEP_COUNT {
+                shared.state.lock().has_recovery = false;
+                for id in list_unreachable(&shared) {
+                    shared.send(id, &Message::Ping);
+                }
+                sleep(SWEEP_INTERVAL).await;
+            }
+            continue;
+        }
+        let unreachable = list_unreachable(&shared);
+        if let Some(&id) = unreachable
+            .iter()
+            .find(|id| **id > last_pinged)
+            .or(unreachable.first())
+        {
+            last_pinged = id;
+            shared.send(id, &Message::Ping);
+            let since = shared.state.lock().unreachable.get(&id).copied();
+            if since.is_some_and(|since| since.elapsed() > MAX_OUTAGE) {
+                shared.forget_peer(&id);
+            }
+        }
+    }
+}
+
+/// Returns whether a neighbor recovered before `deadline`.
+async fn wait_for_recovery(shared: &Shared, deadline: Instant) -> bool {
+    while !shared.state.lock().has_recovery {
+        if timeout_at(deadline, shared.recovery_wakeup.notified())
+            .await
+            .is_err()
+        {
+            return false;
+        }
+    }
+    true
+}
+
+fn list_unreachable(shared: &Shared) -> Vec<NodeId> {
+    shared.state.lock().unreachable.keys().copied().collect()
+}

@@ -1,0 +1,73 @@
+//! The state that the tasks of this module share, and its file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kvmesh_core::digest::{Digest, Fingerprint};
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::path::Position;
+use kvmesh_platform::{Disk, commit_file};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::NeighborChange;
+use super::messages::{decode, encode};
+use super::table::PeerTable;
+
+const FILE_PATH: &str = "state/neighbors";
+
+/// What survives a restart.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SavedState {
+    pub table: PeerTable,
+    /// The number of members, and this box's fingerprint, at the last completed search.
+    pub searched_member_count: usize,
+    pub searched_fingerprint: Fingerprint,
+    /// The landmarks that `position` was measured against, including those that did not answer.
+    pub landmarks: Vec<NodeId>,
+    pub position: Position,
+}
+
+impl SavedState {
+    /// Returns `None` for a missing or damaged file: discovery then rebuilds the state.
+    pub async fn load(disk: &dyn Disk) -> Option<Self> {
+        let bytes = disk.read(FILE_PATH).await.ok()?;
+        let (checksum, body) = bytes.split_first_chunk()?;
+        let state: Self = decode(body).filter(|_| Digest::compute(body).0 == *checksum)?;
+        let PeerTable { peers, neighbors } = &state.table;
+        neighbors
+            .iter()
+            .all(|id| peers.contains_key(id))
+            .then_some(state)
+    }
+
+    pub async fn save(&self, disk: &dyn Disk) -> std::io::Result<()> {
+        let body = encode(self);
+        let checksum = Digest::compute(&body).0.to_vec();
+        commit_file(disk, FILE_PATH, vec![checksum.into(), body.into()]).await
+    }
+}
+
+#[derive(Default)]
+pub struct State {
+    pub saved: SavedState,
+    /// Neighbors that timed out, and since when.
+    pub unreachable: BTreeMap<NodeId, Instant>,
+    /// A neighbor recovered, so the other unreachable ones may have too.
+    pub has_recovery: bool,
+    /// Peers whose answer to a proposal is outstanding. They may already act as neighbors.
+    pub proposals: BTreeSet<NodeId>,
+    pub is_settled: bool,
+    pub subscribers: Vec<mpsc::UnboundedSender<NeighborChange>>,
+}
+
+impl State {
+    pub fn is_neighbor(&self, id: &NodeId) -> bool {
+        self.saved.table.neighbors.contains(id)
+    }
+
+    pub fn send_change(&mut self, change: NeighborChange) {
+        self.subscribers
+            .retain(|subscriber| subscriber.send(change).is_ok());
+    }
+}

@@ -1,0 +1,186 @@
+//! Measured peers, and the rules for which of them are neighbors. No I/O.
+//!
+//! Both ends of a pair rank it by the same measurement, and a box replaces a neighbor only with a
+//! clearly cheaper one. So proposals end in a stable matching.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::path::PathEstimate;
+use serde::{Deserialize, Serialize};
+
+/// Datagrams in a goodput measurement.
+pub const TRAIN_LENGTH: u32 = 6;
+/// Multiplies the cost of a peer with another fingerprint, whose blocks this box cannot use.
+const OTHER_FINGERPRINT_FACTOR: f64 = 4.0;
+/// A peer replaces a neighbor only below this share of its cost, so that noise causes no churn.
+const REPLACEMENT_COST_RATIO: f64 = 0.88;
+/// A free slot is not worth a peer above this multiple of the cost of the last preferred one.
+const MAX_COST_RATIO: f64 = 1.6;
+
+/// The shortest times observed, because contention only adds delay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measurement {
+    /// The round trip of one full-size datagram and a small reply.
+    pub probe_us: u32,
+    /// The same for [`TRAIN_LENGTH`] datagrams. Measured for neighbors only.
+    pub train_us: Option<u32>,
+}
+
+impl Measurement {
+    pub fn from_probe_us(probe_us: u32) -> Self {
+        Self {
+            probe_us,
+            train_us: None,
+        }
+    }
+
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            probe_us: self.probe_us.min(other.probe_us),
+            train_us: self.train_us.into_iter().chain(other.train_us).min(),
+        }
+    }
+
+    pub fn to_path(self) -> PathEstimate {
+        let probe_time = Duration::from_micros(self.probe_us.into());
+        let Some(train_us) = self.train_us else {
+            return PathEstimate::from_probe_time(probe_time);
+        };
+        // The difference cancels the reply and fixed delays. The lower bound limits the error
+        // from a `probe_time` that contention inflated.
+        let train_time = Duration::from_micros(train_us.into());
+        let datagram_time = (train_time.saturating_sub(probe_time) / (TRAIN_LENGTH - 1))
+            .clamp(train_time / (TRAIN_LENGTH + 3), train_time / TRAIN_LENGTH);
+        PathEstimate::from_datagram_time(datagram_time, probe_time)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Peer {
+    pub measurement: Measurement,
+    pub has_same_fingerprint: bool,
+    /// How often the peer declined or ended the relation since the last search began.
+    pub refusal_count: u8,
+}
+
+impl Peer {
+    fn compute_cost(&self) -> f64 {
+        let factor = if self.has_same_fingerprint {
+            1.0
+        } else {
+            OTHER_FINGERPRINT_FACTOR
+        };
+        f64::from(self.measurement.probe_us.max(1)) * factor
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Accept,
+    Replace(NodeId),
+    Refuse,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PeerTable {
+    /// Members only, which bounds its size.
+    pub peers: BTreeMap<NodeId, Peer>,
+    /// Each is a key of `peers`.
+    pub neighbors: BTreeSet<NodeId>,
+}
+
+/// `neighbor_count` plus the reserve for boxes that are nobody's nearest.
+pub fn compute_max_neighbor_count(neighbor_count: usize) -> usize {
+    neighbor_count + neighbor_count.div_ceil(8)
+}
+
+impl PeerTable {
+    pub fn record_measurement(
+        &mut self,
+        id: NodeId,
+        measurement: Measurement,
+        has_same_fingerprint: bool,
+    ) {
+        let peer = self.peers.entry(id).or_insert(Peer {
+            measurement,
+            has_same_fingerprint,
+            refusal_count: 0,
+        });
+        peer.measurement = peer.measurement.merge(measurement);
+    }
+
+    pub fn record_refusal(&mut self, id: &NodeId) {
+        if let Some(peer) = self.peers.get_mut(id) {
+            peer.refusal_count = peer.refusal_count.saturating_add(1);
+        }
+    }
+
+    /// Cheapest first. Ties are ordered differently at each box, or all would choose the same peers.
+    pub fn rank_peers(&self, local_id: &NodeId) -> Vec<(NodeId, Peer)> {
+        let get_tie_break = |id: &NodeId| [id.0[4] ^ local_id.0[4], id.0[5] ^ local_id.0[5]];
+        let mut peers: Vec<_> = self.peers.iter().map(|(id, peer)| (*id, *peer)).collect();
+        peers.sort_by_key(|(id, peer)| (peer.compute_cost() as u64, get_tie_break(id)));
+        peers
+    }
+
+    pub fn is_isolated(&self, neighbor_count: usize) -> bool {
+        self.neighbors.len() < neighbor_count.div_ceil(3)
+    }
+
+    /// Decides whether the measured peer `id` may be a neighbor.
+    pub fn decide_admission(
+        &self,
+        id: &NodeId,
+        neighbor_count: usize,
+        uses_reserve: bool,
+    ) -> Admission {
+        let Some(peer) = self.peers.get(id) else {
+            return Admission::Refuse;
+        };
+        if self.neighbors.contains(id) || self.neighbors.len() < neighbor_count {
+            return Admission::Accept;
+        }
+        let worst = (self.neighbors.iter())
+            .map(|neighbor| (*neighbor, self.peers[neighbor].compute_cost()))
+            .max_by(|left, right| left.1.total_cmp(&right.1));
+        match worst {
+            Some((neighbor, cost)) if peer.compute_cost() < cost * REPLACEMENT_COST_RATIO => {
+                Admission::Replace(neighbor)
+            }
+            _ if uses_reserve
+                && self.neighbors.len() < compute_max_neighbor_count(neighbor_count) =>
+            {
+                Admission::Accept
+            }
+            _ => Admission::Refuse,
+        }
+    }
+
+    /// Returns the next peer to propose to, and whether to ask it for a reserve slot.
+    pub fn choose_proposal(
+        &self,
+        local_id: &NodeId,
+        neighbor_count: usize,
+    ) -> Option<(NodeId, bool)> {
+        let ranked = self.rank_peers(local_id);
+        let last_preferred = ranked
+            .get(neighbor_count.saturating_sub(1))
+            .or(ranked.last())?;
+        let max_cost = last_preferred.1.compute_cost() * MAX_COST_RATIO;
+        let mut candidates = ranked.iter().filter(|(id, _)| !self.neighbors.contains(id));
+        let regular = candidates.clone().find(|(id, peer)| {
+            peer.refusal_count == 0
+                && peer.compute_cost() <= max_cost
+                && self.decide_admission(id, neighbor_count, false) != Admission::Refuse
+        });
+        match regular {
+            Some((id, _)) => Some((*id, false)),
+            None if self.is_isolated(neighbor_count) => candidates
+                .find(|(_, peer)| peer.refusal_count <= 1)
+                .map(|(id, _)| (*id, true)),
+            None => None,
+        }
+    }
+}
