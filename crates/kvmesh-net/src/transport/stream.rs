@@ -14,6 +14,8 @@ use super::pool::{PooledConnection, close_connection};
 use super::{Service, TransportError};
 
 const LENGTH_PREFIX_BYTES: usize = 4;
+/// quinn frees send buffer only in whole chunks, so a chunk of the buffer's size would drain the link.
+const CHUNK_BYTES: usize = 8 << 10;
 const PROBES_PER_STALL_TIMEOUT: u32 = 4;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A blocked writer closes its connection after a whole period of this length without an ACK.
@@ -121,7 +123,12 @@ impl StreamWriter {
             )
         })?;
         self.unwritten_chunks
-            .extend([Bytes::copy_from_slice(&length.to_le_bytes()), frame]);
+            .push(Bytes::copy_from_slice(&length.to_le_bytes()));
+        self.unwritten_chunks.extend(
+            frame
+                .chunks(CHUNK_BYTES)
+                .map(|chunk| frame.slice_ref(chunk)),
+        );
         self.flush_chunks().await
     }
 

@@ -1,0 +1,266 @@
+//! The two handshake messages, each of which can carry one message of the application.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_platform::MAX_UDP_PAYLOAD_BYTES;
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use snow::HandshakeState;
+use tokio::time::Instant;
+
+use super::{MESSAGE_LIFETIME, Message, Received, Session, SessionTable};
+use crate::transport::noise::{HANDSHAKE_OVERHEAD_BYTES, SessionId};
+use crate::transport::packet::{PacketKind, take_array};
+
+const MAX_HANDSHAKES_PER_PEER: usize = 3;
+const MAX_SESSIONS_PER_PEER: usize = 4;
+/// An upper bound on a handshake packet, less its credential and its message.
+const MAX_HANDSHAKE_HEADER_BYTES: usize = 1 + 4 + 32 + HANDSHAKE_OVERHEAD_BYTES + 24;
+
+/// The encrypted payload of either handshake message.
+#[derive(Serialize, Deserialize)]
+struct HandshakePayload {
+    epoch: [u8; 8],
+    sequence: u32,
+    credential: Bytes,
+    is_credential_requested: bool,
+    message: Option<Message>,
+}
+
+pub(super) struct OutgoingHandshake {
+    id: SessionId,
+    pub started_at: Instant,
+    state: Box<HandshakeState>,
+}
+
+/// A verified initiation whose response waits briefly for a message to carry.
+pub(super) struct IncomingHandshake {
+    id: SessionId,
+    remote_epoch: u64,
+    is_credential_requested: bool,
+    state: Box<HandshakeState>,
+}
+
+impl SessionTable {
+    /// Encrypts a handshake message, which carries `message` if it fits, and else queues it.
+    fn write_handshake(
+        &mut self,
+        peer: NodeId,
+        state: &mut HandshakeState,
+        credential: Bytes,
+        is_credential_requested: bool,
+        mut message: Option<Message>,
+    ) -> Option<Vec<u8>> {
+        let capacity =
+            (MAX_UDP_PAYLOAD_BYTES - MAX_HANDSHAKE_HEADER_BYTES).saturating_sub(credential.len());
+        // A peer whose credential is still to be checked must not receive the message.
+        if let Some(message) =
+            message.take_if(|message| is_credential_requested || message.plaintext.len() > capacity)
+        {
+            self.queue_message(peer, message);
+        }
+        let entry = self.peers.get_mut(&peer)?;
+        let payload = encode(&HandshakePayload {
+            epoch: entry.local_epoch.to_le_bytes(),
+            sequence: entry.allocate_sequence(),
+            credential,
+            is_credential_requested,
+            message,
+        });
+        let mut ciphertext = vec![0; payload.len() + HANDSHAKE_OVERHEAD_BYTES];
+        state.write_message(&payload, &mut ciphertext).ok()?;
+        Some(ciphertext)
+    }
+
+    pub(super) fn send_initiation(
+        &mut self,
+        peer: NodeId,
+        address: SocketAddr,
+        message: Message,
+    ) -> Option<()> {
+        let id = std::iter::repeat_with(|| self.rng.random::<SessionId>())
+            .find(|id| !self.session_owners.contains_key(id))?;
+        let mut state = Box::new(
+            self.identity
+                .create_handshake(&peer, id, true, &mut self.rng)?,
+        );
+        let is_unlisted = !self.directory.authorize_peer(&peer, &[]);
+        let credential = self.directory.get_credential();
+        let ciphertext =
+            self.write_handshake(peer, &mut state, credential, is_unlisted, Some(message))?;
+        let parts: [&[u8]; 3] = [&id, &self.identity.id.0, &ciphertext];
+        self.socket
+            .send_packet(address, PacketKind::Initiation, &parts);
+
+        let handshakes = &mut self.peers.get_mut(&peer)?.outgoing_handshakes;
+        if handshakes.len() == MAX_HANDSHAKES_PER_PEER {
+            self.session_owners.remove(&handshakes.remove(0).id);
+        }
+        handshakes.push(OutgoingHandshake {
+            id,
+            started_at: Instant::now(),
+            state,
+        });
+        self.session_owners.insert(id, peer);
+        Some(())
+    }
+
+    /// Sends the deferred handshake response to `peer`, unless a message has carried it already.
+    pub fn respond_to_handshake(&mut self, peer: NodeId) {
+        self.send_handshake_response(peer, None);
+    }
+
+    pub(super) fn send_handshake_response(
+        &mut self,
+        peer: NodeId,
+        message: Option<Message>,
+    ) -> Option<()> {
+        let mut handshake = self.peers.get_mut(&peer)?.incoming_handshake.take()?;
+        let address = self.get_address(&peer)?;
+        if self.session_owners.contains_key(&handshake.id) {
+            return None;
+        }
+        let credential = if handshake.is_credential_requested {
+            self.directory.get_credential()
+        } else {
+            Bytes::new()
+        };
+        let ciphertext =
+            self.write_handshake(peer, &mut handshake.state, credential, false, message)?;
+        self.socket.send_packet(
+            address,
+            PacketKind::HandshakeResponse,
+            &[&handshake.id, &ciphertext],
+        );
+        self.install_session(peer, handshake.id, handshake.remote_epoch, *handshake.state)
+    }
+
+    fn install_session(
+        &mut self,
+        peer: NodeId,
+        id: SessionId,
+        remote_epoch: u64,
+        state: HandshakeState,
+    ) -> Option<()> {
+        let cipher = state.into_stateless_transport_mode().ok()?;
+        let entry = self.peers.get_mut(&peer)?;
+        let is_obsolete = |session: &mut Session| session.remote_epoch != remote_epoch;
+        for session in entry.sessions.extract_if(.., is_obsolete) {
+            self.session_owners.remove(&session.id);
+        }
+        if entry.sessions.len() == MAX_SESSIONS_PER_PEER {
+            self.session_owners.remove(&entry.sessions.remove(0).id);
+        }
+        entry.sessions.reserve_exact(1);
+        entry.sessions.push(Session {
+            id,
+            remote_epoch,
+            cipher,
+        });
+        self.session_owners.insert(id, peer);
+        for (queued_at, message) in std::mem::take(&mut entry.queue) {
+            if queued_at.elapsed() < MESSAGE_LIFETIME {
+                self.route_message(peer, message);
+            }
+        }
+        Some(())
+    }
+
+    /// Checks the membership and freshness of a decrypted handshake message, and returns the
+    /// message that it carries.
+    fn accept_handshake(
+        &mut self,
+        peer: NodeId,
+        source: SocketAddr,
+        payload: HandshakePayload,
+    ) -> Option<Received> {
+        if !self.directory.authorize_peer(&peer, &payload.credential) {
+            return None;
+        }
+        let entry = self.get_or_insert_peer(peer);
+        let epoch = u64::from_le_bytes(payload.epoch);
+        if !entry.replay_filter.insert(epoch, payload.sequence) {
+            return None;
+        }
+        entry.address = Some(source);
+        let message = payload
+            .message
+            .filter(|message| entry.replay_filter.insert(epoch, message.sequence));
+        let plaintext = message.map(|message| message.plaintext);
+        Some(Received {
+            peer,
+            plaintext,
+            is_response_deferred: false,
+        })
+    }
+
+    pub fn receive_initiation(&mut self, source: SocketAddr, mut body: &[u8]) -> Option<Received> {
+        let id = take_array(&mut body)?;
+        let peer = PublicKey(take_array(&mut body)?);
+        if body.len() < HANDSHAKE_OVERHEAD_BYTES || self.session_owners.contains_key(&id) {
+            return None;
+        }
+        let is_listed = self.directory.authorize_peer(&peer, &[]);
+        let limiter = if is_listed {
+            &mut self.listed_limiter
+        } else {
+            &mut self.unlisted_limiter
+        };
+        if !limiter.try_acquire() {
+            return None;
+        }
+        let mut state =
+            Box::new(
+                self.identity
+                    .create_handshake(&peer, id, false, &mut self.rng)?,
+            );
+        let payload = read_handshake(&mut state, body)?;
+        let remote_epoch = u64::from_le_bytes(payload.epoch);
+        let is_credential_requested = payload.is_credential_requested;
+        let mut received = self.accept_handshake(peer, source, payload)?;
+        self.respond_to_handshake(peer);
+        self.peers.get_mut(&peer)?.incoming_handshake = Some(IncomingHandshake {
+            id,
+            remote_epoch,
+            is_credential_requested,
+            state,
+        });
+        received.is_response_deferred = received.plaintext.is_some();
+        if !received.is_response_deferred {
+            self.respond_to_handshake(peer);
+        }
+        Some(received)
+    }
+
+    pub fn receive_handshake_response(
+        &mut self,
+        source: SocketAddr,
+        mut body: &[u8],
+    ) -> Option<Received> {
+        let id = take_array(&mut body)?;
+        let peer = *self.session_owners.get(&id)?;
+        let handshakes = &mut self.peers.get_mut(&peer)?.outgoing_handshakes;
+        let index = handshakes.iter().position(|handshake| handshake.id == id)?;
+        let payload = read_handshake(&mut handshakes[index].state, body)?;
+        let handshake = handshakes.remove(index);
+        // Responses to earlier initiations are overdue. Later ones may still carry a message.
+        for earlier_handshake in handshakes.drain(..index) {
+            self.session_owners.remove(&earlier_handshake.id);
+        }
+        handshakes.shrink_to_fit();
+        self.session_owners.remove(&id);
+        let remote_epoch = u64::from_le_bytes(payload.epoch);
+        let received = self.accept_handshake(peer, source, payload)?;
+        self.install_session(peer, id, remote_epoch, *handshake.state);
+        Some(received)
+    }
+}
+
+fn read_handshake(state: &mut HandshakeState, ciphertext: &[u8]) -> Option<HandshakePayload> {
+    let mut buffer = [0; MAX_UDP_PAYLOAD_BYTES];
+    let length = state.read_message(ciphertext, &mut buffer).ok()?;
+    decode(&buffer[..length]).ok()
+}
