@@ -10,6 +10,7 @@ use clap::Args;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_engine::Model;
 use kvmesh_engine::stand_in::{self, StandInConfig};
+use kvmesh_llama::LlamaConfig;
 use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Node, NodeConfig, Policy};
@@ -193,7 +194,14 @@ async fn start_node(
 fn load_model(config: &Config) -> anyhow::Result<Model> {
     let mut model = match (&config.lab.stand_in, &config.model.path) {
         (Some(settings), _) => stand_in::load_model(create_stand_in_config(settings)),
-        (None, Some(model_path)) => bail!("this build cannot load {}", model_path.display()),
+        (None, Some(model_path)) => kvmesh_llama::load_model(&LlamaConfig {
+            model_path: model_path.clone(),
+            context_tokens: config.model.context_tokens,
+            thread_count: config
+                .model
+                .thread_count
+                .unwrap_or(LlamaConfig::default().thread_count),
+        })?,
         (None, None) => bail!(
             "no model is configured; pass --model FILE.gguf, or set model.path in the configuration file"
         ),
