@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::ffi::{Attention, Context, DecodeOutcome, Weights};
 use crate::sampler::{GrammarCompiler, Sampler};
-use crate::state_layout::StateLayout;
+use crate::state_layout::{StateLayout, is_finite_f16_slice};
 
 /// Larger batches are no faster, and an interrupt discards the current one.
 pub const MAX_BATCH_TOKENS: usize = 64;
@@ -106,10 +106,7 @@ impl Session {
     pub fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
         self.pending_token = None;
         if token_count == 0 {
-            // Flash attention skips unused cells. Plain attention multiplies them by 0, which
-            // would carry an imported NaN into the next prompt.
-            self.context
-                .clear(self.attention == Attention::PlainF16 || self.layout.is_none());
+            self.context.clear(self.layout.is_none());
         } else if token_count < self.token_count && !self.context.remove_from(token_count) {
             return Err(Internal(format!(
                 "this model cannot truncate its state to {token_count} tokens"
@@ -157,6 +154,11 @@ impl Session {
             .get_layout()?
             .convert_from_slice(slice, &range)
             .map_err(Internal)?;
+        // Flash attention skips unused cells. Plain attention multiplies them by 0, which would
+        // carry a NaN into later prompts.
+        if self.attention == Attention::PlainF16 && !is_finite_f16_slice(slice) {
+            return Err(Internal(format!("slice {range:?} has a non-finite value")));
+        }
         self.context
             .append_serialized(&serialized)
             .map_err(Internal)?;

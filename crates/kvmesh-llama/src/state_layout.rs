@@ -120,6 +120,14 @@ pub fn relocate_slice(slice: &[u8], range: &Range<usize>) -> Vec<u8> {
     [&encode_slice_header(range), &slice[SLICE_HEADER_BYTES..]].concat()
 }
 
+pub fn is_finite_f16_slice(slice: &[u8]) -> bool {
+    const EXPONENT_MASK: u16 = 0x7c00;
+    let (values, _) = slice[SLICE_HEADER_BYTES..].as_chunks();
+    values
+        .iter()
+        .all(|&value| u16::from_le_bytes(value) & EXPONENT_MASK != EXPONENT_MASK)
+}
+
 fn encode_slice_header(range: &Range<usize>) -> Vec<u8> {
     [SLICE_FORMAT_VERSION, range.start as u32, range.len() as u32]
         .map(u32::to_le_bytes)

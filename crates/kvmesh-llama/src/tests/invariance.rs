@@ -126,23 +126,27 @@ fn real_model_is_identical_at_any_split_and_thread_count() {
 }
 
 #[test]
-fn batch_dependent_models_are_identical_at_aligned_splits() {
-    let f32_weights = ModelSpec {
+fn batch_dependent_model_is_identical_at_aligned_splits() {
+    let file = ModelSpec {
         is_quantized: false,
         ..ModelSpec::default()
-    };
-    let small_heads = ModelSpec {
+    }
+    .write_file();
+    let state_reuse = check_random_splits(file.path(), 701, 4);
+    assert!(
+        matches!(state_reuse, StateReuse::Aligned { .. }),
+        "{state_reuse:?}"
+    );
+}
+
+#[test]
+fn model_without_q8_state_is_identical_at_its_declared_splits() {
+    let file = ModelSpec {
         head_count: 4,
         ..ModelSpec::default()
-    };
-    for spec in [f32_weights, small_heads] {
-        let state_reuse = check_random_splits(spec.write_file().path(), 701, 4);
-        assert!(
-            matches!(state_reuse, StateReuse::Aligned { .. }),
-            "{} heads: {state_reuse:?}",
-            spec.head_count
-        );
     }
+    .write_file();
+    check_random_splits(file.path(), 701, 4);
 }
 
 #[tokio::test]
@@ -276,7 +280,8 @@ fn imported_nan_does_not_reach_the_next_prompt() {
         let expected_logits = hash_continuation(&mut session);
         for kept_token_count in [0, 32] {
             session.truncate(32).unwrap();
-            session.import(32..96, &slice).unwrap();
+            // Flash attention, with 2 heads, is unaffected and accepts the slice.
+            assert_eq!(session.import(32..96, &slice).is_ok(), head_count == 2);
             session.truncate(kept_token_count).unwrap();
             prefill_tokens(&mut session, &tokens[kept_token_count..40]);
             assert_eq!(
