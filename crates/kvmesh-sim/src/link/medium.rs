@@ -1,7 +1,7 @@
 //! Medium access: which of the senders that have a frame may transmit.
 //!
 //! A sender transmits when no conflicting frame is in the air, unless a conflicting sender has been
-//! waiting since before its previous turn. Without that exception, a sender between two independent
+//! waiting since before its previous turn ended. Without that exception, a sender between two independent
 //! flows would starve.
 
 use super::topology::Graph;
@@ -18,7 +18,7 @@ pub(super) struct Medium {
     contenders: Vec<Contender>,
     /// Per sender, the senders to retry when its frame ends, each with its `waiting_since`.
     dependents: Vec<Vec<(u64, u32)>>,
-    /// Per sender, the value of `sequence` at its previous turn.
+    /// Per sender, the value of `sequence` at the end of its previous turn.
     last_turns: Vec<u64>,
     sequence: u64,
 }
@@ -47,6 +47,7 @@ impl Medium {
     /// Ends the frame of `sender`, and appends the senders that may now transmit to `granted`.
     pub fn release_turn(&mut self, graph: &Graph, sender: usize, granted: &mut Vec<usize>) {
         self.contenders.remove(self.find_contender(sender as u32));
+        self.last_turns[sender] = self.sequence;
         let mut dependents = std::mem::take(&mut self.dependents[sender]);
         dependents.sort_unstable();
         for (_, dependent) in dependents.drain(..) {
@@ -82,7 +83,6 @@ impl Medium {
             return false;
         }
         self.contenders[index].waiting_since = 0;
-        self.last_turns[sender as usize] = self.sequence;
         true
     }
 }
