@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use clap::{Args, Parser, Subcommand};
 
+use crate::commands::{ask, dashboard, reset, share, status};
 use crate::config::{Config, DEFAULT_CONFIG_PATH};
 use crate::serve::{Customization, ServeOptions, run_server};
 
@@ -24,6 +25,20 @@ struct CommandLine {
 enum Command {
     /// Run this box until SIGINT or SIGTERM
     Serve(ServeOptions),
+    /// Ask this box a question
+    Ask(ask::AskOptions),
+    /// Show what this box has cached and saved, or the state of the building
+    Status(status::StatusOptions),
+    /// Check neighbors, link rates, fingerprints and flash; exits with 1 if it finds a problem
+    Doctor(status::DoctorOptions),
+    /// Print a link to the dashboard that also opens the building view
+    Dashboard(dashboard::ViewerOptions),
+    /// Erase the cache and all other traces of use from a stopped box, as at a move-out
+    Reset(reset::ResetOptions),
+    /// Let this box share a text of your own with the building
+    Share(share::ShareOptions),
+    /// Stop sharing a text of your own
+    Unshare(share::UnshareOptions),
 }
 
 /// Selects the box that a command applies to.
@@ -80,5 +95,12 @@ pub fn run_main_from(
 async fn run_command(command: Command, customization: Customization) -> anyhow::Result<()> {
     match command {
         Command::Serve(options) => run_server(options, customization).await,
+        Command::Ask(options) => ask::ask_question(options),
+        Command::Status(options) => status::print_status(options),
+        Command::Doctor(options) => status::diagnose_box(options),
+        Command::Dashboard(options) => dashboard::print_link(options),
+        Command::Reset(options) => reset::reset_box(options),
+        Command::Share(options) => share::share_text(options),
+        Command::Unshare(options) => share::unshare_text(options),
     }
 }

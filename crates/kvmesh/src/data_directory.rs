@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::read_text_file;
 
-const LOCK_FILE_NAME: &str = "lock";
+const LOCK_FILE_NAME: &str = "kvmesh.lock";
 const ENDPOINT_FILE_NAME: &str = "endpoint.json";
 const MAX_ENDPOINT_BYTES: u64 = 4096;
 
@@ -21,6 +21,16 @@ pub struct DirectoryLock {
 }
 
 impl DirectoryLock {
+    /// Whether kvmesh has ever used `data_directory`.
+    pub fn is_present(data_directory: &Path) -> bool {
+        data_directory.join(LOCK_FILE_NAME).exists()
+    }
+
+    pub fn is_held(data_directory: &Path) -> bool {
+        File::open(data_directory.join(LOCK_FILE_NAME))
+            .is_ok_and(|file| file.try_lock_shared().is_err())
+    }
+
     /// Creates `data_directory`, accessible to its owner alone, if needed.
     pub fn acquire(data_directory: &Path) -> anyhow::Result<Self> {
         let file = DirBuilder::new()

@@ -3,9 +3,13 @@
 mod answer;
 mod api;
 mod cli;
+mod client;
+mod commands;
 pub mod config;
 pub mod data_directory;
 mod serve;
+mod shared_texts;
+mod status;
 
 pub use cli::{run_main, run_main_from};
 pub use serve::Customization;

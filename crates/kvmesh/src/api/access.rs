@@ -9,23 +9,57 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use kvmesh_core::digest::Digest;
+use kvmesh_net::mesh::Mesh;
 
 use super::ApiError;
+use super::management::{BUILDING_PATH, DASHBOARD_FILES};
 use crate::config::HttpConfig;
+use crate::status::grant::Grant;
 
-/// These reveal nothing about the box or its use.
-const PUBLIC_PATHS: [&str; 1] = ["/healthz"];
+/// What a request's bearer token proves.
+pub enum Caller {
+    Anonymous,
+    /// Has the API key.
+    Client,
+    /// Can read the data directory.
+    Owner,
+    Operator(Grant),
+}
 
 pub struct AccessPolicy {
     config: HttpConfig,
     owner_token: String,
+    mesh: Option<Mesh>,
 }
 
 impl AccessPolicy {
-    pub fn new(config: &HttpConfig, owner_token: String) -> Self {
+    pub fn new(config: &HttpConfig, owner_token: String, mesh: Option<&Mesh>) -> Self {
         Self {
             config: config.clone(),
             owner_token,
+            mesh: mesh.cloned(),
+        }
+    }
+
+    pub fn identify_caller(&self, headers: &HeaderMap) -> Caller {
+        let Some(token) = get_bearer_token(headers) else {
+            return Caller::Anonymous;
+        };
+        // Comparing digests keeps the comparison's duration independent of the secret.
+        let is_token = |secret: &String| {
+            Digest::compute(token.as_bytes()) == Digest::compute(secret.as_bytes())
+        };
+        if is_token(&self.owner_token) {
+            Caller::Owner
+        } else if self.config.api_key.as_ref().is_some_and(is_token) {
+            Caller::Client
+        } else {
+            let verify_token =
+                |mesh: &Mesh| Grant::verify_token(token, &mesh.operator_key(), &mesh.local_id());
+            self.mesh
+                .as_ref()
+                .and_then(verify_token)
+                .map_or(Caller::Anonymous, Caller::Operator)
         }
     }
 
@@ -77,14 +111,17 @@ impl AccessPolicy {
     }
 
     fn check_api_key(&self, request: &Request) -> Result<(), ApiError> {
-        let Some(api_key) = &self.config.api_key else {
+        let path = request.uri().path();
+        // These reveal nothing about the box or its use.
+        let is_public = path == "/healthz" || DASHBOARD_FILES.iter().any(|file| file.0 == path);
+        if self.config.api_key.is_none() || is_public {
             return Ok(());
-        };
-        if PUBLIC_PATHS.contains(&request.uri().path())
-            || has_bearer_token(request.headers(), api_key)
-            || has_bearer_token(request.headers(), &self.owner_token)
-        {
-            return Ok(());
+        }
+        match self.identify_caller(request.headers()) {
+            Caller::Client | Caller::Owner => return Ok(()),
+            // The operator may not send prompts: their timing would reveal the private cache.
+            Caller::Operator(_) if path == BUILDING_PATH => return Ok(()),
+            Caller::Operator(_) | Caller::Anonymous => {}
         }
         let message = "the API key is missing or wrong; send the value of http.api_key as `Authorization: Bearer KEY`";
         Err(ApiError::new(StatusCode::UNAUTHORIZED, message).with_code("invalid_api_key"))
@@ -131,14 +168,11 @@ fn create_preflight_response(request_headers: &HeaderMap) -> Response {
     response
 }
 
-/// Compares digests, so that the comparison's duration reveals nothing about `expected_token`.
-pub fn has_bearer_token(headers: &HeaderMap, expected_token: &str) -> bool {
-    headers
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .is_some_and(|(scheme, token)| {
-            scheme.eq_ignore_ascii_case("bearer")
-                && Digest::compute(token.trim().as_bytes())
-                    == Digest::compute(expected_token.as_bytes())
-        })
+fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers
+        .get(header::AUTHORIZATION)?
+        .to_str()
+        .ok()?
+        .split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }

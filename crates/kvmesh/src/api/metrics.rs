@@ -21,6 +21,10 @@ pub async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse
         .filter(|neighbor| neighbor.is_reachable)
         .count();
     let member_count = node.mesh().map_or(0, |mesh| mesh.get_members().len());
+    let traffic = node
+        .mesh()
+        .map(|mesh| mesh.transport().get_traffic())
+        .unwrap_or_default();
     #[rustfmt::skip]
     let metrics = [
         ("prompts_total", status.prompt_count as f64, "Prompts processed."),
@@ -44,6 +48,9 @@ pub async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse
         ("background_compute_seconds_total", status.background_compute_s, "Engine time that no prompt waited for."),
         ("audited_blocks_total", status.audited_block_count as f64, "Fetched blocks that were recomputed."),
         ("failed_audits_total", status.failed_audit_count as f64, "Fetched blocks that differed from their recomputation."),
+        ("control_sent_packets_total", traffic.control.sent_packets as f64, "Packets sent, except those of block transfers."),
+        ("control_sent_bytes_total", traffic.control.sent_bytes as f64, "Bytes sent, except those of block transfers."),
+        ("block_sent_bytes_total", traffic.block.sent_bytes as f64, "Bytes sent in block transfers, with overhead."),
         ("members", member_count as f64, "Known members of the mesh, including this box."),
         ("neighbors", neighbors.len() as f64, "Neighbors."),
         ("reachable_neighbors", reachable_count as f64, "Neighbors that are reachable."),

@@ -4,6 +4,7 @@
 mod access;
 mod error;
 mod generation;
+mod management;
 mod metrics;
 mod ollama;
 mod openai;
@@ -20,23 +21,44 @@ use kvmesh_platform::Platform;
 use serde_json::json;
 
 use crate::config::Config;
+use crate::shared_texts::SharedTexts;
+use crate::status::{Poller, Reporter, answer_status_requests};
+use access::AccessPolicy;
 use error::ApiError;
 
 struct Server {
     node: Node,
+    access_policy: Arc<AccessPolicy>,
+    reporter: Reporter,
+    /// `None` on a box that is not enrolled.
+    poller: Option<Poller>,
+    shared_texts: SharedTexts,
+    /// Whether the configuration has an address to join through.
+    expects_peers: bool,
     default_temperature: f32,
     model_size_bytes: u64,
     /// Reported as the creation time of every model.
     start_time: jiff::Timestamp,
 }
 
+/// Also starts answering the status requests of other boxes.
 pub async fn create_router(
     node: Node,
-    _platform: Platform,
+    platform: Platform,
     config: &Config,
     owner_token: String,
 ) -> Router {
+    let access_policy = Arc::new(AccessPolicy::new(&config.http, owner_token, node.mesh()));
+    let reporter = Reporter::new(node.clone(), config.data_directory.clone());
+    if let Some(mesh) = node.mesh() {
+        platform.spawn(answer_status_requests(mesh.clone(), reporter.clone()));
+    }
     let server = Arc::new(Server {
+        access_policy: access_policy.clone(),
+        reporter,
+        poller: node.mesh().cloned().map(Poller::new),
+        shared_texts: SharedTexts::load(node.clone(), platform.disk).await,
+        expects_peers: !config.mesh.join_addresses.is_empty(),
         node: node.clone(),
         default_temperature: config.model.default_temperature,
         model_size_bytes: config
@@ -47,12 +69,12 @@ pub async fn create_router(
             .map_or(0, |metadata| metadata.len()),
         start_time: jiff::Timestamp::now(),
     });
-    let access_policy = Arc::new(access::AccessPolicy::new(&config.http, owner_token));
     let router = Router::new()
         .route("/healthz", get(async || Json(json!({"status": "ok"}))))
         .route("/metrics", get(metrics::get_metrics))
         .merge(openai::create_router())
         .merge(ollama::create_router())
+        .merge(management::create_router())
         .with_state(server);
     router
         .fallback(async |uri: Uri| {

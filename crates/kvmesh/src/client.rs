@@ -1,0 +1,117 @@
+//! The blocking HTTP client through which commands reach a running box.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use clap::Args;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use ureq::http::Response;
+use ureq::{Agent, Body};
+
+use crate::cli::ConfigOptions;
+use crate::data_directory::{DirectoryLock, Endpoint};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Until the response's header. A streamed answer may take longer.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Args, Clone, Debug)]
+pub struct ClientOptions {
+    #[command(flatten)]
+    pub config_options: ConfigOptions,
+    /// The box's URL, such as http://192.0.2.7:11435 [default: that of the box on this machine]
+    #[arg(long, env = "KVMESH_URL")]
+    pub url: Option<String>,
+    /// The API key of the box at --url
+    #[arg(
+        long,
+        env = "KVMESH_API_KEY",
+        hide_env_values = true,
+        value_name = "KEY"
+    )]
+    pub api_key: Option<String>,
+}
+
+pub struct Client {
+    pub url: String,
+    /// The API key, the owner's token or the operator's.
+    pub token: Option<String>,
+    agent: Agent,
+}
+
+impl ClientOptions {
+    pub fn connect(&self) -> anyhow::Result<Client> {
+        if let Some(url) = &self.url {
+            return Ok(Client::new(url, self.api_key.clone()));
+        }
+        let data_directory = self.config_options.load_config()?.data_directory;
+        let advice =
+            "start `kvmesh serve`, run this command as its user, or pass --data-directory or --url";
+        let endpoint =
+            Endpoint::load(&data_directory).map_err(|error| anyhow!("{error:#}; {advice}"))?;
+        // After the server has stopped, another program may own its port.
+        if !DirectoryLock::is_held(&data_directory) {
+            bail!(
+                "no box is running in {}; {advice}",
+                data_directory.display()
+            );
+        }
+        Ok(Client::new(&endpoint.url, Some(endpoint.owner_token)))
+    }
+}
+
+impl Client {
+    pub fn new(url: &str, token: Option<String>) -> Self {
+        let config = Agent::config_builder()
+            .http_status_as_error(false)
+            .proxy(None)
+            .max_redirects(0)
+            .timeout_connect(Some(CONNECT_TIMEOUT))
+            .timeout_recv_response(Some(RESPONSE_TIMEOUT))
+            .build();
+        Self {
+            url: url.trim_end_matches('/').to_owned(),
+            token,
+            agent: config.into(),
+        }
+    }
+
+    pub fn get_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        let result = self
+            .authorize(self.agent.get(format!("{}{path}", self.url)))
+            .call();
+        self.check_response(result)?
+            .read_json()
+            .with_context(|| format!("{}{path} sent an unexpected response", self.url))
+    }
+
+    pub fn post_json(&self, path: &str, body: &impl Serialize) -> anyhow::Result<Body> {
+        self.check_response(
+            self.authorize(self.agent.post(format!("{}{path}", self.url)))
+                .send_json(body),
+        )
+    }
+
+    fn authorize<B>(&self, request: ureq::RequestBuilder<B>) -> ureq::RequestBuilder<B> {
+        match &self.token {
+            Some(token) => request.header("Authorization", format!("Bearer {token}")),
+            None => request,
+        }
+    }
+
+    fn check_response(&self, result: Result<Response<Body>, ureq::Error>) -> anyhow::Result<Body> {
+        let (parts, mut body) = result
+            .with_context(|| format!("cannot reach the box at {}", self.url))?
+            .into_parts();
+        if parts.status.is_success() {
+            return Ok(body);
+        }
+        let error = body.read_json::<Value>().unwrap_or_default()["error"].clone();
+        match error.as_str().or(error["message"].as_str()) {
+            Some(message) => bail!("{message}"),
+            None => bail!("{} answered with status {}", self.url, parts.status),
+        }
+    }
+}

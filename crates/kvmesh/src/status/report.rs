@@ -1,0 +1,167 @@
+//! What a box reports about itself. It contains no prompt text, and fits one datagram.
+
+use std::path::PathBuf;
+
+use kvmesh_core::digest::{Digest, Fingerprint};
+use kvmesh_engine::StateReuse;
+use kvmesh_net::mesh::Mesh;
+use kvmesh_node::{Node, NodeStatus};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+const MAX_NAME_BYTES: usize = 64;
+const MAX_TEMPLATE_COUNT: usize = 128;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BoxReport {
+    pub version: String,
+    pub model_name: String,
+    pub fingerprint: Fingerprint,
+    pub uptime_s: u64,
+    pub is_sharing: bool,
+    pub can_reuse_state: bool,
+    pub cache_budget_bytes: u64,
+    pub flash_free_bytes: Option<u64>,
+    pub failed_save_count: u64,
+    pub failed_audit_count: u64,
+    pub neighbor_count: usize,
+    pub reachable_neighbor_count: usize,
+    pub templates: Vec<TemplateReport>,
+    /// It reveals when a household uses its box, so only the operator and the box's own clients get it.
+    pub usage: Option<Usage>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub prompt_count: u64,
+    pub median_ttft_s: Option<f32>,
+    pub p95_ttft_s: Option<f32>,
+    pub saved_time_s: f64,
+    pub cache_used_bytes: u64,
+    pub fetched_bytes: u64,
+    pub uploaded_bytes: u64,
+    /// All that the box has sent to the mesh, which is its airtime.
+    pub sent_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TemplateReport {
+    pub tag: TemplateTag,
+    /// Whether the box has saved all of the template's state.
+    pub is_cached: bool,
+}
+
+/// Identifies one text of a published template in a few bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TemplateTag([u8; 6]);
+
+impl TemplateTag {
+    pub fn new(name: &str, version: u64, is_staged: bool) -> Self {
+        let digest = Digest::compute(&kvmesh_core::codec::encode(&(name, version, is_staged)));
+        Self(std::array::from_fn(|index| digest.0[index]))
+    }
+}
+
+#[derive(Clone)]
+pub struct Reporter {
+    pub node: Node,
+    data_directory: PathBuf,
+    start_time: Instant,
+}
+
+impl Reporter {
+    pub fn new(node: Node, data_directory: PathBuf) -> Self {
+        Self {
+            node,
+            data_directory,
+            start_time: Instant::now(),
+        }
+    }
+
+    pub fn create_report(&self, includes_usage: bool) -> BoxReport {
+        let status = self.node.get_status();
+        let info = self.node.model_info();
+        let neighbors = self
+            .node
+            .neighbors()
+            .map(|neighbors| neighbors.get_neighbors())
+            .unwrap_or_default();
+        let free_space = rustix::fs::statvfs(&self.data_directory).ok();
+        let templates = status
+            .published_templates
+            .iter()
+            .take(MAX_TEMPLATE_COUNT)
+            .map(|template| TemplateReport {
+                tag: TemplateTag::new(&template.name, template.version, template.is_staged),
+                is_cached: template.saved_token_count >= template.token_count,
+            });
+        BoxReport {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            model_name: info.name[..info.name.floor_char_boundary(MAX_NAME_BYTES)].to_owned(),
+            fingerprint: info.fingerprint,
+            uptime_s: self.start_time.elapsed().as_secs(),
+            is_sharing: self.node.neighbors().is_some(),
+            can_reuse_state: !matches!(info.state_reuse, StateReuse::Unsupported { .. }),
+            cache_budget_bytes: status.cache_budget_bytes,
+            flash_free_bytes: free_space.map(|space| space.f_bavail.saturating_mul(space.f_frsize)),
+            failed_save_count: status.failed_save_count,
+            failed_audit_count: status.failed_audit_count,
+            neighbor_count: neighbors.len(),
+            reachable_neighbor_count: neighbors
+                .iter()
+                .filter(|neighbor| neighbor.is_reachable)
+                .count(),
+            templates: templates.collect(),
+            usage: includes_usage.then(|| summarize_usage(&status, self.node.mesh())),
+        }
+    }
+}
+
+fn summarize_usage(status: &NodeStatus, mesh: Option<&Mesh>) -> Usage {
+    let mut ttfts_s = status.recent_ttfts_s.clone();
+    ttfts_s.sort_by(f32::total_cmp);
+    let get_percentile = |percent: usize| {
+        ttfts_s
+            .get((ttfts_s.len() * percent).div_ceil(100).checked_sub(1)?)
+            .copied()
+    };
+    Usage {
+        prompt_count: status.prompt_count,
+        median_ttft_s: get_percentile(50),
+        p95_ttft_s: get_percentile(95),
+        saved_time_s: status.saved_time_s,
+        cache_used_bytes: status.shared_bytes + status.private_bytes,
+        fetched_bytes: status.fetched_bytes,
+        uploaded_bytes: status.uploaded_bytes,
+        sent_bytes: mesh
+            .map(|mesh| mesh.transport().get_traffic())
+            .map_or(0, |traffic| {
+                traffic.control.sent_bytes + traffic.block.sent_bytes
+            }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn largest_report_fits_one_datagram() {
+        let template = TemplateReport {
+            tag: TemplateTag::new("house", 1, false),
+            is_cached: true,
+        };
+        let report = BoxReport {
+            version: "x".repeat(MAX_NAME_BYTES),
+            model_name: "x".repeat(MAX_NAME_BYTES),
+            templates: vec![template; MAX_TEMPLATE_COUNT],
+            usage: Some(Usage::default()),
+            ..BoxReport::default()
+        };
+        // Each of fewer than 20 numbers takes at most 10 bytes.
+        assert!(
+            kvmesh_core::codec::encode(&report).len() + 200
+                <= kvmesh_net::transport::MAX_DATAGRAM_BYTES
+        );
+    }
+}
