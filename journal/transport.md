@@ -48,3 +48,19 @@ a cancellation test that looked too good: 39 bytes arrived after a cancellation 
 | 8 KB | 1.271 s (83 %) | 4.630 s (91 %) | 22,119 |
 
 The times are virtual, from `cargo test -p kvmesh-net --test transport streams -- --nocapture`.
+
+## Long lossy paths
+
+2,500 transfers of 512 KB between scattered pairs of a 250-box building (2 to 8 Mbps, 2 % loss per link),
+one at a time, with a stall timeout of 1 s. One seed each, so small differences are noise. The times
+are for paths with 8 to 16 ms of airtime per packet, and the packets for 16 to 32 ms.
+
+| Initial RTT | Probe interval | ACK every | Failures | Connect, p90 and p99 | Packets per transfer |
+| --- | --- | --- | --- | --- | --- |
+| 100 ms | 250 ms | 10 packets | 78 | 0.34 s, 0.93 s | 602 |
+| 50 ms | 250 ms | 10 packets | 81 | 0.19 s, 0.48 s | 598 |
+| 50 ms | 125 ms | 10 packets | 43 | 0.19 s, 0.50 s | 610 |
+| 50 ms | 250 ms | 6 packets | 64 | 0.19 s, 0.49 s | 606 |
+
+The third row was chosen. Nearly all failures are on paths above 16 ms, where fetching is slower than
+computing anyway. The ignored test `transfers_across_the_building_rarely_stall` repeats the failure count.

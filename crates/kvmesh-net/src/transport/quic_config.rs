@@ -44,7 +44,7 @@ pub(super) fn create_transport_config(class: TrafficClass) -> TransportConfig {
         .mtu_discovery_config(None)
         .initial_mtu(MTU)
         .min_mtu(MTU)
-        .initial_rtt(Duration::from_millis(100))
+        .initial_rtt(Duration::from_millis(50))
         .max_concurrent_bidi_streams(MAX_STREAMS_PER_CONNECTION.into())
         .max_concurrent_uni_streams(MAX_STREAMS_PER_CONNECTION.into())
         .stream_receive_window((512u32 << 10).into())

@@ -16,8 +16,8 @@ use super::{Service, TransportError};
 const LENGTH_PREFIX_BYTES: usize = 4;
 /// quinn frees send buffer only in whole chunks, so a chunk of the buffer's size would drain the link.
 const CHUNK_BYTES: usize = 8 << 10;
-const PROBES_PER_STALL_TIMEOUT: u32 = 4;
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const PROBES_PER_STALL_TIMEOUT: u32 = 8;
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(125);
 /// A blocked writer closes its connection after a whole period of this length without an ACK.
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -197,7 +197,7 @@ struct Stall {
     probe_count: u32,
     /// The connection's count of received STREAM frames when the wait began.
     stream_frame_count: Option<u64>,
-    /// The connection's count of received packets at the last probe.
+    /// The connection's count of received packets halfway through the stall timeout.
     packet_count: u64,
 }
 
@@ -305,7 +305,7 @@ impl StreamReader {
             // Data is arriving behind a lost packet, or on another stream of the connection.
             self.stall = Stall::default();
         } else if self.stall.duration >= stall_timeout {
-            // A peer that acknowledged the last probe is only slow, and keeps its connection.
+            // A peer that still acknowledges probes is only slow, and keeps its connection.
             if self.stall.probe_count > 0 && statistics.udp_rx.datagrams == self.stall.packet_count
             {
                 close_connection(connection);
@@ -319,7 +319,9 @@ impl StreamReader {
             // The probe repeats lost ACKs, which ends the sender's retransmission back-off.
             let _ = connection.send_datagram(Bytes::from_static(&[0]));
             self.stall.probe_count += 1;
-            self.stall.packet_count = statistics.udp_rx.datagrams;
+            if self.stall.probe_count <= PROBES_PER_STALL_TIMEOUT / 2 {
+                self.stall.packet_count = statistics.udp_rx.datagrams;
+            }
         }
         Ok(())
     }

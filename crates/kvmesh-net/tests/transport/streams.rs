@@ -279,3 +279,36 @@ fn packet_times_and_sizes_repeat_for_a_seed() {
     assert!(record_trace(1) == record_trace(1));
     assert!(record_trace(1) != record_trace(2));
 }
+
+#[test]
+#[ignore = "takes 25 s"]
+fn transfers_across_the_building_rarely_stall() {
+    const NODE_COUNT: usize = 250;
+    const TRANSFER_COUNT: usize = 2500;
+    run_simulation(async {
+        let network = SimNetwork::new(LinkConfig::building(NODE_COUNT));
+        let members = Vec::from_iter(0..NODE_COUNT);
+        let start_node = |&node| TestNode::start(&network, node, &members, CREDENTIAL);
+        let nodes = Vec::from_iter(members.iter().map(start_node));
+        let mut failure_count = 0;
+        for index in 0..TRANSFER_COUNT {
+            let client = index % NODE_COUNT;
+            let server = (client + 1 + (index * 7919 / NODE_COUNT + index * 31) % (NODE_COUNT - 1))
+                % NODE_COUNT;
+            let transfer = async {
+                let mut stream = nodes[client]
+                    .request_slices(server, Service::Blocks, 8)
+                    .await?;
+                for _ in 0..8 {
+                    stream.read_frame(SLICE_BYTES, SECOND).await?;
+                }
+                Ok::<_, TransportError>(())
+            };
+            failure_count += usize::from(transfer.await.is_err());
+            sleep(30 * SECOND).await;
+        }
+        let packet_count = count_packets(&network).await;
+        println!("{failure_count} of {TRANSFER_COUNT} transfers failed, {packet_count} packets");
+        assert!(failure_count < TRANSFER_COUNT / 40);
+    });
+}
