@@ -10,7 +10,7 @@ use kvmesh_core::trace::Event;
 use kvmesh_engine::{Message, Prompt, Role};
 use kvmesh_node::{Policy, TokenSources};
 use kvmesh_platform::Disk;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::policy::LabPolicy;
@@ -18,10 +18,14 @@ use crate::workload::{LinkFault, Publication, Scenario};
 
 /// Requests that may wait at a node. Arrivals are open-loop, so the lab must not be refused.
 pub const QUEUE_CAPACITY: usize = 256;
+/// The subdirectories of a data directory that survive a `wipe`.
+pub const IDENTITY_DIRECTORIES: [&str; 2] = ["identity", "records"];
+/// The subdirectories that a `wipe` empties.
+pub const CACHE_DIRECTORIES: [&str; 2] = [kvmesh_store::BLOCK_DIRECTORY, "state"];
 
 /// Identities and addresses derive from these settings alone, so that processes can continue on the
 /// data directories of a simulated history.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterSettings {
     pub scenario: Scenario,
     pub policy: LabPolicy,
@@ -154,4 +158,10 @@ pub trait Cluster {
     /// Called once, after the history and 60 s before time 0. `flood` and `full-resend` stop
     /// behaving as `textbook` here.
     fn end_history(&self) {}
+
+    /// Called at time 0.
+    fn begin_measurement(&self) {}
+
+    /// Called once the last prompt has finished, before the nodes are stopped.
+    fn end_measurement(&self) {}
 }

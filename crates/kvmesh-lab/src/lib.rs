@@ -1,9 +1,16 @@
 //! Runs many nodes, as processes or in virtual time, replays a workload and checks the promises.
 
+pub mod baselines;
+pub mod checker;
 pub mod cluster;
+pub mod commands;
 pub mod evidence;
 pub mod links;
 pub mod policy;
+mod process;
 pub mod relay;
+pub mod replay;
+pub mod report;
+mod resources;
 pub mod simulation;
 pub mod workload;

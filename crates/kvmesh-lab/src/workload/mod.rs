@@ -1,6 +1,8 @@
 //! Workload files: what residents and machines do. See `docs/lab.md` for the format.
 
 mod parser;
+#[cfg(test)]
+mod tests;
 mod text;
 
 use std::sync::Arc;

@@ -72,9 +72,9 @@ struct FaultRecord {
 }
 
 /// Every error names the 1-based line.
-pub fn parse_workload(content: &str) -> Result<Workload> {
+pub fn parse_workload(content: &[u8]) -> Result<Workload> {
     let mut parser: Option<Parser> = None;
-    for (text, line) in content.lines().zip(1..) {
+    for (text, line) in content.split_inclusive(|&byte| byte == b'\n').zip(1..) {
         let result = parse_record(text).and_then(|record| match (&mut parser, record) {
             (Some(parser), record) => parser.add_record(line, record),
             (None, Record::Scenario(scenario)) => {
@@ -89,9 +89,9 @@ pub fn parse_workload(content: &str) -> Result<Workload> {
     Ok(parser.workload)
 }
 
-fn parse_record(text: &str) -> Result<Record> {
+fn parse_record(text: &[u8]) -> Result<Record> {
     // serde_json counts lines within the record, which would contradict the file's line.
-    serde_json::from_str(text)
+    serde_json::from_slice(text.trim_ascii_end())
         .map_err(|error| anyhow!(error.to_string().replace(" at line 1 column", " at column")))
 }
 

@@ -1,0 +1,223 @@
+//! `run` and `simulate`: replay a workload, check the promises and write the reports.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::Instant;
+
+use super::{
+    PolicyOptions, StopSignals, VIOLATION_EXIT_CODE, create_runtime, wait_until_mesh_is_idle,
+};
+use crate::checker::check_promises;
+use crate::cluster::{Cluster, ClusterSettings};
+use crate::evidence::Evidence;
+use crate::process::{EngineSettings, PortReservation, ProcessCluster};
+use crate::replay::Replay;
+use crate::report::{RESULT_FILE_NAMES, Report, write_file, write_trace};
+use crate::resources::{Requirements, check_resources, release_free_memory};
+use crate::simulation::SimulatedCluster;
+use crate::workload::{EventKind, Workload, parse_workload};
+
+const STATE_BYTES_PER_TOKEN: u64 = 4096;
+const SIMULATED_NODE_MEMORY_BYTES: u64 = 2_000_000;
+const PROCESS_MEMORY_BYTES: u64 = 12_000_000;
+const OUTPUT_BYTES: u64 = 100_000_000;
+
+#[derive(Args)]
+pub struct ReplayOptions {
+    /// A JSON Lines file, such as those of bench/generate_workloads.py
+    workload: PathBuf,
+    /// Receives workload.jsonl, prompts.jsonl, report.json and report.html
+    #[arg(long, value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    policy_options: PolicyOptions,
+    /// Also write trace.jsonl, with every node's events
+    #[arg(long)]
+    write_trace: bool,
+}
+
+#[derive(Args)]
+pub struct RunOptions {
+    #[command(flatten)]
+    replay_options: ReplayOptions,
+    /// Holds the nodes' data, in a subdirectory that is deleted at the end [default: the output directory]
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+}
+
+pub fn simulate_workload(options: ReplayOptions) -> Result<ExitCode> {
+    let (workload, settings) = prepare_run(&options, kvmesh::config::DEFAULT_MESH_PORT)?;
+    check_resources(&Requirements {
+        directory: &options.output_directory,
+        disk_bytes: OUTPUT_BYTES,
+        memory_bytes: workload.scenario.node_count as u64 * SIMULATED_NODE_MEMORY_BYTES,
+        file_descriptor_count: 16,
+    })?;
+    let evidence = create_simulation_runtime()?.block_on(async {
+        let replay = Replay::new(&workload, &settings);
+        let cluster = SimulatedCluster::start(&settings, true).await?;
+        replay.replay_history(&cluster).await?;
+        replay.replay_measured(&cluster, Instant::now()).await?;
+        replay.finish().await
+    })?;
+    let report = Report::new(
+        &workload,
+        &settings,
+        &evidence,
+        &check_promises(&settings, &evidence),
+    )?;
+    finish_run(&options, &report, &evidence)
+}
+
+/// The simulator forms the mesh and replays the history. Processes continue on its nodes' disks.
+pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
+    let RunOptions {
+        replay_options: options,
+        data_directory,
+    } = options;
+    let port = PortReservation::new()?;
+    let (workload, settings) = prepare_run(&options, port.get_port())?;
+    let parent_directory = data_directory.as_ref().unwrap_or(&options.output_directory);
+    create_directory(parent_directory)?;
+    let node_count = workload.scenario.node_count as u64;
+    let (history_bytes, total_bytes) = estimate_state_bytes(&workload);
+    check_resources(&Requirements {
+        directory: parent_directory,
+        disk_bytes: total_bytes + OUTPUT_BYTES,
+        memory_bytes: history_bytes.max(node_count * PROCESS_MEMORY_BYTES),
+        file_descriptor_count: 4 * node_count + 64,
+    })?;
+
+    let start_time = std::time::Instant::now();
+    let log_progress =
+        |message: &str| eprintln!("[{:4.0} s] {message}", start_time.elapsed().as_secs_f64());
+    log_progress("replaying the history in virtual time");
+    let replay = Replay::new(&workload, &settings);
+    let simulation_runtime = create_simulation_runtime()?;
+    let simulation = simulation_runtime.block_on(async {
+        let simulation = SimulatedCluster::start(&settings, false).await?;
+        replay.replay_history(&simulation).await?;
+        simulation.flush_nodes().await;
+        replay.suspend_cluster(&simulation).await?;
+        anyhow::Ok(simulation)
+    })?;
+
+    log_progress("writing the data directories");
+    let runtime = create_runtime()?;
+    let mut signals = runtime.block_on(async { StopSignals::new() })?;
+    let directory = tempfile::Builder::new()
+        .prefix("kvmesh-nodes-")
+        .tempdir_in(parent_directory)?;
+    let cluster = ProcessCluster::new(&settings, EngineSettings::default(), directory.path())?;
+    simulation_runtime.block_on(async {
+        let simulation = simulation;
+        for node in 0..settings.scenario.node_count {
+            cluster
+                .move_files_from(node, &*simulation.get_disk(node))
+                .await?;
+            release_free_memory();
+        }
+        anyhow::Ok(())
+    })?;
+    drop(simulation_runtime);
+    release_free_memory();
+
+    let evidence = runtime.block_on(signals.fail_on_signal(async {
+        log_progress("starting the processes");
+        let history_end = Instant::now();
+        replay.resume_cluster(&cluster).await?;
+        wait_until_mesh_is_idle(&cluster).await;
+        log_progress("settling, and then replaying the measured period");
+        replay.replay_measured(&cluster, history_end).await?;
+        log_progress("checking the promises");
+        replay.finish().await
+    }))?;
+    let mut report = Report::new(
+        &workload,
+        &settings,
+        &evidence,
+        &check_promises(&settings, &evidence),
+    )?;
+    let outcome = cluster.get_outcome();
+    report.is_simulated = false;
+    report.node_peak_rss_mb = outcome.peak_rss_bytes as f64 / 1e6;
+    report.emulator_lag = Some(outcome.lag_description);
+    report.invalid_reason = report.invalid_reason.or(outcome.invalid_reason);
+    finish_run(&options, &report, &evidence)
+}
+
+fn create_simulation_runtime() -> Result<Runtime> {
+    Ok(Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()?)
+}
+
+fn create_directory(path: &Path) -> Result<()> {
+    std::fs::create_dir_all(path)
+        .with_context(|| format!("cannot create the directory {}", path.display()))
+}
+
+/// Loads the workload and copies it to the output directory.
+fn prepare_run(options: &ReplayOptions, node_port: u16) -> Result<(Workload, ClusterSettings)> {
+    let path = options.workload.display();
+    let content =
+        std::fs::read(&options.workload).with_context(|| format!("cannot read {path}"))?;
+    let workload = parse_workload(&content).with_context(|| format!("invalid workload {path}"))?;
+    let settings = options
+        .policy_options
+        .create_settings(workload.scenario.clone(), node_port)?;
+    create_directory(&options.output_directory)?;
+    // An earlier run's results must not pass for those of a run that fails.
+    for name in RESULT_FILE_NAMES {
+        let _ = std::fs::remove_file(options.output_directory.join(name));
+    }
+    write_file(&options.output_directory.join("workload.jsonl"), content)?;
+    Ok((workload, settings))
+}
+
+fn finish_run(options: &ReplayOptions, report: &Report, evidence: &Evidence) -> Result<ExitCode> {
+    report.write_files(evidence, &options.output_directory)?;
+    if options.write_trace {
+        write_trace(evidence, &options.output_directory.join("trace.jsonl"))?;
+    }
+    println!("{}", report.format_summary());
+    if let Some(reason) = &report.invalid_reason {
+        bail!("the run is invalid: {reason}");
+    }
+    Ok(ExitCode::from(if report.count_violations() > 0 {
+        VIOLATION_EXIT_CODE
+    } else {
+        0
+    }))
+}
+
+/// Estimates the state that all nodes have saved after the history and at the end: that of their own
+/// distinct system messages and turns, within the cache budget. Replication can add to it.
+fn estimate_state_bytes(workload: &Workload) -> (u64, u64) {
+    let budget_bytes = workload.scenario.get_cache_budget_bytes();
+    let sum_state_bytes = |event_count: usize| {
+        let mut seen_texts = BTreeSet::new();
+        let mut token_counts = vec![0; workload.scenario.node_count];
+        for event in &workload.events[..event_count] {
+            if let EventKind::Prompt(prompt) = &event.kind
+                && seen_texts.insert((prompt.node, &*prompt.system_text))
+            {
+                token_counts[prompt.node] += prompt.system_text.split_whitespace().count() as u64;
+            }
+        }
+        token_counts
+            .iter()
+            .map(|count| budget_bytes.min(count * STATE_BYTES_PER_TOKEN))
+            .sum()
+    };
+    (
+        sum_state_bytes(workload.split_history().0.len()),
+        sum_state_bytes(workload.events.len()),
+    )
+}

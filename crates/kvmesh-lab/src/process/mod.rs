@@ -1,0 +1,356 @@
+//! A cluster of `kvmesh serve` processes behind the mesh emulator.
+
+pub mod child;
+mod client;
+mod node;
+
+use std::cell::RefCell;
+use std::fs::DirBuilder;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
+use kvmesh::config::{Config, StandInSettings};
+use kvmesh_core::trace::Event;
+use kvmesh_net::mesh::{Credentials, Operator};
+use kvmesh_platform::Disk;
+use kvmesh_platform::os::OsDisk;
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use self::child::{HISTORY_END_FILE_NAME, SETTINGS_FILE_NAME};
+use self::node::NodeProcess;
+use crate::cluster::{
+    Answer, CACHE_DIRECTORIES, ChatRequest, Cluster, ClusterSettings, IDENTITY_DIRECTORIES,
+    ModelVariant, QUEUE_CAPACITY, TrafficCounters,
+};
+use crate::policy::LabPolicy;
+use crate::relay::Relay;
+use crate::report::write_file;
+use crate::workload::{LinkFault, Publication};
+
+/// A node of a larger mesh is ready with this many neighbors. Its discovery continues.
+const MIN_NEIGHBOR_COUNT: usize = 8;
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(600);
+const DISCOVERY_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Keeps other runs, and sockets on the wildcard address, off the UDP port of a run's nodes.
+pub struct PortReservation {
+    _socket: UdpSocket,
+    port: u16,
+}
+
+impl PortReservation {
+    pub fn new() -> Result<Self> {
+        let socket =
+            UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).context("cannot reserve a UDP port")?;
+        Ok(Self {
+            port: socket.local_addr()?.port(),
+            _socket: socket,
+        })
+    }
+
+    pub fn get_port(&self) -> u16 {
+        self.port
+    }
+}
+
+/// The default is the calibrated stand-in engine.
+#[derive(Default)]
+pub struct EngineSettings {
+    pub model_path: Option<PathBuf>,
+    pub prefill_tokens_per_s: Option<f64>,
+    pub has_no_delay: bool,
+}
+
+/// What only a run of processes can report.
+#[derive(Clone, Default)]
+pub struct ProcessOutcome {
+    pub peak_rss_bytes: u64,
+    pub lag_description: String,
+    pub invalid_reason: Option<String>,
+}
+
+/// Dropping it kills all its processes.
+pub struct ProcessCluster {
+    settings: ClusterSettings,
+    engine: EngineSettings,
+    directory: PathBuf,
+    nodes: Vec<NodeProcess>,
+    relay: Relay,
+    client: reqwest::Client,
+    outcome: RefCell<ProcessOutcome>,
+}
+
+impl ProcessCluster {
+    /// Starts the emulator. The nodes are stopped, and their data directories are empty.
+    pub fn new(
+        settings: &ClusterSettings,
+        engine: EngineSettings,
+        directory: &Path,
+    ) -> Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        write_file(
+            &directory.join(SETTINGS_FILE_NAME),
+            serde_json::to_vec(settings)?,
+        )?;
+        let create_node = |node: usize| NodeProcess::new(directory.join(node.to_string()));
+        Ok(Self {
+            settings: settings.clone(),
+            engine,
+            nodes: (0..settings.scenario.node_count)
+                .map(create_node)
+                .collect::<Result<_>>()?,
+            directory,
+            relay: Relay::start(settings)?,
+            client: client::create_client()?,
+            outcome: RefCell::default(),
+        })
+    }
+
+    pub async fn enrol_nodes(&self) -> Result<()> {
+        let invitation = self
+            .create_operator()
+            .create_invitation(self.settings.derive_seed("invitation"));
+        for node in 0..self.nodes.len() {
+            let credentials = Credentials::enrol(
+                &invitation,
+                self.settings.derive_node_key(node),
+                format!("node-{node}"),
+            );
+            credentials.save(&*self.get_disk(node)).await?;
+        }
+        Ok(())
+    }
+
+    /// Moves a simulated node's files into the node's data directory.
+    pub async fn move_files_from(&self, node: usize, source: &dyn Disk) -> Result<()> {
+        let data_directory = self.nodes[node].get_data_directory();
+        for directory in IDENTITY_DIRECTORIES.into_iter().chain(CACHE_DIRECTORIES) {
+            DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(data_directory.join(directory))?;
+            for entry in source.list(directory).await? {
+                let path = format!("{directory}/{}", entry.name);
+                write_file(&data_directory.join(&path), source.read(&path).await?)?;
+                source.remove(&path).await?;
+            }
+            source.sync_directory(directory).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn wait_until_nodes_have_neighbors(&self) -> Result<()> {
+        let expected_count = match self.settings.policy {
+            LabPolicy::Central => 0,
+            _ => MIN_NEIGHBOR_COUNT.min(self.nodes.len() - 1),
+        };
+        let start_time = Instant::now();
+        for (node, process) in self.nodes.iter().enumerate() {
+            while client::count_reachable_neighbors(&self.client, &process.get_url()).await?
+                < expected_count
+            {
+                ensure!(
+                    start_time.elapsed() < DISCOVERY_TIMEOUT,
+                    "node {node} did not find {expected_count} neighbors within {DISCOVERY_TIMEOUT:?}"
+                );
+                sleep(DISCOVERY_POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the node's entry in `cluster.json`.
+    pub fn describe_node(&self, node: usize) -> Result<Value> {
+        let process = &self.nodes[node];
+        Ok(json!({
+            "index": node,
+            "url": process.get_url(),
+            "pid": process.get_pid(),
+            "data_directory": process.get_data_directory(),
+            "command": self.get_command(node)?,
+        }))
+    }
+
+    pub fn reap_exited_processes(&self) {
+        for process in &self.nodes {
+            process.reap();
+        }
+    }
+
+    /// Complete once all nodes have been stopped.
+    pub fn get_outcome(&self) -> ProcessOutcome {
+        ProcessOutcome {
+            peak_rss_bytes: self
+                .nodes
+                .iter()
+                .map(NodeProcess::get_peak_rss_bytes)
+                .max()
+                .unwrap_or(0),
+            ..self.outcome.borrow().clone()
+        }
+    }
+
+    fn create_operator(&self) -> Operator {
+        Operator::new(self.settings.derive_operator_key())
+    }
+
+    /// Prefers the box's own binary, beside the lab's. The lab's binary contains the same `serve`.
+    fn get_command(&self, node: usize) -> Result<Vec<String>> {
+        let format_path = |path: &Path| path.display().to_string();
+        let lab_path = std::env::current_exe()?;
+        let box_path = lab_path.with_file_name("kvmesh");
+        let config_path = format_path(&self.nodes[node].get_config_path());
+        let mut command = vec![
+            format_path(&box_path),
+            "serve".into(),
+            "--config".into(),
+            config_path,
+        ];
+        if self.settings.policy.is_injected() || !box_path.exists() {
+            command[0] = format_path(&lab_path);
+            command.extend([
+                "--cluster-directory".into(),
+                format_path(&self.directory),
+                "--node".into(),
+                node.to_string(),
+            ]);
+        }
+        Ok(command)
+    }
+
+    fn create_config(&self, node: usize, variant: ModelVariant) -> Config {
+        let mut config = Config {
+            data_directory: self.nodes[node].get_data_directory(),
+            ..Config::default()
+        };
+        config.cache.budget_bytes = self.settings.scenario.get_cache_budget_bytes();
+        config.http.listen_address = (Ipv4Addr::LOCALHOST, 0).into();
+        config.http.queue_capacity = QUEUE_CAPACITY;
+        config.mesh.listen_address = self.settings.get_node_address(node);
+        config.mesh.join_addresses = vec![self.settings.get_node_address(0)];
+        config.lab.policy = Some(self.settings.node_policy);
+        config.lab.relay_port = Some(self.relay.port());
+        config.lab.trace_file = Some(self.nodes[node].get_trace_path());
+        let EngineSettings {
+            model_path,
+            prefill_tokens_per_s,
+            has_no_delay,
+        } = &self.engine;
+        if model_path.is_some() {
+            config.model.path.clone_from(model_path);
+            // The nodes share this machine's CPUs, and idle ggml threads spin.
+            config.model.thread_count = Some(1);
+            config.lab.throttle_tokens_per_s = *prefill_tokens_per_s;
+        } else {
+            let no_delay = has_no_delay.then_some(0.0);
+            config.lab.stand_in = Some(StandInSettings {
+                model_version: Some(variant.model_version),
+                tokenizer_version: Some(variant.tokenizer_version),
+                prefill_tokens_per_s: no_delay.or(*prefill_tokens_per_s),
+                decode_time_s: no_delay,
+                is_compact: false,
+            });
+        }
+        config
+    }
+
+    fn invalidate_run(&self, reason: String) {
+        self.outcome
+            .borrow_mut()
+            .invalid_reason
+            .get_or_insert(reason);
+    }
+}
+
+#[async_trait(?Send)]
+impl Cluster for ProcessCluster {
+    async fn send_prompt(&self, node: usize, request: &ChatRequest) -> Result<Answer> {
+        client::send_chat_request(&self.client, &self.nodes[node].get_url(), request).await
+    }
+
+    async fn publish_template(&self, publication: &Publication) -> Result<()> {
+        let url = self.nodes[publication.node].get_url();
+        // INTERFACE STUB: call kvmesh::operator::publish_template once it exists.
+        anyhow::bail!("cannot publish through {url}")
+    }
+
+    async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {
+        if is_power_off {
+            self.relay.set_radio_power(node, false);
+        }
+        if let Some(description) = self.nodes[node].stop().await? {
+            self.invalidate_run(format!("node {node} ended by itself with {description}"));
+        }
+        Ok(())
+    }
+
+    async fn start_node(&self, node: usize, variant: ModelVariant) -> Result<()> {
+        let process = &self.nodes[node];
+        write_file(
+            &process.get_config_path(),
+            self.create_config(node, variant).to_toml()?,
+        )?;
+        self.relay.set_radio_power(node, true);
+        process
+            .start(&self.get_command(node)?)
+            .await
+            .with_context(|| format!("cannot start node {node}"))
+    }
+
+    fn set_paused(&self, node: usize, is_paused: bool) -> Result<()> {
+        self.nodes[node].send_signal(if is_paused {
+            Signal::SIGSTOP
+        } else {
+            Signal::SIGCONT
+        })
+    }
+
+    fn apply_link_fault(&self, fault: LinkFault, nodes: &[usize]) {
+        self.relay.apply_link_fault(fault, nodes);
+    }
+
+    fn get_disk(&self, node: usize) -> Arc<dyn Disk> {
+        Arc::new(OsDisk::new(self.nodes[node].get_data_directory()))
+    }
+
+    fn get_traffic(&self) -> TrafficCounters {
+        self.relay.get_traffic()
+    }
+
+    fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>> {
+        let events = self.nodes[node].take_trace_events()?;
+        let (now, system_now) = (Instant::now(), SystemTime::now());
+        let convert_time = |(time, event)| {
+            (
+                now - system_now.duration_since(time).unwrap_or_default(),
+                event,
+            )
+        };
+        Ok(events.into_iter().map(convert_time).collect())
+    }
+
+    fn end_history(&self) {
+        if let Err(error) = write_file(&self.directory.join(HISTORY_END_FILE_NAME), "") {
+            self.invalidate_run(format!("{error:#}"));
+        }
+    }
+
+    fn begin_measurement(&self) {
+        // Discards the lag of the start, when all nodes verify their blocks at once.
+        let _ = self.relay.check_lag();
+    }
+
+    fn end_measurement(&self) {
+        self.outcome.borrow_mut().lag_description = self.relay.describe_lag();
+        if let Err(error) = self.relay.check_lag() {
+            self.invalidate_run(format!("{error:#}"));
+        }
+    }
+}

@@ -1,0 +1,380 @@
+//! Replays a workload on any [`Cluster`] and collects the [`Evidence`].
+
+mod disk;
+mod faults;
+mod reference;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::{LocalBoxFuture, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::cluster::{ChatRequest, Cluster, ClusterSettings, ModelVariant};
+use crate::evidence::{Evidence, PromptEvidence, PromptOutcome, Timed};
+use crate::workload::{EventKind, PromptEvent, Publication, Workload, WorkloadEvent};
+
+/// Passes at calibrated speed between the history and time 0.
+const SETTLING_DURATION: Duration = Duration::from_secs(60);
+/// Far above the longest queue of any reference workload: only a hung node reaches it.
+const PROMPT_TIMEOUT: Duration = Duration::from_secs(1800);
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
+const TRAFFIC_SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+
+type Task<'a> = LocalBoxFuture<'a, Result<()>>;
+
+/// The state that the workload has given a node.
+#[derive(Default)]
+struct NodeState {
+    is_stopped: bool,
+    is_powered_off: bool,
+    is_paused: bool,
+    variant: ModelVariant,
+    /// Cancelled while the node is stopped or paused, and replaced afterwards.
+    outage: CancellationToken,
+    /// Orders the node's faults, and makes a prompt wait for a start in progress.
+    fault_lock: Arc<Mutex<()>>,
+}
+
+/// The history and the measured period may run on different clusters with different clocks.
+pub struct Replay<'a> {
+    workload: &'a Workload,
+    nodes: RefCell<Vec<NodeState>>,
+    /// The earlier turns of each conversation. A prompt holds the lock until it has finished.
+    conversations: RefCell<BTreeMap<String, Arc<Mutex<Vec<String>>>>>,
+    evidence: RefCell<Evidence>,
+}
+
+impl<'a> Replay<'a> {
+    pub fn new(workload: &'a Workload, settings: &ClusterSettings) -> Self {
+        let node_indexes = 0..workload.scenario.node_count;
+        let evidence = Evidence {
+            node_ids: node_indexes
+                .clone()
+                .map(|node| settings.derive_node_key(node).public_key())
+                .collect(),
+            traces: vec![Vec::new(); node_indexes.len()],
+            ..Evidence::default()
+        };
+        Self {
+            workload,
+            nodes: RefCell::new(node_indexes.map(|_| NodeState::default()).collect()),
+            conversations: RefCell::default(),
+            evidence: RefCell::new(evidence),
+        }
+    }
+
+    /// Replays the history. Afterwards, times in the evidence count from now.
+    pub async fn replay_history(&self, cluster: &dyn Cluster) -> Result<()> {
+        let (history, _) = self.workload.split_history();
+        let span_s = history.first().map_or(0.0, |event| -event.at_s);
+        let phase = Phase::new(
+            self,
+            cluster,
+            Instant::now() + Duration::from_secs_f64(span_s),
+        );
+        phase.replay_events(history, 0.0).await?;
+        phase.collect_traces()?;
+        let mut evidence = self.evidence.borrow_mut();
+        evidence.history_traffic = cluster.get_traffic();
+        shift_times(&mut evidence, -phase.get_time_s());
+        Ok(())
+    }
+
+    /// Kills the nodes that ran the history, so that another cluster can continue on their disks.
+    pub async fn suspend_cluster(&self, cluster: &dyn Cluster) -> Result<()> {
+        let phase = Phase::new(self, cluster, Instant::now());
+        phase.record_restart_kill();
+        phase.stop_all_nodes().await?;
+        shift_times(&mut self.evidence.borrow_mut(), -phase.get_time_s());
+        Ok(())
+    }
+
+    /// Puts a cluster of stopped nodes into the state in which the history left the suspended one.
+    pub async fn resume_cluster(&self, cluster: &dyn Cluster) -> Result<()> {
+        Phase::new(self, cluster, Instant::now())
+            .restore_faults()
+            .await
+    }
+
+    /// Replays the measured period and kills all nodes. `history_end` is the time on this cluster's
+    /// clock at which the history ended.
+    pub async fn replay_measured(&self, cluster: &dyn Cluster, history_end: Instant) -> Result<()> {
+        let (history, events) = self.workload.split_history();
+        cluster.end_history();
+        if !history.is_empty() {
+            sleep(SETTLING_DURATION).await;
+        }
+        let phase = Phase::new(self, cluster, Instant::now());
+        shift_times(
+            &mut self.evidence.borrow_mut(),
+            phase.convert_time(history_end),
+        );
+        cluster.begin_measurement();
+        let sample_periodically = async {
+            loop {
+                phase.sample_traffic();
+                sleep(TRAFFIC_SAMPLE_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = sample_periodically => {}
+            result = phase.replay_events(events, self.workload.scenario.duration_s) => result?,
+        }
+        self.evidence.borrow_mut().end_s = phase.sample_traffic();
+        cluster.end_measurement();
+        phase.stop_all_nodes().await
+    }
+
+    /// Compares every answer with one computed without any cache.
+    pub async fn finish(self) -> Result<Evidence> {
+        let mut evidence = self.evidence.into_inner();
+        evidence.prompts.sort_by_key(|prompt| prompt.line);
+        reference::compare_answers(&mut evidence.prompts).await?;
+        Ok(evidence)
+    }
+}
+
+/// A replay on one cluster, with the instant at which the workload's `at_s` is 0.
+#[derive(Clone, Copy)]
+struct Phase<'a> {
+    replay: &'a Replay<'a>,
+    cluster: &'a dyn Cluster,
+    origin: Instant,
+}
+
+impl<'a> Phase<'a> {
+    fn new(replay: &'a Replay<'a>, cluster: &'a dyn Cluster, origin: Instant) -> Self {
+        Self {
+            replay,
+            cluster,
+            origin,
+        }
+    }
+
+    fn convert_time(self, time: Instant) -> f64 {
+        (time - self.origin).as_secs_f64() - (self.origin - time).as_secs_f64()
+    }
+
+    fn get_time_s(self) -> f64 {
+        self.convert_time(Instant::now())
+    }
+
+    fn get_instant(self, time_s: f64) -> Instant {
+        self.origin + Duration::from_secs_f64(time_s.max(0.0))
+            - Duration::from_secs_f64(-time_s.min(0.0))
+    }
+
+    fn add_timestamp<T>(self, value: T) -> Timed<T> {
+        Timed {
+            time_s: self.get_time_s(),
+            value,
+        }
+    }
+
+    /// Starts each event when it is due, and returns once all have finished and `end_s` has passed.
+    async fn replay_events(self, events: &'a [WorkloadEvent], end_s: f64) -> Result<()> {
+        let mut tasks = FuturesUnordered::new();
+        for event in events {
+            let due_time = self.get_instant(event.at_s);
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(result) = tasks.next() => result?,
+                    () = sleep_until(due_time) => break,
+                }
+            }
+            let task = match &event.kind {
+                EventKind::Publish(publication) => self.start_publication(publication),
+                EventKind::Prompt(prompt) => self.start_prompt(event, prompt),
+                EventKind::Fault(fault) => self.start_fault(event.line, fault),
+            };
+            tasks.push(
+                task.map(|result| result.with_context(|| format!("workload line {}", event.line))),
+            );
+        }
+        while let Some(result) = tasks.next().await {
+            result?;
+        }
+        sleep_until(self.get_instant(end_s)).await;
+        Ok(())
+    }
+
+    fn start_publication(self, publication: &'a Publication) -> Task<'a> {
+        let record = self.add_timestamp(publication.clone());
+        self.replay.evidence.borrow_mut().publications.push(record);
+        let fault_lock = self.replay.nodes.borrow()[publication.node]
+            .fault_lock
+            .clone();
+        Box::pin(async move {
+            drop(fault_lock.lock().await);
+            timeout(
+                PUBLICATION_TIMEOUT,
+                self.cluster.publish_template(publication),
+            )
+            .await
+            .with_context(|| {
+                format!("the publication was not confirmed within {PUBLICATION_TIMEOUT:?}")
+            })?
+        })
+    }
+
+    fn start_prompt(self, event: &'a WorkloadEvent, prompt: &'a PromptEvent) -> Task<'a> {
+        let state = &self.replay.nodes.borrow()[prompt.node];
+        let (variant, outage, fault_lock) = (
+            state.variant,
+            state.outage.clone(),
+            state.fault_lock.clone(),
+        );
+        let conversation = prompt
+            .conversation
+            .clone()
+            .map_or_else(Arc::default, |name| {
+                self.replay
+                    .conversations
+                    .borrow_mut()
+                    .entry(name)
+                    .or_default()
+                    .clone()
+            });
+        Box::pin(async move {
+            let mut earlier_turns = conversation.lock().await;
+            let request = ChatRequest {
+                system_text: prompt.system_text.clone(),
+                shared_prefix_bytes: if prompt.is_marked {
+                    prompt.instruction_bytes
+                } else {
+                    0
+                },
+                turns: [&earlier_turns[..], std::slice::from_ref(&prompt.user_text)].concat(),
+                max_tokens: prompt.max_tokens,
+            };
+            let response = async {
+                drop(fault_lock.lock().await);
+                timeout(
+                    PROMPT_TIMEOUT,
+                    self.cluster.send_prompt(prompt.node, &request),
+                )
+                .await
+                .with_context(|| format!("no complete answer within {PROMPT_TIMEOUT:?}"))?
+            };
+            let outcome = tokio::select! {
+                biased;
+                () = outage.cancelled() => PromptOutcome::NodeDown,
+                result = response => match result {
+                    Ok(answer) => {
+                        earlier_turns.extend([prompt.user_text.clone(), answer.text.clone()]);
+                        PromptOutcome::Answered {
+                            text: answer.text,
+                            ttft_s: self.convert_time(answer.first_token_time) - event.at_s,
+                            sources: answer.sources,
+                            is_identical: false,
+                        }
+                    }
+                    Err(error) => PromptOutcome::Failed { cause: format!("{error:#}") },
+                },
+            };
+            self.replay
+                .evidence
+                .borrow_mut()
+                .prompts
+                .push(PromptEvidence {
+                    line: event.line,
+                    node: prompt.node,
+                    tag: prompt.tag.clone(),
+                    is_measured: event.at_s >= 0.0,
+                    at_s: event.at_s,
+                    finished_s: self.get_time_s(),
+                    variant,
+                    request,
+                    outcome,
+                });
+            Ok(())
+        })
+    }
+
+    /// Returns the sample's time.
+    fn sample_traffic(self) -> f64 {
+        let sample = self.add_timestamp(self.cluster.get_traffic());
+        let time_s = sample.time_s;
+        self.replay
+            .evidence
+            .borrow_mut()
+            .traffic_samples
+            .push(sample);
+        time_s
+    }
+
+    fn collect_traces(self) -> Result<()> {
+        for (node, trace) in self
+            .replay
+            .evidence
+            .borrow_mut()
+            .traces
+            .iter_mut()
+            .enumerate()
+        {
+            let events = self.cluster.take_trace_events(node)?.into_iter();
+            trace.extend(events.map(|(time, value)| Timed {
+                time_s: self.convert_time(time),
+                value,
+            }));
+        }
+        Ok(())
+    }
+
+    async fn stop_all_nodes(self) -> Result<()> {
+        let node_indexes = 0..self.replay.workload.scenario.node_count;
+        try_join_all(
+            node_indexes
+                .clone()
+                .map(|node| self.cluster.stop_node(node, false)),
+        )
+        .await?;
+        try_join_all(node_indexes.map(|node| self.record_disk_listing(node))).await?;
+        self.collect_traces()
+    }
+}
+
+/// Moves the history on the time axis, whose origin is only known once the measured period begins.
+fn shift_times(evidence: &mut Evidence, offset_s: f64) {
+    let times = (evidence.prompts.iter_mut())
+        .flat_map(|prompt| [&mut prompt.at_s, &mut prompt.finished_s])
+        .chain(
+            evidence
+                .publications
+                .iter_mut()
+                .map(|item| &mut item.time_s),
+        )
+        .chain(evidence.faults.iter_mut().map(|item| &mut item.time_s))
+        .chain(
+            evidence
+                .traces
+                .iter_mut()
+                .flatten()
+                .map(|item| &mut item.time_s),
+        )
+        .chain(
+            evidence
+                .disk_listings
+                .iter_mut()
+                .map(|item| &mut item.time_s),
+        )
+        .chain(
+            evidence
+                .corrupted_files
+                .iter_mut()
+                .map(|item| &mut item.time_s),
+        );
+    for time_s in times {
+        *time_s += offset_s;
+    }
+}

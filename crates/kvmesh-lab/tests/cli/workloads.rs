@@ -1,0 +1,164 @@
+//! `run` and `simulate`.
+
+use std::path::Path;
+use std::process::Output;
+
+use serde_json::Value;
+
+use crate::{assert_exit_code, create_lab_command, read_json};
+
+/// Has a history, a conversation and every fault action.
+const WORKLOAD_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/faults.jsonl");
+
+fn replay_workload(
+    subcommand: &str,
+    workload_path: &Path,
+    policy: &str,
+    output_directory: &Path,
+) -> Output {
+    let mut command = create_lab_command(subcommand);
+    command
+        .arg(workload_path)
+        .args(["--policy", policy, "--output-directory"]);
+    command.arg(output_directory).output().unwrap()
+}
+
+fn read_text(directory: &Path, name: &str) -> String {
+    std::fs::read_to_string(directory.join(name)).unwrap()
+}
+
+/// Checks a run with the policy `textbook`.
+fn assert_expected_results(output_directory: &Path) {
+    let entries = std::fs::read_dir(output_directory).unwrap();
+    let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name()).collect();
+    names.sort();
+    assert_eq!(
+        names,
+        [
+            "prompts.jsonl",
+            "report.html",
+            "report.json",
+            "workload.jsonl"
+        ]
+    );
+    assert!(read_text(output_directory, "report.html").contains("tiny &lt;faults&gt;"));
+    let report = read_json(&output_directory.join("report.json"));
+    assert_eq!(
+        report["violations"]
+            .as_object()
+            .unwrap()
+            .values()
+            .collect::<Vec<_>>(),
+        [0; 8]
+    );
+    assert!(
+        report["mesh"]["bytes_per_s"].as_f64() > report["mesh"]["control_bytes_per_s"].as_f64()
+    );
+
+    let prompts = read_text(output_directory, "prompts.jsonl");
+    let rows: Vec<Value> = prompts
+        .lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect();
+    assert_eq!(rows.len(), 8);
+    for row in &rows {
+        if row["tag"] == "killed" || row["tag"] == "paused" {
+            assert_eq!(row["status"], "node_down", "{row}");
+        } else {
+            assert!(
+                row["status"] == "answered" && row["is_identical"] == true,
+                "{row}"
+            );
+        }
+    }
+    let get_value = |tag: &str, field: &str| {
+        rows.iter().find(|row| row["tag"] == tag).unwrap()[field]
+            .as_f64()
+            .unwrap()
+    };
+    assert_eq!(get_value("local", "line"), 8.0);
+    assert!(get_value("local", "local_tokens") >= 256.0);
+    assert_eq!(get_value("fetched", "fetched_tokens"), 256.0);
+    // The follow-up resends the first turn and its answer, and its wait for them counts.
+    assert!(get_value("follow-up", "prompt_tokens") >= get_value("local", "prompt_tokens") + 9.0);
+    assert!(get_value("follow-up", "ttft_s") > get_value("local", "ttft_s"));
+    for tag in ["corrupted", "changed"] {
+        assert_eq!(
+            get_value(tag, "computed_tokens"),
+            get_value(tag, "prompt_tokens"),
+            "{tag}"
+        );
+    }
+}
+
+#[test]
+fn simulate_replays_every_fault_action() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_exit_code(
+        &replay_workload(
+            "simulate",
+            WORKLOAD_PATH.as_ref(),
+            "textbook",
+            directory.path(),
+        ),
+        0,
+    );
+    assert_expected_results(directory.path());
+}
+
+#[test]
+fn run_replays_every_fault_action() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = replay_workload("run", WORKLOAD_PATH.as_ref(), "textbook", directory.path());
+    // A busy machine can delay the emulator, which makes the timings invalid but not the answers.
+    let has_lagged = String::from_utf8_lossy(&output.stderr).contains("the emulator fell behind");
+    assert_exit_code(&output, if has_lagged { 2 } else { 0 });
+    assert_expected_results(directory.path());
+    assert!(
+        read_json(&directory.path().join("report.json"))["node_peak_rss_mb"].as_f64() > Some(1.0)
+    );
+}
+
+#[test]
+fn seed_reproduces_a_simulation() {
+    let simulate_once = || {
+        let directory = tempfile::tempdir().unwrap();
+        assert_exit_code(
+            &replay_workload(
+                "simulate",
+                WORKLOAD_PATH.as_ref(),
+                "default",
+                directory.path(),
+            ),
+            0,
+        );
+        ["prompts.jsonl", "report.json"].map(|name| read_text(directory.path(), name))
+    };
+    assert_eq!(simulate_once(), simulate_once());
+}
+
+#[test]
+fn invalid_workload_is_an_error_that_names_the_line() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload_path = directory.path().join("invalid.jsonl");
+    let valid_content = std::fs::read_to_string(WORKLOAD_PATH).unwrap();
+    let cases = [
+        (Vec::new(), "line 1: expected a `scenario` record"),
+        (vec![0xff, 0], "line 1: "),
+        (
+            valid_content
+                .replace("\"tokens\":260", "\"words\":260")
+                .into(),
+            "line 3: unknown field `words`",
+        ),
+    ];
+    for (content, expected_message) in cases {
+        std::fs::write(&workload_path, content).unwrap();
+        for subcommand in ["simulate", "run"] {
+            let output = replay_workload(subcommand, &workload_path, "default", directory.path());
+            assert_exit_code(&output, 2);
+            let message = String::from_utf8_lossy(&output.stderr);
+            assert!(message.contains(expected_message), "{message}");
+        }
+    }
+}
