@@ -25,6 +25,8 @@ pub struct DiskFaults {
     pub write_error_share: f64,
     /// A `write` beyond this total size fails with `StorageFull`.
     pub capacity_bytes: Option<u64>,
+    /// `write` syncs nothing. This plants the bug of a skipped fsync.
+    pub ignores_sync: bool,
 }
 
 /// Keeps one copy of equal parts for all disks that share it.
@@ -269,7 +271,7 @@ impl Disk for SimDisk {
         }
         let mut file = File {
             parts,
-            is_synced: sync,
+            is_synced: sync && !state.faults.ignores_sync,
         };
         state.check_capacity(file.count_bytes())?;
         let result = state.inject_write_error(path);

@@ -47,6 +47,8 @@ type PacketFilter = Box<dyn FnMut(&Packet) -> bool + Send>;
 struct Host {
     disk: SimDisk,
     process: Option<Process>,
+    /// In a process that was killed since.
+    has_panicked: bool,
     inbox: VecDeque<(SocketAddr, Bytes)>,
     receive_waker: Option<Waker>,
 }
@@ -152,6 +154,7 @@ impl SimNetwork {
         let hosts = (0..config.node_count).map(|_| Host {
             disk: SimDisk::new(rng.random()),
             process: None,
+            has_panicked: false,
             inbox: VecDeque::new(),
             receive_waker: None,
         });
@@ -227,6 +230,7 @@ impl SimNetwork {
         let mut state = self.state.lock();
         state.hosts[node].inbox.clear();
         let process = state.hosts[node].process.take();
+        state.hosts[node].has_panicked |= process.as_ref().is_some_and(Process::has_panicked);
         drop(state);
         if let Some(process) = process {
             process.kill();
@@ -248,6 +252,12 @@ impl SimNetwork {
     pub fn resume_node(&self, node: usize) {
         self.get_process(node)
             .inspect(|process| process.set_paused(false));
+    }
+
+    /// Whether any task of `node` has panicked, across restarts.
+    pub fn has_panicked(&self, node: usize) -> bool {
+        let host = &self.state.lock().hosts[node];
+        host.has_panicked || host.process.as_ref().is_some_and(Process::has_panicked)
     }
 
     pub fn get_disk(&self, node: usize) -> SimDisk {

@@ -1,9 +1,11 @@
 //! The tasks of one start of a node, which can be paused or killed together.
 
 use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use kvmesh_platform::Spawner;
 use parking_lot::Mutex;
@@ -12,6 +14,7 @@ use tokio::task::AbortHandle;
 #[derive(Default)]
 struct State {
     is_killed: bool,
+    has_panicked: bool,
     is_paused: bool,
     /// The tasks that were woken during the pause.
     deferred_wakers: Vec<Waker>,
@@ -25,6 +28,10 @@ pub(crate) struct Process(Arc<Mutex<State>>);
 impl Process {
     pub fn is_killed(&self) -> bool {
         self.0.lock().is_killed
+    }
+
+    pub fn has_panicked(&self) -> bool {
+        self.0.lock().has_panicked
     }
 
     pub fn kill(&self) {
@@ -43,7 +50,8 @@ impl Process {
 }
 
 impl Spawner for Process {
-    fn spawn(&self, mut task: BoxFuture<'static, ()>) {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        let mut task = AssertUnwindSafe(task).catch_unwind();
         let task_id = {
             let mut state = self.0.lock();
             if state.is_killed {
@@ -61,8 +69,10 @@ impl Spawner for Process {
                 return Poll::Pending;
             }
             drop(state);
-            task.as_mut().poll(context).map(|()| {
-                process.0.lock().tasks.remove(&task_id);
+            task.poll_unpin(context).map(|result| {
+                let mut state = process.0.lock();
+                state.tasks.remove(&task_id);
+                state.has_panicked |= result.is_err();
             })
         }));
         self.0.lock().tasks.insert(task_id, handle.abort_handle());

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::Sampling;
@@ -199,10 +199,7 @@ impl Cluster for SimulatedCluster {
             policy: self.settings.node_policy,
             cache_budget_bytes: self.settings.scenario.get_cache_budget_bytes(),
             queue_capacity: QUEUE_CAPACITY,
-            neighbors: NeighborConfig {
-                neighbor_count: 24,
-                fixed_neighbors: None,
-            },
+            neighbors: NeighborConfig::default(),
             locator: None,
         };
         let join_addresses = vec![self.settings.get_node_address(0)];
@@ -248,6 +245,10 @@ impl Cluster for SimulatedCluster {
     }
 
     fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>> {
+        ensure!(
+            !self.network.has_panicked(node),
+            "a task of node {node} panicked"
+        );
         let mut traces = self.traces.borrow_mut();
         for traced in self.network.take_events() {
             traces[traced.node].push((self.epoch + traced.time, traced.event));
