@@ -43,7 +43,7 @@ impl PathEstimate {
 /// A box's measured distances to a few landmark members. Two positions predict the path between
 /// their boxes, so that a distant holder can be chosen without contacting it.
 ///
-/// The encoding takes at most 33 bytes.
+/// The encoding takes at most 32 bytes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Position {
     /// An entry whose `distance_units` is 0 is unused.

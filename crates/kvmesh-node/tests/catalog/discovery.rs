@@ -1,0 +1,165 @@
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+
+use crate::cluster::{Cluster, sleep_seconds};
+
+#[test]
+fn three_boxes_become_neighbors_within_seconds() {
+    run_simulation(async {
+        let mut cluster = Cluster::new(LinkConfig::flat(3), 24);
+        cluster.start_nodes(0..3).await;
+        cluster
+            .wait_until(5, || {
+                (0..3).all(|index| cluster.list_neighbors(index).len() == 2)
+            })
+            .await;
+    });
+}
+
+#[test]
+fn neighbors_are_near_symmetric_and_bounded() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::building(80), 8).await;
+        assert_eq!(cluster.list_asymmetric_pairs(), []);
+        let mut total_airtime_s = 0.0;
+        let mut neighbor_count = 0;
+        for index in 0..80 {
+            let neighbors = cluster.list_neighbors(index);
+            assert!(
+                (3..=9).contains(&neighbors.len()),
+                "box {index} has {neighbors:?}"
+            );
+            neighbor_count += neighbors.len();
+            total_airtime_s += neighbors
+                .iter()
+                .map(|peer| cluster.compute_airtime_s(index, *peer))
+                .sum::<f64>();
+        }
+        // Adjacent boxes are 2 ms apart, and a random pair about 10 ms.
+        let mean_airtime_s = total_airtime_s / neighbor_count as f64;
+        assert!(
+            mean_airtime_s < 0.0035,
+            "mean_airtime_s is {mean_airtime_s}"
+        );
+    });
+}
+
+#[test]
+fn measured_goodput_follows_the_link_rate() {
+    for mbps in [0.5, 2.0, 8.0] {
+        run_simulation(async {
+            let config = LinkConfig {
+                link_mbps: [mbps; 2],
+                ..LinkConfig::flat(2)
+            };
+            let cluster = Cluster::start(config, 24).await;
+            for node in &cluster.nodes {
+                let share = node.neighbors.get_neighbors()[0].path.bytes_per_s / (mbps * 125_000.0);
+                assert!(
+                    (0.7..1.0).contains(&share),
+                    "share is {share} at {mbps} Mbps"
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn boxes_prefer_their_own_fingerprint() {
+    run_simulation(async {
+        let mut cluster = Cluster::new(LinkConfig::flat(24), 4);
+        for index in (1..24).step_by(2) {
+            cluster.fingerprints[index] = Fingerprint([1; 32]);
+        }
+        cluster.start_nodes(0..24).await;
+        cluster.wait_until_settled(120).await;
+        let count_mismatches = |index: usize| {
+            cluster
+                .list_neighbors(index)
+                .iter()
+                .filter(|peer| *peer % 2 != index % 2)
+                .count()
+        };
+        let mismatch_count: usize = (0..24).map(count_mismatches).sum();
+        assert!(
+            mismatch_count <= 8,
+            "mismatch_count is {mismatch_count} of 96"
+        );
+    });
+}
+
+#[test]
+fn slow_late_joiner_gets_neighbors_in_a_full_mesh() {
+    run_simulation(async {
+        let mut cluster = Cluster::new(LinkConfig::flat(21), 6);
+        cluster.start_nodes(0..20).await;
+        cluster.wait_until_settled(120).await;
+        let fault = LinkFault::Degrade {
+            nodes: vec![20],
+            mbps: 0.5,
+            loss: 0.0,
+            corruption: 0.0,
+        };
+        cluster.network.apply_fault(&fault);
+        cluster.start_nodes([20]).await;
+        cluster
+            .wait_until(60, || cluster.list_neighbors(20).len() >= 2)
+            .await;
+        sleep_seconds(30).await;
+        assert_eq!(cluster.list_asymmetric_pairs(), []);
+    });
+}
+
+#[test]
+fn restart_restores_neighbors_and_position_without_probes() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::building(30), 8).await;
+        let describe_node = |cluster: &Cluster| {
+            let neighbors = &cluster.nodes[7].neighbors;
+            (neighbors.get_neighbors(), neighbors.get_position())
+        };
+        let expected = describe_node(&cluster);
+        cluster.network.power_off_node(7);
+        cluster.network.take_counters();
+        cluster.start_nodes([7]).await;
+        assert_eq!(describe_node(&cluster), expected);
+        sleep_seconds(120).await;
+        assert_eq!(describe_node(&cluster), expected);
+        let sent_bytes = cluster.network.take_counters().nodes[7].sent[0].bytes;
+        assert!(sent_bytes < 15_000, "sent_bytes is {sent_bytes}");
+    });
+}
+
+#[test]
+fn damaged_state_file_causes_a_new_search() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(6), 24).await;
+        cluster.network.kill_node(2);
+        let disk = cluster.network.get_disk(2);
+        let mut content = disk.get_file("state/neighbors").unwrap().to_vec();
+        content[40] ^= 1;
+        disk.set_file("state/neighbors", content.into());
+        cluster.start_nodes([2]).await;
+        assert!(cluster.list_neighbors(2).is_empty());
+        cluster
+            .wait_until(10, || cluster.list_neighbors(2).len() == 5)
+            .await;
+        assert_eq!(cluster.list_asymmetric_pairs(), []);
+    });
+}
+
+#[test]
+fn dead_neighbor_is_dropped_after_hours() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        cluster.network.kill_node(2);
+        cluster.nodes[0]
+            .neighbors
+            .report_timeout(&cluster.get_id(2));
+        sleep_seconds(3600).await;
+        assert_eq!(cluster.list_neighbors(0).len(), 2);
+        assert!(!cluster.nodes[0].neighbors.is_reachable(&cluster.get_id(2)));
+        sleep_seconds(6 * 3600).await;
+        assert_eq!(cluster.list_neighbors(0), [1]);
+    });
+}

@@ -1,0 +1,6 @@
+//! Neighbor discovery and summary replication in virtual time.
+
+mod cluster;
+mod discovery;
+mod scale;
+mod summaries;

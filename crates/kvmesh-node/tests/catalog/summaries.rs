@@ -1,0 +1,187 @@
+use std::time::Duration;
+
+use kvmesh_core::key::PrivateSalt;
+use kvmesh_sim::{DeliveryFaults, LinkConfig, LinkFault, run_simulation};
+
+use crate::cluster::{Cluster, sleep_seconds};
+
+const PROMISED_DELAY_S: u64 = 30;
+
+async fn save_on_all_nodes(cluster: &Cluster, round: u32) {
+    for index in 0..cluster.nodes.len() {
+        let first_token = round * 10_000 + index as u32 * 5;
+        cluster
+            .save_blocks(index, first_token..first_token + 5, None)
+            .await;
+    }
+}
+
+#[test]
+fn additions_and_removals_cost_one_exchange_per_neighbor() {
+    run_simulation(async {
+        let cluster = Cluster::start(
+            LinkConfig {
+                loss: 0.0,
+                ..LinkConfig::flat(5)
+            },
+            24,
+        )
+        .await;
+        let keys = cluster.save_blocks(0, 0..5, None).await;
+        assert_eq!(cluster.count_packets_during(PROMISED_DELAY_S).await, 2 * 4);
+        assert!(cluster.are_catalogs_current(0..5));
+        cluster.nodes[0].store.remove(&keys[0]).await;
+        assert_eq!(cluster.count_packets_during(PROMISED_DELAY_S).await, 2 * 4);
+        assert!((1..5).all(|index| !cluster.is_in_catalog(index, 0, &keys[0])));
+    });
+}
+
+#[test]
+fn private_blocks_cause_no_traffic() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        let private_keys = cluster
+            .save_blocks(0, 0..5, Some(&PrivateSalt([9; 32])))
+            .await;
+        assert_eq!(cluster.count_packets_during(60).await, 0);
+        let shared_keys = cluster.save_blocks(0, 5..6, None).await;
+        cluster
+            .wait_until(PROMISED_DELAY_S, || {
+                cluster.is_in_catalog(1, 0, &shared_keys[0])
+            })
+            .await;
+        assert!(
+            private_keys
+                .iter()
+                .all(|key| !cluster.is_in_catalog(1, 0, key))
+        );
+    });
+}
+
+#[test]
+fn catalogs_stay_current_under_loss_duplication_and_reordering() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(10), 24).await;
+        let nodes = (0..10).collect();
+        cluster.network.apply_fault(&LinkFault::Degrade {
+            nodes,
+            mbps: 0.5,
+            loss: 0.2,
+            corruption: 0.05,
+        });
+        cluster.network.set_delivery_faults(DeliveryFaults {
+            duplicate_share: 0.2,
+            reorder_share: 0.2,
+            max_delay: Duration::from_secs(3),
+        });
+        for round in 0..20 {
+            save_on_all_nodes(&cluster, round).await;
+            cluster
+                .wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..10))
+                .await;
+        }
+    });
+}
+
+#[test]
+fn large_summary_travels_on_a_stream() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        cluster.save_blocks(0, 0..1000, None).await;
+        cluster.save_blocks(1, 1000..2000, None).await;
+        cluster
+            .wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..3))
+            .await;
+        cluster.start_nodes([1]).await;
+        cluster
+            .wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..3))
+            .await;
+        sleep_seconds(60).await;
+        cluster.network.take_counters();
+        cluster.save_blocks(0, 2000..2001, None).await;
+        cluster
+            .wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..3))
+            .await;
+        let byte_count = cluster.network.take_counters().count_bytes();
+        assert!(byte_count < 1000, "a delta took {byte_count} bytes");
+    });
+}
+
+#[test]
+fn catalogs_recover_from_a_partition_and_a_pause() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(16), 24).await;
+        cluster
+            .network
+            .apply_fault(&LinkFault::Partition((0..4).collect()));
+        save_on_all_nodes(&cluster, 0).await;
+        (12..16).for_each(|index| cluster.network.kill_node(index));
+        sleep_seconds(150).await;
+        assert!(!cluster.are_catalogs_current(0..12));
+        cluster.network.apply_fault(&LinkFault::Heal);
+        cluster
+            .wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..12))
+            .await;
+
+        cluster.network.pause_node(5);
+        for round in 1..4 {
+            for index in 0..5 {
+                cluster
+                    .save_blocks(index, round * 1000..round * 1000 + 5, None)
+                    .await;
+            }
+            sleep_seconds(40).await;
+        }
+        cluster.network.resume_node(5);
+        cluster
+            .wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..12))
+            .await;
+    });
+}
+
+#[test]
+fn unreachable_neighbors_cost_one_ping_per_interval() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(10), 24).await;
+        (1..10).for_each(|index| cluster.network.kill_node(index));
+        cluster.save_blocks(0, 0..5, None).await;
+        sleep_seconds(300).await;
+        let packet_count = cluster.count_packets_during(200).await;
+        assert!(
+            packet_count < 150,
+            "packet_count is {packet_count} in 200 s"
+        );
+    });
+}
+
+#[test]
+fn catalogs_recover_from_a_power_cut() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::building(30), 12).await;
+        save_on_all_nodes(&cluster, 0).await;
+        (0..30).for_each(|index| cluster.network.power_off_node(index));
+        cluster.start_nodes(0..30).await;
+        cluster
+            .wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..30))
+            .await;
+    });
+}
+
+#[test]
+fn wiped_box_withdraws_its_blocks() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(4), 24).await;
+        save_on_all_nodes(&cluster, 0).await;
+        let key = cluster.nodes[2].store.list_blocks()[0].id.key;
+        sleep_seconds(PROMISED_DELAY_S).await;
+        assert!(cluster.is_in_catalog(0, 2, &key));
+        cluster.network.kill_node(2);
+        cluster.network.get_disk(2).delete_files("blocks/");
+        cluster.network.get_disk(2).delete_files("state/");
+        cluster.start_nodes([2]).await;
+        sleep_seconds(PROMISED_DELAY_S).await;
+        assert_eq!(cluster.list_neighbors(2).len(), 3);
+        assert!(cluster.are_catalogs_current(0..4));
+        assert!(!cluster.is_in_catalog(0, 2, &key));
+    });
+}
