@@ -63,6 +63,11 @@ impl BloomFilter {
         self.0.len()
     }
 
+    /// Whether every set bit is also set in `other`, a filter of the same size.
+    pub fn is_subset_of(&self, other: &Self) -> bool {
+        std::iter::zip(&self.0, &other.0).all(|(byte, other_byte)| byte & !other_byte == 0)
+    }
+
     pub(crate) fn bit_count(&self) -> usize {
         self.0.len() * 8
     }

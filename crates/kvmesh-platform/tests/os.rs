@@ -1,0 +1,87 @@
+//! The platform of a real process, on a temporary directory and loopback sockets.
+
+use std::future::poll_fn;
+use std::net::UdpSocket;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use kvmesh_core::trace::Event;
+use kvmesh_platform::os::{OsConfig, OsDisk, TraceRecord, create_platform};
+use kvmesh_platform::{Disk, FileEntry, MAX_UDP_PAYLOAD_BYTES, commit_file};
+
+fn create_config(directory: &Path) -> OsConfig {
+    OsConfig {
+        data_directory: directory.to_owned(),
+        listen_address: "127.0.0.1:0".parse().unwrap(),
+        relay_port: None,
+        trace_file: None,
+    }
+}
+
+#[tokio::test]
+async fn a_committed_file_replaces_the_old_one_and_is_private() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("new/data");
+    let disk = OsDisk::new(&root);
+    assert_eq!(disk.list("state").await.unwrap(), []);
+
+    commit_file(&disk, "state/file", vec!["longer content".into()])
+        .await
+        .unwrap();
+    commit_file(&disk, "state/file", vec!["ab".into(), "c".into()])
+        .await
+        .unwrap();
+    assert_eq!(disk.read("state/file").await.unwrap(), "abc");
+    let expected = FileEntry {
+        name: "file".into(),
+        size_bytes: 3,
+    };
+    assert_eq!(disk.list("state").await.unwrap(), [expected]);
+    for path in ["state", "state/file"] {
+        let mode = root.join(path).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn the_relay_port_is_hidden_and_oversized_datagrams_are_dropped() {
+    let directory = tempfile::tempdir().unwrap();
+    let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let config = OsConfig {
+        relay_port: Some(relay.local_addr().unwrap().port()),
+        ..create_config(directory.path())
+    };
+    let socket = create_platform(config).unwrap().socket;
+    let node_address = socket.local_address();
+
+    socket.send(node_address, "request".into());
+    assert_eq!(relay.recv_from(&mut [0; 16]).unwrap(), (7, node_address));
+    relay
+        .send_to(&[0; MAX_UDP_PAYLOAD_BYTES + 1], node_address)
+        .unwrap();
+    relay.send_to(b"response", node_address).unwrap();
+    let datagram = poll_fn(|context| socket.poll_receive(context))
+        .await
+        .unwrap();
+    assert_eq!(datagram, (node_address, "response".into()));
+}
+
+#[tokio::test]
+async fn the_trace_file_is_appended_across_restarts() {
+    let directory = tempfile::tempdir().unwrap();
+    let trace_file = directory.path().join("trace.jsonl");
+    let events = [1, u64::MAX].map(|lookup_id| Event::PromptFinished { lookup_id });
+    for event in events.clone() {
+        let config = OsConfig {
+            trace_file: Some(trace_file.clone()),
+            ..create_config(directory.path())
+        };
+        create_platform(config)
+            .unwrap()
+            .observer
+            .record_event(event);
+    }
+    let content = std::fs::read_to_string(trace_file).unwrap();
+    let parse_event = |line| serde_json::from_str::<TraceRecord>(line).unwrap().event;
+    assert_eq!(content.lines().map(parse_event).collect::<Vec<_>>(), events);
+}
