@@ -3,7 +3,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kvmesh_core::codec::encode;
+use kvmesh_core::identity::NodeId;
+use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 use super::links::add_jitter;
@@ -12,6 +15,8 @@ use super::record::{MembershipBody, RecordKey, Topic};
 use super::{Mesh, Urgency};
 
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
+const SAMPLE_ROUND_COUNT: usize = 2;
+const PEERS_PER_SAMPLE_ROUND: usize = 7;
 const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(30);
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -82,23 +87,44 @@ impl Mesh {
                 .store(true, std::sync::atomic::Ordering::Relaxed);
             return None;
         }
-        let record = {
-            let state = self.lock_state();
-            let key = RecordKey {
-                topic: Topic::Membership,
-                signer: state.local_id,
-                slot: 0,
-            };
-            state.records.get_by_key(&key)?.encoded.clone()
+        self.lock_state().is_joining = true;
+        let result = self.request_join(peer).await;
+        // The member list is large, so finding a near source for it pays for these requests.
+        let mut asked_peers = vec![self.local_id(), peer];
+        for _ in 0..if result.is_some() {
+            SAMPLE_ROUND_COUNT
+        } else {
+            0
+        } {
+            let members = self.get_members();
+            let new_peers = members
+                .iter()
+                .map(|member| member.id)
+                .filter(|id| !asked_peers.contains(id));
+            let peers = new_peers.sample(&mut self.lock_state().rng, PEERS_PER_SAMPLE_ROUND);
+            join_all(peers.iter().map(|peer| self.request_join(*peer))).await;
+            asked_peers.extend(peers);
+        }
+        let mut state = self.lock_state();
+        state.is_joining = false;
+        state.selection_deadline = Some(Instant::now());
+        state.scheduler_wakeup.notify_one();
+        result
+    }
+
+    /// Exchanges a few membership records with `peer`, which also measures the round trip.
+    async fn request_join(&self, peer: NodeId) -> Option<()> {
+        let key = RecordKey {
+            topic: Topic::Membership,
+            signer: self.local_id(),
+            slot: 0,
         };
+        let record = self.lock_state().records.get_by_key(&key)?.encoded.clone();
         let response: JoinResponse = self
             .call_peer(peer, &Request::Join { record }, RetryPolicy::NORMAL)
             .await?;
         self.publish_membership(response.observed_address);
-        let mut state = self.lock_state();
-        state.receive_records(peer, &response.records);
-        state.selection_deadline = Some(Instant::now());
-        state.scheduler_wakeup.notify_one();
+        self.lock_state().receive_records(peer, &response.records);
         Some(())
     }
 }

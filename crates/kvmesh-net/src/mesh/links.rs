@@ -16,9 +16,9 @@ use tokio::time::Instant;
 use super::Member;
 use super::record::RecordId;
 
-/// Besides the successor. Random members stand in for missing nearby peers.
+/// Besides the successor. The members with the shortest round trips replace missing nearby peers.
 const NEARBY_LINK_COUNT: usize = 3;
-const RANDOM_LINK_COUNT: usize = 2;
+const FALLBACK_LINK_COUNT: usize = 2;
 /// A nearby link is kept while its peer is among this many nearest, which avoids churn.
 const NEARBY_CANDIDATE_COUNT: usize = 10;
 /// Bounds the retries of a box whose peers are all unreachable.
@@ -32,7 +32,7 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(90);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum SelectionReason {
     Nearby,
-    Random,
+    Fallback,
     Successor,
 }
 
@@ -89,6 +89,8 @@ pub fn add_jitter(interval: Duration, rng: &mut StdRng) -> Duration {
 #[derive(Default)]
 pub struct LinkTable {
     pub links: BTreeMap<NodeId, Link>,
+    /// Smoothed, of every peer that answered a request.
+    pub round_trip_times: BTreeMap<NodeId, Duration>,
     nearby_peers: Vec<NodeId>,
 }
 
@@ -101,8 +103,21 @@ impl LinkTable {
         has_changed
     }
 
+    /// Whether `peer` is a nearby peer, or in the faster half of the links.
     pub fn is_nearby(&self, peer: &NodeId) -> bool {
-        self.nearby_peers.contains(peer)
+        let get_time = |peer| {
+            self.round_trip_times
+                .get(peer)
+                .copied()
+                .unwrap_or(Duration::MAX)
+        };
+        let count_faster_links = || {
+            self.links
+                .keys()
+                .filter(|other| get_time(other) < get_time(peer))
+                .count()
+        };
+        self.nearby_peers.contains(peer) || 2 * count_faster_links() < self.links.len()
     }
 
     pub fn has_working_link(&self) -> bool {
@@ -130,7 +145,7 @@ impl LinkTable {
                 let is_new = !selection.contains_key(&id);
                 if id == local_id
                     || !is_member(&id)
-                    || (!is_new && reason == SelectionReason::Random)
+                    || (!is_new && reason == SelectionReason::Fallback)
                 {
                     continue;
                 }
@@ -164,13 +179,15 @@ impl LinkTable {
             .links
             .keys()
             .copied()
-            .filter(|id| get_reason(id) == Some(SelectionReason::Random));
+            .filter(|id| get_reason(id) == Some(SelectionReason::Fallback));
+        let mut measured: Vec<_> = self.round_trip_times.keys().copied().collect();
+        measured.sort_by_key(|id| self.round_trip_times[id]);
         let drawn =
             (0..members.len().min(16)).map(|_| members[rng.random_range(0..members.len())].id);
         select(
-            &mut current.chain(drawn),
-            RANDOM_LINK_COUNT.saturating_sub(nearby_count),
-            SelectionReason::Random,
+            &mut current.chain(measured).chain(drawn),
+            FALLBACK_LINK_COUNT.saturating_sub(nearby_count),
+            SelectionReason::Fallback,
         );
 
         let mut deselected = Vec::new();

@@ -4,16 +4,22 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::Mesh;
 use super::record::{Record, RecordId, RecordKey};
 use crate::transport::{MAX_DATAGRAM_BYTES, Service};
 
 const PROTOCOL_VERSION: u8 = 1;
+const INITIAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The encoded records in one datagram.
 pub const MAX_CHUNK_BYTES: usize = MAX_DATAGRAM_BYTES - 16;
 /// An announcement takes at most 11 bytes, and a cursor 54.
@@ -82,29 +88,16 @@ pub struct ListResponse {
     pub next_cursor: Option<RecordKey>,
 }
 
-/// How often, and for how long in total, a request is sent.
+/// How often a request is sent before its peer counts as unreachable.
 #[derive(Clone, Copy)]
 pub struct RetryPolicy {
     attempt_count: u32,
-    timeout: Duration,
 }
 
 impl RetryPolicy {
-    /// For the first attempts of a request that someone waits for.
-    pub const FAST: Self = Self {
-        attempt_count: 3,
-        timeout: Duration::from_millis(1200),
-    };
-    /// Spaced widely enough not to add to congestion.
-    pub const NORMAL: Self = Self {
-        attempt_count: 4,
-        timeout: Duration::from_secs(8),
-    };
+    pub const NORMAL: Self = Self { attempt_count: 6 };
     /// For a peer that is probably down.
-    pub const PROBE: Self = Self {
-        attempt_count: 1,
-        timeout: Duration::from_secs(2),
-    };
+    pub const PROBE: Self = Self { attempt_count: 1 };
 }
 
 pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
@@ -116,7 +109,8 @@ pub fn decode_message<T: DeserializeOwned>(payload: &[u8]) -> Option<T> {
 }
 
 impl Mesh {
-    /// Returns `None` on a timeout or a malformed response.
+    /// Returns `None` on a timeout or a malformed response. The retry interval follows the measured
+    /// round-trip time and doubles, because fixed intervals collapse a congested mesh.
     pub(super) async fn call_peer<T: DeserializeOwned>(
         &self,
         peer: NodeId,
@@ -124,14 +118,44 @@ impl Mesh {
         policy: RetryPolicy,
     ) -> Option<T> {
         let payload = encode_message(request);
-        let call = self.transport().call(
-            peer,
-            Service::Records,
-            &payload,
-            policy.attempt_count,
-            policy.timeout,
-        );
-        decode_message(&call.await.ok()?)
+        let round_trip_time = self
+            .lock_state()
+            .link_table
+            .round_trip_times
+            .get(&peer)
+            .copied();
+        let mut interval =
+            round_trip_time.map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL);
+        let mut delay = Duration::ZERO;
+        // Each attempt is a call of its own, so that a late response gives a correct sample.
+        let mut attempts = FuturesUnordered::new();
+        for _ in 0..policy.attempt_count {
+            let payload = &payload;
+            attempts.push(async move {
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
+                let start_time = Instant::now();
+                let response = self
+                    .transport()
+                    .call(peer, Service::Records, payload, 1, RESPONSE_TIMEOUT)
+                    .await;
+                response.map(|response| (response, start_time.elapsed()))
+            });
+            delay += interval.min(RESPONSE_TIMEOUT);
+            interval *= 2;
+        }
+        loop {
+            if let Ok((response, sample)) = attempts.next().await? {
+                let smoothed =
+                    round_trip_time.map_or(sample, |time| sample.max((3 * time + sample) / 4));
+                self.lock_state()
+                    .link_table
+                    .round_trip_times
+                    .insert(peer, smoothed);
+                return decode_message(&response);
+            }
+        }
     }
 
     pub(super) fn send_request(&self, peer: NodeId, request: &Request) {

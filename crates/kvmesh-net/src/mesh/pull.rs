@@ -13,11 +13,8 @@ use super::record::{MAX_RECORD_BYTES, RecordId};
 
 const MAX_QUEUED_COUNT_PER_PEER: usize = 8192;
 const MAX_HOLDER_COUNT: usize = 16;
-/// Requests in flight to one peer. A 7 KB record takes one round trip.
+/// Chunks of one record in flight. A 7 KB record takes one round trip.
 const WINDOW_SIZE: usize = 6;
-/// Longer downloads retry slowly, because they can be the cause of the delay.
-const MAX_FAST_RETRY_BYTES: usize = 12 << 10;
-const BATCH_BYTES: usize = 16 << 10;
 /// No record is shorter, so a request for one chunk has few IDs.
 const MIN_RECORD_BYTES: usize = 100;
 
@@ -103,32 +100,29 @@ impl PullQueue {
         }
     }
 
-    /// Returns no groups once the queue of `peer` is empty. Its download task must then end.
-    fn take_batch(&mut self, peer: &NodeId) -> Vec<PullGroup> {
-        let mut groups: Vec<PullGroup> = Vec::new();
-        let mut batch_bytes = 0;
-        while batch_bytes < BATCH_BYTES
-            && let Some(id) = self.queues.get_mut(peer).and_then(VecDeque::pop_front)
-        {
-            let Some(&MissingRecord { size_bytes, .. }) = self.missing_records.get(&id) else {
-                continue;
-            };
-            batch_bytes += size_bytes;
-            match groups.last_mut() {
-                Some(group) if group.size_bytes + size_bytes <= MAX_CHUNK_BYTES => {
-                    group.ids.push(id);
-                    group.size_bytes += size_bytes;
+    /// Returns `None` once the queue of `peer` is empty. Its download task must then end.
+    fn take_group(&mut self, peer: &NodeId) -> Option<PullGroup> {
+        let queue = self.queues.get_mut(peer)?;
+        let mut group = PullGroup {
+            ids: Vec::new(),
+            size_bytes: 0,
+        };
+        while let Some(id) = queue.front() {
+            if let Some(missing) = self.missing_records.get(id) {
+                if !group.ids.is_empty() && group.size_bytes + missing.size_bytes > MAX_CHUNK_BYTES
+                {
+                    break;
                 }
-                _ => groups.push(PullGroup {
-                    ids: vec![id],
-                    size_bytes,
-                }),
+                group.ids.push(*id);
+                group.size_bytes += missing.size_bytes;
             }
+            queue.pop_front();
         }
-        if groups.is_empty() {
+        if group.ids.is_empty() {
             self.queues.remove(peer);
+            return None;
         }
-        groups
+        Some(group)
     }
 }
 
@@ -158,59 +152,38 @@ impl Mesh {
     async fn download_records(self, peer: NodeId) {
         let mut is_reachable = true;
         loop {
-            let groups = self.lock_state().pull_queue.take_batch(&peer);
-            if groups.is_empty() {
+            let Some(group) = self.lock_state().pull_queue.take_group(&peer) else {
                 return;
-            }
-            if is_reachable && self.download_batch(peer, &groups).await.is_none() {
+            };
+            if is_reachable && self.download_group(peer, &group).await.is_none() {
                 is_reachable = false;
                 self.lock_state().record_failure(&peer);
             }
-            let mut state = self.lock_state();
-            for id in groups.into_iter().flat_map(|group| group.ids) {
-                state.pull_queue.remove_holder(&peer, id);
+            for id in group.ids {
+                self.lock_state().pull_queue.remove_holder(&peer, id);
             }
-            drop(state);
             self.start_downloads();
         }
     }
 
-    async fn download_batch(&self, peer: NodeId, groups: &[PullGroup]) -> Option<()> {
-        let is_short =
-            groups.iter().map(|group| group.size_bytes).sum::<usize>() <= MAX_FAST_RETRY_BYTES;
+    async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {
         let mut calls = Vec::new();
-        for group in groups {
-            for offset in (0..group.size_bytes).step_by(MAX_CHUNK_BYTES) {
-                let request = Request::Pull {
-                    ids: group.ids.clone(),
-                    offset: offset as u32,
-                };
-                let is_last_chunk = offset + MAX_CHUNK_BYTES >= group.size_bytes;
-                calls.push(async move {
-                    if is_short
-                        && let Some(chunk) = self
-                            .call_peer::<Bytes>(peer, &request, RetryPolicy::FAST)
-                            .await
-                    {
-                        return Some((chunk, is_last_chunk));
-                    }
-                    Some((
-                        self.call_peer(peer, &request, RetryPolicy::NORMAL).await?,
-                        is_last_chunk,
-                    ))
-                });
-            }
+        for offset in (0..group.size_bytes as u32).step_by(MAX_CHUNK_BYTES) {
+            let request = Request::Pull {
+                ids: group.ids.clone(),
+                offset,
+            };
+            calls.push(async move {
+                self.call_peer::<Bytes>(peer, &request, RetryPolicy::NORMAL)
+                    .await
+            });
         }
         let mut responses = stream::iter(calls).buffered(WINDOW_SIZE);
         let mut encoded = Vec::new();
-        while let Some(response) = responses.next().await {
-            let (chunk, is_last_chunk) = response?;
-            encoded.extend_from_slice(&chunk);
-            if is_last_chunk {
-                self.lock_state()
-                    .receive_records(peer, &std::mem::take(&mut encoded));
-            }
+        while let Some(chunk) = responses.next().await {
+            encoded.extend_from_slice(&chunk?);
         }
+        self.lock_state().receive_records(peer, &encoded);
         Some(())
     }
 }

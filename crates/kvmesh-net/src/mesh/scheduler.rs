@@ -153,7 +153,7 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
     if take_expired(&mut state.save_deadline, now) {
         actions.push(Action::Save);
     }
-    if take_expired(&mut state.selection_deadline, now) {
+    if take_expired(&mut state.selection_deadline, now) && !state.is_joining {
         let members = state.records.get_member_list();
         let deselected = state
             .link_table

@@ -22,6 +22,9 @@ use super::{Credentials, MemberTopic, MeshChange, MeshError, Urgency};
 use crate::transport::PeerDirectory;
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
+/// Membership records wait one [`NORMAL_PUSH_DELAY`] per this many members, so that the rate of
+/// pushes stays constant when a whole building joins at once.
+const MEMBERS_PER_PUSH_DELAY: f64 = 120.0;
 const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
 /// Lets a box pull an immediate record over one hop before a distant peer offers it.
 const DISTANT_PUSH_DELAY: Duration = Duration::from_millis(100);
@@ -43,6 +46,8 @@ pub struct State {
     pub records: RecordSet,
     pub link_table: LinkTable,
     pub pull_queue: PullQueue,
+    /// Links are selected once the join has measured some members.
+    pub is_joining: bool,
     pub rng: StdRng,
     pub unsaved_ids: BTreeSet<RecordId>,
     pub save_deadline: Option<Instant>,
@@ -74,6 +79,7 @@ impl State {
             records,
             link_table: LinkTable::default(),
             pull_queue: PullQueue::default(),
+            is_joining: false,
             rng,
             unsaved_ids: BTreeSet::new(),
             save_deadline: None,
@@ -255,6 +261,19 @@ impl State {
             let delay = match urgency {
                 Urgency::Immediate if self.link_table.is_nearby(&peer) => Duration::ZERO,
                 Urgency::Immediate => DISTANT_PUSH_DELAY,
+                Urgency::Normal if record.header.key.topic == Topic::Membership => {
+                    let factor =
+                        (self.records.members().len() as f64 / MEMBERS_PER_PUSH_DELAY).max(0.25);
+                    let distance_factor = if self.link_table.is_nearby(&peer) {
+                        1.0
+                    } else {
+                        4.0
+                    };
+                    add_jitter(
+                        NORMAL_PUSH_DELAY.mul_f64(factor * distance_factor),
+                        &mut self.rng,
+                    )
+                }
                 Urgency::Normal => add_jitter(NORMAL_PUSH_DELAY, &mut self.rng),
                 Urgency::Lazy => add_jitter(LAZY_PUSH_DELAY, &mut self.rng),
             };

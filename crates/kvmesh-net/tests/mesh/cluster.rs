@@ -1,0 +1,135 @@
+//! A simulated mesh of boxes that run nothing but [`Mesh`].
+
+use std::time::Duration;
+
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_net::mesh::{Credentials, Invitation, Mesh, MeshConfig, MeshError, Operator, ViewScope};
+use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address};
+use tokio::time::{Instant, sleep};
+
+pub struct Cluster {
+    pub network: SimNetwork,
+    pub operator: Operator,
+    pub invitation: Invitation,
+    pub meshes: Vec<Mesh>,
+}
+
+pub fn create_key_pair(index: usize) -> KeyPair {
+    let mut seed = [1; 32];
+    seed[..8].copy_from_slice(&(index as u64).to_le_bytes());
+    KeyPair::from_seed(seed)
+}
+
+pub async fn sleep_seconds(duration_s: u64) {
+    sleep(Duration::from_secs(duration_s)).await;
+}
+
+impl Cluster {
+    /// Starts `box_count` boxes at once, and waits until each lists all.
+    pub async fn start(config: LinkConfig, box_count: usize) -> Self {
+        let operator = Operator::new(KeyPair::from_seed([2; 32]));
+        let invitation = operator.create_invitation([3; 32]);
+        let mut cluster = Self {
+            network: SimNetwork::new(config),
+            operator,
+            invitation,
+            meshes: Vec::new(),
+        };
+        for index in 0..box_count {
+            cluster.start_box(index).await;
+        }
+        cluster
+            .wait_until(0..box_count, 600, |mesh| {
+                mesh.get_members().len() == box_count
+            })
+            .await;
+        cluster
+    }
+
+    /// Starts or restarts the box `index`.
+    pub async fn start_box(&mut self, index: usize) {
+        let mesh = self.start_with_invitation(index, &self.invitation).await;
+        match self.meshes.get_mut(index) {
+            Some(previous) => *previous = mesh,
+            None => self.meshes.push(mesh),
+        }
+    }
+
+    pub async fn start_with_invitation(&self, index: usize, invitation: &Invitation) -> Mesh {
+        let config = MeshConfig {
+            credentials: Credentials::enrol(
+                invitation,
+                create_key_pair(index),
+                format!("flat {index}"),
+            ),
+            join_addresses: vec![get_node_address(0)],
+            fingerprint: Fingerprint::default(),
+        };
+        Mesh::start(&self.network.start_node(index), config)
+            .await
+            .unwrap()
+    }
+
+    pub fn get_id(&self, index: usize) -> NodeId {
+        self.meshes[index].local_id()
+    }
+
+    /// Gives each box the others of its group of `group_size` consecutive boxes, so that the
+    /// nearby links alone form a disconnected graph.
+    pub fn set_nearby_groups(&self, group_size: usize) {
+        for (index, mesh) in self.meshes.iter().enumerate() {
+            let start = index / group_size * group_size;
+            let mut peers: Vec<_> = (start..self.meshes.len().min(start + group_size))
+                .filter(|peer| *peer != index)
+                .collect();
+            peers.sort_by_key(|peer| peer.abs_diff(index));
+            mesh.set_nearby_peers(peers.into_iter().map(|peer| self.get_id(peer)).collect());
+        }
+    }
+
+    /// Returns the virtual time until `condition` held on all of `indices`.
+    pub async fn wait_until(
+        &self,
+        indices: impl IntoIterator<Item = usize>,
+        timeout_s: u64,
+        condition: impl Fn(&Mesh) -> bool,
+    ) -> Duration {
+        let start_time = Instant::now();
+        for index in indices {
+            while !condition(&self.meshes[index]) {
+                assert!(
+                    start_time.elapsed().as_secs() < timeout_s,
+                    "condition is false on box {index} after {timeout_s} s"
+                );
+                sleep(Duration::from_millis(50)).await;
+            }
+        }
+        start_time.elapsed()
+    }
+
+    pub async fn publish_template(&self, index: usize, text: &str) -> Result<(), MeshError> {
+        self.operator
+            .publish_template(&self.meshes[index], "house", text)
+            .await
+    }
+
+    pub async fn close_invitation(&self) {
+        let view = self
+            .operator
+            .get_view(&self.meshes[0], &ViewScope::Members)
+            .await
+            .unwrap();
+        let change = self
+            .operator
+            .sign_invitation_closure(&view, self.invitation.id())
+            .unwrap();
+        self.meshes[0].submit_change(&change.encoded).await.unwrap();
+    }
+}
+
+pub fn has_template_text(mesh: &Mesh, expected_text: &str) -> bool {
+    mesh.get_published_templates()
+        .iter()
+        .any(|template| template.text.as_deref() == Some(expected_text))
+}
