@@ -1,6 +1,7 @@
 //! The command line.
 
 mod demo;
+mod fuzz;
 mod run;
 mod up;
 
@@ -43,6 +44,8 @@ enum Command {
     Run(run::RunOptions),
     /// Replay a workload on the same node code in virtual time
     Simulate(run::ReplayOptions),
+    /// Simulate random workloads with random faults, and check every promise
+    Fuzz(fuzz::FuzzOptions),
     #[command(hide = true)]
     Launch(child::LaunchOptions),
     #[command(hide = true)]
@@ -77,6 +80,7 @@ pub fn run_main() -> ExitCode {
         Command::Up(options) => block_on(up::run_mesh(options)),
         Command::Run(options) => run::run_workload(options),
         Command::Simulate(options) => run::simulate_workload(options),
+        Command::Fuzz(options) => fuzz::fuzz_seeds(options),
         Command::Launch(options) => child::launch_command(options),
         Command::Serve(options) => child::serve_node(options),
     };

@@ -158,7 +158,7 @@ fn create_simulation_runtime() -> Result<Runtime> {
         .build()?)
 }
 
-fn create_directory(path: &Path) -> Result<()> {
+pub(super) fn create_directory(path: &Path) -> Result<()> {
     std::fs::create_dir_all(path)
         .with_context(|| format!("cannot create the directory {}", path.display()))
 }

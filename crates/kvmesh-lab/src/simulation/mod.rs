@@ -1,6 +1,6 @@
 //! A cluster of nodes in virtual time.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use kvmesh_platform::Disk;
 use kvmesh_sim::{ExternalDisk, PartPool, SimNetwork};
 use tokio::time::Instant;
 
+use crate::baselines::Baseline;
 use crate::cluster::{
     Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, QUEUE_CAPACITY, TrafficCounters,
 };
@@ -37,7 +38,8 @@ pub struct SimulatedCluster {
     nodes: RefCell<Vec<Option<Node>>>,
     /// By node index: the events that were not taken yet.
     traces: RefCell<Vec<Vec<(Instant, Event)>>>,
-    has_history_ended: Cell<bool>,
+    /// Those that were started during the history. `None` afterwards.
+    waiting_baselines: RefCell<Option<Vec<Baseline>>>,
 }
 
 impl SimulatedCluster {
@@ -56,7 +58,7 @@ impl SimulatedCluster {
             epoch: Instant::now(),
             nodes: RefCell::new(vec![None; node_count]),
             traces: RefCell::new(vec![Vec::new(); node_count]),
-            has_history_ended: Cell::new(false),
+            waiting_baselines: RefCell::new(Some(Vec::new())),
         };
         let invitation = cluster
             .create_operator()
@@ -194,7 +196,7 @@ impl Cluster for SimulatedCluster {
             is_compact: self.is_compact,
             ..StandInConfig::default()
         });
-        let config = NodeConfig {
+        let mut config = NodeConfig {
             key_pair: self.settings.derive_node_key(node),
             policy: self.settings.node_policy,
             cache_budget_bytes: self.settings.scenario.get_cache_budget_bytes(),
@@ -203,6 +205,11 @@ impl Cluster for SimulatedCluster {
             locator: None,
         };
         let join_addresses = vec![self.settings.get_node_address(0)];
+        let baseline = Baseline::new(&self.settings, node);
+        match &mut *self.waiting_baselines.borrow_mut() {
+            Some(baselines) => baselines.push(baseline.clone()),
+            None => baseline.end_history(),
+        }
         let start = async move {
             let credentials = Credentials::load(&*platform.disk)
                 .await?
@@ -213,7 +220,10 @@ impl Cluster for SimulatedCluster {
                 fingerprint: model.info.fingerprint,
             };
             let mesh = Mesh::start(&platform, mesh_config).await?;
-            Ok(Node::start(&platform, config, model, Some(mesh)).await)
+            baseline.configure_node(&mut config, &platform, Some(&mesh));
+            let running_node = Node::start(&platform, config, model, Some(mesh)).await;
+            baseline.start(&running_node, &platform);
+            Ok(running_node)
         };
         let running_node = self
             .run_on_node(node, start)
@@ -257,6 +267,7 @@ impl Cluster for SimulatedCluster {
     }
 
     fn end_history(&self) {
-        self.has_history_ended.set(true);
+        let baselines = self.waiting_baselines.take();
+        baselines.iter().flatten().for_each(Baseline::end_history);
     }
 }
