@@ -240,6 +240,13 @@ impl VerifiedBlock {
         }
     }
 
+    /// Takes `header` if it describes the same state, so that the box that computed it stays named.
+    pub fn adopt_header(&mut self, header: &VerifiedHeader) {
+        if (header.id, &header.slices) == (self.header.id, &self.header.slices) {
+            self.header = header.clone();
+        }
+    }
+
     pub fn id(&self) -> &BlockId {
         &self.header.id
     }

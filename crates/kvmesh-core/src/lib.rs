@@ -1,13 +1,17 @@
 //! The data types and decisions of kvmesh. Nothing here performs I/O or reads a clock.
 
 pub mod block;
+pub mod budget;
 pub mod catalog;
 pub mod codec;
 pub mod digest;
 pub mod filter;
 pub mod identity;
 pub mod key;
+pub mod layout;
 pub mod path;
+pub mod placement;
+pub mod template;
 pub mod trace;
 
 /// An index into a model's vocabulary.

@@ -1,10 +1,23 @@
 //! The running node: request scheduler and background tasks.
 
+mod answer;
+mod background;
+mod cache;
+mod context;
+mod demand;
+mod maintenance;
 mod node;
 mod policy;
+mod prefill;
 mod request;
+mod scheduler;
+mod shared;
+mod state_file;
 mod status;
 pub mod summaries;
+mod templates;
+mod transfer;
+mod trust;
 
 pub use node::{Candidate, HolderLocator, Node, NodeConfig};
 pub use policy::{FetchMode, Policy};
@@ -12,3 +25,4 @@ pub use request::{
     Completion, CompletionEvent, CompletionRequest, FinishReason, SubmitError, TokenSources,
 };
 pub use status::{NodeStatus, TemplateStatus};
+pub use trust::Evidence;

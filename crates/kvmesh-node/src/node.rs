@@ -1,20 +1,35 @@
 //! Starts a node's components and connects them.
-#![allow(unused_variables, clippy::todo)] // INTERFACE STUB
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::identity::{KeyPair, NodeId};
-use kvmesh_core::key::BlockId;
+use kvmesh_core::key::{BLOCK_TOKENS, BlockId, PrivateSalt, Scope};
+use kvmesh_core::layout::KeySpace;
 use kvmesh_core::trace::LookupId;
-use kvmesh_engine::{Model, ModelInfo, PromptError, Tokenizer};
+use kvmesh_engine::{Model, ModelInfo, PromptError, StateReuse, Tokenizer};
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::{NeighborConfig, Neighbors};
+use kvmesh_net::transport::Service;
 use kvmesh_platform::Platform;
-use kvmesh_store::Store;
+use kvmesh_store::{Store, StoreConfig};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::{Completion, CompletionRequest, NodeStatus, Policy, SubmitError};
+use crate::answer::submit_prompt;
+use crate::cache::{Cache, run_saver};
+use crate::context::Context;
+use crate::demand::{Demand, run_rendezvous_server, run_replication, run_text_server};
+use crate::maintenance::{follow_mesh_changes, load_node_state, run_maintenance};
+use crate::scheduler::{WorkQueue, run_scheduler};
+use crate::shared::{Peers, Shared};
+use crate::summaries::Summaries;
+use crate::transfer::{download_whole_blocks, run_upload_server};
+use crate::{Completion, CompletionRequest, NodeStatus, Policy, SubmitError, TemplateStatus};
+
+/// Keeps the rate finite for an engine without compute delay.
+const MAX_PREFILL_TOKENS_PER_S: f64 = 1e6;
 
 #[derive(Clone)]
 pub struct NodeConfig {
@@ -47,7 +62,7 @@ pub trait HolderLocator: Send + Sync {
 }
 
 #[derive(Clone)]
-pub struct Node {}
+pub struct Node(Arc<Shared>);
 
 impl Node {
     /// `mesh` is `None` on a box that is not enrolled: it then has only its local cache.
@@ -57,51 +72,189 @@ impl Node {
         model: Model,
         mesh: Option<Mesh>,
     ) -> Self {
-        todo!()
+        let NodeConfig {
+            key_pair,
+            policy,
+            cache_budget_bytes,
+            queue_capacity,
+            neighbors,
+            locator,
+        } = config;
+        let Model {
+            info,
+            tokenizer,
+            engine,
+        } = model;
+        let store_config = StoreConfig {
+            fingerprint: info.fingerprint,
+            budget_bytes: cache_budget_bytes,
+            padding_bytes_per_token: info.padding_bytes_per_token,
+        };
+        let store = Store::open(platform, store_config).await;
+        let peers = match mesh.clone().filter(|_| policy.uses_peers) {
+            Some(mesh) => {
+                let neighbors = Neighbors::start(platform, &mesh, neighbors).await;
+                let summaries = Summaries::start(platform, &mesh, &neighbors, &store, true);
+                Some(Peers {
+                    mesh,
+                    neighbors,
+                    summaries,
+                })
+            }
+            None => None,
+        };
+        let (previous_uptime_s, cache_history, rendezvous_table) = load_node_state(platform).await;
+        let (cache, offers) = Cache::new(cache_budget_bytes, cache_history);
+        let prefill_tokens_per_s = info.prefill_tokens_per_s.min(MAX_PREFILL_TOKENS_PER_S);
+        let shared = Arc::new(Shared {
+            platform: platform.clone(),
+            policy,
+            key_space: create_key_space(&info, &key_pair, policy),
+            key_pair,
+            model_info: info,
+            tokenizer,
+            store,
+            cache,
+            work: WorkQueue::new(queue_capacity),
+            mesh,
+            peers,
+            locator,
+            templates: Mutex::default(),
+            trust: Mutex::default(),
+            demand: Demand::new(rendezvous_table),
+            status: Mutex::new(NodeStatus {
+                prefill_tokens_per_s,
+                cache_budget_bytes,
+                ..NodeStatus::default()
+            }),
+            rng: Mutex::new(platform.fork_rng()),
+            state_writer: tokio::sync::Mutex::default(),
+            started_at: Instant::now(),
+            previous_uptime_s,
+        });
+        if let Some(mesh) = &shared.mesh {
+            platform.spawn(follow_mesh_changes(shared.clone(), mesh.subscribe()));
+        }
+        shared.load_records();
+        if let Some(peers) = &shared.peers {
+            let transport = peers.mesh.transport();
+            platform.spawn(run_upload_server(
+                shared.clone(),
+                transport.accept_streams(Service::Blocks),
+            ));
+            platform.spawn(run_rendezvous_server(
+                shared.clone(),
+                transport.receive_datagrams(Service::Rendezvous),
+            ));
+            platform.spawn(run_text_server(
+                shared.clone(),
+                transport.receive_datagrams(Service::Texts),
+            ));
+            platform.spawn(run_replication(shared.clone()));
+        }
+        platform.spawn(run_saver(shared.clone(), offers));
+        platform.spawn(run_scheduler(shared.clone(), Context::new(engine)));
+        platform.spawn(run_maintenance(shared.clone()));
+        Self(shared)
+    }
+
+    pub(crate) fn from_shared(shared: &Arc<Shared>) -> Self {
+        Self(shared.clone())
     }
 
     /// Tokenizes and queues a request.
     pub fn submit(&self, request: CompletionRequest) -> Result<Completion, SubmitError> {
-        todo!()
+        submit_prompt(&self.0, request)
     }
 
     /// Replaces the texts that the resident registered as shareable on this box.
     pub fn set_resident_templates(&self, texts: &[String]) -> Result<(), PromptError> {
-        todo!()
+        texts
+            .iter()
+            .try_for_each(|text| self.0.tokenizer.encode_template(text).map(drop))?;
+        self.0.templates.lock().resident_texts = texts.to_vec();
+        Ok(())
     }
 
     /// Fetches whole blocks from `holder`, as far as it serves them, for the lab's baselines.
     pub async fn fetch_blocks(&self, holder: NodeId, blocks: &[BlockId]) -> Vec<VerifiedBlock> {
-        todo!()
+        download_whole_blocks(&self.0, holder, blocks).await
     }
 
     pub fn model_info(&self) -> &ModelInfo {
-        todo!()
+        &self.0.model_info
     }
 
     pub fn tokenizer(&self) -> &Arc<dyn Tokenizer> {
-        todo!()
+        &self.0.tokenizer
     }
 
     pub fn store(&self) -> &Store {
-        todo!()
+        &self.0.store
     }
 
     pub fn mesh(&self) -> Option<&Mesh> {
-        todo!()
+        self.0.mesh.as_ref()
     }
 
     /// `None` without a mesh or without [`Policy::uses_peers`].
     pub fn neighbors(&self) -> Option<&Neighbors> {
-        todo!()
+        self.0.peers.as_ref().map(|peers| &peers.neighbors)
     }
 
     pub fn get_status(&self) -> NodeStatus {
-        todo!()
+        let shared = &self.0;
+        let mut status = shared.status.lock().clone();
+        status.queued_prompt_count = shared.work.count_prompts();
+        for block in shared.store.list_blocks() {
+            let (block_count, bytes) = match block.id.scope {
+                Scope::Shared => (&mut status.shared_block_count, &mut status.shared_bytes),
+                Scope::Private => (&mut status.private_block_count, &mut status.private_bytes),
+            };
+            *block_count += 1;
+            *bytes += block.size_bytes;
+        }
+        for published in shared.get_published_texts().iter() {
+            let saved_blocks = published
+                .blocks
+                .iter()
+                .filter(|id| shared.store.get(&id.key).is_some());
+            status.published_templates.push(TemplateStatus {
+                name: published.name.clone(),
+                version: published.version,
+                is_staged: published.is_staged,
+                token_count: published.layout.tokens().len(),
+                saved_token_count: saved_blocks.map(|id| usize::from(id.token_count)).sum(),
+            });
+        }
+        status
     }
 
     /// Writes all state that is otherwise saved lazily, before an orderly stop.
     pub async fn flush(&self) {
-        todo!()
+        self.0.save_node_state().await;
+        if let Some(neighbors) = self.neighbors() {
+            neighbors.flush().await;
+        }
+        if let Some(mesh) = self.mesh() {
+            mesh.flush().await;
+        }
+    }
+}
+
+fn create_key_space(info: &ModelInfo, key_pair: &KeyPair, policy: Policy) -> KeySpace {
+    let engine_alignment = match info.state_reuse {
+        StateReuse::AnyPosition => 1,
+        StateReuse::Aligned { tokens, .. } => tokens,
+        StateReuse::Unsupported { .. } => usize::MAX,
+    };
+    KeySpace {
+        fingerprint: info.fingerprint,
+        salt: PrivateSalt(key_pair.derive_secret("kvmesh private block salt 1")),
+        alignment_tokens: engine_alignment.max(if policy.uses_partial_blocks {
+            1
+        } else {
+            BLOCK_TOKENS
+        }),
     }
 }

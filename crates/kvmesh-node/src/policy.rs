@@ -50,7 +50,16 @@ impl Policy {
         uses_partial_blocks: false,
         ..Self::LOCAL_ONLY
     };
-    pub const DEFAULT: Self = Self::TEXTBOOK;
+    pub const DEFAULT: Self = Self {
+        uses_peers: true,
+        fetch_mode: FetchMode::Overlapped,
+        uses_partial_blocks: true,
+        uses_rendezvous: true,
+        evicts_by_value: true,
+        precomputes_published: true,
+        replicates: true,
+        audits: true,
+    };
     pub const NO_REPLICATION: Self = Self {
         precomputes_published: false,
         replicates: false,

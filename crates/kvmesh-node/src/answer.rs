@@ -1,0 +1,276 @@
+//! One prompt, from its request to its last token.
+
+use std::sync::Arc;
+
+use kvmesh_core::block::VerifiedHeader;
+use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
+use kvmesh_core::template::TemplateId;
+use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_engine::{EngineError, Prompt, Role, Sampling};
+use rand::RngExt;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::background::{BackgroundJob, Purpose};
+use crate::cache::Offer;
+use crate::context::Context;
+use crate::prefill::{Prefill, PromptGoal};
+use crate::shared::Shared;
+use crate::transfer::Fetch;
+use crate::{
+    Completion, CompletionEvent, CompletionRequest, FinishReason, SubmitError, TokenSources,
+};
+
+const RECENT_TTFT_COUNT: usize = 32;
+
+pub struct PromptJob {
+    layout: Layout,
+    template_id: Option<TemplateId>,
+    lookup_id: LookupId,
+    sampling: Sampling,
+    max_tokens: usize,
+    submitted_at: Instant,
+    events: mpsc::UnboundedSender<CompletionEvent>,
+    pub cancellation: CancellationToken,
+}
+
+pub fn submit_prompt(
+    shared: &Shared,
+    request: CompletionRequest,
+) -> Result<Completion, SubmitError> {
+    let submitted_at = Instant::now();
+    let marked_text = find_marked_text(shared, &request)?;
+    let encoded = shared.tokenizer.encode_prompt(&request.prompt)?;
+    let (prompt_tokens, context_tokens) = (encoded.tokens.len(), shared.model_info.context_tokens);
+    if prompt_tokens >= context_tokens {
+        return Err(SubmitError::ContextExceeded {
+            prompt_tokens,
+            context_tokens,
+        });
+    }
+    let marked_tokens = if marked_text.is_empty() {
+        Vec::new()
+    } else {
+        shared.tokenizer.encode_template(marked_text)?
+    };
+    // If the system message is not first, a matching part would reveal how the prompt begins.
+    let is_prefix = count_common_tokens(&marked_tokens, &encoded.tokens) == marked_tokens.len();
+    let boundaries = Boundaries {
+        published: shared.count_published_tokens(&encoded.tokens),
+        marked: if is_prefix {
+            shared.key_space.align_down(marked_tokens.len())
+        } else {
+            0
+        },
+        preamble: encoded.preamble_token_count,
+    };
+    let uses_rendezvous =
+        boundaries.is_marked() && shared.policy.uses_rendezvous && shared.peers.is_some();
+    let (events, receiver) = mpsc::unbounded_channel();
+    let cancellation = CancellationToken::new();
+    let lookup_id = shared.rng.lock().random();
+    shared.work.push_prompt(PromptJob {
+        layout: Layout::new(&shared.key_space, encoded.tokens, boundaries),
+        template_id: uses_rendezvous
+            .then(|| shared.remember_text(shared.split_marked_text(marked_text))),
+        lookup_id,
+        sampling: request.sampling,
+        max_tokens: request
+            .max_tokens
+            .unwrap_or(usize::MAX)
+            .min(context_tokens - prompt_tokens),
+        submitted_at,
+        events,
+        cancellation: cancellation.clone(),
+    })?;
+    Ok(Completion {
+        events: receiver,
+        _cancel_on_drop: cancellation.drop_guard(),
+    })
+}
+
+/// The start of the first system message that the request or the resident marked as shareable.
+fn find_marked_text<'a>(
+    shared: &Shared,
+    request: &'a CompletionRequest,
+) -> Result<&'a str, SubmitError> {
+    let system_message = match &request.prompt {
+        Prompt::Chat { messages, .. } => {
+            messages.iter().find(|message| message.role == Role::System)
+        }
+        Prompt::Raw(_) => None,
+    };
+    let message = system_message.map_or("", |message| &message.content);
+    let prefix_bytes = request.shared_prefix_bytes;
+    if !message.is_char_boundary(prefix_bytes) {
+        return Err(SubmitError::InvalidSharedPrefix {
+            prefix_bytes,
+            message_bytes: message.len(),
+        });
+    }
+    Ok(&message[..prefix_bytes.max(shared.count_registered_bytes(message))])
+}
+
+/// Returns `false` after an engine error.
+pub async fn answer_prompt(shared: &Arc<Shared>, context: &mut Context, job: PromptJob) -> bool {
+    let result = generate_answer(shared, context, &job).await;
+    shared.record_event(Event::PromptFinished {
+        lookup_id: job.lookup_id,
+    });
+    let Err(error) = result else { return true };
+    job.send_event(CompletionEvent::Failed(error));
+    false
+}
+
+async fn generate_answer(
+    shared: &Arc<Shared>,
+    context: &mut Context,
+    job: &PromptJob,
+) -> Result<(), EngineError> {
+    let PromptJob {
+        layout,
+        lookup_id,
+        template_id,
+        cancellation,
+        ..
+    } = job;
+    if cancellation.is_cancelled() {
+        return Ok(());
+    }
+    // Refuses an invalid schema before the prefill.
+    context.set_sampling(&job.sampling).await?;
+    let started_at = Instant::now();
+    let goal = Some(PromptGoal {
+        lookup_id: *lookup_id,
+        sampling: &job.sampling,
+    });
+    let mut prefill = Prefill {
+        shared,
+        context,
+        layout,
+        goal,
+        interrupt: cancellation,
+        sources: TokenSources::default(),
+    };
+    let fetched_headers = prefill
+        .run_with_fetch(Fetch {
+            shared,
+            layout,
+            lookup_id: *lookup_id,
+            template_id: *template_id,
+        })
+        .await?;
+    let sources = prefill.sources;
+    shared.cache.history.lock().usage.start_prompt();
+    if cancellation.is_cancelled() {
+        // A client that timed out and retries continues from here.
+        return cache_prompt(shared, context, job, &fetched_headers).await;
+    }
+    job.record_prefill(shared, sources, started_at);
+    job.send_event(CompletionEvent::Prefilled(sources));
+
+    let mut finish_reason = FinishReason::Length;
+    for token_index in 0..job.max_tokens {
+        let Some(generated) = context.generate_token(shared).await? else {
+            finish_reason = FinishReason::Stop;
+            break;
+        };
+        job.send_event(CompletionEvent::Token(generated.text));
+        if token_index == 0 {
+            // Lets the first token leave before the export.
+            tokio::task::yield_now().await;
+            cache_prompt(shared, context, job, &fetched_headers).await?;
+        }
+        if cancellation.is_cancelled() {
+            break;
+        }
+    }
+    job.send_event(CompletionEvent::Finished(finish_reason));
+    let conversation = Layout::new(
+        &shared.key_space,
+        context.tokens().to_vec(),
+        layout.boundaries(),
+    );
+    shared
+        .cache
+        .history
+        .lock()
+        .usage
+        .record_blocks(&conversation);
+    let blocks = context.cache_blocks(shared, &conversation, &[]).await?;
+    shared.cache.offer_blocks(Offer {
+        blocks,
+        is_background: false,
+        template_use: None,
+    });
+    Ok(())
+}
+
+/// Caches the prompt's template and preamble, and has fetched state audited before it is saved.
+async fn cache_prompt(
+    shared: &Arc<Shared>,
+    context: &mut Context,
+    job: &PromptJob,
+    fetched_headers: &[VerifiedHeader],
+) -> Result<(), EngineError> {
+    let boundaries = job.layout.boundaries();
+    let (tokens, shared_count) = (job.layout.tokens(), boundaries.count_shared_tokens());
+    let has_preamble =
+        boundaries.preamble >= shared_count + kvmesh_core::layout::MIN_PRIVATE_PREAMBLE_TOKENS;
+    let end = if has_preamble {
+        boundaries.preamble.min(tokens.len())
+    } else {
+        shared_count
+    };
+    let layout = Layout::new(&shared.key_space, tokens[..end].to_vec(), boundaries);
+    shared.cache.history.lock().usage.record_blocks(&layout);
+    let blocks = context
+        .cache_blocks(shared, &layout, fetched_headers)
+        .await?;
+    let mut template_use = job
+        .template_id
+        .map(|template_id| (template_id, job.lookup_id));
+    if !context.unaudited_headers().is_empty() {
+        let purpose = Purpose::Audit {
+            headers: context.unaudited_headers().to_vec(),
+            template_use: template_use.take(),
+        };
+        shared.work.push_background_job(BackgroundJob {
+            layout: shared.lay_out_marked(tokens[..shared_count].to_vec()),
+            purpose,
+        });
+    }
+    shared.cache.offer_blocks(Offer {
+        blocks,
+        is_background: false,
+        template_use,
+    });
+    Ok(())
+}
+
+impl PromptJob {
+    fn send_event(&self, event: CompletionEvent) {
+        // A client that left has cancelled the job.
+        let _ = self.events.send(event);
+    }
+
+    fn record_prefill(&self, shared: &Shared, sources: TokenSources, started_at: Instant) {
+        let mut status = shared.status.lock();
+        status.prompt_count += 1;
+        status.token_sources.local_tokens += sources.local_tokens;
+        status.token_sources.fetched_tokens += sources.fetched_tokens;
+        status.token_sources.computed_tokens += sources.computed_tokens;
+        if sources.count_cached_tokens() > 0 {
+            let uncached_time_s =
+                sources.count_prompt_tokens() as f64 / status.prefill_tokens_per_s;
+            status.saved_time_s += (uncached_time_s - started_at.elapsed().as_secs_f64()).max(0.0);
+        }
+        if status.recent_ttfts_s.len() == RECENT_TTFT_COUNT {
+            status.recent_ttfts_s.remove(0);
+        }
+        status
+            .recent_ttfts_s
+            .push(self.submitted_at.elapsed().as_secs_f32());
+    }
+}

@@ -1,0 +1,78 @@
+//! Blocks that are not on flash: conversation tails, speculative copies and unaudited state.
+
+use std::collections::VecDeque;
+
+use kvmesh_core::block::{VerifiedBlock, VerifiedHeader};
+use kvmesh_core::key::{BlockId, BlockKey};
+
+/// 12 MB of stand-in state: a trending template and a fetched one, with their conversations.
+const CAPACITY_TOKENS: usize = 3072;
+
+#[derive(Clone)]
+pub struct CachedBlock {
+    pub block: VerifiedBlock,
+    /// The fetched blocks that this state is built on, and that this box has not yet recomputed.
+    pub unaudited_headers: Vec<VerifiedHeader>,
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub struct MemoryTier(VecDeque<CachedBlock>);
+
+impl MemoryTier {
+    pub fn get(&self, key: &BlockKey, allows_unaudited: bool) -> Option<CachedBlock> {
+        let entry = self.0.iter().find(|entry| entry.block.id().key == *key)?;
+        (allows_unaudited || entry.unaudited_headers.is_empty()).then(|| entry.clone())
+    }
+
+    pub fn list_children(&self, parent: &BlockKey) -> Vec<BlockId> {
+        self.0
+            .iter()
+            .map(|entry| *entry.block.id())
+            .filter(|id| id.parent == *parent)
+            .collect()
+    }
+
+    pub fn insert(&mut self, entry: CachedBlock) {
+        self.remove(&entry.block.id().key);
+        self.0.push_back(entry);
+        while self
+            .0
+            .iter()
+            .map(|entry| usize::from(entry.block.id().token_count))
+            .sum::<usize>()
+            > CAPACITY_TOKENS
+        {
+            self.0.pop_front();
+        }
+    }
+
+    pub fn remove(&mut self, key: &BlockKey) {
+        self.0.retain(|entry| entry.block.id().key != *key);
+    }
+
+    /// Applies the audit of `header`. If it failed, discards all state built on it.
+    /// Returns the blocks that thereby became audited.
+    pub fn settle_audit(
+        &mut self,
+        header: &VerifiedHeader,
+        has_passed: bool,
+    ) -> Vec<VerifiedBlock> {
+        let mut audited_blocks = Vec::new();
+        self.0.retain_mut(|entry| {
+            let Some(index) = entry
+                .unaudited_headers
+                .iter()
+                .position(|other| **other == **header)
+            else {
+                return true;
+            };
+            entry.unaudited_headers.swap_remove(index);
+            if has_passed && entry.unaudited_headers.is_empty() {
+                audited_blocks.push(entry.block.clone());
+            }
+            has_passed
+        });
+        audited_blocks
+    }
+}

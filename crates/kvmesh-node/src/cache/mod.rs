@@ -1,0 +1,171 @@
+//! The local cache: a small memory tier in front of the store, and the task that decides which
+//! blocks reach flash.
+//!
+//! Flash holds only state that this box computed, or whose digest a trusted box signed. State that
+//! awaits an audit stays in memory, so it is never advertised or served.
+
+mod eviction;
+mod memory;
+mod usage;
+pub mod valuation;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kvmesh_core::block::VerifiedBlock;
+use kvmesh_core::budget::{Budget, BudgetLimit};
+use kvmesh_core::key::{BLOCK_TOKENS, BlockId};
+use kvmesh_core::layout::Layout;
+use kvmesh_core::template::TemplateId;
+use kvmesh_core::trace::LookupId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+pub use memory::CachedBlock;
+pub use usage::UsageTable;
+
+use crate::shared::Shared;
+use memory::MemoryTier;
+
+/// Offers that may wait for slow flash. Further ones are dropped, because each pins its blocks.
+const OFFER_QUEUE_CAPACITY: usize = 4;
+/// Background work writes at most 1 GB a day.
+pub const BACKGROUND_WRITE_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 300e6,
+    refill_per_s: 700e6 / 86_400.0,
+};
+
+/// The part of the cache that survives a restart.
+#[derive(Default, Serialize, Deserialize)]
+pub struct CacheHistory {
+    pub usage: UsageTable,
+    pub background_compute: Budget,
+    pub background_writes: Budget,
+}
+
+/// Blocks that the cache may save if they are worth their flash.
+pub struct Offer {
+    pub blocks: Vec<VerifiedBlock>,
+    pub is_background: bool,
+    /// A use to report to the rendezvous box once the blocks are saved.
+    pub template_use: Option<(TemplateId, LookupId)>,
+}
+
+pub struct Cache {
+    pub budget_bytes: u64,
+    pub memory: Mutex<MemoryTier>,
+    pub history: Mutex<CacheHistory>,
+    /// The value per token of the block that would be evicted next, and when that was computed.
+    eviction_price: Mutex<Option<(f64, f64)>>,
+    offers: mpsc::Sender<Offer>,
+}
+
+impl Cache {
+    pub fn new(budget_bytes: u64, history: CacheHistory) -> (Self, mpsc::Receiver<Offer>) {
+        let (offers, receiver) = mpsc::channel(OFFER_QUEUE_CAPACITY);
+        let history = Mutex::new(history);
+        (
+            Self {
+                budget_bytes,
+                memory: Mutex::default(),
+                history,
+                eviction_price: Mutex::default(),
+                offers,
+            },
+            receiver,
+        )
+    }
+
+    pub fn offer_blocks(&self, offer: Offer) {
+        if self.offers.try_send(offer).is_err() {
+            tracing::debug!("flash is too slow; blocks stay unsaved");
+        }
+    }
+}
+
+impl Shared {
+    /// The longest cached block of `layout` that contains `position`.
+    pub fn find_cached_block(
+        &self,
+        layout: &Layout,
+        position: usize,
+        allows_unaudited: bool,
+    ) -> Option<BlockId> {
+        let start = position - position % BLOCK_TOKENS;
+        let get_if_cached = |end: usize| {
+            let id = (position < end && end <= layout.tokens().len())
+                .then(|| layout.derive_block(end))?;
+            self.is_cached(&id, allows_unaudited).then_some(id)
+        };
+        get_if_cached(start + BLOCK_TOKENS).or_else(|| {
+            let parent = layout.get_parent(position);
+            let mut siblings = self.store.list_children(&parent);
+            siblings.extend(self.cache.memory.lock().list_children(&parent));
+            let ends: BTreeSet<usize> = siblings.iter().map(|id| id.token_range().end).collect();
+            ends.into_iter().rev().find_map(get_if_cached)
+        })
+    }
+
+    pub fn is_cached(&self, id: &BlockId, allows_unaudited: bool) -> bool {
+        self.store.get(&id.key).is_some()
+            || self
+                .cache
+                .memory
+                .lock()
+                .get(&id.key, allows_unaudited)
+                .is_some()
+    }
+
+    pub async fn read_cached_block(
+        &self,
+        id: &BlockId,
+        allows_unaudited: bool,
+    ) -> Option<CachedBlock> {
+        match self.store.read(&id.key).await {
+            Some(block) => Some(CachedBlock {
+                block,
+                unaudited_headers: Vec::new(),
+            }),
+            None => self.cache.memory.lock().get(&id.key, allows_unaudited),
+        }
+    }
+}
+
+/// Saves offered blocks, off the path of any prompt.
+pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
+    while let Some(mut offer) = offers.recv().await {
+        offer
+            .blocks
+            .retain(|block| shared.store.get(&block.id().key).is_none());
+        let plan = eviction::plan_admission(&shared, &offer.blocks);
+        for key in &plan.evicted_keys {
+            shared.store.remove(key).await;
+        }
+        for block in offer
+            .blocks
+            .iter()
+            .filter(|block| plan.admitted_keys.contains(&block.id().key))
+        {
+            if let Err(error) = shared.store.save(block).await {
+                tracing::warn!("cannot save block {:?}: {error}", block.id().key);
+                shared.status.lock().failed_save_count += 1;
+                continue;
+            }
+            shared.cache.memory.lock().remove(&block.id().key);
+            let size_bytes = shared.store.compute_size_bytes(block);
+            shared.status.lock().flash_written_bytes += size_bytes;
+            if offer.is_background {
+                let writes = &mut shared.cache.history.lock().background_writes;
+                writes.spend(
+                    BACKGROUND_WRITE_LIMIT,
+                    size_bytes as f64,
+                    shared.get_uptime_s(),
+                );
+            }
+        }
+        if let Some((template_id, lookup_id)) = offer.template_use {
+            shared.report_use(template_id, lookup_id);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! How this box's own prompts used each block.
+
+use std::collections::BTreeMap;
+
+use kvmesh_core::key::{KeyHash, Scope};
+use kvmesh_core::layout::Layout;
+use serde::{Deserialize, Serialize};
+
+/// Use counts halve after this many of the box's prompts: about a day of a typical flat.
+const HALF_LIFE_PROMPTS: f32 = 64.0;
+/// Entries kept beyond those of stored blocks, so that an evicted block's next use is a repeat.
+const SPARE_ENTRY_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlockRole {
+    Template,
+    /// Private text that the client probably sends again.
+    Preamble,
+    /// Useful only to the next turn.
+    Conversation,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub role: BlockRole,
+    /// The length of the template, preamble or conversation part that the block belongs to.
+    pub part_token_count: u32,
+    pub is_reused: bool,
+    pub last_prompt_number: u64,
+    use_count: f32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct UsageTable {
+    prompt_count: u64,
+    entries: BTreeMap<KeyHash, Usage>,
+}
+
+impl UsageTable {
+    pub fn get(&self, key_hash: &KeyHash) -> Option<Usage> {
+        self.entries.get(key_hash).copied()
+    }
+
+    pub fn get_prompt_count(&self) -> u64 {
+        self.prompt_count
+    }
+
+    /// The estimated share of this box's next prompts that use the block. A first use counts half,
+    /// because most text is never seen again.
+    pub fn estimate_share(&self, usage: &Usage) -> f64 {
+        let count = self.decay_count(usage) * if usage.is_reused { 1.0 } else { 0.5 };
+        let window = (self.prompt_count as f32).min(HALF_LIFE_PROMPTS / std::f32::consts::LN_2);
+        f64::from(count / (window + 2.0))
+    }
+
+    pub fn start_prompt(&mut self) {
+        self.prompt_count += 1;
+    }
+
+    /// Counts one use of each block of `layout` by the current prompt.
+    pub fn record_blocks(&mut self, layout: &Layout) {
+        let boundaries = layout.boundaries();
+        let shared = boundaries.count_shared_tokens();
+        for id in layout.list_blocks() {
+            let (key_hash, end) = (id.key.to_key_hash(), id.token_range().end);
+            let (role, part_token_count) = match id.scope {
+                Scope::Shared if end <= boundaries.published => {
+                    (BlockRole::Template, boundaries.published)
+                }
+                Scope::Shared => (BlockRole::Template, shared - boundaries.published),
+                Scope::Private if end <= boundaries.preamble => {
+                    (BlockRole::Preamble, boundaries.preamble - shared)
+                }
+                Scope::Private => (
+                    BlockRole::Conversation,
+                    layout.tokens().len() - shared.max(boundaries.preamble),
+                ),
+            };
+            let previous = self.get(&key_hash);
+            if previous.is_none_or(|usage| usage.last_prompt_number < self.prompt_count) {
+                let usage = Usage {
+                    role,
+                    part_token_count: part_token_count as u32,
+                    is_reused: previous.is_some(),
+                    last_prompt_number: self.prompt_count,
+                    use_count: previous.map_or(0.0, |usage| self.decay_count(&usage)) + 1.0,
+                };
+                self.entries.insert(key_hash, usage);
+            }
+        }
+    }
+
+    /// Forgets the oldest entries of blocks that are not stored.
+    pub fn prune_entries(&mut self, stored_count: usize, is_stored: impl Fn(&KeyHash) -> bool) {
+        if self.entries.len() > stored_count + 2 * SPARE_ENTRY_COUNT {
+            let mut spare: Vec<_> = (self
+                .entries
+                .iter()
+                .filter(|(key_hash, _)| !is_stored(key_hash)))
+            .map(|(key_hash, usage)| (usage.last_prompt_number, *key_hash))
+            .collect();
+            spare.sort_unstable();
+            for (_, key_hash) in spare.iter().rev().skip(SPARE_ENTRY_COUNT) {
+                self.entries.remove(key_hash);
+            }
+        }
+    }
+
+    fn decay_count(&self, usage: &Usage) -> f32 {
+        usage.use_count
+            * 0.5f32.powf((self.prompt_count - usage.last_prompt_number) as f32 / HALF_LIFE_PROMPTS)
+    }
+}

@@ -1,0 +1,208 @@
+//! The engine's sequence, with the tokens that it holds and where their state came from.
+
+use std::time::Duration;
+
+use kvmesh_core::Token;
+use kvmesh_core::block::{
+    VerifiedBlock, VerifiedHeader, VerifiedSlice, count_slices, get_slice_range,
+};
+use kvmesh_core::key::BlockId;
+use kvmesh_core::layout::{Layout, count_common_tokens};
+use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, StateReuse};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::cache::CachedBlock;
+use crate::shared::Shared;
+
+/// The measured prefill rate averages over about this many tokens.
+const RATE_WINDOW_TOKENS: f64 = 1024.0;
+/// Keeps the rate finite for an engine without compute delay.
+const MIN_TIME_PER_TOKEN: Duration = Duration::from_micros(1);
+
+pub struct Context {
+    engine: Box<dyn Engine>,
+    /// The tokens whose state equals that of a prefill. The engine may hold more.
+    tokens: Vec<Token>,
+    /// The fetched blocks that the state from `unaudited_start` on is built on.
+    unaudited_headers: Vec<VerifiedHeader>,
+    unaudited_start: usize,
+    /// Sampled, but not yet appended by the engine.
+    pending_token: Option<Token>,
+}
+
+impl Context {
+    pub fn new(engine: Box<dyn Engine>) -> Self {
+        Self {
+            engine,
+            tokens: Vec::new(),
+            unaudited_headers: Vec::new(),
+            unaudited_start: usize::MAX,
+            pending_token: None,
+        }
+    }
+
+    pub fn tokens(&self) -> &[Token] {
+        &self.tokens
+    }
+
+    pub fn unaudited_headers(&self) -> &[VerifiedHeader] {
+        &self.unaudited_headers
+    }
+
+    /// Keeps the audited state that is a prefix of `tokens`, and discards the rest.
+    pub async fn keep_prefix(
+        &mut self,
+        shared: &Shared,
+        tokens: &[Token],
+    ) -> Result<(), EngineError> {
+        let token_count = count_common_tokens(&self.tokens, tokens).min(self.unaudited_start);
+        self.unaudited_headers.clear();
+        self.unaudited_start = usize::MAX;
+        self.truncate(shared.key_space.align_down(token_count))
+            .await
+    }
+
+    pub async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
+        self.tokens.truncate(token_count);
+        self.pending_token = None;
+        self.engine.truncate(token_count).await
+    }
+
+    /// Imports contiguous `slices` of `tokens`. The first may start before the current position.
+    pub async fn import(
+        &mut self,
+        tokens: &[Token],
+        slices: &[VerifiedSlice],
+        unaudited_headers: &[VerifiedHeader],
+    ) -> Result<(), EngineError> {
+        let (Some(first), Some(last)) = (slices.first(), slices.last()) else {
+            return Ok(());
+        };
+        let range = first.token_range().start..last.token_range().end;
+        assert!(
+            range.start <= self.tokens.len(),
+            "import at {} leaves a gap",
+            range.start
+        );
+        for header in unaudited_headers {
+            self.unaudited_start = self.unaudited_start.min(range.start);
+            if !self
+                .unaudited_headers
+                .iter()
+                .any(|other| **other == **header)
+            {
+                self.unaudited_headers.push(header.clone());
+            }
+        }
+        self.truncate(range.start).await?;
+        self.engine.import(&tokens[range.clone()], slices).await?;
+        self.tokens.extend(&tokens[range]);
+        Ok(())
+    }
+
+    /// Computes `tokens` from the current position on, until `interrupt` is cancelled.
+    pub async fn prefill(
+        &mut self,
+        shared: &Shared,
+        tokens: &[Token],
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError> {
+        let (start, started_at) = (self.tokens.len(), Instant::now());
+        self.engine.prefill(&tokens[start..], interrupt).await?;
+        self.tokens
+            .extend(&tokens[start..self.engine.token_count()]);
+        let token_count = self.tokens.len() - start;
+        if token_count >= shared.model_info.prefill_step_tokens {
+            let token_time_s = (started_at.elapsed() / token_count as u32)
+                .max(MIN_TIME_PER_TOKEN)
+                .as_secs_f64();
+            let weight = (token_count as f64 / RATE_WINDOW_TOKENS).min(0.5);
+            let rate = &mut shared.status.lock().prefill_tokens_per_s;
+            *rate = ((1.0 - weight) / *rate + weight * token_time_s).recip();
+        }
+        Ok(())
+    }
+
+    pub async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
+        self.engine.set_sampling(sampling).await
+    }
+
+    pub async fn generate_token(
+        &mut self,
+        shared: &Shared,
+    ) -> Result<Option<GeneratedToken>, EngineError> {
+        let generated = self.engine.generate_token().await?;
+        let appended_token = std::mem::replace(
+            &mut self.pending_token,
+            generated.as_ref().map(|generated| generated.token),
+        );
+        if shared.model_info.state_reuse == StateReuse::AnyPosition {
+            self.tokens.extend(appended_token);
+        }
+        Ok(generated)
+    }
+
+    pub async fn export_block(
+        &mut self,
+        shared: &Shared,
+        id: BlockId,
+    ) -> Result<VerifiedBlock, EngineError> {
+        let ranges = (0..count_slices(&id))
+            .map(|index| get_slice_range(&id, index))
+            .collect();
+        Ok(VerifiedBlock::sign(
+            shared.key_space.fingerprint,
+            id,
+            self.engine.export(ranges).await?,
+            &shared.key_pair,
+        ))
+    }
+
+    /// Puts the blocks of `layout` that the engine holds and the store lacks into the memory tier.
+    /// Returns those that may be saved. `fetched_headers` name the producers of fetched blocks.
+    pub async fn cache_blocks(
+        &mut self,
+        shared: &Shared,
+        layout: &Layout,
+        fetched_headers: &[VerifiedHeader],
+    ) -> Result<Vec<VerifiedBlock>, EngineError> {
+        let mut audited_blocks = Vec::new();
+        // The front is inserted last, so that it stays longest in the memory tier.
+        for id in layout.list_blocks().into_iter().rev() {
+            let end = id.token_range().end;
+            if end > self.tokens.len() || shared.store.get(&id.key).is_some() {
+                continue;
+            }
+            let unaudited_headers = if end > self.unaudited_start {
+                self.unaudited_headers.clone()
+            } else {
+                Vec::new()
+            };
+            let existing_entry = shared
+                .cache
+                .memory
+                .lock()
+                .get(&id.key, !unaudited_headers.is_empty());
+            let entry = match existing_entry {
+                Some(entry) => entry,
+                None => {
+                    let mut block = self.export_block(shared, id).await?;
+                    fetched_headers
+                        .iter()
+                        .for_each(|header| block.adopt_header(header));
+                    CachedBlock {
+                        block,
+                        unaudited_headers,
+                    }
+                }
+            };
+            if entry.unaudited_headers.is_empty() {
+                audited_blocks.push(entry.block.clone());
+            }
+            shared.cache.memory.lock().insert(entry);
+        }
+        audited_blocks.reverse();
+        Ok(audited_blocks)
+    }
+}

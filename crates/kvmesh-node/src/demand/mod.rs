@@ -1,0 +1,36 @@
+//! Marked templates across the mesh: who holds them, how popular they are, and where copies go.
+
+mod advertisements;
+mod rendezvous;
+mod rendezvous_table;
+mod replication;
+mod texts;
+
+use parking_lot::Mutex;
+
+pub use rendezvous::run_rendezvous_server;
+pub use rendezvous_table::RendezvousTable;
+pub use replication::run_replication;
+pub use texts::run_text_server;
+
+use advertisements::Advertisements;
+use replication::ReviewSchedule;
+use texts::RecentTexts;
+
+pub struct Demand {
+    pub advertisements: Mutex<Advertisements>,
+    pub rendezvous_table: Mutex<RendezvousTable>,
+    recent_texts: Mutex<RecentTexts>,
+    reviews: ReviewSchedule,
+}
+
+impl Demand {
+    pub fn new(rendezvous_table: RendezvousTable) -> Self {
+        Self {
+            advertisements: Mutex::default(),
+            rendezvous_table: Mutex::new(rendezvous_table),
+            recent_texts: Mutex::default(),
+            reviews: ReviewSchedule::default(),
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! The rendezvous protocol. A template's rendezvous box names distant holders, counts demand, and
+//! advertises the template once two boxes have used it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::BlockKey;
+use kvmesh_core::path::Position;
+use kvmesh_core::template::{Advertisement, TemplateId, TemplateText, compute_rank};
+use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_net::mesh::{MemberTopic, Urgency};
+use kvmesh_net::transport::{Datagram, Service};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use super::rendezvous_table::Hint;
+use crate::shared::Shared;
+
+/// The second box has the same table, and takes over when the first does not answer.
+const RENDEZVOUS_BOX_COUNT: usize = 2;
+const ATTEMPT_COUNT: u32 = 4;
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(6);
+/// Names what a lookup is for, within one datagram.
+const MAX_LOOKUP_KEY_COUNT: usize = 32;
+
+/// The response is a list of hints.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    V1 {
+        template_id: TemplateId,
+        lookup_id: LookupId,
+        position: Position,
+        kind: RequestKind,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+enum RequestKind {
+    /// A prompt is waiting for these blocks.
+    Lookup { keys: Vec<BlockKey> },
+    /// A prompt used the template. A backup only records it.
+    Report { is_holder: bool, is_backup: bool },
+}
+
+impl Shared {
+    /// The boxes with this fingerprint that rank first for the template.
+    pub fn select_rendezvous_boxes(&self, template_id: &TemplateId) -> Vec<NodeId> {
+        let Some(peers) = &self.peers else {
+            return Vec::new();
+        };
+        let members = peers.mesh.get_members();
+        let compatible_members = members
+            .iter()
+            .filter(|member| member.fingerprint == self.key_space.fingerprint);
+        let mut ranked: Vec<_> = compatible_members
+            .map(|member| (compute_rank(template_id, &member.id), member.id))
+            .collect();
+        ranked.sort_unstable();
+        ranked
+            .iter()
+            .take(RENDEZVOUS_BOX_COUNT)
+            .map(|(_, id)| *id)
+            .collect()
+    }
+
+    pub async fn request_hints(
+        self: &Arc<Self>,
+        rendezvous: NodeId,
+        template_id: TemplateId,
+        lookup_id: LookupId,
+        mut keys: Vec<BlockKey>,
+    ) -> Option<Vec<Hint>> {
+        keys.truncate(MAX_LOOKUP_KEY_COUNT);
+        let mut hints = self
+            .call_rendezvous(
+                rendezvous,
+                template_id,
+                lookup_id,
+                RequestKind::Lookup { keys },
+            )
+            .await?;
+        hints.retain(|hint| hint.holder != self.local_id());
+        Some(hints)
+    }
+
+    /// Tells the rendezvous boxes, in the background, about a use and whether this box holds the end
+    /// of the template.
+    pub fn report_use(self: &Arc<Self>, template_id: TemplateId, lookup_id: LookupId) {
+        let layout = self
+            .find_text(&template_id)
+            .and_then(|text| self.resolve_marked_text(&text));
+        let last_block = layout.and_then(|layout| layout.list_marked_blocks().pop());
+        let is_holder = last_block.is_some_and(|id| self.store.get(&id.key).is_some());
+        let shared = self.clone();
+        self.platform.spawn(async move {
+            let mut is_backup = false;
+            for rendezvous in shared.select_rendezvous_boxes(&template_id) {
+                is_backup |= shared
+                    .call_rendezvous(
+                        rendezvous,
+                        template_id,
+                        lookup_id,
+                        RequestKind::Report {
+                            is_holder,
+                            is_backup,
+                        },
+                    )
+                    .await
+                    .is_some();
+            }
+        });
+    }
+
+    async fn call_rendezvous(
+        self: &Arc<Self>,
+        rendezvous: NodeId,
+        template_id: TemplateId,
+        lookup_id: LookupId,
+        kind: RequestKind,
+    ) -> Option<Vec<Hint>> {
+        let peers = self.peers.as_ref()?;
+        let timeout = if matches!(kind, RequestKind::Lookup { .. }) {
+            LOOKUP_TIMEOUT
+        } else {
+            REPORT_TIMEOUT
+        };
+        let request = Request::V1 {
+            template_id,
+            lookup_id,
+            position: peers.neighbors.get_position(),
+            kind,
+        };
+        if rendezvous == self.local_id() {
+            return Some(self.handle_request(rendezvous, request));
+        }
+        let response = peers
+            .mesh
+            .transport()
+            .call(
+                rendezvous,
+                Service::Rendezvous,
+                &encode(&request),
+                ATTEMPT_COUNT,
+                timeout,
+            )
+            .await;
+        decode(&response.ok()?).ok()
+    }
+
+    fn handle_request(self: &Arc<Self>, requester: NodeId, request: Request) -> Vec<Hint> {
+        let Request::V1 {
+            template_id,
+            lookup_id,
+            position,
+            kind,
+        } = request;
+        let now_s = self.get_uptime_s();
+        let mut table = self.demand.rendezvous_table.lock();
+        table.record_use(template_id, requester, lookup_id, now_s);
+        let (hints, is_backup) = match kind {
+            RequestKind::Lookup { keys } => {
+                if requester != self.local_id() {
+                    self.record_event(Event::LookupReceived {
+                        requester,
+                        lookup_id,
+                        keys,
+                    });
+                }
+                (
+                    table.take_hints(&template_id, requester, &position, now_s),
+                    false,
+                )
+            }
+            RequestKind::Report {
+                is_holder,
+                is_backup,
+            } => {
+                table.set_holder(&template_id, requester, is_holder.then_some(position));
+                (Vec::new(), is_backup)
+            }
+        };
+        if let Some(urgency) = (!is_backup)
+            .then(|| table.claim_advertisement(&template_id, now_s))
+            .flatten()
+        {
+            let shared = self.clone();
+            self.platform.spawn(async move {
+                let text = shared.obtain_text(requester, template_id).await;
+                if text
+                    .and_then(|text| shared.advertise_template(template_id, text, urgency))
+                    .is_none()
+                {
+                    shared
+                        .demand
+                        .rendezvous_table
+                        .lock()
+                        .release_claim(&template_id);
+                }
+            });
+        }
+        hints
+    }
+
+    fn advertise_template(
+        &self,
+        template_id: TemplateId,
+        text: TemplateText,
+        urgency: Urgency,
+    ) -> Option<()> {
+        let layout = self.resolve_marked_text(&text)?;
+        let blocks = layout.list_marked_blocks();
+        let token_count = blocks.last()?.token_range().end as u32;
+        let (slot, use_count) = self.demand.rendezvous_table.lock().assign_slot(
+            &template_id,
+            text.clone(),
+            self.get_uptime_s(),
+        )?;
+        let advertisement = Advertisement {
+            template_id,
+            use_count: use_count as f32,
+            published_token_count: layout.boundaries().published as u32,
+            token_count,
+            key_hashes: blocks.iter().map(|id| id.key.to_key_hash()).collect(),
+            trending_text: (urgency == Urgency::Immediate).then_some(text),
+        };
+        self.publish_record(
+            MemberTopic::TemplateAdvertisement,
+            slot,
+            encode(&advertisement),
+            urgency,
+        );
+        Some(())
+    }
+
+    /// Advertises the new keys of this box's templates whose published base was edited.
+    pub fn rebase_advertisements(&self) {
+        let advertised = self.demand.rendezvous_table.lock().list_advertised();
+        for (template_id, text) in advertised {
+            let last_block = self
+                .resolve_marked_text(&text)
+                .and_then(|layout| layout.list_marked_blocks().pop());
+            let current = self.demand.advertisements.lock().get(&template_id);
+            if current.and_then(|(_, advertisement)| advertisement.key_hashes.last().copied())
+                != last_block.map(|id| id.key.to_key_hash())
+            {
+                self.advertise_template(template_id, text, Urgency::Normal);
+            }
+        }
+    }
+
+    pub fn withdraw_expired_advertisements(&self) {
+        let slots = self
+            .demand
+            .rendezvous_table
+            .lock()
+            .remove_expired(self.get_uptime_s());
+        for slot in slots {
+            self.publish_record(
+                MemberTopic::TemplateAdvertisement,
+                slot,
+                Vec::new(),
+                Urgency::Lazy,
+            );
+        }
+    }
+}
+
+pub async fn run_rendezvous_server(shared: Arc<Shared>, mut requests: mpsc::Receiver<Datagram>) {
+    while let Some(Datagram {
+        peer,
+        payload,
+        responder,
+    }) = requests.recv().await
+    {
+        if let (Ok(request), Some(responder)) = (decode(&payload), responder) {
+            responder.respond(&encode(&shared.handle_request(peer, request)));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Decides when an idle box copies an advertised template, by computing it.
+//!
+//! Reviews are triggered by advertisements, never by a timer, so an idle mesh stays silent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::key::KeyHash;
+use kvmesh_core::placement::tune;
+use kvmesh_core::template::{Advertisement, TemplateId, TemplateText, compute_rank};
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+use crate::background::{BackgroundJob, Purpose};
+use crate::cache::valuation::Valuation;
+use crate::shared::Shared;
+
+/// With each advertisement, this many other templates are reviewed, because the copies nearby change.
+const EXTRA_REVIEW_COUNT: usize = 4;
+/// The time for a saved copy to appear in its neighbors' summaries.
+const SUMMARY_DELAY_S: f64 = 5.0;
+/// Queued jobs beyond which further reviews wait, so that each decides on current summaries.
+const MAX_QUEUED_JOB_COUNT: usize = 2;
+const BUSY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct ReviewSchedule {
+    due_at: Mutex<BTreeMap<TemplateId, Instant>>,
+    changed: Notify,
+}
+
+impl Shared {
+    pub fn handle_advertisement(
+        &self,
+        template_id: TemplateId,
+        trending_text: Option<TemplateText>,
+    ) {
+        if !self.policy.replicates {
+            return;
+        }
+        let text =
+            trending_text.filter(|text| text.derive_id(&self.key_space.fingerprint) == template_id);
+        if let Some(layout) = text.and_then(|text| self.resolve_marked_text(&text)) {
+            self.work.push_background_job(BackgroundJob {
+                layout,
+                purpose: Purpose::Trending,
+            });
+        }
+        let mut template_ids =
+            self.demand
+                .advertisements
+                .lock()
+                .take_next_for_review(tune("T_EXTRA", EXTRA_REVIEW_COUNT as f64) as usize);
+        template_ids.push(template_id);
+        for template in self.select_wanted_templates(&template_ids) {
+            let due_at = Instant::now() + self.compute_review_delay(&template);
+            self.demand
+                .reviews
+                .due_at
+                .lock()
+                .entry(template.template_id)
+                .or_insert(due_at);
+            self.demand.reviews.changed.notify_one();
+        }
+    }
+
+    pub fn is_replica_wanted(&self, template_id: &TemplateId) -> bool {
+        !self.select_wanted_templates(&[*template_id]).is_empty()
+    }
+
+    fn select_wanted_templates(&self, template_ids: &[TemplateId]) -> Vec<Arc<Advertisement>> {
+        let valuation = Valuation::new(self);
+        let stored_blocks: BTreeSet<KeyHash> = self
+            .store
+            .list_blocks()
+            .iter()
+            .map(|block| block.id.key.to_key_hash())
+            .collect();
+        let mut templates: Vec<_> = template_ids
+            .iter()
+            .filter_map(|id| Some(self.demand.advertisements.lock().get(id)?.1))
+            .collect();
+        templates.retain(|template| self.is_worth_computing(&valuation, template, &stored_blocks));
+        templates
+    }
+
+    /// All boxes hear an advertisement at once, and each would copy it. Instead they go in stages of
+    /// doubling size, by their rank among their neighbors, and see the earlier stages' copies.
+    fn compute_review_delay(&self, template: &Advertisement) -> Duration {
+        let own_rank = compute_rank(&template.template_id, &self.local_id());
+        let neighbors = self.list_neighbor_rates();
+        let earlier_count = neighbors
+            .iter()
+            .filter(|(id, _)| compute_rank(&template.template_id, id) < own_rank)
+            .count();
+        let token_count = template.token_count - template.published_token_count;
+        let stage_s = f64::from(token_count) / self.get_prefill_tokens_per_s() + SUMMARY_DELAY_S;
+        let stage = ((earlier_count + 1) as f64).log2() * tune("T_STAGE", 1.0);
+        Duration::from_secs_f64(stage * stage_s + self.rng.lock().random_range(0.0..1.0))
+    }
+
+    async fn queue_replica(&self, template_id: TemplateId) -> Option<()> {
+        let (source, template) = self.demand.advertisements.lock().get(&template_id)?;
+        (self.has_replica_budget() && self.is_replica_wanted(&template_id)).then_some(())?;
+        let text = self.obtain_text(source, template_id).await?;
+        let layout = self.resolve_marked_text(&text)?;
+        // The keys differ while an edit of the base has reached only one of the two boxes.
+        layout
+            .list_marked_blocks()
+            .iter()
+            .map(|id| id.key.to_key_hash())
+            .eq(template.key_hashes.iter().copied())
+            .then_some(())?;
+        self.work.push_background_job(BackgroundJob {
+            layout,
+            purpose: Purpose::Replica(template_id),
+        });
+        Some(())
+    }
+}
+
+pub async fn run_replication(shared: Arc<Shared>) {
+    let reviews = &shared.demand.reviews;
+    loop {
+        let Some(next_due_at) = reviews.due_at.lock().values().min().copied() else {
+            reviews.changed.notified().await;
+            continue;
+        };
+        if timeout_at(next_due_at, reviews.changed.notified())
+            .await
+            .is_ok()
+        {
+            continue;
+        }
+        if shared.work.count_background_jobs() >= MAX_QUEUED_JOB_COUNT {
+            tokio::time::sleep(BUSY_RETRY_INTERVAL).await;
+            continue;
+        }
+        let due_ids: Vec<_> = reviews
+            .due_at
+            .lock()
+            .iter()
+            .filter(|(_, due_at)| **due_at <= Instant::now())
+            .map(|(id, _)| *id)
+            .collect();
+        let get_use_count = |id: &TemplateId| {
+            shared
+                .demand
+                .advertisements
+                .lock()
+                .get(id)
+                .map_or(0, |(_, template)| template.use_count as u32)
+        };
+        if let Some(template_id) = due_ids.into_iter().max_by_key(get_use_count) {
+            reviews.due_at.lock().remove(&template_id);
+            shared.queue_replica(template_id).await;
+        }
+    }
+}

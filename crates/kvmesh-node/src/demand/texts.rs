@@ -1,0 +1,127 @@
+//! Pulls the text of a marked template from a box that has it. Datagram calls need no handshake,
+//! which for 5 KB would double the traffic.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::template::{MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText};
+use kvmesh_net::transport::{Datagram, MAX_DATAGRAM_BYTES, Service};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::shared::Shared;
+
+const RECENT_TEXT_COUNT: usize = 16;
+const CHUNK_ATTEMPT_COUNT: u32 = 5;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The response is that chunk of the encoded text. The last chunk is short; an unknown text is empty.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    V1 {
+        template_id: TemplateId,
+        chunk_index: u8,
+    },
+}
+
+/// The marked texts that this box used or copied last, oldest first.
+#[derive(Default)]
+pub struct RecentTexts(VecDeque<(TemplateId, TemplateText)>);
+
+impl Shared {
+    pub fn remember_text(&self, text: TemplateText) -> TemplateId {
+        let template_id = text.derive_id(&self.key_space.fingerprint);
+        let texts = &mut self.demand.recent_texts.lock().0;
+        texts.retain(|(other_id, _)| *other_id != template_id);
+        if text.suffix.len() <= MAX_TEMPLATE_TEXT_BYTES {
+            texts.push_back((template_id, text));
+        }
+        if texts.len() > RECENT_TEXT_COUNT {
+            texts.pop_front();
+        }
+        template_id
+    }
+
+    pub fn find_text(&self, template_id: &TemplateId) -> Option<TemplateText> {
+        let recent_text = self
+            .demand
+            .recent_texts
+            .lock()
+            .0
+            .iter()
+            .find(|(other_id, _)| other_id == template_id)
+            .map(|(_, text)| text.clone());
+        recent_text.or_else(|| self.demand.rendezvous_table.lock().get_text(template_id))
+    }
+
+    /// Returns the text from memory or from `source`, checked against `template_id`.
+    pub async fn obtain_text(
+        &self,
+        source: NodeId,
+        template_id: TemplateId,
+    ) -> Option<TemplateText> {
+        if let Some(text) = self.find_text(&template_id) {
+            return Some(text);
+        }
+        let transport = self
+            .peers
+            .as_ref()
+            .filter(|_| source != self.local_id())?
+            .mesh
+            .transport();
+        let mut bytes = Vec::new();
+        for chunk_index in 0..=(MAX_TEMPLATE_TEXT_BYTES / MAX_DATAGRAM_BYTES + 1) as u8 {
+            let request = encode(&Request::V1 {
+                template_id,
+                chunk_index,
+            });
+            let chunk = transport
+                .call(
+                    source,
+                    Service::Texts,
+                    &request,
+                    CHUNK_ATTEMPT_COUNT,
+                    CHUNK_TIMEOUT,
+                )
+                .await
+                .ok()?;
+            bytes.extend_from_slice(&chunk);
+            if chunk.len() < MAX_DATAGRAM_BYTES {
+                break;
+            }
+        }
+        decode(&bytes).ok().filter(|text: &TemplateText| {
+            text.derive_id(&self.key_space.fingerprint) == template_id
+        })
+    }
+}
+
+pub async fn run_text_server(shared: Arc<Shared>, mut requests: mpsc::Receiver<Datagram>) {
+    while let Some(Datagram {
+        payload, responder, ..
+    }) = requests.recv().await
+    {
+        if let (
+            Ok(Request::V1 {
+                template_id,
+                chunk_index,
+            }),
+            Some(responder),
+        ) = (decode(&payload), responder)
+        {
+            let bytes = shared
+                .find_text(&template_id)
+                .map(|text| encode(&text))
+                .unwrap_or_default();
+            responder.respond(
+                bytes
+                    .chunks(MAX_DATAGRAM_BYTES)
+                    .nth(chunk_index.into())
+                    .unwrap_or_default(),
+            );
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Follows the mesh's records, and keeps the node's soft state across restarts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_net::mesh::{MemberTopic, MeshChange};
+use kvmesh_platform::Platform;
+use tokio::sync::mpsc;
+
+use crate::cache::CacheHistory;
+use crate::demand::RendezvousTable;
+use crate::shared::Shared;
+use crate::state_file::{encode_state, load_state, save_state};
+
+const STATE_PATH: &str = "state/node";
+/// A crash loses at most this much of the usage statistics, and none of the blocks.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1800);
+
+/// The uptime in seconds, and the tables that refer to it.
+pub async fn load_node_state(platform: &Platform) -> (f64, CacheHistory, RendezvousTable) {
+    load_state(platform, STATE_PATH).await
+}
+
+impl Shared {
+    pub async fn save_node_state(&self) {
+        let _writer = self.state_writer.lock().await;
+        let state = encode_state(&(
+            self.get_uptime_s(),
+            &*self.cache.history.lock(),
+            &*self.demand.rendezvous_table.lock(),
+        ));
+        save_state(&self.platform, STATE_PATH, state).await;
+    }
+
+    pub fn load_records(&self) {
+        self.load_published_texts();
+        self.load_trust();
+        for record in self
+            .mesh
+            .iter()
+            .flat_map(|mesh| mesh.get_records(MemberTopic::TemplateAdvertisement))
+        {
+            self.load_advertisement(&record);
+        }
+    }
+}
+
+pub async fn follow_mesh_changes(
+    shared: Arc<Shared>,
+    mut changes: mpsc::UnboundedReceiver<MeshChange>,
+) {
+    while let Some(change) = changes.recv().await {
+        match change {
+            MeshChange::PublishedTemplates => {
+                shared.load_published_texts();
+                shared.load_trust();
+                shared.queue_published_jobs();
+                shared.rebase_advertisements();
+            }
+            MeshChange::Record(record) if record.topic == MemberTopic::TemplateAdvertisement => {
+                if let Some((template_id, trending_text)) = shared.load_advertisement(&record) {
+                    shared.handle_advertisement(template_id, trending_text);
+                }
+            }
+            MeshChange::Record(_) => shared.load_trust(),
+            MeshChange::Member(_) => {}
+        }
+    }
+}
+
+pub async fn run_maintenance(shared: Arc<Shared>) {
+    shared.queue_published_jobs();
+    // Verification may find published blocks damaged.
+    shared.store.wait_until_verified().await;
+    loop {
+        shared.queue_published_jobs();
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        shared.withdraw_expired_advertisements();
+        shared.save_node_state().await;
+    }
+}

@@ -1,0 +1,180 @@
+//! Brings the engine to the end of a token sequence from the cache, from peers and by computing.
+
+use std::sync::Arc;
+
+use kvmesh_core::block::{SLICE_TOKENS, VerifiedHeader};
+use kvmesh_core::key::BLOCK_TOKENS;
+use kvmesh_core::layout::Layout;
+use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_engine::{EngineError, Sampling};
+use tokio_util::sync::CancellationToken;
+
+use crate::context::Context;
+use crate::shared::Shared;
+use crate::transfer::{Fetch, Inbox};
+use crate::{FetchMode, TokenSources};
+
+/// What a prompt adds to the prefill of background work.
+#[derive(Clone, Copy)]
+pub struct PromptGoal<'a> {
+    pub lookup_id: LookupId,
+    pub sampling: &'a Sampling,
+}
+
+pub struct Prefill<'a> {
+    pub shared: &'a Arc<Shared>,
+    pub context: &'a mut Context,
+    pub layout: &'a Layout,
+    pub goal: Option<PromptGoal<'a>>,
+    pub interrupt: &'a CancellationToken,
+    pub sources: TokenSources,
+}
+
+impl Prefill<'_> {
+    /// Uses the local cache and the engine alone.
+    pub async fn run_locally(&mut self) -> Result<(), EngineError> {
+        self.restore_prefix().await?;
+        self.advance_to_end(&Inbox::default()).await
+    }
+
+    /// Also fetches. Returns the headers of the fetched blocks.
+    pub async fn run_with_fetch(
+        &mut self,
+        fetch: Fetch<'_>,
+    ) -> Result<Vec<VerifiedHeader>, EngineError> {
+        self.restore_prefix().await?;
+        let inbox = Inbox::open(self.context.tokens().len());
+        let interrupt = self.interrupt;
+        let fetching = async {
+            interrupt.run_until_cancelled(fetch.run(&inbox)).await;
+            inbox.close();
+        };
+        if self.shared.policy.fetch_mode == FetchMode::Sequential {
+            fetching.await;
+            self.advance_to_end(&inbox).await?;
+        } else {
+            let mut advancing = std::pin::pin!(self.advance_to_end(&inbox));
+            tokio::select! {
+                biased;
+                () = fetching => advancing.await?,
+                result = &mut advancing => result?,
+            }
+        }
+        Ok(inbox.take_headers())
+    }
+
+    async fn restore_prefix(&mut self) -> Result<(), EngineError> {
+        self.context
+            .keep_prefix(self.shared, self.layout.tokens())
+            .await?;
+        self.sources.local_tokens = self.truncate_to_import_limit().await?;
+        while self.import_cached_block().await? {}
+        Ok(())
+    }
+
+    async fn advance_to_end(&mut self, inbox: &Inbox) -> Result<(), EngineError> {
+        let mut is_computing = false;
+        while self.get_position() < self.layout.tokens().len() && !self.interrupt.is_cancelled() {
+            // Inside a block that is being computed, the cache has nothing new.
+            let may_be_cached = !is_computing || self.get_position().is_multiple_of(BLOCK_TOKENS);
+            if (may_be_cached && self.import_cached_block().await?)
+                || self.import_fetched_slices(inbox).await?
+            {
+                is_computing = false;
+                continue;
+            }
+            if let Some(goal) = self
+                .goal
+                .filter(|_| inbox.take_abandoned_flag() || !is_computing)
+            {
+                self.shared.record_event(Event::ComputeStarted {
+                    lookup_id: goal.lookup_id,
+                });
+            }
+            is_computing = true;
+            self.compute_step(inbox).await?;
+        }
+        Ok(())
+    }
+
+    async fn import_cached_block(&mut self) -> Result<bool, EngineError> {
+        let position = self.get_position();
+        let allows_unaudited = self.goal.is_some() && self.layout.boundaries().is_marked();
+        let id = (position < self.get_import_limit()).then(|| {
+            self.shared
+                .find_cached_block(self.layout, position, allows_unaudited)
+        });
+        let Some(id) = id.flatten() else {
+            return Ok(false);
+        };
+        let Some(cached) = self.shared.read_cached_block(&id, allows_unaudited).await else {
+            return Ok(false);
+        };
+        let slices = &cached.block.slices()[position % BLOCK_TOKENS / SLICE_TOKENS..];
+        self.context
+            .import(self.layout.tokens(), slices, &cached.unaudited_headers)
+            .await?;
+        self.sources.local_tokens += self.truncate_to_import_limit().await? - position;
+        Ok(true)
+    }
+
+    async fn import_fetched_slices(&mut self, inbox: &Inbox) -> Result<bool, EngineError> {
+        let position = self.get_position();
+        let (slices, unaudited_headers) =
+            inbox.take_run(position, self.shared.key_space.alignment_tokens);
+        if slices.is_empty() || position >= self.get_import_limit() {
+            return Ok(false);
+        }
+        self.context
+            .import(self.layout.tokens(), &slices, &unaudited_headers)
+            .await?;
+        self.sources.fetched_tokens += self.truncate_to_import_limit().await? - position;
+        Ok(true)
+    }
+
+    /// Computes a short step while slices may arrive, and otherwise up to the next available state.
+    async fn compute_step(&mut self, inbox: &Inbox) -> Result<(), EngineError> {
+        let (tokens, position) = (self.layout.tokens(), self.get_position());
+        let alignment = self.shared.key_space.alignment_tokens;
+        let step_tokens = if inbox.is_open() {
+            self.shared.model_info.prefill_step_tokens
+        } else {
+            BLOCK_TOKENS
+        };
+        let end = (position + 1)
+            .next_multiple_of(step_tokens)
+            .min(inbox.find_next_start(position));
+        let end = end
+            .checked_next_multiple_of(alignment)
+            .filter(|end| *end < self.get_import_limit())
+            .unwrap_or(tokens.len());
+        let interrupt = self.interrupt.child_token();
+        inbox.start_step(position..end, &interrupt);
+        if let Some(goal) = self.goal.filter(|_| end == tokens.len()) {
+            self.context.set_sampling(goal.sampling).await?;
+        }
+        self.context
+            .prefill(self.shared, &tokens[..end], &interrupt)
+            .await?;
+        self.sources.computed_tokens += self.get_position() - position;
+        Ok(())
+    }
+
+    /// State holds no logits, so a prompt's last token is always computed.
+    fn get_import_limit(&self) -> usize {
+        self.shared
+            .key_space
+            .align_down(self.layout.tokens().len() - usize::from(self.goal.is_some()))
+    }
+
+    async fn truncate_to_import_limit(&mut self) -> Result<usize, EngineError> {
+        if self.get_position() > self.get_import_limit() {
+            self.context.truncate(self.get_import_limit()).await?;
+        }
+        Ok(self.get_position())
+    }
+
+    fn get_position(&self) -> usize {
+        self.context.tokens().len()
+    }
+}

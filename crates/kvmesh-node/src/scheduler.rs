@@ -1,0 +1,149 @@
+//! Gives the one engine to prompts in order of arrival, and to background jobs when none waits.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kvmesh_engine::EngineError;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use crate::SubmitError;
+use crate::answer::{PromptJob, answer_prompt};
+use crate::background::{BackgroundJob, Priority, run_background_job};
+use crate::context::Context;
+use crate::shared::Shared;
+
+/// The least urgent job is dropped beyond this.
+const MAX_BACKGROUND_JOB_COUNT: usize = 64;
+
+pub struct WorkQueue {
+    prompt_capacity: usize,
+    state: Mutex<QueueState>,
+    work_added: Notify,
+}
+
+#[derive(Default)]
+struct QueueState {
+    prompts: VecDeque<PromptJob>,
+    /// Most urgent first.
+    background_jobs: VecDeque<BackgroundJob>,
+    running_job: Option<(Priority, CancellationToken)>,
+}
+
+enum Work {
+    Prompt(PromptJob),
+    Background(BackgroundJob, CancellationToken),
+}
+
+impl WorkQueue {
+    pub fn new(prompt_capacity: usize) -> Self {
+        Self {
+            prompt_capacity,
+            state: Mutex::default(),
+            work_added: Notify::new(),
+        }
+    }
+
+    pub fn count_prompts(&self) -> usize {
+        self.state.lock().prompts.len()
+    }
+
+    pub fn count_background_jobs(&self) -> usize {
+        let state = self.state.lock();
+        state.background_jobs.len() + usize::from(state.running_job.is_some())
+    }
+
+    pub fn push_prompt(&self, job: PromptJob) -> Result<(), SubmitError> {
+        let mut state = self.state.lock();
+        state.prompts.retain(|job| !job.cancellation.is_cancelled());
+        if state.prompts.len() >= self.prompt_capacity.max(1) {
+            return Err(SubmitError::QueueFull {
+                queue_capacity: self.prompt_capacity,
+            });
+        }
+        state.prompts.push_back(job);
+        state
+            .running_job
+            .iter()
+            .for_each(|(_, interrupt)| interrupt.cancel());
+        self.work_added.notify_one();
+        Ok(())
+    }
+
+    pub fn push_background_job(&self, job: BackgroundJob) {
+        let mut state = self.state.lock();
+        if state
+            .background_jobs
+            .iter()
+            .any(|other| other.is_duplicate(&job))
+        {
+            return;
+        }
+        let preempted_job = state
+            .running_job
+            .iter()
+            .filter(|(priority, _)| job.get_priority() < *priority);
+        preempted_job.for_each(|(_, interrupt)| interrupt.cancel());
+        let index = state
+            .background_jobs
+            .partition_point(|other| other.get_priority() <= job.get_priority());
+        state.background_jobs.insert(index, job);
+        state.background_jobs.truncate(MAX_BACKGROUND_JOB_COUNT);
+        self.work_added.notify_one();
+    }
+
+    /// An interrupted job resumes before others of its priority: the engine may still hold its state.
+    fn return_background_job(&self, job: BackgroundJob) {
+        let mut state = self.state.lock();
+        let index = state
+            .background_jobs
+            .partition_point(|other| other.get_priority() < job.get_priority());
+        state.background_jobs.insert(index, job);
+    }
+
+    fn pop_work(&self) -> Option<Work> {
+        let mut state = self.state.lock();
+        state.running_job = None;
+        if let Some(job) = state.prompts.pop_front() {
+            return Some(Work::Prompt(job));
+        }
+        let job = state.background_jobs.pop_front()?;
+        let interrupt = CancellationToken::new();
+        state.running_job = Some((job.get_priority(), interrupt.clone()));
+        Some(Work::Background(job, interrupt))
+    }
+}
+
+pub async fn run_scheduler(shared: Arc<Shared>, mut context: Context) {
+    loop {
+        let has_failed = match shared.work.pop_work() {
+            Some(Work::Prompt(job)) => !answer_prompt(&shared, &mut context, job).await,
+            Some(Work::Background(job, interrupt)) => {
+                match run_background_job(&shared, &mut context, &job, &interrupt).await {
+                    Ok(is_finished) => {
+                        if !is_finished {
+                            shared.work.return_background_job(job);
+                        }
+                        false
+                    }
+                    Err(error) => log_engine_error(&error),
+                }
+            }
+            None => {
+                shared.work.work_added.notified().await;
+                false
+            }
+        };
+        if has_failed && let Err(error) = context.truncate(0).await {
+            log_engine_error(&error);
+        }
+        // An engine without delay never suspends, and would starve the node's other tasks.
+        tokio::task::yield_now().await;
+    }
+}
+
+fn log_engine_error(error: &EngineError) -> bool {
+    tracing::error!("{error}");
+    true
+}

@@ -1,0 +1,50 @@
+//! Block transfers: the requester's plan, one download, and the holder's side.
+
+mod download;
+mod fetch;
+mod inbox;
+mod upload;
+
+use std::time::Duration;
+
+use kvmesh_core::block::BlockHeader;
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::BlockKey;
+use kvmesh_core::trace::LookupId;
+use serde::{Deserialize, Serialize};
+
+pub use download::download_whole_blocks;
+pub use fetch::Fetch;
+pub use inbox::Inbox;
+pub use upload::run_upload_server;
+
+/// A transfer without progress for this long is abandoned.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The only frame that a requester sends. A variant is a version of the protocol.
+#[derive(Debug, Serialize, Deserialize)]
+enum Request {
+    V1 {
+        lookup_id: LookupId,
+        /// The holder refuses if it has more uploads than this, so that a requester with an
+        /// alternative finds an idle holder.
+        max_upload_count: u8,
+        ranges: Vec<SliceRange>,
+    },
+}
+
+/// Slices `start..end` of a block. The holder sends the last one first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct SliceRange {
+    key: BlockKey,
+    start: u8,
+    end: u8,
+}
+
+/// Precedes the slices of each range. Anything but a header ends the transfer.
+#[derive(Debug, Serialize, Deserialize)]
+enum Response {
+    Header(Box<BlockHeader>),
+    Missing,
+    Busy { other_holder: Option<NodeId> },
+}

@@ -1,0 +1,158 @@
+//! Serves saved shared blocks to members, a few at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::block::{SLICE_TOKENS, get_slice_range};
+use kvmesh_core::budget::{Budget, BudgetLimit};
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::{BlockKey, Scope};
+use kvmesh_core::template::MAX_TEMPLATE_BLOCKS;
+use kvmesh_core::trace::Event;
+use kvmesh_net::transport::{Stream, TransportError};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
+
+use super::{Request, Response, STALL_TIMEOUT, SliceRange};
+use crate::shared::Shared;
+
+/// Three fixed-window flows fit a link's queue, so that summary deltas still get through.
+const MAX_UPLOAD_COUNT: usize = 3;
+/// Streams that are open for any reason, including refusals.
+const MAX_STREAM_COUNT: usize = 64;
+const MAX_REQUEST_BYTES: usize = 64 + 36 * MAX_TEMPLATE_BLOCKS;
+/// A requester that takes longer than this for one slice loses its upload.
+const SLICE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Tokens for one member: a few whole contexts at once, then a block a minute.
+const MEMBER_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 65_536.0,
+    refill_per_s: 4.0,
+};
+
+struct UploadServer {
+    shared: Arc<Shared>,
+    upload_slots: Semaphore,
+    member_budgets: Mutex<BTreeMap<NodeId, Budget>>,
+}
+
+pub async fn run_upload_server(shared: Arc<Shared>, mut streams: mpsc::Receiver<Stream>) {
+    let server = Arc::new(UploadServer {
+        shared,
+        upload_slots: Semaphore::new(MAX_UPLOAD_COUNT),
+        member_budgets: Mutex::default(),
+    });
+    let stream_slots = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
+    while let Some(mut stream) = streams.recv().await {
+        let Ok(stream_slot) = stream_slots.clone().try_acquire_owned() else {
+            continue;
+        };
+        let task_server = server.clone();
+        server.shared.platform.spawn(async move {
+            if task_server.serve_stream(&mut stream).await.is_some() {
+                let _ = timeout(SLICE_TIMEOUT, stream.finish()).await;
+            }
+            drop(stream_slot);
+        });
+    }
+}
+
+impl UploadServer {
+    /// Returns `None` if the stream failed or was cancelled.
+    async fn serve_stream(&self, stream: &mut Stream) -> Option<()> {
+        let (shared, requester) = (&self.shared, stream.peer());
+        let frame = timeout(
+            SLICE_TIMEOUT,
+            stream.read_frame(MAX_REQUEST_BYTES, STALL_TIMEOUT),
+        )
+        .await
+        .ok()?
+        .ok()??;
+        let Request::V1 {
+            lookup_id,
+            max_upload_count,
+            ranges,
+        } = decode(&frame).ok()?;
+        shared.record_event(Event::LookupReceived {
+            requester,
+            lookup_id,
+            keys: ranges.iter().map(|range| range.key).collect(),
+        });
+        let upload_count = MAX_UPLOAD_COUNT - self.upload_slots.available_permits();
+        let is_over_budget = (self.member_budgets.lock().get(&requester))
+            .is_some_and(|budget| budget.is_exhausted(MEMBER_LIMIT, shared.get_uptime_s()));
+        let is_admitted = upload_count <= usize::from(max_upload_count) && !is_over_budget;
+        let Some(_upload_slot) = self.upload_slots.try_acquire().ok().filter(|_| is_admitted)
+        else {
+            shared.status.lock().refused_upload_count += 1;
+            let other_holder = self.find_other_holder(&ranges.first()?.key, requester);
+            return write_frame(stream, encode(&Response::Busy { other_holder }).into()).await;
+        };
+        for range in ranges {
+            if !self.send_range(stream, range).await? {
+                return write_frame(stream, encode(&Response::Missing).into()).await;
+            }
+        }
+        Some(())
+    }
+
+    /// Returns whether this box has the block.
+    async fn send_range(&self, stream: &mut Stream, range: SliceRange) -> Option<bool> {
+        let shared = &self.shared;
+        if shared
+            .store
+            .get(&range.key)
+            .is_none_or(|stored| stored.id.scope != Scope::Shared)
+        {
+            return Some(false);
+        }
+        let Some(block) = shared.store.read(&range.key).await else {
+            return Some(false);
+        };
+        write_frame(
+            stream,
+            encode(&Response::Header(Box::new((**block.header()).clone()))).into(),
+        )
+        .await?;
+        let padding = Bytes::from(vec![
+            0;
+            SLICE_TOKENS * shared.model_info.padding_bytes_per_token
+        ]);
+        for slice_index in (usize::from(range.start)..usize::from(range.end)).rev() {
+            let bytes = block.slices().get(slice_index)?.bytes().clone();
+            let token_count = get_slice_range(block.id(), slice_index).len();
+            let padding_bytes = token_count * shared.model_info.padding_bytes_per_token;
+            shared.status.lock().uploaded_bytes += (bytes.len() + padding_bytes) as u64;
+            self.member_budgets
+                .lock()
+                .entry(stream.peer())
+                .or_default()
+                .spend(MEMBER_LIMIT, token_count as f64, shared.get_uptime_s());
+            write_frame(stream, bytes).await?;
+            if padding_bytes > 0 {
+                write_frame(stream, padding.slice(..padding_bytes)).await?;
+            }
+        }
+        Some(true)
+    }
+
+    fn find_other_holder(&self, key: &BlockKey, requester: NodeId) -> Option<NodeId> {
+        let holders = self.shared.find_holders(key.to_key_hash());
+        let mut neighbors = self
+            .shared
+            .list_neighbor_rates()
+            .into_iter()
+            .map(|(neighbor, _)| neighbor);
+        neighbors.find(|neighbor| *neighbor != requester && holders.contains(neighbor))
+    }
+}
+
+async fn write_frame(stream: &mut Stream, frame: Bytes) -> Option<()> {
+    let result: Result<(), TransportError> = timeout(SLICE_TIMEOUT, stream.write_frame(frame))
+        .await
+        .ok()?;
+    result.ok()
+}
