@@ -1,23 +1,73 @@
-//! Checks the promises against a run's evidence.
-// INTERFACE STUB: only answers are checked.
+//! Checks a run's evidence against the promises.
+//!
+//! A node is judged by what others saw: the client's answers, the emulator's packet counts, the
+//! requests that holders received, the neighbors' copies of its summary, and its files. Its own
+//! trace only says what it claimed, such as that a block is saved.
+
+mod answers;
+mod catalog;
+mod durability;
+mod holdings;
+mod lookups;
+mod privacy;
+mod summary_bits;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use kvmesh_core::identity::NodeId;
 
 use crate::cluster::ClusterSettings;
-use crate::evidence::{Evidence, PromptOutcome, Violation, ViolationKind};
+use crate::evidence::{Evidence, Violation, ViolationKind};
+use crate::policy::LabPolicy;
+use holdings::Holding;
+use timeline::Timeline;
 
-pub fn check_promises(_settings: &ClusterSettings, evidence: &Evidence) -> Vec<Violation> {
-    let violations = evidence.prompts.iter().filter_map(|prompt| {
-        let kind = match &prompt.outcome {
-            PromptOutcome::Answered {
-                is_identical: false,
-                ..
-            } => ViolationKind::WrongAnswer,
-            PromptOutcome::Failed { .. } => ViolationKind::Unanswered,
-            _ => return None,
+/// The evidence, with the indexes that several checks share.
+struct Run<'a> {
+    evidence: &'a Evidence,
+    timeline: Timeline,
+    /// By node index.
+    holdings: Vec<Vec<Holding>>,
+    node_indexes: std::collections::BTreeMap<NodeId, usize>,
+}
+
+impl Run<'_> {
+    fn describe_node(&self, id: &NodeId) -> String {
+        match self.node_indexes.get(id) {
+            Some(node) => format!("node {node}"),
+            None => format!("unknown node {id:?}"),
+        }
+    }
+}
+
+/// Returns the violations in the order of their kinds.
+pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> Vec<Violation> {
+    let timeline = Timeline::new(&settings.scenario, &evidence.faults);
+    let run = &Run {
+        evidence,
+        holdings: holdings::list_holdings(evidence, &timeline),
+        timeline,
+        node_indexes: evidence.node_ids.iter().copied().zip(0..).collect(),
+    };
+    let check_kind = |kind| {
+        let descriptions = match kind {
+            ViolationKind::WrongAnswer => answers::find_wrong_answers(run),
+            ViolationKind::Unanswered => answers::find_unanswered_prompts(run),
+            ViolationKind::SlowFallback => answers::find_slow_fallbacks(run),
+            ViolationKind::PeerLimit => lookups::find_excess_contacts(run),
+            ViolationKind::Broadcast => lookups::find_broadcasts(run),
+            ViolationKind::Durability => durability::find_lost_blocks(run),
+            // Its nodes keep no catalogs after the history.
+            ViolationKind::CatalogDelay if settings.policy == LabPolicy::Flood => Vec::new(),
+            ViolationKind::CatalogDelay => catalog::find_late_summaries(run),
+            ViolationKind::Privacy => privacy::find_private_keys(run),
         };
-        Some(Violation {
-            kind,
-            description: format!("line {}: {:?}", prompt.line, prompt.outcome),
-        })
-    });
-    violations.collect()
+        (descriptions.into_iter()).map(move |description| Violation { kind, description })
+    };
+    let mut violations: Vec<_> = (ViolationKind::ALL.into_iter().flat_map(check_kind))
+        .chain(summary_bits::find_unexplained_bits(run))
+        .collect();
+    violations.sort_by_key(|violation| violation.kind);
+    violations
 }

@@ -1,0 +1,119 @@
+//! Promises 1 and 2: every prompt gets the right answer, and a failed fetch delays it little.
+
+use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_engine::stand_in::{CALIBRATED_DECODE_TIME, CALIBRATED_PREFILL_TOKENS_PER_S};
+
+use super::Run;
+use crate::evidence::{PromptEvidence, PromptOutcome, Timed};
+
+const MAX_FALLBACK_DELAY_S: f64 = 2.0;
+/// A `start` fault is recorded when it begins, and the process accepts prompts only later.
+const MAX_START_DURATION_S: f64 = 30.0;
+
+pub(super) fn find_wrong_answers(run: &Run) -> Vec<String> {
+    let check_prompt = |prompt: &PromptEvidence| match &prompt.outcome {
+        PromptOutcome::Answered {
+            is_identical: false,
+            sources,
+            ..
+        } => Some(format!(
+            "{} differs from the uncached answer ({sources:?})",
+            describe_prompt(prompt)
+        )),
+        _ => None,
+    };
+    run.evidence
+        .prompts
+        .iter()
+        .filter_map(check_prompt)
+        .collect()
+}
+
+pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {
+    let check_prompt = |prompt: &PromptEvidence| {
+        let period = prompt.at_s - MAX_START_DURATION_S..prompt.finished_s;
+        let cause = match &prompt.outcome {
+            PromptOutcome::Failed { cause } => cause,
+            PromptOutcome::NodeDown if !run.timeline.was_down(prompt.node, &period) => {
+                "the node was down without an injected fault"
+            }
+            _ => return None,
+        };
+        Some(format!("{} failed: {cause}", describe_prompt(prompt)))
+    };
+    run.evidence
+        .prompts
+        .iter()
+        .filter_map(check_prompt)
+        .collect()
+}
+
+fn describe_prompt(prompt: &PromptEvidence) -> String {
+    format!(
+        "the prompt of line {} on node {} at {:.1} s",
+        prompt.line, prompt.node, prompt.at_s
+    )
+}
+
+pub(super) fn find_slow_fallbacks(run: &Run) -> Vec<String> {
+    let evidence = run.evidence;
+    let mut prompts_by_node = vec![Vec::new(); evidence.traces.len()];
+    for prompt in &evidence.prompts {
+        prompts_by_node[prompt.node].push(prompt);
+    }
+    let mut descriptions = Vec::new();
+    for (node, trace) in evidence.traces.iter().enumerate() {
+        for event in trace {
+            let Event::FetchAbandoned { lookup_id, .. } = event.value else {
+                continue;
+            };
+            let abandon_s = event.time_s;
+            let delay_s = measure_traced_delay_s(trace, lookup_id, abandon_s, evidence.end_s)
+                .max(measure_client_delay_s(&prompts_by_node[node], abandon_s));
+            let period = abandon_s..abandon_s + MAX_FALLBACK_DELAY_S;
+            if delay_s > MAX_FALLBACK_DELAY_S && !run.timeline.was_down(node, &period) {
+                descriptions.push(format!(
+                    "node {node} abandoned a fetch at {abandon_s:.1} s and computed {delay_s:.1} s \
+                     later; the limit is {MAX_FALLBACK_DELAY_S} s"
+                ));
+            }
+        }
+    }
+    descriptions
+}
+
+/// The time until the prompt's first computation. It is negative if that began during the fetch.
+fn measure_traced_delay_s(
+    trace: &[Timed<Event>],
+    lookup_id: LookupId,
+    abandon_s: f64,
+    end_s: f64,
+) -> f64 {
+    let first_event = trace.iter().find(|event| {
+        matches!(event.value,
+            Event::ComputeStarted { lookup_id: id } | Event::PromptFinished { lookup_id: id }
+                if id == lookup_id)
+    });
+    first_event.map_or(end_s, |event| event.time_s) - abandon_s
+}
+
+/// A lower bound of the delay that needs no report of computation: the client's remaining wait,
+/// less the time to compute every token that the node did not have.
+fn measure_client_delay_s(prompts: &[&PromptEvidence], abandon_s: f64) -> f64 {
+    let running_prompt = (prompts.iter())
+        .filter(|prompt| (prompt.at_s..prompt.finished_s).contains(&abandon_s))
+        .min_by(|left, right| left.finished_s.total_cmp(&right.finished_s));
+    let Some(PromptEvidence {
+        at_s,
+        outcome: PromptOutcome::Answered {
+            ttft_s, sources, ..
+        },
+        ..
+    }) = running_prompt
+    else {
+        return 0.0;
+    };
+    let missing_tokens = sources.fetched_tokens + sources.computed_tokens;
+    let compute_s = missing_tokens as f64 / CALIBRATED_PREFILL_TOKENS_PER_S;
+    at_s + ttft_s - abandon_s - compute_s - CALIBRATED_DECODE_TIME.as_secs_f64()
+}

@@ -1,0 +1,107 @@
+//! Promise 3: a lookup contacts few peers, and nothing is broadcast or forwarded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::BlockKey;
+use kvmesh_core::trace::{Event, LookupId};
+
+use super::Run;
+use crate::evidence::Evidence;
+
+const MAX_CONTACTS: usize = 3;
+
+/// A request, as recorded by the node that received it.
+pub(super) struct ReceivedLookup<'a> {
+    pub time_s: f64,
+    pub receiver: usize,
+    pub requester: NodeId,
+    pub lookup_id: LookupId,
+    pub keys: &'a [BlockKey],
+}
+
+pub(super) fn list_received_lookups(
+    evidence: &Evidence,
+) -> impl Iterator<Item = ReceivedLookup<'_>> {
+    (evidence.traces.iter().enumerate()).flat_map(|(receiver, trace)| {
+        trace.iter().filter_map(move |event| match &event.value {
+            Event::LookupReceived {
+                requester,
+                lookup_id,
+                keys,
+            } => Some(ReceivedLookup {
+                time_s: event.time_s,
+                receiver,
+                requester: *requester,
+                lookup_id: *lookup_id,
+                keys,
+            }),
+            _ => None,
+        })
+    })
+}
+
+fn group_lookups(evidence: &Evidence) -> BTreeMap<(LookupId, NodeId), Vec<ReceivedLookup<'_>>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for lookup in list_received_lookups(evidence) {
+        let group_key = (lookup.lookup_id, lookup.requester);
+        groups.entry(group_key).or_default().push(lookup);
+    }
+    groups
+}
+
+pub(super) fn find_excess_contacts(run: &Run) -> Vec<String> {
+    let check_group = |requests: Vec<ReceivedLookup>| {
+        let mut receivers_by_key = BTreeMap::<_, BTreeSet<_>>::new();
+        for request in &requests {
+            for key in request.keys {
+                let receivers = receivers_by_key.entry(key).or_default();
+                receivers.insert(request.receiver);
+            }
+        }
+        let (key, receivers) =
+            (receivers_by_key.into_iter()).max_by_key(|(_, receivers)| receivers.len())?;
+        (receivers.len() > MAX_CONTACTS).then(|| {
+            format!(
+                "{} asked {} peers for block {key:?} in one lookup at {:.1} s; the limit is \
+                 {MAX_CONTACTS}",
+                run.describe_node(&requests[0].requester),
+                receivers.len(),
+                requests[0].time_s
+            )
+        })
+    };
+    let groups = group_lookups(run.evidence).into_values();
+    groups.filter_map(check_group).collect()
+}
+
+pub(super) fn find_broadcasts(run: &Run) -> Vec<String> {
+    let evidence = run.evidence;
+    let mut descriptions = Vec::new();
+    // The counts are cumulative, and may or may not restart after the history.
+    let samples = evidence.traffic_samples.iter().map(|sample| &sample.value);
+    let packet_count = (samples.chain([&evidence.history_traffic]))
+        .fold(0, |count, traffic| traffic.broadcast_packets.max(count));
+    if packet_count > 0 {
+        descriptions.push(format!(
+            "the emulator saw {packet_count} packets to broadcast, multicast or foreign addresses"
+        ));
+    }
+
+    let groups = group_lookups(evidence);
+    for request in groups.values().flatten() {
+        let forwarded_key = (request.lookup_id, evidence.node_ids[request.receiver]);
+        let mut forwarded_requests = groups.get(&forwarded_key).into_iter().flatten();
+        if forwarded_requests
+            .any(|forwarded| forwarded.time_s >= request.time_s && forwarded.keys == request.keys)
+        {
+            descriptions.push(format!(
+                "node {} forwarded a lookup that it received from {} at {:.1} s",
+                request.receiver,
+                run.describe_node(&request.requester),
+                request.time_s
+            ));
+        }
+    }
+    descriptions
+}

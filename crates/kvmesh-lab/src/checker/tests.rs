@@ -1,0 +1,422 @@
+//! Each test plants one violation in the evidence of a correct run, or a fault that excuses one.
+
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_core::filter::CountingFilter;
+use kvmesh_core::key::{BlockId, BlockKey, PrivateSalt, derive_shared_chain};
+use kvmesh_core::trace::Event;
+use kvmesh_engine::stand_in::{StandInConfig, load_model};
+use kvmesh_node::TokenSources;
+use kvmesh_store::format::FileName;
+
+use super::check_promises;
+use crate::cluster::{ChatRequest, ClusterSettings, ModelVariant, TrafficCounters};
+use crate::evidence::ViolationKind::*;
+use crate::evidence::{
+    BlockFile, CorruptedFile, DiskListing, Evidence, PromptEvidence, PromptOutcome, Timed,
+    ViolationKind,
+};
+use crate::policy::LabPolicy;
+use crate::workload::{Fault, FaultAction, LinkFault, Scenario, TopologyKind};
+
+const MARKED_TEXT: &str = "one two three four ";
+const PRIVATE_TEXT: &str = "one two three four my secret ";
+const NODE_COUNT: usize = 10;
+const HOLDER: usize = 0;
+const REQUESTER: usize = 9;
+
+fn get_fingerprint() -> Fingerprint {
+    load_model(StandInConfig::default()).info.fingerprint
+}
+
+fn derive_block(text: &str) -> BlockId {
+    let tokenizer = load_model(StandInConfig::default()).tokenizer;
+    derive_shared_chain(
+        &get_fingerprint(),
+        &tokenizer.encode_template(text).unwrap(),
+    )[0]
+}
+
+fn derive_private_block() -> BlockId {
+    BlockId::derive(BlockKey::default(), 0, &[9], Some(&PrivateSalt([1; 32])))
+}
+
+fn create_file(id: BlockId) -> BlockFile {
+    BlockFile {
+        name: FileName::new(&get_fingerprint(), id).to_string(),
+        verified_id: Some(id),
+    }
+}
+
+/// In one row of a building, `HOLDER` saves a marked and a private block at 10 s, and `REQUESTER`
+/// asks for the marked one at 100 s.
+struct Fixture {
+    settings: ClusterSettings,
+    evidence: Evidence,
+}
+
+impl Fixture {
+    /// `REQUESTER` receives the summary with the marked block at `summary_s`.
+    fn with_summary_at(summary_s: f64) -> Self {
+        let settings = ClusterSettings {
+            scenario: Scenario {
+                name: "test".into(),
+                node_count: NODE_COUNT,
+                topology: TopologyKind::Building,
+                link_mbps: [2.0, 8.0],
+                loss: 0.0,
+                flash_mb: 48.0,
+                duration_s: 300.0,
+                seed: 1,
+            },
+            policy: LabPolicy::Textbook,
+            node_policy: LabPolicy::Textbook.to_node_policy(),
+            node_port: 1,
+        };
+        let blocks = [derive_block(MARKED_TEXT), derive_private_block()];
+        let evidence = Evidence {
+            node_ids: (0..NODE_COUNT)
+                .map(|node| settings.derive_node_key(node).public_key())
+                .collect(),
+            prompts: vec![create_prompt()],
+            traces: vec![Vec::new(); NODE_COUNT],
+            disk_listings: vec![DiskListing {
+                node: HOLDER,
+                time_s: 300.0,
+                files: blocks.map(create_file).into(),
+            }],
+            end_s: 300.0,
+            ..Evidence::default()
+        };
+        let mut fixture = Self { settings, evidence };
+        fixture.add_neighbor(0.0, HOLDER, REQUESTER);
+        fixture.add_neighbor(0.0, REQUESTER, HOLDER);
+        for id in blocks {
+            fixture.add_event(10.0, HOLDER, Event::BlockSaved { id });
+        }
+        fixture.add_summary(summary_s, &blocks[..1]);
+        fixture.add_lookup(REQUESTER, HOLDER, blocks[0]);
+        fixture
+    }
+
+    fn new() -> Self {
+        Self::with_summary_at(39.0)
+    }
+
+    fn add_event(&mut self, time_s: f64, node: usize, value: Event) {
+        let trace = &mut self.evidence.traces[node];
+        trace.push(Timed { time_s, value });
+        trace.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+    }
+
+    fn add_neighbor(&mut self, time_s: f64, node: usize, neighbor: usize) {
+        let neighbors = vec![self.evidence.node_ids[neighbor]];
+        self.add_event(time_s, node, Event::NeighborsChanged { neighbors });
+    }
+
+    fn add_summary(&mut self, time_s: f64, blocks: &[BlockId]) {
+        let mut filter = CountingFilter::new(64);
+        blocks
+            .iter()
+            .for_each(|id| filter.insert(id.key.to_key_hash()));
+        let event = Event::SummaryUpdated {
+            neighbor: self.evidence.node_ids[HOLDER],
+            summary: filter.bits().clone(),
+        };
+        self.add_event(time_s, REQUESTER, event);
+    }
+
+    fn add_lookup(&mut self, requester: usize, receiver: usize, id: BlockId) {
+        let event = Event::LookupReceived {
+            requester: self.evidence.node_ids[requester],
+            lookup_id: 7,
+            keys: vec![id.key],
+        };
+        self.add_event(100.0, receiver, event);
+    }
+
+    fn add_fault(&mut self, time_s: f64, action: FaultAction, nodes: &[usize]) {
+        let value = Fault {
+            action,
+            nodes: nodes.to_vec(),
+        };
+        self.evidence.faults.push(Timed { time_s, value });
+    }
+
+    fn restart_node(&mut self, node: usize, neighbor: usize) {
+        self.add_fault(150.0, FaultAction::Kill, &[node]);
+        self.add_fault(200.0, FaultAction::Start, &[node]);
+        self.add_neighbor(200.0, node, neighbor);
+    }
+
+    fn corrupt_marked_block(&mut self) {
+        let file = &mut self.evidence.disk_listings[0].files[0];
+        let value = CorruptedFile {
+            node: HOLDER,
+            file: file.clone(),
+        };
+        file.verified_id = None;
+        self.evidence.corrupted_files.push(Timed {
+            time_s: 160.0,
+            value,
+        });
+    }
+
+    fn abandon_fetch(&mut self, compute_start_s: f64) {
+        let (lookup_id, holder) = (7, self.evidence.node_ids[HOLDER]);
+        self.add_event(
+            101.0,
+            REQUESTER,
+            Event::FetchAbandoned { lookup_id, holder },
+        );
+        self.add_event(
+            compute_start_s,
+            REQUESTER,
+            Event::ComputeStarted { lookup_id },
+        );
+    }
+
+    #[track_caller]
+    fn assert_violations(&self, expected: &[ViolationKind]) {
+        let violations = check_promises(&self.settings, &self.evidence);
+        let kinds: Vec<_> = violations.iter().map(|violation| violation.kind).collect();
+        assert_eq!(kinds, expected, "{violations:#?}");
+    }
+}
+
+fn create_answer(ttft_s: f64, is_identical: bool) -> PromptOutcome {
+    PromptOutcome::Answered {
+        text: "answer".into(),
+        ttft_s,
+        sources: TokenSources {
+            computed_tokens: 10,
+            ..TokenSources::default()
+        },
+        is_identical,
+    }
+}
+
+fn create_prompt() -> PromptEvidence {
+    PromptEvidence {
+        line: 2,
+        node: REQUESTER,
+        tag: None,
+        is_measured: true,
+        at_s: 100.0,
+        finished_s: 110.0,
+        variant: ModelVariant::default(),
+        request: ChatRequest {
+            system_text: PRIVATE_TEXT.into(),
+            shared_prefix_bytes: MARKED_TEXT.len(),
+            turns: vec!["hello".into()],
+            max_tokens: 1,
+        },
+        outcome: create_answer(3.0, true),
+    }
+}
+
+#[test]
+fn a_correct_run_has_no_violations() {
+    Fixture::new().assert_violations(&[]);
+}
+
+#[test]
+fn a_wrong_answer_is_reported() {
+    let mut fixture = Fixture::new();
+    fixture.evidence.prompts[0].outcome = create_answer(3.0, false);
+    fixture.assert_violations(&[WrongAnswer]);
+}
+
+#[test]
+fn only_an_injected_fault_excuses_a_missing_answer() {
+    let mut fixture = Fixture::new();
+    fixture.evidence.prompts[0].outcome = PromptOutcome::Failed {
+        cause: "reset".into(),
+    };
+    fixture.assert_violations(&[Unanswered]);
+    fixture.evidence.prompts[0].outcome = PromptOutcome::NodeDown;
+    fixture.assert_violations(&[Unanswered]);
+    fixture.add_fault(105.0, FaultAction::Pause, &[REQUESTER]);
+    fixture.assert_violations(&[]);
+}
+
+#[test]
+fn a_late_fallback_is_reported_unless_the_node_was_down() {
+    let mut fixture = Fixture::new();
+    fixture.abandon_fetch(103.1);
+    fixture.assert_violations(&[SlowFallback]);
+    fixture.add_fault(102.0, FaultAction::Pause, &[REQUESTER]);
+    fixture.assert_violations(&[]);
+}
+
+#[test]
+fn the_clients_wait_exposes_a_falsely_reported_fallback() {
+    let mut fixture = Fixture::new();
+    fixture.abandon_fetch(101.0);
+    fixture.assert_violations(&[]);
+    fixture.evidence.prompts[0].outcome = create_answer(4.0, true);
+    fixture.assert_violations(&[SlowFallback]);
+}
+
+#[test]
+fn a_fourth_peer_is_reported_and_a_retry_is_not() {
+    let mut fixture = Fixture::new();
+    for receiver in [HOLDER, 1, 2] {
+        fixture.add_lookup(REQUESTER, receiver, derive_block(MARKED_TEXT));
+    }
+    fixture.assert_violations(&[]);
+    fixture.add_lookup(REQUESTER, 3, derive_block(MARKED_TEXT));
+    fixture.assert_violations(&[PeerLimit]);
+}
+
+#[test]
+fn a_broadcast_packet_is_reported() {
+    let mut fixture = Fixture::new();
+    let value = TrafficCounters {
+        broadcast_packets: 1,
+        ..TrafficCounters::default()
+    };
+    fixture
+        .evidence
+        .traffic_samples
+        .push(Timed { time_s: 5.0, value });
+    fixture.assert_violations(&[Broadcast]);
+}
+
+#[test]
+fn a_forwarded_lookup_is_reported() {
+    let mut fixture = Fixture::new();
+    fixture.add_lookup(HOLDER, 1, derive_block(MARKED_TEXT));
+    fixture.assert_violations(&[Broadcast]);
+}
+
+#[test]
+fn a_missing_file_is_reported_unless_it_was_removed_or_wiped() {
+    let create_fixture = || {
+        let mut fixture = Fixture::new();
+        fixture.evidence.disk_listings[0].files.remove(0);
+        fixture
+    };
+    create_fixture().assert_violations(&[Durability]);
+
+    let mut fixture = create_fixture();
+    let key = derive_block(MARKED_TEXT).key;
+    fixture.add_event(200.0, HOLDER, Event::BlockRemoved { key });
+    fixture.assert_violations(&[]);
+
+    let mut fixture = create_fixture();
+    fixture.add_fault(200.0, FaultAction::Kill, &[HOLDER]);
+    fixture.add_fault(210.0, FaultAction::Wipe, &[HOLDER]);
+    fixture.assert_violations(&[]);
+}
+
+#[test]
+fn a_torn_file_is_reported_unless_the_lab_damaged_it() {
+    let mut fixture = Fixture::new();
+    fixture.evidence.disk_listings[0].files[0].verified_id = None;
+    fixture.assert_violations(&[Durability]);
+    fixture.corrupt_marked_block();
+    fixture.assert_violations(&[]);
+}
+
+#[test]
+fn advertising_a_damaged_block_after_a_restart_is_reported() {
+    let mut fixture = Fixture::new();
+    fixture.corrupt_marked_block();
+    fixture.add_summary(205.0, &[derive_block(MARKED_TEXT)]);
+    fixture.assert_violations(&[]);
+    fixture.restart_node(HOLDER, REQUESTER);
+    fixture.assert_violations(&[Durability]);
+}
+
+#[test]
+fn a_late_summary_is_reported() {
+    Fixture::with_summary_at(41.0).assert_violations(&[CatalogDelay]);
+}
+
+#[test]
+fn a_summary_is_due_30_s_after_an_outage() {
+    let degrade_links = |loss| {
+        FaultAction::Link(LinkFault::Degrade {
+            mbps: 2.0,
+            loss,
+            corruption: 0.0,
+        })
+    };
+    let [partition, heal] = [LinkFault::Partition, LinkFault::Heal].map(FaultAction::Link);
+    let outages: [(_, _, &[usize]); 4] = [
+        (partition, heal, &[HOLDER]),
+        (FaultAction::Pause, FaultAction::Resume, &[REQUESTER]),
+        (degrade_links(1.0), degrade_links(0.0), &[HOLDER]),
+        // No link spans two adjacent relays.
+        (FaultAction::PowerOff, FaultAction::Start, &[4, 5]),
+    ];
+    for (fault, recovery, nodes) in outages {
+        for (summary_s, expected) in [(89.0, &[][..]), (91.0, &[CatalogDelay])] {
+            let mut fixture = Fixture::with_summary_at(summary_s);
+            fixture.add_fault(5.0, fault, nodes);
+            fixture.add_fault(60.0, recovery, nodes);
+            fixture.assert_violations(expected);
+        }
+    }
+}
+
+#[test]
+fn a_fault_that_leaves_the_pair_connected_excuses_no_delay() {
+    let faults: [(_, &[usize]); 3] = [
+        (
+            FaultAction::Link(LinkFault::Partition),
+            &[HOLDER, REQUESTER],
+        ),
+        (FaultAction::Kill, &[4, 5]),
+        (FaultAction::PowerOff, &[4]),
+    ];
+    for (fault, nodes) in faults {
+        let mut fixture = Fixture::with_summary_at(41.0);
+        fixture.add_fault(5.0, fault, nodes);
+        fixture.assert_violations(&[CatalogDelay]);
+    }
+}
+
+#[test]
+fn a_restarted_neighbor_needs_the_summary_again() {
+    let mut fixture = Fixture::new();
+    fixture.restart_node(REQUESTER, HOLDER);
+    fixture.assert_violations(&[CatalogDelay]);
+    fixture.add_summary(229.0, &[derive_block(MARKED_TEXT)]);
+    fixture.assert_violations(&[]);
+}
+
+#[test]
+fn a_request_beyond_the_marked_prefix_is_reported() {
+    let mut fixture = Fixture::new();
+    fixture.add_lookup(REQUESTER, HOLDER, derive_block("one two "));
+    fixture.assert_violations(&[]);
+    fixture.add_lookup(REQUESTER, HOLDER, derive_block(PRIVATE_TEXT));
+    fixture.assert_violations(&[Privacy]);
+}
+
+#[test]
+fn a_shared_file_of_private_text_is_reported() {
+    let mut fixture = Fixture::new();
+    let file = create_file(derive_block(PRIVATE_TEXT));
+    fixture.evidence.disk_listings[0].files.push(file);
+    fixture.assert_violations(&[Privacy]);
+}
+
+#[test]
+fn private_bits_in_a_summary_are_reported() {
+    for id in [derive_private_block(), derive_block(PRIVATE_TEXT)] {
+        let mut fixture = Fixture::new();
+        fixture.add_summary(50.0, &[derive_block(MARKED_TEXT), id]);
+        fixture.assert_violations(&[Privacy]);
+    }
+}
+
+#[test]
+fn a_stale_summary_entry_is_allowed() {
+    let mut fixture = Fixture::new();
+    let id = derive_block(MARKED_TEXT);
+    fixture.add_event(50.0, HOLDER, Event::BlockRemoved { key: id.key });
+    fixture.add_summary(250.0, &[id]);
+    fixture.assert_violations(&[]);
+}

@@ -1,0 +1,205 @@
+//! When each node was up, and which nodes could reach each other, according to the injected faults.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kvmesh_sim::LinkModel;
+
+use crate::evidence::Timed;
+use crate::links::create_link_config;
+use crate::workload::{Fault, FaultAction, LinkFault, Scenario, TopologyKind};
+
+/// Links that lose or corrupt this share of frames count as disconnected.
+const MAX_CONNECTED_LOSS: f64 = 0.5;
+/// Slower links count as disconnected: a full queue of 64 frames then takes over 7 s to drain.
+const MIN_CONNECTED_MBPS: f64 = 0.1;
+/// Longer than the link model's routes take to adapt.
+const ROUTE_CONVERGENCE_TIME: Duration = Duration::from_secs(60);
+
+/// Intervals of time. One that never ends has an infinite end.
+#[derive(Clone, Default)]
+struct Intervals(Vec<Range<f64>>);
+
+impl Intervals {
+    fn set_active(&mut self, time_s: f64, is_active: bool) {
+        match self.0.last_mut().filter(|last| last.end.is_infinite()) {
+            Some(open) if !is_active => open.end = time_s,
+            None if is_active => self.0.push(time_s..f64::INFINITY),
+            _ => {}
+        }
+    }
+
+    fn overlaps(&self, period: &Range<f64>) -> bool {
+        self.0.iter().any(|interval| overlaps(interval, period))
+    }
+}
+
+/// Touching ends count, because events of one virtual instant have equal times.
+pub(super) fn overlaps(left: &Range<f64>, right: &Range<f64>) -> bool {
+    left.start <= right.end && right.start <= left.end
+}
+
+#[derive(Clone, Default)]
+struct NodeTimeline {
+    stopped: Intervals,
+    paused: Intervals,
+    disconnected: Intervals,
+    is_powered_off: bool,
+    /// When a wipe or another model invalidated the node's blocks.
+    reset_times_s: Vec<f64>,
+}
+
+/// A period in which packets travel only between nodes of the same component.
+struct Partition {
+    period: Range<f64>,
+    /// By node index.
+    components: Vec<usize>,
+}
+
+/// Consecutive partitions, of which each replaces the previous one.
+#[derive(Default)]
+struct Partitions(Vec<Partition>);
+
+impl Partitions {
+    fn replace(&mut self, time_s: f64, components: Option<Vec<usize>>) {
+        if let Some(partition) = self.0.last_mut() {
+            partition.period.end = partition.period.end.min(time_s);
+        }
+        let period = time_s..f64::INFINITY;
+        (self.0).extend(components.map(|components| Partition { period, components }));
+    }
+}
+
+pub(super) struct Timeline {
+    nodes: Vec<NodeTimeline>,
+    injected_partitions: Partitions,
+    /// Caused by relays that were powered off or unusable.
+    routing_partitions: Partitions,
+}
+
+impl Timeline {
+    pub fn new(scenario: &Scenario, faults: &[Timed<Fault>]) -> Self {
+        let mut nodes = vec![NodeTimeline::default(); scenario.node_count];
+        let mut injected_partitions = Partitions::default();
+        let mut routing_partitions = Partitions::default();
+        let mut failed_relays = Vec::new();
+        for Timed { time_s, value } in faults {
+            match value.action {
+                FaultAction::Link(LinkFault::Partition) => {
+                    let mut components = vec![0; nodes.len()];
+                    value.nodes.iter().for_each(|&node| components[node] = 1);
+                    injected_partitions.replace(*time_s, Some(components));
+                }
+                FaultAction::Link(LinkFault::Heal) => injected_partitions.replace(*time_s, None),
+                _ => {}
+            }
+            for &node in &value.nodes {
+                nodes[node].apply_fault(*time_s, value.action);
+            }
+            let is_failed = |node: &usize| !nodes[*node].is_forwarding();
+            let new_failed_relays: Vec<_> = (0..nodes.len()).filter(is_failed).collect();
+            if new_failed_relays != failed_relays {
+                failed_relays = new_failed_relays;
+                routing_partitions.replace(*time_s, find_components(scenario, &failed_relays));
+            }
+        }
+        Self {
+            nodes,
+            injected_partitions,
+            routing_partitions,
+        }
+    }
+
+    /// Whether `node` was stopped or paused at any time in `period`.
+    pub fn was_down(&self, node: usize, period: &Range<f64>) -> bool {
+        self.nodes[node].stopped.overlaps(period) || self.was_paused(node, period)
+    }
+
+    pub fn was_paused(&self, node: usize, period: &Range<f64>) -> bool {
+        self.nodes[node].paused.overlaps(period)
+    }
+
+    /// The periods from a kill or power-off of `node` to its next start.
+    pub fn get_stops(&self, node: usize) -> &[Range<f64>] {
+        &self.nodes[node].stopped.0
+    }
+
+    /// When a wipe or another model invalidated the blocks of `node`.
+    pub fn get_reset_times_s(&self, node: usize) -> &[f64] {
+        &self.nodes[node].reset_times_s
+    }
+
+    /// Returns the periods in which either node was down or they could not reach each other.
+    pub fn list_outages(&self, first: usize, second: usize) -> Vec<Range<f64>> {
+        let node_outages = [first, second].into_iter().flat_map(|node| {
+            let node = &self.nodes[node];
+            [&node.stopped.0, &node.paused.0, &node.disconnected.0]
+        });
+        let partitions = (self
+            .injected_partitions
+            .0
+            .iter()
+            .chain(&self.routing_partitions.0))
+        .filter(|partition| partition.components[first] != partition.components[second])
+        .map(|partition| &partition.period);
+        node_outages.flatten().chain(partitions).cloned().collect()
+    }
+}
+
+/// Labels the nodes that can reach each other without `failed_relays`. `None` if all can.
+fn find_components(scenario: &Scenario, failed_relays: &[usize]) -> Option<Vec<usize>> {
+    if failed_relays.is_empty() || scenario.topology == TopologyKind::Flat {
+        return None;
+    }
+    let mut model = LinkModel::new(&create_link_config(scenario));
+    model.apply_fault(&kvmesh_sim::LinkFault::PowerOff(failed_relays.to_vec()));
+    model.advance_to(ROUTE_CONVERGENCE_TIME);
+    let mut representatives = Vec::new();
+    let label_node = |node| {
+        if failed_relays.contains(&node) {
+            return node;
+        }
+        let mut candidates = representatives.iter().copied();
+        (candidates.find(|&other| model.compute_path_airtime(node, other).is_some()))
+            .unwrap_or_else(|| {
+                representatives.push(node);
+                node
+            })
+    };
+    Some((0..scenario.node_count).map(label_node).collect())
+}
+
+impl NodeTimeline {
+    fn is_forwarding(&self) -> bool {
+        !self.is_powered_off && !self.disconnected.overlaps(&(f64::INFINITY..f64::INFINITY))
+    }
+
+    fn apply_fault(&mut self, time_s: f64, action: FaultAction) {
+        match action {
+            FaultAction::Kill | FaultAction::PowerOff => {
+                self.stopped.set_active(time_s, true);
+                self.paused.set_active(time_s, false);
+                self.is_powered_off |= action == FaultAction::PowerOff;
+            }
+            FaultAction::Start => {
+                self.stopped.set_active(time_s, false);
+                self.is_powered_off = false;
+            }
+            FaultAction::Pause => self.paused.set_active(time_s, true),
+            FaultAction::Resume => self.paused.set_active(time_s, false),
+            FaultAction::Wipe | FaultAction::ChangeModel | FaultAction::ChangeTokenizer => {
+                self.reset_times_s.push(time_s);
+            }
+            FaultAction::Link(LinkFault::Degrade {
+                mbps,
+                loss,
+                corruption,
+            }) => {
+                let is_usable =
+                    mbps >= MIN_CONNECTED_MBPS && loss + corruption < MAX_CONNECTED_LOSS;
+                self.disconnected.set_active(time_s, !is_usable);
+            }
+            FaultAction::Corrupt | FaultAction::Link(_) => {}
+        }
+    }
+}
