@@ -6,8 +6,9 @@ use std::process::ExitCode;
 
 use clap::{Args, Parser, Subcommand};
 
-use crate::commands::{ask, dashboard, reset, share, status};
+use crate::commands::{ask, dashboard, reset, status};
 use crate::config::{Config, DEFAULT_CONFIG_PATH};
+use crate::operator;
 use crate::serve::{Customization, ServeOptions, run_server};
 
 /// File I/O is the only blocking work, and an SD card gains nothing from more parallelism.
@@ -35,10 +36,8 @@ enum Command {
     Dashboard(dashboard::ViewerOptions),
     /// Erase the cache and all other traces of use from a stopped box, as at a move-out
     Reset(reset::ResetOptions),
-    /// Let this box share a text of your own with the building
-    Share(share::ShareOptions),
-    /// Stop sharing a text of your own
-    Unshare(share::UnshareOptions),
+    #[command(flatten)]
+    Operator(operator::Command),
 }
 
 /// Selects the box that a command applies to.
@@ -100,7 +99,6 @@ async fn run_command(command: Command, customization: Customization) -> anyhow::
         Command::Doctor(options) => status::diagnose_box(options),
         Command::Dashboard(options) => dashboard::print_link(options),
         Command::Reset(options) => reset::reset_box(options),
-        Command::Share(options) => share::share_text(options),
-        Command::Unshare(options) => share::unshare_text(options),
+        Command::Operator(command) => operator::run_command(command).await,
     }
 }

@@ -23,6 +23,7 @@ use crate::api;
 use crate::cli::ConfigOptions;
 use crate::config::{Config, StandInSettings};
 use crate::data_directory::{DirectoryLock, Endpoint};
+use crate::operator::{enrol_from_image, load_join_addresses};
 
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
 const LOCAL_KEY_PATH: &str = "state/local-key.v1";
@@ -89,8 +90,16 @@ pub async fn run_server(options: ServeOptions, customization: Customization) -> 
         .with_writer(std::io::stderr)
         .with_max_level(options.log_level)
         .try_init();
-    let config = options.into_config()?;
+    let mut config = options.into_config()?;
     let _lock = DirectoryLock::acquire(&config.data_directory)?;
+    if let Err(error) = enrol_from_image(&config.data_directory).await {
+        tracing::warn!("cannot use the invitation in the data directory: {error:#}");
+    }
+    let disk = OsDisk::new(config.data_directory.clone());
+    config
+        .mesh
+        .join_addresses
+        .extend(load_join_addresses(&disk).await);
     let model = load_model(&config)?;
     let listener = bind_http_listener(&config).await?;
     let mut terminate_signal = signal(SignalKind::terminate())?;

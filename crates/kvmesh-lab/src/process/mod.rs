@@ -277,8 +277,8 @@ impl Cluster for ProcessCluster {
 
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
         let url = self.nodes[publication.node].get_url();
-        // INTERFACE STUB: call kvmesh::operator::publish_template once it exists.
-        anyhow::bail!("cannot publish through {url}")
+        let Publication { name, text, .. } = publication;
+        kvmesh::operator::publish_template(&url, &self.create_operator(), name, text).await
     }
 
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {

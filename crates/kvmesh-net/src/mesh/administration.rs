@@ -25,15 +25,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CONCURRENT_PEER_COUNT: usize = 4;
 
 impl Mesh {
-    /// Catches up with peers, and encodes the records in `scope` for [`super::MeshView::decode`].
-    pub async fn export_view(&self, scope: &ViewScope) -> Result<Bytes, MeshError> {
+    /// Resolves once this box has the records of two peers, or of all in a smaller mesh.
+    pub async fn catch_up(&self) -> Result<(), MeshError> {
         self.reach_quorum(|peer| self.sync_with_peer(peer, RetryPolicy::NORMAL))
-            .await?;
-        Ok(encode_view(
-            self.local_id(),
-            &self.lock_state().records,
-            scope,
-        ))
+            .await
+    }
+
+    /// Encodes the records in `scope` for [`super::MeshView::decode`].
+    pub fn export_view(&self, scope: &ViewScope) -> Bytes {
+        encode_view(self.local_id(), &self.lock_state().records, scope)
     }
 
     /// Applies records that the operator signed. Resolves once they are on the flash of three

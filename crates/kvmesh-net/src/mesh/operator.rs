@@ -73,7 +73,8 @@ impl Operator {
     }
 
     pub async fn get_view(&self, mesh: &Mesh, scope: &ViewScope) -> Result<MeshView, MeshError> {
-        MeshView::decode(self.public_key(), &mesh.export_view(scope).await?)
+        mesh.catch_up().await?;
+        MeshView::decode(self.public_key(), &mesh.export_view(scope))
     }
 
     /// Signs the next version of the template `name`, which trusts the box that exported `view`.

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use serde::{Deserialize, Serialize};
 
 use super::record::{Content, Record, RecordError, Topic};
 use super::record_set::RecordSet;
 use super::{Member, MeshError, PublishedTemplate, TemplateRevision};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum ViewScope {
     /// Members, revocations and closed invitations.
     Members,
@@ -48,6 +50,7 @@ pub fn encode_view(box_id: NodeId, records: &RecordSet, scope: &ViewScope) -> By
 pub struct MeshView {
     /// The box that exported the view.
     pub box_id: NodeId,
+    pub operator: PublicKey,
     pub(super) records: RecordSet,
 }
 
@@ -62,6 +65,7 @@ impl MeshView {
         }
         Ok(Self {
             box_id: PublicKey(*box_id),
+            operator,
             records,
         })
     }

@@ -8,6 +8,7 @@ mod management;
 mod metrics;
 mod ollama;
 mod openai;
+mod records;
 mod request;
 mod streaming;
 
@@ -75,6 +76,7 @@ pub async fn create_router(
         .merge(openai::create_router())
         .merge(ollama::create_router())
         .merge(management::create_router())
+        .merge(records::create_router())
         .with_state(server);
     router
         .fallback(async |uri: Uri| {

@@ -11,7 +11,7 @@ use std::io::IsTerminal;
 use anyhow::ensure;
 
 /// Fails unless `is_confirmed` is set or the user answers `question` with yes.
-fn require_confirmation(question: &str, is_confirmed: bool) -> anyhow::Result<()> {
+pub fn require_confirmation(question: &str, is_confirmed: bool) -> anyhow::Result<()> {
     if is_confirmed {
         return Ok(());
     }
@@ -30,6 +30,6 @@ fn require_confirmation(question: &str, is_confirmed: bool) -> anyhow::Result<()
 }
 
 /// Replaces control characters, so that text from another box cannot control the terminal.
-fn sanitize_text(text: &str) -> String {
+pub fn sanitize_text(text: &str) -> String {
     text.replace(char::is_control, "\u{fffd}")
 }

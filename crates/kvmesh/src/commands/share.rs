@@ -7,7 +7,8 @@ use serde_json::json;
 
 use super::require_confirmation;
 use crate::client::ClientOptions;
-use crate::shared_texts::{MAX_TEXT_BYTES, SharedTextChange};
+use crate::operator::read_template_file;
+use crate::shared_texts::SharedTextChange;
 
 const ROUTE: &str = "/admin/shared-texts";
 
@@ -40,7 +41,7 @@ pub struct UnshareOptions {
 }
 
 pub fn share_text(options: ShareOptions) -> anyhow::Result<()> {
-    let text = crate::config::read_text_file(&options.file, MAX_TEXT_BYTES as u64)?;
+    let text = read_template_file(&options.file)?;
     let name = options.name.unwrap_or_else(|| {
         options
             .file

@@ -1,0 +1,100 @@
+//! The routes of operator commands. A change is authorized by the signatures on its records.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use kvmesh_core::key::BLOCK_TOKENS;
+use kvmesh_net::mesh::{Mesh, MeshError};
+use serde_json::{Value, json};
+
+use super::request::JsonBody;
+use super::{ApiError, Server};
+use crate::operator::messages::{
+    CHANGE_PATH, ChangeRequest, PREVIEW_PATH, Preview, PreviewRequest, VIEW_PATH, ViewRequest,
+    ViewResponse,
+};
+
+pub fn create_router() -> Router<Arc<Server>> {
+    Router::new()
+        .route(VIEW_PATH, post(export_view))
+        .route(CHANGE_PATH, post(submit_change))
+        .route(PREVIEW_PATH, post(preview_edit))
+}
+
+fn get_mesh(server: &Server) -> Result<&Mesh, ApiError> {
+    let message = "this box is not enrolled; stop it, run `kvmesh join`, and start it again";
+    server
+        .node
+        .mesh()
+        .ok_or_else(|| ApiError::new(StatusCode::CONFLICT, message))
+}
+
+fn convert_error(error: MeshError) -> ApiError {
+    let status = match error {
+        MeshError::Io(_) | MeshError::NoQuorum { .. } => StatusCode::SERVICE_UNAVAILABLE,
+        MeshError::Superseded => StatusCode::CONFLICT,
+        _ => StatusCode::BAD_REQUEST,
+    };
+    ApiError::new(status, error.to_string())
+}
+
+async fn export_view(
+    State(server): State<Arc<Server>>,
+    JsonBody(request): JsonBody<ViewRequest>,
+) -> Result<Json<ViewResponse>, ApiError> {
+    let mesh = get_mesh(&server)?;
+    if request.requires_catch_up {
+        mesh.catch_up().await.map_err(convert_error)?;
+    }
+    Ok(Json(ViewResponse {
+        operator: mesh.operator_key(),
+        view_hex: hex::encode(mesh.export_view(&request.scope)),
+    }))
+}
+
+async fn submit_change(
+    State(server): State<Arc<Server>>,
+    JsonBody(request): JsonBody<ChangeRequest>,
+) -> Result<Json<Value>, ApiError> {
+    let records = hex::decode(request.records_hex)
+        .map_err(|error| ApiError::bad_request(format!("records_hex: {error}")))?;
+    get_mesh(&server)?
+        .submit_change(&records)
+        .await
+        .map_err(convert_error)?;
+    Ok(Json(json!({"is_confirmed": true})))
+}
+
+async fn preview_edit(
+    State(server): State<Arc<Server>>,
+    JsonBody(request): JsonBody<PreviewRequest>,
+) -> Result<Json<Preview>, ApiError> {
+    let encode_text = |text: &str| {
+        let result = server.node.tokenizer().encode_template(text);
+        result.map_err(|error| {
+            ApiError::bad_request(format!("cannot tokenize the template: {error}"))
+        })
+    };
+    let tokens = encode_text(&request.new_text)?;
+    let old_tokens = request
+        .old_text
+        .as_deref()
+        .map(encode_text)
+        .transpose()?
+        .unwrap_or_default();
+    let block_pairs = tokens
+        .chunks(BLOCK_TOKENS)
+        .zip(old_tokens.chunks(BLOCK_TOKENS));
+    let reused_token_count = block_pairs
+        .take_while(|(new, old)| new == old)
+        .map(|(new, _)| new.len())
+        .sum();
+    Ok(Json(Preview {
+        token_count: tokens.len(),
+        reused_token_count,
+        invalidated_token_count: old_tokens.len() - reused_token_count,
+    }))
+}
