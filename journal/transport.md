@@ -63,4 +63,5 @@ are for paths with 8 to 16 ms of airtime per packet, and the packets for 16 to 3
 | 50 ms | 250 ms | 6 packets | 64 | 0.19 s, 0.49 s | 606 |
 
 The third row was chosen. Nearly all failures are on paths above 16 ms, where fetching is slower than
-computing anyway. The ignored test `transfers_across_the_building_rarely_stall` repeats the failure count.
+computing anyway. The ignored test `transfers_across_the_building_rarely_stall` repeats the run: 46 failures,
+since connections that still acknowledge probes are now kept longer.
