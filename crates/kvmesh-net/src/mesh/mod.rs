@@ -279,6 +279,11 @@ impl Mesh {
         receiver
     }
 
+    /// Whether this box is joining or comparing records, so that its member list may be partial.
+    pub fn is_catching_up(&self) -> bool {
+        self.lock_state().is_joining || self.inner.sync_lock.try_lock().is_err()
+    }
+
     /// Tells the mesh its reachable neighbors, nearest first. Records travel over a few of them.
     pub fn set_nearby_peers(&self, peers: Vec<NodeId>) {
         let mut state = self.lock_state();

@@ -15,9 +15,10 @@ use super::search::search_peers;
 
 /// A joining box finds its own neighbors, so others search again only after this much growth.
 const SEARCH_GROWTH_RATIO: f64 = 1.25;
-/// The member list must be unchanged for this long plus a few pacing intervals before a search.
-const MEMBER_DEBOUNCE: Duration = Duration::from_millis(200);
-const MAX_MEMBER_DEBOUNCE_COUNT: usize = 20;
+/// The member list must be unchanged for this long plus a few pacing intervals before a search,
+/// because the traffic of joining boxes distorts measurements.
+const MEMBER_DEBOUNCE: Duration = Duration::from_millis(1500);
+const MEMBER_DEBOUNCE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The backoff of a box that stays isolated because peers do not answer.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
@@ -132,12 +133,13 @@ impl Discovery {
     /// Returns the number of members.
     async fn wait_for_stable_members(&mut self) -> usize {
         let mut member_count = self.shared.mesh.get_members().len();
-        for _ in 0..MAX_MEMBER_DEBOUNCE_COUNT {
+        let start_time = Instant::now();
+        while start_time.elapsed() < MEMBER_DEBOUNCE_TIMEOUT {
             sleep(MEMBER_DEBOUNCE).await;
-            self.prober.wait_intervals(16).await;
+            self.prober.wait_intervals(32).await;
             let previous_count = member_count;
             member_count = self.shared.mesh.get_members().len();
-            if member_count == previous_count {
+            if member_count == previous_count && !self.shared.mesh.is_catching_up() {
                 break;
             }
         }

@@ -43,7 +43,7 @@ impl Sampling {
     };
     pub const SINGLE: Self = Self {
         train_length: 1,
-        max_sample_count: 2,
+        max_sample_count: 3,
         interval_count: 1,
     };
     pub const TRAIN: Self = Self {

@@ -28,6 +28,9 @@ struct Search<'a> {
     /// An upper bound of the probe time, in microseconds, of each peer seen in a list.
     bounds_us: BTreeMap<NodeId, u32>,
     silent_peers: BTreeSet<NodeId>,
+    /// The probe time of a typical member. Where all boxes share one radio cell, no bound is
+    /// lower, and following lists would only send every box to the same few peers.
+    typical_probe_us: u32,
 }
 
 /// Adds measurements to the peer table. Returns whether every probed peer answered.
@@ -46,6 +49,7 @@ pub async fn search_peers(prober: &mut Prober) -> bool {
         random_members,
         bounds_us: BTreeMap::new(),
         silent_peers: BTreeSet::new(),
+        typical_probe_us: u32::MAX,
     };
     if is_exhaustive {
         search.measure_candidates(usize::MAX).await;
@@ -76,8 +80,14 @@ impl Search<'_> {
             }
         }
         sample.sort_unstable();
-        for (_, id) in sample.into_iter().take(SEED_COUNT) {
-            self.prober.measure_peer(id).await;
+        for (_, id) in sample.iter().take(SEED_COUNT) {
+            self.prober.measure_peer(*id).await;
+        }
+        for (_, id) in sample.iter().skip(sample.len() / 2).take(2) {
+            self.prober.measure_peer(*id).await;
+            if let Some(measurement) = self.prober.shared.get_measurement(id) {
+                self.typical_probe_us = self.typical_probe_us.min(measurement.probe_us);
+            }
         }
     }
 
@@ -102,7 +112,8 @@ impl Search<'_> {
         let is_new = |id: &NodeId| {
             !state.saved.table.peers.contains_key(id) && !self.silent_peers.contains(id)
         };
-        let listed = self.bounds_us.iter().filter(|(id, _)| is_new(id));
+        let listed = (self.bounds_us.iter())
+            .filter(|(id, bound_us)| **bound_us <= self.typical_probe_us && is_new(id));
         let nearest = listed
             .min_by_key(|(_, bound_us)| **bound_us)
             .map(|(id, _)| *id);

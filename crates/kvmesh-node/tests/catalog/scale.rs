@@ -71,7 +71,11 @@ fn print_quality(cluster: &Cluster) -> f64 {
 async fn measure_mesh(config: LinkConfig) -> f64 {
     println!("{:?}, loss {}", config.topology, config.loss);
     let mut cluster = Cluster::new(config, 24);
-    cluster.start_nodes(0..NODE_COUNT).await;
+    for index in 0..NODE_COUNT {
+        cluster.start_nodes([index]).await;
+        tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+    }
+    cluster.network.take_counters();
     let mut packet_count = 0;
     for elapsed_s in (30..=480).step_by(30) {
         sleep_seconds(30).await;
@@ -89,7 +93,7 @@ async fn measure_mesh(config: LinkConfig) -> f64 {
             counters.count_bytes() / 30_000,
         );
     }
-    println!("packets for joining and discovery: {packet_count}");
+    println!("packets after the last box started: {packet_count}");
     let cost_ratio = print_quality(&cluster);
     cluster.wait_until_settled(1).await;
     println!(
