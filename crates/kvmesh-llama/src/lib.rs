@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_engine::{EngineError, Model, ModelInfo, StateReuse};
+use serde::{Deserialize, Serialize};
 
 use crate::ffi::Weights;
 use crate::session::Session;
@@ -32,6 +33,19 @@ const FINGERPRINT_CONTEXT: &str = "kvmesh llama.cpp 0.1.161 fingerprint 1";
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 const MAX_THREAD_COUNT: usize = 256;
 
+/// The data type of the keys and values. Boxes share state only if their formats are equal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StateFormat {
+    /// With plain attention. Prefills about twice as fast as `Q8` on x86-64.
+    #[default]
+    #[serde(rename = "f16")]
+    F16,
+    /// With flash attention. Needs 53 % of the memory, flash and airtime of `F16`, and a head size
+    /// that is a multiple of 32.
+    #[serde(rename = "q8_0")]
+    Q8,
+}
+
 #[derive(Clone, Debug)]
 pub struct LlamaConfig {
     /// A GGUF file.
@@ -39,6 +53,7 @@ pub struct LlamaConfig {
     /// Limits prompt plus answer. It is reduced to the length that the model was trained for.
     pub context_tokens: usize,
     pub thread_count: usize,
+    pub state_format: StateFormat,
 }
 
 impl Default for LlamaConfig {
@@ -46,7 +61,8 @@ impl Default for LlamaConfig {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             model_path: PathBuf::new(),
-            context_tokens: 8192,
+            context_tokens: 4096,
+            state_format: StateFormat::default(),
             thread_count: core_count.min(MAX_DEFAULT_THREAD_COUNT),
         }
     }
@@ -75,7 +91,7 @@ pub enum LoadError {
 pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
     let (info, tokenizer, session) = load_session(config)?;
     match &info.state_reuse {
-        StateReuse::AnyPosition => {}
+        StateReuse::AnyPosition | StateReuse::Aligned { tokens: 1, .. } => {}
         StateReuse::Aligned { tokens, reason } => {
             tracing::warn!("state is reused only at multiples of {tokens} tokens: {reason}");
         }
@@ -107,7 +123,12 @@ fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Sess
         .context_tokens
         .min(weights.get_trained_context_tokens());
     let capacity_tokens = context_tokens.max(probe::REQUIRED_CONTEXT_TOKENS);
-    let mut session = Session::new(weights, capacity_tokens, config.thread_count)?;
+    let mut session = Session::new(
+        weights,
+        config.state_format,
+        capacity_tokens,
+        config.thread_count,
+    )?;
     let report = probe::probe_session(&mut session)?;
 
     // The file holds the weights, the tokenizer and the chat template.

@@ -18,7 +18,7 @@ const HEAD_TOKENS: usize = MAX_BATCH_TOKENS;
 /// llama.cpp selects other attention kernels from 512 positions on. The probe gets there cheaply,
 /// by importing copies of a slice.
 const TAIL_START: usize = 576;
-const TAIL_TOKENS: usize = 8;
+const TAIL_TOKENS: usize = 16;
 pub const REQUIRED_CONTEXT_TOKENS: usize = TAIL_START + TAIL_TOKENS;
 
 /// The lengths of the `prefill` calls of one run.
@@ -36,8 +36,8 @@ const REFERENCE: Schedule = Schedule {
 };
 /// Single tokens, as in generation, and every remainder of the kernels' tile sizes.
 const RAGGED: Schedule = Schedule {
-    head: &[1, 2, 3, 4, 7, 16, 31],
-    tail: &[2, 5, 1],
+    head: &[1, 3, 10, 19, 31],
+    tail: &[2, 13, 1],
     reimports_state: true,
 };
 const ALIGNED: Schedule = Schedule {
@@ -81,7 +81,16 @@ pub fn probe_session(session: &mut Session) -> Result<ProbeReport, EngineError> 
 fn compare_schedules(session: &mut Session) -> Result<(StateReuse, blake3::Hash), EngineError> {
     let digest = run_tail(session, &REFERENCE)?;
     if run_schedule(session, &RAGGED)? == digest {
-        return Ok((StateReuse::AnyPosition, digest));
+        let state_reuse = if session.pads_batches() {
+            let reason = "with f16 state, the next turn of a conversation computes the last answer's tokens again";
+            StateReuse::Aligned {
+                tokens: 1,
+                reason: reason.into(),
+            }
+        } else {
+            StateReuse::AnyPosition
+        };
+        return Ok((state_reuse, digest));
     }
     session.use_aligned_batches();
     let digest = run_schedule(session, &REFERENCE)?;

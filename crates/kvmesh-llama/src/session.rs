@@ -9,7 +9,8 @@ use kvmesh_engine::EngineError::{self, Internal};
 use kvmesh_engine::{GeneratedToken, Sampling};
 use tokio_util::sync::CancellationToken;
 
-use crate::ffi::{Attention, Context, DecodeOutcome, Weights};
+use crate::StateFormat;
+use crate::ffi::{Context, DecodeOutcome, Weights};
 use crate::sampler::{GrammarCompiler, Sampler};
 use crate::state_layout::{StateLayout, is_finite_f16_slice};
 
@@ -18,13 +19,21 @@ pub const MAX_BATCH_TOKENS: usize = 64;
 /// The fixed batch size of a model whose results depend on batch boundaries.
 pub const ALIGNED_BATCH_TOKENS: usize = 32;
 
+/// llama.cpp multiplies f16 matrices with another kernel if a batch has under 2 tokens on x86-64,
+/// or under 4 or 8 on ARM. Padding keeps every prefill on one kernel.
+const MIN_F16_BATCH_TOKENS: usize = 8;
+
 pub struct Session {
     context: Context,
     weights: Arc<Weights>,
-    attention: Attention,
+    state_format: StateFormat,
     capacity_tokens: usize,
     token_count: usize,
     batch_tokens: usize,
+    /// Shorter prefill batches are padded. Generation is not, because that would slow it down.
+    min_batch_tokens: usize,
+    /// The position of the first token whose state a prefill would not reproduce.
+    inexact_start: Option<usize>,
     /// `None` if the state cannot be split by position.
     layout: Option<StateLayout>,
     grammar_compiler: GrammarCompiler,
@@ -36,32 +45,33 @@ pub struct Session {
 impl Session {
     pub fn new(
         weights: Arc<Weights>,
+        state_format: StateFormat,
         capacity_tokens: usize,
         thread_count: usize,
     ) -> Result<Self, EngineError> {
-        let create_context = |attention| {
-            Context::new(
-                weights.clone(),
-                attention,
-                capacity_tokens,
-                MAX_BATCH_TOKENS,
-                thread_count,
-            )
-            .map(|context| (context, attention))
-        };
-        // q8_0 needs a head size that is a multiple of 32.
-        let (context, attention) = create_context(Attention::FlashQ8)
-            .or_else(|_| create_context(Attention::PlainF16))
-            .map_err(|reason| {
-                Internal(format!(
-                    "cannot create a context of {capacity_tokens} tokens: {reason}"
-                ))
-            })?;
+        let is_padded =
+            state_format == StateFormat::F16 && weights.find_unsplittable_feature().is_none();
+        let min_batch_tokens = if is_padded { MIN_F16_BATCH_TOKENS } else { 1 };
+        let cell_count = capacity_tokens + min_batch_tokens - 1;
+        let context = Context::new(
+            weights.clone(),
+            state_format,
+            cell_count,
+            MAX_BATCH_TOKENS,
+            thread_count,
+        )
+        .map_err(|reason| {
+            Internal(format!(
+                "cannot create a context of {capacity_tokens} tokens: {reason}"
+            ))
+        })?;
         Ok(Self {
             context,
             grammar_compiler: GrammarCompiler::new(weights.clone()),
             weights,
-            attention,
+            state_format,
+            min_batch_tokens,
+            inexact_start: None,
             capacity_tokens,
             token_count: 0,
             batch_tokens: MAX_BATCH_TOKENS,
@@ -79,9 +89,13 @@ impl Session {
         self.token_count
     }
 
+    pub fn pads_batches(&self) -> bool {
+        self.min_batch_tokens > 1
+    }
+
     /// Describes the settings that affect the numerics.
     pub fn describe_settings(&self) -> String {
-        format!("{:?}, batches of {}", self.attention, self.batch_tokens)
+        format!("{:?}, batches of {}", self.state_format, self.batch_tokens)
     }
 
     pub fn count_state_bytes_per_token(&self) -> usize {
@@ -113,6 +127,7 @@ impl Session {
             )));
         }
         self.token_count = self.token_count.min(token_count);
+        self.inexact_start = self.inexact_start.filter(|&start| start < token_count);
         Ok(())
     }
 
@@ -122,6 +137,16 @@ impl Session {
         interrupt: &CancellationToken,
     ) -> Result<(), EngineError> {
         self.pending_token = None;
+        self.check_exact(self.token_count)?;
+        self.append_tokens(tokens, self.min_batch_tokens, interrupt)
+    }
+
+    fn append_tokens(
+        &mut self,
+        tokens: &[Token],
+        min_batch_tokens: usize,
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError> {
         self.check_capacity(tokens.len())?;
         let end_position = self.token_count + tokens.len();
         for batch in tokens.chunks(self.batch_tokens) {
@@ -129,7 +154,13 @@ impl Session {
             if interrupt.is_cancelled()
                 || self
                     .context
-                    .decode(batch, self.token_count, is_last, interrupt)
+                    .decode(
+                        batch,
+                        self.token_count,
+                        min_batch_tokens,
+                        is_last,
+                        interrupt,
+                    )
                     .map_err(Internal)?
                     == DecodeOutcome::Interrupted
             {
@@ -149,6 +180,7 @@ impl Session {
                 self.token_count
             )));
         }
+        self.check_exact(self.token_count)?;
         self.check_capacity(range.len())?;
         let serialized = self
             .get_layout()?
@@ -156,7 +188,7 @@ impl Session {
             .map_err(Internal)?;
         // Flash attention skips unused cells. Plain attention multiplies them by 0, which would
         // carry a NaN into later prompts.
-        if self.attention == Attention::PlainF16 && !is_finite_f16_slice(slice) {
+        if self.state_format == StateFormat::F16 && !is_finite_f16_slice(slice) {
             return Err(Internal(format!("slice {range:?} has a non-finite value")));
         }
         self.context
@@ -173,6 +205,7 @@ impl Session {
                 self.token_count
             )));
         }
+        self.check_exact(range.end)?;
         self.get_layout()?;
         let serialized = self.context.serialize_range(range.clone());
         (self.get_layout()?.convert_to_slice(&serialized, &range)).ok_or_else(|| {
@@ -200,7 +233,10 @@ impl Session {
             if self.token_count == self.capacity_tokens {
                 return Ok(None);
             }
-            self.prefill(&[token], &CancellationToken::new())?;
+            if self.pads_batches() || self.batch_tokens == ALIGNED_BATCH_TOKENS {
+                self.inexact_start.get_or_insert(self.token_count);
+            }
+            self.append_tokens(&[token], 1, &CancellationToken::new())?;
         }
         let (Some(sampler), Some(logits)) = (&mut self.sampler, self.context.get_logits()) else {
             return Err(Internal(
@@ -217,6 +253,16 @@ impl Session {
     fn get_layout(&self) -> Result<&StateLayout, EngineError> {
         (self.layout.as_ref())
             .ok_or_else(|| Internal("the state of this model cannot be split".into()))
+    }
+
+    /// Guards against a caller that reuses generated state where the model does not allow it.
+    fn check_exact(&self, end_position: usize) -> Result<(), EngineError> {
+        match self.inexact_start {
+            Some(start) if start < end_position => Err(Internal(format!(
+                "the state from position {start} on was generated and cannot be reused"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     fn check_capacity(&self, added_token_count: usize) -> Result<(), EngineError> {

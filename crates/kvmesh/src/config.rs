@@ -36,6 +36,8 @@ pub struct ModelConfig {
     pub context_tokens: usize,
     /// The default is the number of CPUs, at most 4.
     pub thread_count: Option<usize>,
+    /// `f16` computes faster; `q8_0` halves the size of the state.
+    pub state_format: kvmesh_llama::StateFormat,
     /// Applies to requests without a temperature. 0 is greedy decoding.
     pub default_temperature: f32,
 }
@@ -118,6 +120,7 @@ impl Default for ModelConfig {
             path: None,
             name: None,
             context_tokens: 4096,
+            state_format: kvmesh_llama::StateFormat::default(),
             thread_count: None,
             default_temperature: 0.0,
         }

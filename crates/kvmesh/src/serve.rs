@@ -206,6 +206,7 @@ fn load_model(config: &Config) -> anyhow::Result<Model> {
         (None, Some(model_path)) => kvmesh_llama::load_model(&LlamaConfig {
             model_path: model_path.clone(),
             context_tokens: config.model.context_tokens,
+            state_format: config.model.state_format,
             thread_count: config
                 .model
                 .thread_count

@@ -10,18 +10,11 @@ use llama_cpp_sys_2 as sys;
 use tokio_util::sync::CancellationToken;
 
 use super::{Weights, take_logged_error};
+use crate::StateFormat;
 
 const MAIN_SEQUENCE: i32 = 0;
 /// llama.cpp serializes whole sequences only, so a range is exported and imported through this one.
 pub const SCRATCH_SEQUENCE: i32 = 1;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Attention {
-    /// Flash attention on q8_0 keys and values, which has one kernel for every batch size.
-    FlashQ8,
-    /// Matrix products on f16 keys and values. Works for every head size.
-    PlainF16,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum DecodeOutcome {
@@ -43,7 +36,7 @@ unsafe impl Send for Context {}
 impl Context {
     pub fn new(
         weights: Arc<Weights>,
-        attention: Attention,
+        state_format: StateFormat,
         capacity_tokens: usize,
         max_batch_tokens: usize,
         thread_count: usize,
@@ -58,9 +51,9 @@ impl Context {
         parameters.n_threads = thread_count as i32;
         parameters.n_threads_batch = thread_count as i32;
         parameters.no_perf = true;
-        (parameters.flash_attn_type, parameters.type_k) = match attention {
-            Attention::FlashQ8 => (sys::LLAMA_FLASH_ATTN_TYPE_ENABLED, sys::GGML_TYPE_Q8_0),
-            Attention::PlainF16 => (sys::LLAMA_FLASH_ATTN_TYPE_DISABLED, sys::GGML_TYPE_F16),
+        (parameters.flash_attn_type, parameters.type_k) = match state_format {
+            StateFormat::Q8 => (sys::LLAMA_FLASH_ATTN_TYPE_ENABLED, sys::GGML_TYPE_Q8_0),
+            StateFormat::F16 => (sys::LLAMA_FLASH_ATTN_TYPE_DISABLED, sys::GGML_TYPE_F16),
         };
         parameters.type_v = parameters.type_k;
         take_logged_error();
@@ -76,10 +69,14 @@ impl Context {
     }
 
     /// Appends `tokens` as one batch. `needs_logits` requests the logits of the last one.
+    ///
+    /// A batch shorter than `min_batch_tokens` is padded with tokens that are removed afterwards.
+    /// Attention is causal, so they only affect which kernels run.
     pub fn decode(
         &mut self,
         tokens: &[Token],
         start_position: usize,
+        min_batch_tokens: usize,
         needs_logits: bool,
         interrupt: &CancellationToken,
     ) -> Result<DecodeOutcome, String> {
@@ -89,11 +86,12 @@ impl Context {
             tokens.len()
         );
         let mut token_ids: Vec<i32> = tokens.iter().map(|&token| token as i32).collect();
-        let mut positions: Vec<i32> = (start_position as i32..).take(tokens.len()).collect();
-        let mut output_flags = vec![0; tokens.len()];
+        token_ids.resize(tokens.len().max(min_batch_tokens), token_ids[0]);
+        let mut positions: Vec<i32> = (start_position as i32..).take(token_ids.len()).collect();
+        let mut output_flags = vec![0; token_ids.len()];
         output_flags[tokens.len() - 1] = needs_logits.into();
         let batch = sys::llama_batch {
-            n_tokens: tokens.len() as i32,
+            n_tokens: token_ids.len() as i32,
             token: token_ids.as_mut_ptr(),
             embd: null_mut(),
             pos: positions.as_mut_ptr(),
@@ -113,6 +111,9 @@ impl Context {
             sys::llama_set_abort_callback(context, None, null_mut());
             status
         };
+        if token_ids.len() > tokens.len() && !self.remove_from(start_position + tokens.len()) {
+            return Err("cannot remove the padding of a batch".into());
+        }
         self.has_logits = needs_logits && status == 0;
         match status {
             0 => Ok(DecodeOutcome::Completed),

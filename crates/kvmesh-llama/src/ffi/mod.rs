@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 
 use llama_cpp_sys_2 as sys;
 
-pub use context::{Attention, Context, DecodeOutcome, SCRATCH_SEQUENCE};
+pub use context::{Context, DecodeOutcome, SCRATCH_SEQUENCE};
 pub use sampler_chain::SamplerChain;
 pub use weights::{ControlToken, Weights};
 

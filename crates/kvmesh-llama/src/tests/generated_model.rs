@@ -6,6 +6,7 @@ use rand::{RngExt, SeedableRng};
 use tempfile::NamedTempFile;
 
 const WIDTH: u32 = 64;
+const HEAD_COUNT: u32 = 2;
 const LAYER_COUNT: u32 = 2;
 pub const CONTROL_TEXTS: [&str; 4] = ["<unk>", "<s>", "<|im_end|>", "<|im_start|>"];
 
@@ -13,7 +14,7 @@ pub const CONTROL_TEXTS: [&str; 4] = ["<unk>", "<s>", "<|im_end|>", "<|im_start|
 pub struct ModelSpec {
     /// `llama`, `gemma3` (sliding window) or `mamba` (recurrent).
     pub architecture: &'static str,
-    pub head_count: u32,
+
     /// Q8_0 matrices instead of f32, whose kernels depend on the batch size.
     pub is_quantized: bool,
     pub seed: u64,
@@ -25,7 +26,7 @@ impl Default for ModelSpec {
     fn default() -> Self {
         Self {
             architecture: "llama",
-            head_count: 2,
+
             is_quantized: true,
             seed: 1,
             chat_template: None,
@@ -43,7 +44,7 @@ impl ModelSpec {
             ("embedding_length", WIDTH),
             ("block_count", LAYER_COUNT),
             ("feed_forward_length", WIDTH),
-            ("attention.head_count", self.head_count),
+            ("attention.head_count", HEAD_COUNT),
             ("attention.sliding_window", 32),
             ("ssm.conv_kernel", 4),
             ("ssm.inner_size", 2 * WIDTH),
@@ -158,7 +159,7 @@ impl ModelSpec {
         if self.architecture == "gemma3" {
             layer.extend(
                 ["attn_q_norm.weight", "attn_k_norm.weight"]
-                    .map(|name| (name, vec![WIDTH / self.head_count])),
+                    .map(|name| (name, vec![WIDTH / HEAD_COUNT])),
             );
             layer.extend(
                 ["post_attention_norm.weight", "post_ffw_norm.weight"]

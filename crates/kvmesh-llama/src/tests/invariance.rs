@@ -5,16 +5,20 @@ use std::path::Path;
 use bytes::Bytes;
 use kvmesh_core::Token;
 use kvmesh_core::block::SLICE_TOKENS;
-use kvmesh_engine::{Sampling, StateReuse, generate_uncached};
+use kvmesh_engine::{OutputFormat, Sampling, StateReuse, generate_uncached};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
 use super::generated_model::ModelSpec;
-use super::{create_chat, get_real_model_path, load_test_model, prefill_tokens};
+use super::{
+    STATE_FORMATS, create_chat, get_real_model_path, load_test_model, load_with_settings,
+    prefill_tokens,
+};
 use crate::probe::hash_logits;
 use crate::session::Session;
-use crate::{LlamaConfig, load_model};
+use crate::{LlamaConfig, StateFormat, load_model};
 
 fn create_tokens(session: &Session, token_count: usize) -> Vec<Token> {
     let mut rng = StdRng::seed_from_u64(token_count as u64);
@@ -36,11 +40,19 @@ fn export_slices(session: &mut Session) -> Vec<Bytes> {
         .collect()
 }
 
-/// Hashes the logits after the prompt and after each of 4 further tokens.
+/// Hashes the logits after the prompt and while 4 tokens are generated.
 fn hash_continuation(session: &mut Session) -> Vec<blake3::Hash> {
     let mut digests = vec![hash_logits(session).unwrap()];
-    for token in 40..44 {
-        prefill_tokens(session, &[token]);
+    // The grammar prevents an early end of the answer.
+    let format = OutputFormat::JsonSchema(json!({"const": "one two three four"}));
+    session
+        .set_sampling(&Sampling {
+            format,
+            ..Sampling::default()
+        })
+        .unwrap();
+    for _ in 0..4 {
+        session.generate_token().unwrap();
         digests.push(hash_logits(session).unwrap());
     }
     digests
@@ -48,8 +60,14 @@ fn hash_continuation(session: &mut Session) -> Vec<blake3::Hash> {
 
 /// Builds one prompt's state by random prefills, imports and truncations at the positions that the
 /// model declares, in separately loaded sessions, and compares it with a single prefill.
-fn check_random_splits(path: &Path, token_count: usize, trial_count: usize) -> StateReuse {
-    let (info, _, mut producer) = load_test_model(path, 1);
+/// Returns the declared alignment.
+fn check_random_splits(
+    path: &Path,
+    state_format: StateFormat,
+    token_count: usize,
+    trial_count: usize,
+) -> usize {
+    let (info, _, mut producer) = load_with_settings(path, state_format, 1);
     let alignment = match info.state_reuse {
         StateReuse::AnyPosition => 1,
         StateReuse::Aligned { tokens, .. } => tokens,
@@ -62,7 +80,7 @@ fn check_random_splits(path: &Path, token_count: usize, trial_count: usize) -> S
 
     // llama.cpp's threads spin, so more threads than cores would take minutes.
     for thread_count in 1..=LlamaConfig::default().thread_count.min(3) {
-        let (other_info, _, mut session) = load_test_model(path, thread_count);
+        let (other_info, _, mut session) = load_with_settings(path, state_format, thread_count);
         assert_eq!(
             other_info.fingerprint, info.fingerprint,
             "{thread_count} threads"
@@ -101,28 +119,37 @@ fn check_random_splits(path: &Path, token_count: usize, trial_count: usize) -> S
             );
         }
     }
-    info.state_reuse
+    alignment
 }
 
 #[test]
-fn q8_model_is_identical_at_any_split_and_thread_count() {
+fn q8_weights_are_identical_at_any_split_and_thread_count() {
     let file = ModelSpec::default().write_file();
+    for state_format in STATE_FORMATS {
+        assert_eq!(check_random_splits(file.path(), state_format, 701, 4), 1);
+    }
+}
+
+fn check_real_model(state_format: StateFormat) {
+    // The variable shortens the test under emulation.
+    let token_count =
+        std::env::var("KVMESH_TEST_PROMPT_TOKENS").map_or(601, |text| text.parse().unwrap());
     assert_eq!(
-        check_random_splits(file.path(), 701, 4),
-        StateReuse::AnyPosition
+        check_random_splits(&get_real_model_path(), state_format, token_count, 1),
+        1
     );
 }
 
 #[test]
 #[ignore = "requires scripts/get-model.sh"]
-fn real_model_is_identical_at_any_split_and_thread_count() {
-    // The variable shortens the test under emulation.
-    let token_count =
-        std::env::var("KVMESH_TEST_PROMPT_TOKENS").map_or(601, |text| text.parse().unwrap());
-    assert_eq!(
-        check_random_splits(&get_real_model_path(), token_count, 1),
-        StateReuse::AnyPosition
-    );
+fn real_model_with_f16_state_is_identical_at_any_split_and_thread_count() {
+    check_real_model(StateFormat::F16);
+}
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_model_with_q8_state_is_identical_at_any_split_and_thread_count() {
+    check_real_model(StateFormat::Q8);
 }
 
 #[test]
@@ -132,21 +159,11 @@ fn batch_dependent_model_is_identical_at_aligned_splits() {
         ..ModelSpec::default()
     }
     .write_file();
-    let state_reuse = check_random_splits(file.path(), 701, 4);
-    assert!(
-        matches!(state_reuse, StateReuse::Aligned { .. }),
-        "{state_reuse:?}"
+    assert_eq!(
+        check_random_splits(file.path(), StateFormat::Q8, 701, 4),
+        32
     );
-}
-
-#[test]
-fn model_without_q8_state_is_identical_at_its_declared_splits() {
-    let file = ModelSpec {
-        head_count: 4,
-        ..ModelSpec::default()
-    }
-    .write_file();
-    check_random_splits(file.path(), 701, 4);
+    check_random_splits(file.path(), StateFormat::F16, 701, 4);
 }
 
 #[tokio::test]
@@ -182,8 +199,23 @@ async fn unsplittable_models_answer_reproducibly_and_give_the_reason() {
 }
 
 #[test]
-fn generated_state_equals_prefilled_state() {
-    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+fn generated_f16_state_is_never_reused() {
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
+    let tokens = create_tokens(&session, 50);
+    prefill_tokens(&mut session, &tokens);
+    hash_continuation(&mut session);
+    assert!(session.export(34..50).is_ok());
+    assert!(session.export(35..51).is_err());
+    assert!(session.prefill(&[30], &CancellationToken::new()).is_err());
+    session.truncate(50).unwrap();
+    prefill_tokens(&mut session, &[30]);
+}
+
+#[test]
+fn generated_q8_state_equals_prefilled_state() {
+    let (info, _, mut session) =
+        load_with_settings(ModelSpec::default().write_file().path(), StateFormat::Q8, 1);
+    assert_eq!(info.state_reuse, StateReuse::AnyPosition);
     let mut tokens = create_tokens(&session, 50);
     session.set_sampling(&Sampling::default()).unwrap();
     prefill_tokens(&mut session, &tokens);
@@ -197,7 +229,7 @@ fn generated_state_equals_prefilled_state() {
 
 #[test]
 fn interrupted_prefill_resumes_with_identical_logits() {
-    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
     let tokens = create_tokens(&session, 2000);
     prefill_tokens(&mut session, &tokens);
     let expected_logits = hash_continuation(&mut session);
@@ -211,7 +243,7 @@ fn interrupted_prefill_resumes_with_identical_logits() {
         call_count += 1;
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                std::thread::sleep(std::time::Duration::from_micros(200 * call_count));
+                std::thread::sleep(std::time::Duration::from_micros(100 << call_count));
                 interrupt.cancel();
             });
             session
@@ -225,7 +257,7 @@ fn interrupted_prefill_resumes_with_identical_logits() {
 
 #[test]
 fn import_rejects_wrong_headers_lengths_and_positions() {
-    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
     let tokens = create_tokens(&session, 40);
     prefill_tokens(&mut session, &tokens);
     let slices = export_slices(&mut session);
@@ -264,13 +296,9 @@ fn import_rejects_wrong_headers_lengths_and_positions() {
 
 #[test]
 fn imported_nan_does_not_reach_the_next_prompt() {
-    for head_count in [2, 4] {
-        let file = ModelSpec {
-            head_count,
-            ..ModelSpec::default()
-        }
-        .write_file();
-        let (_, _, mut session) = load_test_model(file.path(), 1);
+    for state_format in STATE_FORMATS {
+        let file = ModelSpec::default().write_file();
+        let (_, _, mut session) = load_with_settings(file.path(), state_format, 1);
         let tokens = create_tokens(&session, 96);
         prefill_tokens(&mut session, &tokens);
         let mut slice = session.export(32..96).unwrap().to_vec();
@@ -280,14 +308,17 @@ fn imported_nan_does_not_reach_the_next_prompt() {
         let expected_logits = hash_continuation(&mut session);
         for kept_token_count in [0, 32] {
             session.truncate(32).unwrap();
-            // Flash attention, with 2 heads, is unaffected and accepts the slice.
-            assert_eq!(session.import(32..96, &slice).is_ok(), head_count == 2);
+            // Flash attention on Q8 state is unaffected and accepts the slice.
+            assert_eq!(
+                session.import(32..96, &slice).is_ok(),
+                state_format == StateFormat::Q8
+            );
             session.truncate(kept_token_count).unwrap();
             prefill_tokens(&mut session, &tokens[kept_token_count..40]);
             assert_eq!(
                 hash_continuation(&mut session),
                 expected_logits,
-                "{head_count} heads, kept {kept_token_count}"
+                "{state_format:?}, kept {kept_token_count}"
             );
         }
     }
@@ -295,8 +326,7 @@ fn imported_nan_does_not_reach_the_next_prompt() {
 
 #[test]
 fn fingerprint_depends_on_content_and_not_on_the_file_name() {
-    let get_fingerprint =
-        |spec: ModelSpec| load_test_model(spec.write_file().path(), 1).0.fingerprint;
+    let get_fingerprint = |spec: ModelSpec| load_test_model(spec.write_file().path()).0.fingerprint;
     let original = get_fingerprint(ModelSpec::default());
     assert_eq!(get_fingerprint(ModelSpec::default()), original);
     assert_ne!(

@@ -13,17 +13,28 @@ use tokio_util::sync::CancellationToken;
 
 use crate::session::Session;
 use crate::tokenizer::LlamaTokenizer;
-use crate::{LlamaConfig, load_session};
+use crate::{LlamaConfig, StateFormat, load_session};
+
+const STATE_FORMATS: [StateFormat; 2] = [StateFormat::F16, StateFormat::Q8];
 
 fn get_real_model_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../models/SmolLM2-135M-Instruct-Q8_0.gguf")
 }
 
-fn load_test_model(path: &Path, thread_count: usize) -> (ModelInfo, LlamaTokenizer, Session) {
+fn load_test_model(path: &Path) -> (ModelInfo, LlamaTokenizer, Session) {
+    load_with_settings(path, StateFormat::default(), 1)
+}
+
+fn load_with_settings(
+    path: &Path,
+    state_format: StateFormat,
+    thread_count: usize,
+) -> (ModelInfo, LlamaTokenizer, Session) {
     let config = LlamaConfig {
         model_path: path.into(),
         context_tokens: 2048,
         thread_count,
+        state_format,
     };
     load_session(&config).unwrap()
 }

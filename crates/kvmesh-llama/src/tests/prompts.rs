@@ -56,7 +56,7 @@ fn render_prompt(chat_template: Option<&'static str>, prompt: &Prompt) -> String
         ..ModelSpec::default()
     }
     .write_file();
-    let (_, tokenizer, session) = load_test_model(file.path(), 1);
+    let (_, tokenizer, session) = load_test_model(file.path());
     let get_bytes = |token: Token| match (token as usize) < CONTROL_TEXTS.len() {
         true => format!("[{token}]").into_bytes(),
         false => session.weights().get_token_bytes(token, true),
@@ -192,13 +192,13 @@ fn template_tokens_are_a_prefix_of_every_continuation() {
         extra_token: "es",
         ..ModelSpec::default()
     };
-    check_template_prefixes(&load_test_model(spec.write_file().path(), 1).1);
+    check_template_prefixes(&load_test_model(spec.write_file().path()).1);
 }
 
 #[test]
 #[ignore = "requires scripts/get-model.sh"]
 fn real_tokenizer_has_stable_prefixes_and_accepts_long_runs() {
-    let (_, tokenizer, _) = load_test_model(&get_real_model_path(), 1);
+    let (_, tokenizer, _) = load_test_model(&get_real_model_path());
     check_template_prefixes(&tokenizer);
     for fragment in ["a", " ", "1", "\n", "<", "\u{4e2d}", "\0"] {
         assert!(

@@ -8,7 +8,7 @@ use super::{create_chat, generate_text, get_real_model_path, load_test_model};
 
 #[test]
 fn seed_determines_the_answer() {
-    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
     let mut generate =
         |sampling: Sampling| generate_text(&mut session, &[1, 50, 60], &sampling, 24);
     let create_sampling = |seed| Sampling {
@@ -35,7 +35,7 @@ fn seed_determines_the_answer() {
 
 #[test]
 fn random_model_follows_a_json_schema() {
-    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
     let format = OutputFormat::JsonSchema(json!({
         "type": "object",
         "properties": {"state": {"enum": ["on", "off"]}, "level": {"type": "integer", "minimum": 1, "maximum": 20}},
@@ -65,7 +65,7 @@ fn random_model_follows_a_json_schema() {
 
 #[test]
 fn invalid_parameters_and_schemas_are_request_errors() {
-    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path(), 1);
+    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
     let schemas = [
         json!("text"),
         json!({"type": "colour"}),
@@ -104,7 +104,7 @@ fn invalid_parameters_and_schemas_are_request_errors() {
 #[test]
 #[ignore = "requires scripts/get-model.sh"]
 fn real_model_answers_in_text_and_json() {
-    let (_, tokenizer, mut session) = load_test_model(&get_real_model_path(), 1);
+    let (_, tokenizer, mut session) = load_test_model(&get_real_model_path());
     let mut ask = |question, format| {
         let tokens = tokenizer
             .encode_prompt(&create_chat("Answer briefly.", question))
