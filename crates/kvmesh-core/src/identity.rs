@@ -1,5 +1,8 @@
 //! Ed25519 keys of boxes, invitations and the operator.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::Serialize;
 
@@ -57,13 +60,37 @@ impl PublicKey {
         value: &impl Serialize,
         signature: &Signature,
     ) -> Result<(), SignatureError> {
-        VerifyingKey::from_bytes(&self.0)
-            .and_then(|key| key.verify_strict(&hash_message(context, value), signature))
-            .map_err(|_| SignatureError {
-                signer: *self,
-                context,
-            })
+        let message = hash_message(context, value);
+        let verify_message = || {
+            let key = VerifyingKey::from_bytes(&self.0);
+            key.and_then(|key| key.verify_strict(&message, signature))
+                .is_ok()
+        };
+        let is_valid = VALID_SIGNATURES.with_borrow_mut(|cache| {
+            let Some(cache) = cache else {
+                return verify_message();
+            };
+            let entry = (message, self.0, signature.to_bytes());
+            cache.contains(&entry) || (verify_message() && cache.insert(entry))
+        });
+        is_valid.then_some(()).ok_or(SignatureError {
+            signer: *self,
+            context,
+        })
     }
+}
+
+/// A message hash, its signer and its signature.
+type SignedMessage = ([u8; 32], [u8; 32], [u8; 64]);
+
+thread_local! {
+    static VALID_SIGNATURES: RefCell<Option<BTreeSet<SignedMessage>>> = const { RefCell::new(None) };
+}
+
+/// Makes this thread memoize valid signatures, in a new and unbounded cache. This is for a
+/// simulation, in which hundreds of nodes verify the same records. It changes no result.
+pub fn reset_signature_cache() {
+    VALID_SIGNATURES.set(Some(BTreeSet::new()));
 }
 
 fn hash_message(context: &'static str, value: &impl Serialize) -> [u8; 32] {

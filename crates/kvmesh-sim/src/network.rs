@@ -150,6 +150,7 @@ impl SimNetwork {
 
     /// Every node's address has `port`. Destination ports are ignored.
     pub fn with_port(config: LinkConfig, port: u16) -> Self {
+        kvmesh_core::identity::reset_signature_cache();
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed.rotate_left(32));
         let hosts = (0..config.node_count).map(|_| Host {
             disk: SimDisk::new(rng.random()),

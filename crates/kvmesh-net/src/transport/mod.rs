@@ -13,6 +13,7 @@ mod requests;
 mod sessions;
 mod stream;
 mod tls;
+mod x25519;
 
 use std::future::poll_fn;
 use std::net::SocketAddr;

@@ -9,6 +9,8 @@ use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 
+use super::x25519::X25519KeyPair;
+
 const PROTOCOL_NAME: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 const PROLOGUE_PREFIX: &[u8] = b"kvmesh datagrams 1";
 pub(super) const TAG_BYTES: usize = 16;
@@ -64,7 +66,7 @@ impl NoiseIdentity {
     }
 }
 
-/// The default primitives with the platform's randomness.
+/// The default hash and cipher, with aws-lc's X25519 and the platform's randomness.
 struct SeededResolver {
     seed: [u8; 32],
 }
@@ -84,7 +86,7 @@ impl CryptoResolver for SeededResolver {
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
-        DefaultResolver.resolve_dh(choice)
+        (*choice == DHChoice::Curve25519).then(|| Box::<X25519KeyPair>::default() as Box<dyn Dh>)
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
