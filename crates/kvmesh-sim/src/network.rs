@@ -284,6 +284,11 @@ impl SimNetwork {
         self.state.lock().packet_filter = Some(Box::new(filter));
     }
 
+    /// Returns the traffic since the last `take_counters`, without any effect on the simulation.
+    pub fn get_counters(&self) -> Counters {
+        self.state.lock().model.get_counters()
+    }
+
     /// Returns the traffic since the previous call.
     pub fn take_counters(&self) -> Counters {
         self.access_model(LinkModel::take_counters)

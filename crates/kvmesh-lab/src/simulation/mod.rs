@@ -1,5 +1,7 @@
 //! A cluster of nodes in virtual time.
 
+mod progress;
+
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +53,7 @@ impl SimulatedCluster {
         let network =
             SimNetwork::with_port(create_link_config(&settings.scenario), settings.node_port);
         network.set_classifier(get_packet_class);
+        tokio::spawn(progress::report_progress(network.clone()));
         let cluster = Self {
             settings: settings.clone(),
             is_compact,
@@ -251,7 +254,7 @@ impl Cluster for SimulatedCluster {
     }
 
     fn get_traffic(&self) -> TrafficCounters {
-        convert_counters(&self.network.access_model(|model| model.get_counters()))
+        convert_counters(&self.network.get_counters())
     }
 
     fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>> {
