@@ -202,6 +202,11 @@ impl Node {
         self.0.peers.as_ref().map(|peers| &peers.neighbors)
     }
 
+    /// `None` whenever [`Node::neighbors`] is.
+    pub fn summaries(&self) -> Option<&Summaries> {
+        self.0.peers.as_ref().map(|peers| &peers.summaries)
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         let shared = &self.0;
         let mut status = shared.status.lock().clone();

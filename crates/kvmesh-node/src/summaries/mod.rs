@@ -15,12 +15,14 @@ use kvmesh_platform::Platform;
 use kvmesh_store::Store;
 use parking_lot::Mutex;
 use rand::RngExt;
+use tokio_util::sync::CancellationToken;
 
 use self::replica::Replica;
 
 #[derive(Clone)]
 pub struct Summaries {
     replica: Arc<Mutex<Replica>>,
+    stop_token: CancellationToken,
 }
 
 impl Summaries {
@@ -38,8 +40,22 @@ impl Summaries {
             platform.observer.clone(),
         )));
         let task = task::SyncTask::new(platform, mesh, neighbors, replica.clone());
-        platform.spawn(task.run(is_advertising.then(|| store.clone())));
-        Self { replica }
+        let stop_token = CancellationToken::new();
+        let run = stop_token
+            .clone()
+            .run_until_cancelled_owned(task.run(is_advertising.then(|| store.clone())));
+        platform.spawn(async move {
+            run.await;
+        });
+        Self {
+            replica,
+            stop_token,
+        }
+    }
+
+    /// Ends all exchanges, for a lab baseline that finds holders without summaries.
+    pub fn stop(&self) {
+        self.stop_token.cancel();
     }
 
     /// The neighbors whose summaries contain `key_hash`, reachable or not. Sends nothing.
