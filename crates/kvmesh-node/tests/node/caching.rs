@@ -1,0 +1,96 @@
+//! The local cache and the request queue.
+
+use kvmesh_node::SubmitError;
+use kvmesh_sim::run_simulation;
+
+use crate::harness::*;
+
+#[test]
+fn private_preamble_survives_a_power_cut() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(1, Settings::default()).await;
+        let request = create_request(&create_text("private", 700), 0);
+        assert_eq!(mesh.ask(0, request.clone()).await.sources.local_tokens, 0);
+        sleep_seconds(5).await;
+        mesh.restart_node(0).await;
+        assert!(mesh.ask(0, request).await.sources.local_tokens >= 700);
+    });
+}
+
+#[test]
+fn one_off_prompts_do_not_evict_repeated_ones() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(
+            1,
+            Settings {
+                cache_budget_bytes: 12_000_000,
+                ..Settings::default()
+            },
+        )
+        .await;
+        let repeated_request = create_marked_request(&create_text("repeated", 900));
+        for _ in 0..3 {
+            mesh.ask(0, repeated_request.clone()).await;
+        }
+        for index in 0..20 {
+            let text = create_text(&format!("once{index}x"), 1000);
+            mesh.ask(
+                0,
+                create_request(&text, if index % 2 == 0 { text.len() } else { 0 }),
+            )
+            .await;
+        }
+        sleep_seconds(5).await;
+        assert!(mesh.nodes[0].store().get_used_bytes() <= 12_000_000);
+        mesh.restart_node(0).await;
+        assert!(mesh.ask(0, repeated_request).await.sources.local_tokens >= 900);
+    });
+}
+
+#[test]
+fn full_queue_refuses_and_disconnect_frees_the_engine() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::default()).await;
+        let submit = || mesh.nodes[0].submit(create_request(&create_text("long", 4000), 0));
+        let mut completions = vec![submit().unwrap()];
+        sleep_seconds(1).await;
+        completions.extend([submit().unwrap(), submit().unwrap()]);
+        assert!(matches!(submit(), Err(SubmitError::QueueFull { .. })));
+        drop(completions);
+        assert!(mesh.ask(0, create_request("short", 0)).await.ttft_s < 1.0);
+    });
+}
+
+#[test]
+fn published_text_beyond_the_flash_leaves_room_and_stops_computing() {
+    run_simulation(async {
+        let mesh = TestMesh::start(
+            3,
+            Settings {
+                cache_budget_bytes: 10_000_000,
+                ..Settings::default()
+            },
+        )
+        .await;
+        let texts: Vec<_> = (0..6)
+            .map(|index| create_text(&format!("text{index}x"), 800))
+            .collect();
+        for (index, text) in texts.iter().enumerate() {
+            mesh.publish_template(&format!("name-{index}"), text).await;
+        }
+        sleep_seconds(4000).await;
+        let status = mesh.nodes[1].get_status();
+        assert!(
+            (3_000_000..=10_000_000).contains(&status.shared_bytes),
+            "{status:?}"
+        );
+        sleep_seconds(8000).await;
+        assert_eq!(
+            mesh.nodes[1].get_status().background_compute_s,
+            status.background_compute_s
+        );
+        for text in &texts {
+            mesh.ask(1, create_request(text, 0)).await;
+        }
+    });
+}

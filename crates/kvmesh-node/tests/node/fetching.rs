@@ -1,0 +1,97 @@
+//! The fetch path, without replication.
+
+use kvmesh_core::trace::Event;
+use kvmesh_node::Policy;
+use kvmesh_sim::run_simulation;
+
+use crate::harness::*;
+
+async fn start_with_holder(node_count: usize, settings: Settings, text: &str) -> (TestMesh, f64) {
+    let mesh = TestMesh::start(node_count, settings).await;
+    let computed_ttft_s = mesh.ask(0, create_marked_request(text)).await.ttft_s;
+    sleep_seconds(30).await;
+    (mesh, computed_ttft_s)
+}
+
+fn create_settings(policy: Policy) -> Settings {
+    Settings {
+        policy,
+        ..Settings::default()
+    }
+}
+
+#[test]
+fn overlapped_fetch_computes_the_front_and_beats_the_textbook() {
+    let measure = |policy| {
+        run_simulation(async {
+            let text = create_text("word", 1200);
+            start_with_holder(3, create_settings(policy), &text)
+                .await
+                .0
+                .ask(1, create_marked_request(&text))
+                .await
+        })
+    };
+    let (textbook, overlapped) = (measure(Policy::TEXTBOOK), measure(Policy::NO_REPLICATION));
+    assert_eq!(textbook.sources.fetched_tokens, 1024);
+    assert!(
+        overlapped.sources.fetched_tokens > 600 && overlapped.sources.computed_tokens > 100,
+        "{overlapped:?}"
+    );
+    assert!(
+        overlapped.ttft_s < 0.8 * textbook.ttft_s,
+        "{overlapped:?} {textbook:?}"
+    );
+}
+
+#[test]
+fn holder_that_dies_during_a_transfer_costs_no_time() {
+    for kill_after_ms in [0, 20, 300, 2000] {
+        run_simulation(async {
+            let text = create_text("word", 1200);
+            let (mesh, computed_ttft_s) =
+                start_with_holder(3, create_settings(Policy::NO_REPLICATION), &text).await;
+            let kill_holder = async {
+                tokio::time::sleep(std::time::Duration::from_millis(kill_after_ms)).await;
+                mesh.network.kill_node(0);
+            };
+            let (answer, ()) =
+                futures::join!(mesh.ask(1, create_marked_request(&text)), kill_holder);
+            assert!(answer.ttft_s <= computed_ttft_s + 0.1, "{answer:?}");
+            assert!(
+                mesh.network
+                    .take_events()
+                    .iter()
+                    .any(|traced| matches!(traced.event, Event::FetchAbandoned { .. }))
+            );
+        });
+    }
+}
+
+#[test]
+fn rendezvous_box_names_a_holder_that_is_no_neighbor() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let settings = Settings {
+            neighbor_count: 4,
+            ..create_settings(Policy::NO_REPLICATION)
+        };
+        let (mesh, _) = start_with_holder(30, settings, &text).await;
+        let holder = mesh.nodes[0].mesh().unwrap().local_id();
+        let is_distant = |index: &usize| {
+            mesh.nodes[*index]
+                .neighbors()
+                .unwrap()
+                .get_neighbors()
+                .iter()
+                .all(|neighbor| neighbor.id != holder)
+        };
+        let answer = mesh
+            .ask(
+                (1..30).find(is_distant).unwrap(),
+                create_marked_request(&text),
+            )
+            .await;
+        assert!(answer.sources.fetched_tokens > 500, "{answer:?}");
+    });
+}

@@ -1,0 +1,244 @@
+//! A small simulated mesh of nodes.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use kvmesh_core::Token;
+use kvmesh_core::block::VerifiedSlice;
+use kvmesh_core::identity::KeyPair;
+use kvmesh_engine::stand_in::{StandInConfig, load_model};
+use kvmesh_engine::{
+    Engine, EngineError, GeneratedToken, Message, Prompt, Role, Sampling, generate_uncached,
+};
+use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
+use kvmesh_net::neighbors::NeighborConfig;
+use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, Policy, TokenSources};
+use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+const ANSWER_TOKENS: usize = 8;
+
+pub async fn sleep_seconds(duration_s: u64) {
+    sleep(Duration::from_secs(duration_s)).await;
+}
+
+/// `token_count` words, each followed by a space.
+pub fn create_text(name: &str, token_count: usize) -> String {
+    (0..token_count)
+        .map(|index| format!("{name}{index} "))
+        .collect()
+}
+
+pub fn create_request(system_message: &str, shared_prefix_bytes: usize) -> CompletionRequest {
+    let messages = vec![
+        Message::new(Role::System, system_message),
+        Message::new(Role::User, "a short question"),
+    ];
+    CompletionRequest {
+        prompt: Prompt::Chat {
+            messages,
+            tools: Vec::new(),
+        },
+        shared_prefix_bytes,
+        sampling: Sampling::default(),
+        max_tokens: Some(ANSWER_TOKENS),
+    }
+}
+
+pub fn create_marked_request(text: &str) -> CompletionRequest {
+    create_request(text, text.len())
+}
+
+#[derive(Debug)]
+pub struct Answer {
+    pub is_identical: bool,
+    pub ttft_s: f64,
+    pub sources: TokenSources,
+}
+
+#[derive(Clone)]
+pub struct Settings {
+    pub policy: Policy,
+    pub cache_budget_bytes: u64,
+    pub neighbor_count: usize,
+    /// This box signs and serves state with one wrong byte per slice.
+    pub dishonest_index: Option<usize>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            policy: Policy::DEFAULT,
+            cache_budget_bytes: 48_000_000,
+            neighbor_count: 24,
+            dishonest_index: None,
+        }
+    }
+}
+
+pub struct TestMesh {
+    pub network: SimNetwork,
+    pub nodes: Vec<Node>,
+    settings: Settings,
+}
+
+fn create_operator() -> Operator {
+    Operator::new(KeyPair::from_seed([255; 32]))
+}
+
+impl TestMesh {
+    pub async fn start(node_count: usize, settings: Settings) -> Self {
+        let mut mesh = Self {
+            network: SimNetwork::new(LinkConfig::flat(node_count)),
+            nodes: Vec::new(),
+            settings,
+        };
+        for index in 0..node_count {
+            let node = mesh.start_node(index).await;
+            mesh.nodes.push(node);
+        }
+        sleep_seconds(300).await;
+        mesh
+    }
+
+    async fn start_node(&self, index: usize) -> Node {
+        let platform = self.network.start_node(index);
+        let key_pair = KeyPair::from_seed([index as u8; 32]);
+        let mut model = load_model(StandInConfig {
+            is_compact: true,
+            ..StandInConfig::default()
+        });
+        if self.settings.dishonest_index == Some(index) {
+            model.engine = Box::new(DishonestEngine(model.engine));
+        }
+        let mesh_config = MeshConfig {
+            credentials: Credentials::enrol(
+                &create_operator().create_invitation([3; 32]),
+                key_pair.clone(),
+                format!("flat {index}"),
+            ),
+            join_addresses: vec![get_node_address(0)],
+            fingerprint: model.info.fingerprint,
+        };
+        let config = NodeConfig {
+            key_pair,
+            policy: self.settings.policy,
+            cache_budget_bytes: self.settings.cache_budget_bytes,
+            queue_capacity: 2,
+            neighbors: NeighborConfig {
+                neighbor_count: self.settings.neighbor_count,
+                ..NeighborConfig::default()
+            },
+            locator: None,
+        };
+        Node::start(
+            &platform,
+            config,
+            model,
+            Some(Mesh::start(&platform, mesh_config).await.unwrap()),
+        )
+        .await
+    }
+
+    pub async fn restart_node(&mut self, index: usize) {
+        self.network.power_off_node(index);
+        self.nodes[index] = self.start_node(index).await;
+    }
+
+    /// Publishes through node 0.
+    pub async fn publish_template(&self, name: &str, text: &str) {
+        create_operator()
+            .publish_template(self.nodes[0].mesh().unwrap(), name, text)
+            .await
+            .unwrap();
+    }
+
+    pub async fn ask_unchecked(&self, index: usize, request: CompletionRequest) -> Answer {
+        let mut reference_model = load_model(StandInConfig {
+            is_compact: true,
+            ..StandInConfig::default().without_delay()
+        });
+        let expected_text = generate_uncached(&mut reference_model, &request.prompt, ANSWER_TOKENS)
+            .await
+            .unwrap();
+        let started_at = Instant::now();
+        let mut completion = self.nodes[index].submit(request).unwrap();
+        let (mut text, mut ttft, mut sources) = (Vec::new(), None, TokenSources::default());
+        while let Some(event) = completion.next_event().await {
+            match event {
+                CompletionEvent::Prefilled(prefilled) => sources = prefilled,
+                CompletionEvent::Token(token) => {
+                    ttft.get_or_insert(started_at.elapsed());
+                    text.extend(token);
+                }
+                CompletionEvent::Finished(_) => break,
+                CompletionEvent::Failed(error) => panic!("{error}"),
+            }
+        }
+        Answer {
+            is_identical: text == expected_text.as_bytes(),
+            ttft_s: ttft.unwrap().as_secs_f64(),
+            sources,
+        }
+    }
+
+    pub async fn ask(&self, index: usize, request: CompletionRequest) -> Answer {
+        let answer = self.ask_unchecked(index, request).await;
+        assert!(
+            answer.is_identical,
+            "wrong answer on node {index}: {answer:?}"
+        );
+        answer
+    }
+}
+
+struct DishonestEngine(Box<dyn Engine>);
+
+#[async_trait]
+impl Engine for DishonestEngine {
+    fn token_count(&self) -> usize {
+        self.0.token_count()
+    }
+
+    async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
+        self.0.truncate(token_count).await
+    }
+
+    async fn prefill(
+        &mut self,
+        tokens: &[Token],
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError> {
+        self.0.prefill(tokens, interrupt).await
+    }
+
+    async fn import(
+        &mut self,
+        tokens: &[Token],
+        slices: &[VerifiedSlice],
+    ) -> Result<(), EngineError> {
+        self.0.import(tokens, slices).await
+    }
+
+    async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError> {
+        let flip_byte = |slice: Bytes| Bytes::from([&[!slice[0]], &slice[1..]].concat());
+        Ok(self
+            .0
+            .export(token_ranges)
+            .await?
+            .into_iter()
+            .map(flip_byte)
+            .collect())
+    }
+
+    async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
+        self.0.set_sampling(sampling).await
+    }
+
+    async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
+        self.0.generate_token().await
+    }
+}

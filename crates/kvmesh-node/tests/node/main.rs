@@ -1,0 +1,8 @@
+//! Whole nodes on the calibrated stand-in, in virtual time. Every answer is compared with one that
+//! was computed without a cache.
+
+mod caching;
+mod fetching;
+mod harness;
+mod replication;
+mod trust;
