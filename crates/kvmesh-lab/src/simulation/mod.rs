@@ -1,5 +1,6 @@
 //! A cluster of nodes in virtual time.
 
+mod mesh_cache;
 mod progress;
 
 use std::cell::RefCell;
@@ -49,12 +50,35 @@ impl SimulatedCluster {
     /// runtime with a paused clock. With `is_compact`, blocks are small in memory and on the
     /// simulated disks, but keep their full size on the links and in the budgets.
     pub async fn start(settings: &ClusterSettings, is_compact: bool) -> Result<Self> {
+        let Some(directory) = std::env::var_os(mesh_cache::DIRECTORY_VARIABLE) else {
+            let cluster = Self::new(settings, is_compact);
+            cluster.enrol_nodes().await?;
+            cluster.commission_nodes().await?;
+            return Ok(cluster);
+        };
+        let snapshot = mesh_cache::load_or_create_snapshot(directory.as_ref(), settings)
+            .with_context(|| {
+                format!("{}={}", mesh_cache::DIRECTORY_VARIABLE, directory.display())
+            })?;
+        let cluster = Self::new(settings, is_compact);
+        for (node, files) in snapshot.into_iter().enumerate() {
+            for (path, content) in files {
+                cluster.network.get_disk(node).set_file(&path, content);
+            }
+        }
+        cluster.commission_nodes().await?;
+        Ok(cluster)
+    }
+
+    fn new(settings: &ClusterSettings, is_compact: bool) -> Self {
         let node_count = settings.scenario.node_count;
         let network =
             SimNetwork::with_port(create_link_config(&settings.scenario), settings.node_port);
         network.set_classifier(get_packet_class);
         tokio::spawn(progress::report_progress(network.clone()));
-        let cluster = Self {
+        let pool = PartPool::default();
+        (0..node_count).for_each(|node| network.get_disk(node).set_pool(pool.clone()));
+        Self {
             settings: settings.clone(),
             is_compact,
             network,
@@ -62,26 +86,30 @@ impl SimulatedCluster {
             nodes: RefCell::new(vec![None; node_count]),
             traces: RefCell::new(vec![Vec::new(); node_count]),
             waiting_baselines: RefCell::new(Some(Vec::new())),
-        };
-        let invitation = cluster
+        }
+    }
+
+    async fn enrol_nodes(&self) -> Result<()> {
+        let invitation = self
             .create_operator()
-            .create_invitation(settings.derive_seed("invitation"));
-        let pool = PartPool::default();
-        for node in 0..node_count {
-            let disk = cluster.network.get_disk(node);
-            disk.set_pool(pool.clone());
-            let credentials = Credentials::enrol(
-                &invitation,
-                settings.derive_node_key(node),
-                format!("flat {node}"),
-            );
-            credentials.save(&disk).await?;
-            cluster.start_node(node, ModelVariant::default()).await?;
+            .create_invitation(self.settings.derive_seed("invitation"));
+        for node in 0..self.settings.scenario.node_count {
+            let key_pair = self.settings.derive_node_key(node);
+            let credentials = Credentials::enrol(&invitation, key_pair, format!("flat {node}"));
+            credentials.save(&self.network.get_disk(node)).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts all nodes, and waits until they know each other and have chosen their neighbors.
+    async fn commission_nodes(&self) -> Result<()> {
+        for node in 0..self.settings.scenario.node_count {
+            self.start_node(node, ModelVariant::default()).await?;
             tokio::time::sleep(INSTALLATION_INTERVAL).await;
         }
-        cluster.wait_until_joined().await?;
+        self.wait_until_joined().await?;
         tokio::time::sleep(COMMISSIONING_PERIOD).await;
-        Ok(cluster)
+        Ok(())
     }
 
     pub fn network(&self) -> &SimNetwork {
