@@ -32,8 +32,8 @@ enum Command {
     Status(status::StatusOptions),
     /// Check neighbors, link rates, fingerprints and flash; exits with 1 if it finds a problem
     Doctor(status::DoctorOptions),
-    /// Print a link to the dashboard that also opens the building view
-    Dashboard(dashboard::ViewerOptions),
+    /// Print a link to the dashboard; with the operator's key, the building view includes usage
+    Dashboard(dashboard::DashboardOptions),
     /// Erase the cache and all other traces of use from a stopped box, as at a move-out
     Reset(reset::ResetOptions),
     #[command(flatten)]

@@ -12,5 +12,6 @@ mod serve;
 mod shared_texts;
 mod status;
 
+pub use api::create_router;
 pub use cli::{run_main, run_main_from};
 pub use serve::Customization;

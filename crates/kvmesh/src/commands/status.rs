@@ -36,9 +36,14 @@ pub struct DoctorOptions {
 }
 
 pub fn print_status(options: StatusOptions) -> anyhow::Result<()> {
-    let client = options.viewer_options.connect()?;
+    let client = options.viewer_options.client_options.connect()?;
     let text = if options.building {
-        let status = poll_building(&client)?;
+        let status = poll_building(
+            &options
+                .viewer_options
+                .connect_as_operator()?
+                .unwrap_or(client),
+        )?;
         if options.json {
             serde_json::to_string(&status)?
         } else {

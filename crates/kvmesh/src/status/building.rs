@@ -1,9 +1,11 @@
 //! The building at a glance, for its operator: every box, problems first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use kvmesh_core::codec::decode;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::mesh::{Member, Mesh};
+use kvmesh_net::mesh::{Member, MemberTopic, Mesh};
+use kvmesh_node::{Evidence, TemplateStatus};
 use serde::{Deserialize, Serialize};
 
 use super::grant::Grant;
@@ -69,6 +71,18 @@ impl BuildingStatus {
                 )
             })
             .collect();
+        let mut accusers = find_accusers(mesh);
+        for status in &mut boxes {
+            if let Some(labels) = accusers.remove(&status.id) {
+                let labels = labels.into_iter().collect::<Vec<_>>().join(", ");
+                let message = format!(
+                    "State that this box signed differs from its recomputation by: {labels}. One report can be false; if several boxes agree, run `kvmesh revoke`."
+                );
+                status
+                    .problems
+                    .insert(0, Problem::new("wrong_state", message));
+            }
+        }
         boxes.sort_by_cached_key(|status| {
             (
                 status.problems.is_empty(),
@@ -78,7 +92,7 @@ impl BuildingStatus {
         });
 
         let list_reports = || boxes.iter().filter_map(|status| status.report.as_ref());
-        let count_adoption = |template: kvmesh_node::TemplateStatus| {
+        let count_adoption = |template: TemplateStatus| {
             let tag = TemplateTag::new(&template.name, template.version, template.is_staged);
             let holders: Vec<_> = list_reports()
                 .filter_map(|report| report.templates.iter().find(|entry| entry.tag == tag))
@@ -117,6 +131,30 @@ impl BuildingStatus {
             boxes,
         }
     }
+}
+
+/// Returns, for each box that signed disputed state, the labels of the members that dispute it.
+fn find_accusers(mesh: &Mesh) -> BTreeMap<NodeId, BTreeSet<String>> {
+    let mut accusers = BTreeMap::<_, BTreeSet<_>>::new();
+    for record in mesh.get_records(MemberTopic::Evidence) {
+        if let Ok(Evidence {
+            header,
+            expected_digest,
+        }) = decode(&record.body)
+            && let Some(accuser) = mesh.get_member(&record.signer)
+            && header.compute_payload_digest() != expected_digest
+            && header
+                .clone()
+                .verify(&header.fingerprint, &header.id)
+                .is_ok()
+        {
+            accusers
+                .entry(header.producer)
+                .or_default()
+                .insert(accuser.label.clone());
+        }
+    }
+    accusers
 }
 
 fn describe_box(member: &Member, result: PollResult, summary: &MeshSummary) -> BoxStatus {

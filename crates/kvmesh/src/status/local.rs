@@ -1,6 +1,6 @@
 //! This box in detail, for its resident.
 
-use kvmesh_core::identity::NodeId;
+use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_engine::StateReuse;
 use kvmesh_node::NodeStatus;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,7 @@ pub struct LocalStatus {
 #[derive(Serialize, Deserialize)]
 pub struct Membership {
     pub id: NodeId,
+    pub operator: PublicKey,
     pub label: Option<String>,
     pub member_count: usize,
 }
@@ -75,6 +76,7 @@ impl LocalStatus {
         Self {
             membership: node.mesh().map(|mesh| Membership {
                 id: mesh.local_id(),
+                operator: mesh.operator_key(),
                 label: find_member(mesh.local_id()).map(|member| member.label.clone()),
                 member_count: members.len(),
             }),

@@ -1,12 +1,10 @@
 //! Collects the members' reports over [`Service::Status`], only while someone views them.
-//!
-//! A request and a response are each [`WIRE_VERSION`] and an encoded value.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::codec::{decode_versioned, encode_versioned};
 use kvmesh_core::identity::{NodeId, Signature};
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::transport::Service;
@@ -19,7 +17,9 @@ use super::report::{BoxReport, Reporter};
 const WIRE_VERSION: u8 = 1;
 /// A poll takes 4 packets with its handshake, so a round adds about 60 packets/s to the mesh.
 const POLL_SPACING: Duration = Duration::from_millis(64);
-const POLL_INTERVAL: Duration = Duration::from_secs(120);
+/// Later rounds then cost about 10 packets/s: 600 boxes are polled every 2 minutes.
+const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(200);
+const MIN_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL_ATTEMPT_COUNT: u32 = 2;
 /// Polling stops this long after the last view. Viewers refresh more often.
@@ -75,15 +75,23 @@ impl Poller {
         if let Some(grant) = grant
             && state.signature.replace(grant.mesh_signature).is_none()
         {
-            // The reports so far lack the usage figures.
-            state.results.clear();
+            for result in state.results.values_mut() {
+                if result
+                    .report
+                    .as_ref()
+                    .is_none_or(|(report, _)| report.usage.is_none())
+                {
+                    result.outcome = PollOutcome::Pending;
+                    result.poll_time = None;
+                }
+            }
         }
         if !std::mem::replace(&mut state.is_running, true) {
             // Results from an earlier visit must not pass for current ones.
             for result in state
                 .results
                 .values_mut()
-                .filter(|result| is_poll_due(result))
+                .filter(|result| self.is_poll_due(result))
             {
                 result.outcome = PollOutcome::Pending;
             }
@@ -128,14 +136,14 @@ impl Poller {
         let id =
             peers.min_by_key(|id| state.results.get(id).and_then(|result| result.poll_time))?;
         let result = state.results.entry(id).or_default();
-        is_poll_due(result).then(|| {
+        self.is_poll_due(result).then(|| {
             result.poll_time = Some(Instant::now());
             id
         })
     }
 
     async fn poll_member(self, id: NodeId, signature: Option<Signature>) {
-        let request = encode(&(WIRE_VERSION, signature));
+        let request = encode_versioned(WIRE_VERSION, &signature);
         let response = self
             .mesh
             .transport()
@@ -149,8 +157,8 @@ impl Poller {
             .await;
         let mut state = self.state.lock();
         let result = state.results.entry(id).or_default();
-        result.outcome = match response.map(|bytes| decode::<(u8, BoxReport)>(&bytes)) {
-            Ok(Ok((WIRE_VERSION, report))) => {
+        result.outcome = match response.map(|bytes| decode_versioned(WIRE_VERSION, &bytes)) {
+            Ok(Ok(report)) => {
                 result.report = Some((report, Instant::now()));
                 PollOutcome::Answered
             }
@@ -158,12 +166,13 @@ impl Poller {
             Err(_) => PollOutcome::Unreachable,
         };
     }
-}
 
-fn is_poll_due(result: &PollResult) -> bool {
-    result
-        .poll_time
-        .is_none_or(|time| time.elapsed() >= POLL_INTERVAL)
+    fn is_poll_due(&self, result: &PollResult) -> bool {
+        let interval = POLL_INTERVAL_PER_MEMBER * self.mesh.get_members().len() as u32;
+        result
+            .poll_time
+            .is_none_or(|time| time.elapsed() >= interval.max(MIN_POLL_INTERVAL))
+    }
 }
 
 pub async fn answer_status_requests(mesh: Mesh, reporter: Reporter) {
@@ -179,12 +188,12 @@ pub async fn answer_status_requests(mesh: Mesh, reporter: Reporter) {
         };
         response_times.insert(request.peer, Instant::now());
         let includes_usage = matches!(
-            decode::<(u8, Option<Signature>)>(&request.payload),
-            Ok((WIRE_VERSION, Some(signature))) if Grant::is_poll_authorized(&signature, &mesh.operator_key(), &request.peer)
+            decode_versioned(WIRE_VERSION, &request.payload),
+            Ok(Some(signature)) if Grant::is_poll_authorized(&signature, &mesh.operator_key(), &request.peer)
         );
-        responder.respond(&encode(&(
+        responder.respond(&encode_versioned(
             WIRE_VERSION,
-            reporter.create_report(includes_usage),
-        )));
+            &reporter.create_report(includes_usage),
+        ));
     }
 }

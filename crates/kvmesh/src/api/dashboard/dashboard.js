@@ -136,7 +136,7 @@ async function refreshBuilding() {
 
 function renderBoxes() {
   const filter = getElement("filter").value.toLowerCase();
-  const usageHeadings = ["First token, median / p95", "Time saved", "Data sent"];
+  const usageHeadings = ["TTFT, p50 / p95", "Time saved", "Data sent"];
   const headings = ["Flat", "Health", "Last seen", "Version", "Model", "Free flash", ...usageHeadings];
   const columnCount = headings.length - (building.includes_usage ? 0 : usageHeadings.length);
   const createCells = ({ label, problems, is_pending, last_seen_s, report }) => [

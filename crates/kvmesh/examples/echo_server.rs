@@ -1,0 +1,159 @@
+//! A server for client tests: its model answers with the last message, one byte per token, so a
+//! test chooses the output. The engine fails at a NUL character. Requests must not overlap.
+//!
+//! Usage: `echo_server DATA_DIRECTORY`. It prints its URL.
+
+use std::collections::VecDeque;
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::Context;
+use async_trait::async_trait;
+use bytes::Bytes;
+use kvmesh::config::Config;
+use kvmesh_core::Token;
+use kvmesh_core::block::VerifiedSlice;
+use kvmesh_core::identity::KeyPair;
+use kvmesh_engine::stand_in::{self, StandInConfig};
+use kvmesh_engine::{
+    EncodedPrompt, Engine, EngineError, GeneratedToken, Model, Prompt, PromptError, Sampling,
+    Tokenizer,
+};
+use kvmesh_net::neighbors::NeighborConfig;
+use kvmesh_node::{Node, NodeConfig, Policy};
+use kvmesh_platform::os::{OsConfig, create_platform};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+type PendingBytes = Arc<Mutex<VecDeque<u8>>>;
+
+struct EchoTokenizer {
+    inner: Arc<dyn Tokenizer>,
+    pending_bytes: PendingBytes,
+}
+
+impl Tokenizer for EchoTokenizer {
+    fn encode_prompt(&self, prompt: &Prompt) -> Result<EncodedPrompt, PromptError> {
+        let text = match prompt {
+            Prompt::Chat { messages, .. } => messages.last().map_or("", |message| &message.content),
+            Prompt::Raw(text) => text,
+        };
+        *self.pending_bytes.lock() = text.bytes().collect();
+        self.inner.encode_prompt(prompt)
+    }
+
+    fn encode_template(&self, text: &str) -> Result<Vec<Token>, PromptError> {
+        self.inner.encode_template(text)
+    }
+}
+
+/// Holds only a token count, because the server reuses no state.
+struct EchoEngine {
+    token_count: usize,
+    pending_bytes: PendingBytes,
+}
+
+#[async_trait]
+impl Engine for EchoEngine {
+    fn token_count(&self) -> usize {
+        self.token_count
+    }
+
+    async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
+        self.token_count = token_count;
+        Ok(())
+    }
+
+    async fn prefill(
+        &mut self,
+        tokens: &[Token],
+        _: &CancellationToken,
+    ) -> Result<(), EngineError> {
+        self.token_count += tokens.len();
+        Ok(())
+    }
+
+    async fn import(&mut self, _: &[Token], _: &[VerifiedSlice]) -> Result<(), EngineError> {
+        Err(EngineError::Internal("the echo model has no state".into()))
+    }
+
+    async fn export(&mut self, _: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError> {
+        Err(EngineError::Internal("the echo model has no state".into()))
+    }
+
+    async fn set_sampling(&mut self, _: &Sampling) -> Result<(), EngineError> {
+        Ok(())
+    }
+
+    async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
+        match self.pending_bytes.lock().pop_front() {
+            Some(0) => Err(EngineError::Internal("requested failure".into())),
+            byte => Ok(byte.map(|byte| GeneratedToken {
+                token: byte.into(),
+                text: vec![byte].into(),
+            })),
+        }
+    }
+}
+
+fn create_model() -> Model {
+    let Model {
+        mut info,
+        tokenizer,
+        ..
+    } = stand_in::load_model(StandInConfig::default().without_delay());
+    info.name = "echo".into();
+    info.state_reuse = kvmesh_engine::StateReuse::Unsupported {
+        reason: "the echo model has no state".into(),
+    };
+    let pending_bytes = PendingBytes::default();
+    Model {
+        info,
+        tokenizer: Arc::new(EchoTokenizer {
+            inner: tokenizer,
+            pending_bytes: pending_bytes.clone(),
+        }),
+        engine: Box::new(EchoEngine {
+            token_count: 0,
+            pending_bytes,
+        }),
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> anyhow::Result<()> {
+    let data_directory = std::env::args_os()
+        .nth(1)
+        .context("usage: echo_server DATA_DIRECTORY")?
+        .into();
+    let config = Config {
+        data_directory,
+        ..Config::default()
+    };
+    let platform = create_platform(OsConfig {
+        data_directory: config.data_directory.clone(),
+        listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
+        relay_port: None,
+        trace_file: None,
+    })?;
+    let node_config = NodeConfig {
+        key_pair: KeyPair::from_seed(rand::random()),
+        policy: Policy::LOCAL_ONLY,
+        cache_budget_bytes: 0,
+        queue_capacity: 1,
+        neighbors: NeighborConfig::default(),
+        locator: None,
+    };
+    let node = Node::start(&platform, node_config, create_model(), None).await;
+    let router = kvmesh::create_router(
+        node,
+        platform,
+        &config,
+        hex::encode(rand::random::<[u8; 32]>()),
+    )
+    .await;
+    let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    println!("http://{}", listener.local_addr()?);
+    Ok(axum::serve(listener, router).await?)
+}

@@ -1,0 +1,354 @@
+//! Starts boxes, and calls them as a client does.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use kvmesh::config::{Config, StandInSettings};
+use kvmesh::data_directory::Endpoint;
+use kvmesh_core::identity::KeyPair;
+use kvmesh_core::key::BlockId;
+use kvmesh_core::trace::Event;
+use kvmesh_engine::stand_in::{self, StandInConfig};
+use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
+use kvmesh_net::mesh::{Credentials, Operator};
+use kvmesh_platform::os::{OsDisk, TraceRecord};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+pub const CHAT_PATH: &str = "/v1/chat/completions";
+pub const ANSWER_TOKENS: usize = 8;
+const TIMEOUT: Duration = Duration::from_secs(90);
+
+pub struct TestBox {
+    pub config: Config,
+    pub url: String,
+    pub directory: TempDir,
+    process: Option<Child>,
+}
+
+pub struct Response {
+    pub status: u16,
+    pub headers: ureq::http::HeaderMap,
+    pub text: String,
+}
+
+impl Response {
+    #[track_caller]
+    pub fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.text)
+            .unwrap_or_else(|_| panic!("status {}: {:?}", self.status, self.text))
+    }
+
+    /// The JSON values of an NDJSON or SSE stream.
+    pub fn parse_events(&self) -> Vec<Value> {
+        let lines = self
+            .text
+            .lines()
+            .map(|line| line.trim_start_matches("data: "));
+        lines
+            .filter(|line| line.starts_with('{'))
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
+    }
+}
+
+impl TestBox {
+    /// Returns a box that is not running yet, with no compute delay.
+    pub fn new() -> Self {
+        let directory = TempDir::new().unwrap();
+        let mut config = Config {
+            data_directory: directory.path().join("data"),
+            ..Config::default()
+        };
+        config.http.listen_address = (Ipv4Addr::LOCALHOST, 0).into();
+        config.mesh.listen_address = find_free_udp_address();
+        config.lab.trace_file = Some(directory.path().join("trace.jsonl"));
+        config.lab.stand_in = Some(StandInSettings {
+            prefill_tokens_per_s: Some(0.0),
+            decode_time_s: Some(0.0),
+            ..StandInSettings::default()
+        });
+        Self {
+            config,
+            url: String::new(),
+            directory,
+            process: None,
+        }
+    }
+
+    pub fn start_with(configure: impl FnOnce(&mut Self)) -> Self {
+        let mut test_box = Self::new();
+        configure(&mut test_box);
+        test_box.start_process();
+        test_box
+    }
+
+    pub fn start_default() -> Self {
+        Self::start_with(|_| {})
+    }
+
+    pub fn get_stand_in(&mut self) -> &mut StandInSettings {
+        self.config.lab.stand_in.as_mut().unwrap()
+    }
+
+    pub fn enrol_box(&mut self, label: &str, first_box: Option<&Self>) {
+        let invitation = create_operator().create_invitation([2; 32]);
+        let credentials =
+            Credentials::enrol(&invitation, KeyPair::from_seed(rand::random()), label);
+        std::fs::create_dir_all(&self.config.data_directory).unwrap();
+        run_future(credentials.save(&OsDisk::new(self.config.data_directory.clone()))).unwrap();
+        self.config
+            .mesh
+            .join_addresses
+            .extend(first_box.map(|first_box| first_box.config.mesh.listen_address));
+    }
+
+    pub fn start_process(&mut self) {
+        assert!(self.process.is_none());
+        let mut command = self.create_command(&["serve", "--log-level", "warn"]);
+        let process = self.process.insert(command.spawn().unwrap());
+        self.url = wait_until("the server listens", || {
+            assert_eq!(process.try_wait().unwrap(), None, "the server exited");
+            Endpoint::load(&self.config.data_directory)
+                .ok()
+                .filter(|endpoint| endpoint.pid == process.id())
+        })
+        .url;
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
+    }
+
+    pub fn stop_process(&mut self, signal: Signal) {
+        self.send_signal(signal);
+        let status = self.process.take().unwrap().wait().unwrap();
+        assert!(status.success() || signal == Signal::KILL, "{status}");
+    }
+
+    pub fn run_command(&self, arguments: &[&str]) -> Output {
+        self.create_command(arguments).output().unwrap()
+    }
+
+    #[track_caller]
+    pub fn run_json_command(&self, arguments: &[&str]) -> Value {
+        let output = self.run_command(&[arguments, &["--json"]].concat());
+        assert!(
+            output.status.success(),
+            "{}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    pub fn write_file(&self, name: &str, content: &str) -> String {
+        let path = self.directory.path().join(name);
+        std::fs::write(&path, content).unwrap();
+        path.into_os_string().into_string().unwrap()
+    }
+
+    fn create_command(&self, arguments: &[&str]) -> Command {
+        let config_path = self.write_file("kvmesh.toml", &self.config.to_toml().unwrap());
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kvmesh"));
+        command
+            .args(arguments)
+            .env_clear()
+            .env("KVMESH_CONFIG", config_path)
+            .stdin(Stdio::null());
+        command
+    }
+
+    pub fn send_request(
+        &self,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: impl AsRef<[u8]>,
+    ) -> Response {
+        let config = ureq::Agent::config_builder()
+            .http_status_as_error(false)
+            .proxy(None)
+            .timeout_global(Some(TIMEOUT));
+        let request = ureq::http::Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", self.url));
+        let request = headers.iter().fold(request, |request, (name, value)| {
+            request.header(*name, *value)
+        });
+        let response = config
+            .build()
+            .new_agent()
+            .run(request.body(body.as_ref()).unwrap())
+            .unwrap();
+        let (parts, mut body) = response.into_parts();
+        Response {
+            status: parts.status.as_u16(),
+            headers: parts.headers,
+            text: body.read_to_string().unwrap(),
+        }
+    }
+
+    pub fn get_json(&self, path: &str) -> Value {
+        self.send_request("GET", path, &[], "").parse_json()
+    }
+
+    pub fn post_json(&self, path: &str, body: &Value) -> Response {
+        self.send_request("POST", path, &[], body.to_string())
+    }
+
+    /// Checks the answer against one computed without a cache, and returns the token sources.
+    #[track_caller]
+    pub fn check_answer(
+        &self,
+        system_text: &str,
+        question: &str,
+        is_marked: bool,
+    ) -> kvmesh_node::TokenSources {
+        let prefix_bytes = if is_marked { system_text.len() } else { 0 }.to_string();
+        let body = create_chat_request(system_text, question).to_string();
+        let response = self
+            .send_request(
+                "POST",
+                CHAT_PATH,
+                &[("Kvmesh-Shared-Prefix-Bytes", &prefix_bytes)],
+                body,
+            )
+            .parse_json();
+        assert_eq!(
+            response["choices"][0]["message"]["content"],
+            self.compute_expected_answer(system_text, question),
+            "{response}"
+        );
+        serde_json::from_value(response["kvmesh"].clone()).unwrap()
+    }
+
+    pub fn compute_expected_answer(&self, system_text: &str, question: &str) -> String {
+        let settings = self.config.lab.stand_in.as_ref().unwrap();
+        let mut model = stand_in::load_model(StandInConfig {
+            model_version: settings.model_version.unwrap_or_default(),
+            tokenizer_version: settings.tokenizer_version.unwrap_or_default(),
+            ..StandInConfig::default().without_delay()
+        });
+        let messages = vec![
+            Message::new(Role::System, system_text),
+            Message::new(Role::User, question),
+        ];
+        run_future(generate_uncached(
+            &mut model,
+            &Prompt::Chat {
+                messages,
+                tools: Vec::new(),
+            },
+            ANSWER_TOKENS,
+        ))
+        .unwrap()
+    }
+
+    pub fn read_events(&self) -> Vec<Event> {
+        let text = std::fs::read_to_string(self.config.lab.trace_file.as_ref().unwrap())
+            .unwrap_or_default();
+        text.lines()
+            .filter_map(|line| serde_json::from_str::<TraceRecord>(line).ok())
+            .map(|record| record.event)
+            .collect()
+    }
+
+    /// Returns the saved blocks once they hold at least `token_count` tokens.
+    pub fn wait_until_saved(&self, token_count: usize) -> Vec<BlockId> {
+        wait_until("the blocks are saved", || {
+            let get_block = |event| {
+                if let Event::BlockSaved { id } = event {
+                    Some(id)
+                } else {
+                    None
+                }
+            };
+            let blocks: Vec<BlockId> = self
+                .read_events()
+                .into_iter()
+                .filter_map(get_block)
+                .collect();
+            (blocks
+                .iter()
+                .map(|id| usize::from(id.token_count))
+                .sum::<usize>()
+                >= token_count)
+                .then_some(blocks)
+        })
+    }
+
+    pub fn list_block_files(&self) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(
+            self.config
+                .data_directory
+                .join(kvmesh_store::BLOCK_DIRECTORY),
+        );
+        entries
+            .into_iter()
+            .flatten()
+            .map(|entry| entry.unwrap().path())
+            .collect()
+    }
+}
+
+impl Drop for TestBox {
+    fn drop(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = process.kill();
+            let _ = process.wait();
+        }
+    }
+}
+
+pub fn create_operator() -> Operator {
+    Operator::new(KeyPair::from_seed([1; 32]))
+}
+
+pub fn create_chat_request(system_text: &str, question: &str) -> Value {
+    json!({
+        "model": "stand-in",
+        "messages": [{"role": "system", "content": system_text}, {"role": "user", "content": question}],
+        "max_tokens": ANSWER_TOKENS,
+    })
+}
+
+/// Returns a text of `token_count` stand-in tokens that shares none with another `topic`.
+pub fn create_text(topic: &str, token_count: usize) -> String {
+    (0..token_count)
+        .map(|index| format!("{topic}{index}"))
+        .collect::<Vec<_>>()
+        .join(" ")
+}
+
+#[track_caller]
+pub fn wait_until<T>(description: &str, mut poll_condition: impl FnMut() -> Option<T>) -> T {
+    let start_time = Instant::now();
+    loop {
+        if let Some(value) = poll_condition() {
+            return value;
+        }
+        assert!(
+            start_time.elapsed() < TIMEOUT,
+            "timeout while waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(25));
+    }
+}
+
+pub fn run_future<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap()
+        .block_on(future)
+}
+
+fn find_free_udp_address() -> SocketAddr {
+    UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
+        .unwrap()
+        .local_addr()
+        .unwrap()
+}

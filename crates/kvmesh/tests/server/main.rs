@@ -1,0 +1,8 @@
+//! Tests of real `kvmesh` processes with the stand-in engine, on loopback.
+
+mod access;
+mod apis;
+mod bad_input;
+mod commands;
+mod harness;
+mod known_faults;

@@ -1,0 +1,69 @@
+"""Servers for the client tests. Build them first: cargo build --bins --examples."""
+
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TypeVar
+
+import pytest
+
+REPOSITORY = Path(__file__).parent.parent
+BINARY_DIRECTORY = Path(os.environ.get("KVMESH_BINARY_DIRECTORY", REPOSITORY / "target/debug"))
+MODEL_PATH = REPOSITORY / "models/SmolLM2-135M-Instruct-Q8_0.gguf"
+API_KEY = "key-of-the-client-tests"
+TIMEOUT_S = 120
+
+T = TypeVar("T")
+
+
+def wait_until(poll_condition: Callable[[], T | None]) -> T:
+    """Return the first truthy result of poll_condition."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while not (result := poll_condition()):
+        assert time.monotonic() < deadline, f"the condition did not hold within {TIMEOUT_S} s"
+        time.sleep(0.05)
+    return result
+
+
+@contextmanager
+def run_process(*arguments: str | Path) -> Iterator[subprocess.Popen[str]]:
+    with subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@contextmanager
+def run_box(data_directory: Path, settings: str) -> Iterator[str]:
+    """Run `kvmesh serve` with an API key and the TOML text settings, and yield its URL."""
+    config_path = data_directory.with_suffix(".toml")
+    config_path.write_text(
+        f'data_directory = "{data_directory}"\n'
+        f'http = {{ listen_address = "127.0.0.1:0", api_key = "{API_KEY}" }}\n{settings}'
+    )
+    endpoint_path = data_directory / "endpoint.json"
+    with run_process(BINARY_DIRECTORY / "kvmesh", "serve", "--config", config_path) as process:
+        wait_until(lambda: endpoint_path.exists() or process.poll() is not None)
+        yield json.loads(endpoint_path.read_text())["url"]
+
+
+@pytest.fixture(scope="session")
+def echo_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    """A server whose model "echo" repeats the last message byte by byte, and fails at a NUL."""
+    with run_process(BINARY_DIRECTORY / "examples/echo_server", tmp_path_factory.mktemp("echo")) as process:
+        assert process.stdout
+        yield process.stdout.readline().strip()
+
+
+@pytest.fixture(scope="session")
+def model_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    """A box with a real model under the name "assistant"."""
+    assert MODEL_PATH.exists(), "run scripts/get-model.sh first"
+    settings = f'model = {{ path = "{MODEL_PATH}", name = "assistant", thread_count = 1 }}'
+    with run_box(tmp_path_factory.mktemp("model") / "data", settings) as url:
+        yield url

@@ -1,0 +1,89 @@
+"""The official ollama client."""
+
+import json
+import urllib.request
+from pathlib import Path
+
+import ollama
+import pytest
+from conftest import API_KEY, run_box
+from request_shapes import (
+    SCHEMA,
+    TOOL_CALL_ARGUMENTS,
+    TOOL_CALL_OUTPUT,
+    TOOLS,
+    UNICODE_TEXT,
+    assert_matches_schema,
+    create_messages,
+)
+
+
+def create_client(url: str) -> ollama.Client:
+    return ollama.Client(host=url, headers={"Authorization": f"Bearer {API_KEY}"})
+
+
+def test_model_discovery_of_home_assistant_and_open_webui(model_url: str) -> None:
+    client = create_client(model_url)
+    assert [model.model for model in client.list().models] == ["assistant"]
+    assert [model.name for model in client.ps().models] == ["assistant"]
+    assert (client.show("assistant:latest").modelinfo or {})["kvmesh.context_length"] >= 4096
+    assert client.pull("assistant").status == "success"
+    assert client.generate("assistant", keep_alive=0).done_reason == "load"
+    with pytest.raises(ollama.ResponseError, match="this box has: assistant") as error:
+        client.pull("qwen3:latest")
+    assert error.value.status_code == 404
+
+
+def test_version_is_dotted_integers(echo_url: str) -> None:
+    with urllib.request.urlopen(f"{echo_url}/api/version") as response:
+        assert [part.isdigit() for part in json.load(response)["version"].split(".")] == [True] * 3
+
+
+def test_home_assistant_chat_streams_the_non_streamed_answer(model_url: str) -> None:
+    client = create_client(model_url)
+    messages = create_messages("Which lamps are there?")
+    options = {"num_ctx": 8192.0, "num_predict": 12.0}
+    lines = list(
+        client.chat("assistant", messages, tools=[], stream=True, keep_alive=-1.0, think=False, options=options)
+    )
+    assert {line.message.role for line in lines} == {"assistant"}
+    assert [line.done for line in lines] == [False] * (len(lines) - 1) + [True]
+    response = client.chat("assistant", messages, keep_alive="300s", think="low", options=options)
+    assert response.message.content and response.message.content == "".join(
+        line.message.content or "" for line in lines
+    )
+    assert response.prompt_eval_count and response.prompt_eval_count == lines[-1].prompt_eval_count
+
+
+def test_format_constrains_a_real_model(model_url: str) -> None:
+    response = create_client(model_url).generate(
+        "assistant", "Describe the kitchen at night.", format=SCHEMA, options={"num_predict": 100}
+    )
+    assert_matches_schema(json.loads(response.response or ""))
+
+
+@pytest.mark.parametrize("output", [TOOL_CALL_OUTPUT, '{"name": "HassTurnOn", "parameters": {"name": "Lamp 1"}}'])
+def test_streamed_tool_call_and_its_result(echo_url: str, output: str) -> None:
+    client = create_client(echo_url)
+    messages = create_messages(output)
+    call_line, last_line = client.chat("echo", messages, tools=TOOLS, stream=True)
+    [call] = call_line.message.tool_calls or []
+    assert (call.function.name, call.function.arguments) == ("HassTurnOn", TOOL_CALL_ARGUMENTS)
+    assert last_line.done_reason == "stop"
+
+    messages += [call_line.message, {"role": "tool", "tool_name": "HassTurnOn", "content": '{"success": true}'}]
+    assert client.chat("echo", messages, tools=TOOLS).message.content == '{"success": true}'
+
+
+def test_stream_delivers_unicode_and_then_raises_on_a_failure(echo_url: str) -> None:
+    text = ""
+    with pytest.raises(ollama.ResponseError, match="requested failure"):
+        for line in create_client(echo_url).chat("echo", create_messages(UNICODE_TEXT + "\0"), stream=True):
+            text += line.message.content or ""
+    assert text == UNICODE_TEXT
+
+
+def test_keep_alive_lines_are_accepted(tmp_path: Path) -> None:
+    with run_box(tmp_path / "data", "lab.stand_in.prefill_tokens_per_s = 1.0") as url:
+        first_line = next(create_client(url).chat("stand-in", create_messages("Hello"), stream=True))
+    assert (first_line.message.content, first_line.done) == ("", False)

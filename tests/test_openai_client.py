@@ -1,0 +1,123 @@
+"""The official openai client."""
+
+import json
+
+import openai
+import pytest
+from conftest import API_KEY
+from request_shapes import (
+    SCHEMA,
+    TOOL_CALL_ARGUMENTS,
+    TOOL_CALL_OUTPUT,
+    TOOLS,
+    UNICODE_TEXT,
+    assert_matches_schema,
+    create_messages,
+)
+
+
+def create_client(url: str, api_key: str = API_KEY) -> openai.OpenAI:
+    return openai.OpenAI(base_url=f"{url}/v1", api_key=api_key, max_retries=0)
+
+
+def test_home_assistant_setup_lists_models_and_probes_with_tools(model_url: str) -> None:
+    client = create_client(model_url)
+    assert [model.id for model in client.models.list()] == ["assistant"]
+    assert client.models.retrieve("assistant").id == "assistant"
+    completion = client.chat.completions.create(
+        model="assistant", messages=[{"role": "user", "content": "Hello"}], tools=TOOLS, max_tokens=3
+    )
+    assert completion.usage and 1 <= completion.usage.completion_tokens <= 3
+
+
+def test_seeded_stream_repeats_the_answer_from_cached_state(model_url: str) -> None:
+    def stream_answer() -> tuple[str, int | None]:
+        *chunks, last_chunk = create_client(model_url).chat.completions.create(
+            model="assistant",
+            messages=create_messages("Which lamps are there?"),
+            tools=TOOLS,
+            temperature=0.7,
+            top_p=1.0,
+            max_tokens=12,
+            seed=3,
+            user="01JCONVERSATION",
+            stream=True,
+            stream_options={"include_usage": True},
+        )
+        assert last_chunk.usage and last_chunk.usage.prompt_tokens_details
+        text = "".join(chunk.choices[0].delta.content or "" for chunk in chunks)
+        return text, last_chunk.usage.prompt_tokens_details.cached_tokens
+
+    first_text, _ = stream_answer()
+    second_text, cached_tokens = stream_answer()
+    assert first_text and second_text == first_text
+    assert cached_tokens and cached_tokens >= 256
+
+
+def test_json_schema_constrains_a_real_model(model_url: str) -> None:
+    completion = create_client(model_url).chat.completions.create(
+        model="assistant",
+        messages=[{"role": "developer", "content": [{"type": "text", "text": "Describe the kitchen at night."}]}],
+        response_format={"type": "json_schema", "json_schema": {"name": "room", "schema": SCHEMA}},
+        max_completion_tokens=100,
+    )
+    assert_matches_schema(json.loads(completion.choices[0].message.content or ""))
+
+
+def test_required_tool_choice_constrains_a_real_model(model_url: str) -> None:
+    completion = create_client(model_url).chat.completions.create(
+        model="assistant", messages=create_messages("Turn on Lamp 1"), tools=TOOLS, tool_choice="required"
+    )
+    [call] = completion.choices[0].message.tool_calls or []
+    assert call.type == "function" and call.function.name == "HassTurnOn"
+    assert json.loads(call.function.arguments)["name"] in ("Lamp 1", "Lamp 2")
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_text_completion_ends_at_a_stop_sequence(model_url: str) -> None:
+    completion = create_client(model_url).completions.create(
+        model="assistant", prompt="1, 2, 3, 4,", stop=[" 7"], max_tokens=30
+    )
+    assert (completion.choices[0].text, completion.choices[0].finish_reason) == (" 5, 6,", "stop")
+
+
+def test_errors_raise_the_matching_exception(model_url: str) -> None:
+    with pytest.raises(openai.AuthenticationError):
+        create_client(model_url, "wrong").models.list()
+    create_completion = create_client(model_url).chat.completions.create
+    with pytest.raises(openai.NotFoundError):
+        create_completion(model="missing", messages=create_messages("Hello"))
+    with pytest.raises(openai.BadRequestError) as error:
+        create_completion(model="assistant", messages=create_messages("word " * 20_000))
+    assert error.value.code == "context_length_exceeded"
+
+
+def test_streamed_tool_calls_and_their_results(echo_url: str) -> None:
+    client = create_client(echo_url)
+    messages = create_messages(TOOL_CALL_OUTPUT * 2)
+    with client.chat.completions.stream(model="echo", messages=messages, tools=TOOLS) as stream:
+        choice = stream.get_final_completion().choices[0]
+    calls = choice.message.tool_calls or []
+    assert choice.finish_reason == "tool_calls"
+    assert [json.loads(call.function.arguments) for call in calls] == [TOOL_CALL_ARGUMENTS] * 2
+    assert calls[0].id != calls[1].id
+
+    messages += [choice.message.model_dump(), {"role": "tool", "tool_call_id": calls[0].id, "content": "Done"}]
+    completion = client.chat.completions.create(model="echo", messages=messages, tools=TOOLS)
+    assert (completion.choices[0].message.content, completion.choices[0].finish_reason) == ("Done", "stop")
+
+
+def test_tool_syntax_is_text_when_tools_are_disabled(echo_url: str) -> None:
+    completion = create_client(echo_url).chat.completions.create(
+        model="echo", messages=create_messages(TOOL_CALL_OUTPUT), tools=TOOLS, tool_choice="none"
+    )
+    assert completion.choices[0].message.content == TOOL_CALL_OUTPUT
+
+
+def test_stream_delivers_unicode_and_then_raises_on_a_failure(echo_url: str) -> None:
+    messages = create_messages(UNICODE_TEXT + "\0")
+    text = ""
+    with pytest.raises(openai.APIError, match="requested failure"):
+        for chunk in create_client(echo_url).chat.completions.create(model="echo", messages=messages, stream=True):
+            text += chunk.choices[0].delta.content or ""
+    assert text == UNICODE_TEXT
