@@ -1,0 +1,92 @@
+//! Random overlapping operations must leave the index, the announcements and the files in agreement.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kvmesh_sim::run_simulation;
+use kvmesh_store::{Store, StoreChange, StoreConfig, StoreError};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tokio::time::sleep;
+
+use crate::{CONFIG, Host, concatenate_slices, create_block, get_path};
+
+const BLOCK_COUNT: u8 = 5;
+
+#[derive(Clone, Copy, Debug)]
+enum Operation {
+    Save,
+    Read,
+    Remove,
+    Truncate,
+}
+
+/// An operation, its block, and its start time in milliseconds.
+type Step = (Operation, u8, u64);
+
+fn generate_step() -> impl Strategy<Value = Step> {
+    let operation = prop_oneof![
+        3 => Just(Operation::Save),
+        2 => Just(Operation::Read),
+        2 => Just(Operation::Remove),
+        1 => Just(Operation::Truncate),
+    ];
+    (operation, 0..BLOCK_COUNT, 0..20_u64)
+}
+
+async fn run_step(host: &Host, store: &Store, budget_bytes: u64, step: Step) {
+    let (operation, number, start_ms) = step;
+    let block = create_block(number);
+    sleep(Duration::from_millis(start_ms)).await;
+    match operation {
+        Operation::Save => assert!(!matches!(store.save(&block).await, Err(StoreError::Io(_)))),
+        Operation::Read => {
+            if let Some(actual) = store.read(&block.id().key).await {
+                assert_eq!(concatenate_slices(&actual), concatenate_slices(&block));
+            }
+        }
+        Operation::Remove => store.remove(&block.id().key).await,
+        Operation::Truncate if store.get(&block.id().key).is_some() => host.truncate_file(&block),
+        Operation::Truncate => {}
+    }
+    assert!(store.get_used_bytes() <= budget_bytes);
+}
+
+async fn check_steps(steps: Vec<Step>) {
+    let host = Host::new(1);
+    // The steps also overlap the recovery, which drops two of these blocks.
+    let blocks = host.save_blocks(BLOCK_COUNT).await;
+    let budget_bytes = host.count_file_bytes() * 3 / u64::from(BLOCK_COUNT);
+    let store = host.open_store(StoreConfig { budget_bytes, ..CONFIG }).await;
+    let mut changes = store.subscribe();
+    join_all(steps.into_iter().map(|step| run_step(&host, &store, budget_bytes, step))).await;
+    store.wait_until_verified().await;
+
+    let (mut readable_ids, mut expected_paths) = (BTreeSet::new(), BTreeSet::new());
+    for block in &blocks {
+        let is_readable = store.read(&block.id().key).await.is_some();
+        assert_eq!(store.list_children(&block.id().parent).contains(block.id()), is_readable);
+        if is_readable {
+            readable_ids.insert(*block.id());
+            expected_paths.insert(get_path(block));
+        }
+    }
+    let mut announced_ids = BTreeSet::new();
+    while let Ok(change) = changes.try_recv() {
+        match change {
+            StoreChange::Added(id) => assert!(announced_ids.insert(id)),
+            StoreChange::Removed(id) => assert!(announced_ids.remove(&id)),
+        }
+    }
+    assert_eq!(announced_ids, readable_ids);
+    assert_eq!(BTreeSet::from_iter(host.disk.list_paths("")), expected_paths);
+    assert_eq!(store.get_used_bytes(), host.count_file_bytes());
+}
+
+proptest! {
+    #[test]
+    fn overlapping_operations_keep_the_store_consistent(steps in vec(generate_step(), 1..40)) {
+        run_simulation(check_steps(steps));
+    }
+}
