@@ -92,13 +92,9 @@ def format_totals(reports: list[dict[str, Any]]) -> list[str]:
         "airtime_s_per_s": 1,
     }
     cells = [
-        f"{statistics.mean(report['mesh'][name] for report in reports) / scale:.1f}"
-        for name, scale in scales.items()
+        f"{statistics.mean(report['mesh'][name] for report in reports) / scale:.1f}" for name, scale in scales.items()
     ]
-    counts = {
-        kind: sum(report["violations"][kind] for report in reports)
-        for kind in reports[0]["violations"]
-    }
+    counts = {kind: sum(report["violations"][kind] for report in reports) for kind in reports[0]["violations"]}
     return [*cells, ", ".join(f"{count} {kind}" for kind, count in counts.items() if count) or "0"]
 
 
@@ -140,12 +136,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--tags", nargs="+", default=[], help="also print a table for these tags")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel simulations")
-    parser.add_argument(
-        "--lab", type=Path, default=BENCH_DIRECTORY.parent / "target/release/kvmesh-lab"
-    )
-    parser.add_argument(
-        "--resume", action="store_true", help="skip the runs that already have a report.json"
-    )
+    parser.add_argument("--lab", type=Path, default=BENCH_DIRECTORY.parent / "target/release/kvmesh-lab")
+    parser.add_argument("--resume", action="store_true", help="skip the runs that already have a report.json")
     return parser.parse_args()
 
 

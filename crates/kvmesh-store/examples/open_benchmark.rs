@@ -20,12 +20,17 @@ const PROMPT_COUNT: Token = 4000;
 const BLOCKS_PER_PROMPT: usize = 8;
 
 fn derive_prompt_blocks(prompt_index: Token) -> Vec<BlockId> {
-    derive_shared_chain(&FINGERPRINT, &[prompt_index; BLOCKS_PER_PROMPT * BLOCK_TOKENS])
+    derive_shared_chain(
+        &FINGERPRINT,
+        &[prompt_index; BLOCKS_PER_PROMPT * BLOCK_TOKENS],
+    )
 }
 
 fn read_peak_rss() -> Option<String> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    let value = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))?;
     Some(value.trim().to_owned())
 }
 
@@ -54,7 +59,10 @@ async fn main() -> std::io::Result<()> {
     let start_time = Instant::now();
     let store = Store::open(&platform, config).await;
     let open_duration = start_time.elapsed();
-    println!("open {} blocks: {open_duration:.0?}", store.list_blocks().len());
+    println!(
+        "open {} blocks: {open_duration:.0?}",
+        store.list_blocks().len()
+    );
 
     let start_time = Instant::now();
     for id in (0..PROMPT_COUNT).flat_map(derive_prompt_blocks) {

@@ -1,4 +1,5 @@
-//! The injected policies, on a workload in which node 1 needs what only node 0 has computed.
+//! The injected policies, on a workload in which node 1 needs what only node 2 has computed.
+//! All links are equal, so the central store is node 0.
 
 use serde_json::Value;
 
@@ -6,9 +7,9 @@ use crate::{create_lab_command, read_json};
 
 const FIRST_RECORDS: &str = r#"{"type":"scenario","name":"baselines","nodes":8,"topology":"flat","link_mbps":[8,8],"loss":0,"flash_mb":48,"duration_s":100,"seed":1}
 {"type":"text","id":"recipes","tokens":600}
-{"type":"prompt","at_s":0,"node":0,"instructions":["recipes"],"user_tokens":5,"max_tokens":2}
+{"type":"prompt","at_s":0,"node":2,"instructions":["recipes"],"user_tokens":5,"max_tokens":2}
 "#;
-const KILL_PRODUCER: &str = r#"{"type":"fault","at_s":70,"action":"kill","nodes":[0]}
+const KILL_PRODUCER: &str = r#"{"type":"fault","at_s":70,"action":"kill","nodes":[2]}
 "#;
 const LAST_RECORD: &str = r#"{"type":"prompt","at_s":80,"node":1,"instructions":["recipes"],"user_tokens":5,"max_tokens":2}
 "#;
@@ -17,10 +18,16 @@ const LAST_RECORD: &str = r#"{"type":"prompt","at_s":80,"node":1,"instructions":
 fn simulate_policy(policy: &str, fault_records: &str) -> (Value, u64) {
     let directory = tempfile::tempdir().unwrap();
     let workload_path = directory.path().join("input.jsonl");
-    std::fs::write(&workload_path, [FIRST_RECORDS, fault_records, LAST_RECORD].concat()).unwrap();
+    std::fs::write(
+        &workload_path,
+        [FIRST_RECORDS, fault_records, LAST_RECORD].concat(),
+    )
+    .unwrap();
     let output_directory = directory.path().join("output");
     let mut command = create_lab_command("simulate");
-    command.arg(workload_path).args(["--policy", policy, "--output-directory"]);
+    command
+        .arg(workload_path)
+        .args(["--policy", policy, "--output-directory"]);
     let output = command.arg(&output_directory).output().unwrap();
     assert_ne!(output.status.code(), Some(2), "{output:?}");
 
@@ -52,5 +59,8 @@ fn full_resend_sends_every_filter_that_the_mesh_can_carry() {
     // 8 nodes send 64 KB to 7 neighbors every 10 s.
     let payload_bytes_per_s = 8.0 * 7.0 * 6400.0;
     let actual = report["mesh"]["control_bytes_per_s"].as_f64().unwrap();
-    assert!((0.9..1.3).contains(&(actual / payload_bytes_per_s)), "{actual} bytes/s");
+    assert!(
+        (0.9..1.3).contains(&(actual / payload_bytes_per_s)),
+        "{actual} bytes/s"
+    );
 }

@@ -1,5 +1,6 @@
 //! Runs the lab's binary as a user does.
 
+mod baselines;
 mod mesh;
 mod workloads;
 

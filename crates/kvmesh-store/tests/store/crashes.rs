@@ -18,7 +18,10 @@ fn every_block_reported_saved_survives_a_power_cut() {
     for seed in 0..TRIAL_COUNT {
         saved_block_count += run_simulation(run_power_cut_trial(seed));
     }
-    assert!(saved_block_count as u64 > TRIAL_COUNT, "{saved_block_count} blocks");
+    assert!(
+        saved_block_count as u64 > TRIAL_COUNT,
+        "{saved_block_count} blocks"
+    );
 }
 
 /// Returns the number of blocks that had to survive.
@@ -51,14 +54,24 @@ async fn run_power_cut_trial(seed: u64) -> usize {
     }
     let store = host.open_store(CONFIG).await;
     store.wait_until_verified().await;
-    let announced_keys: BTreeSet<_> = list_announced_blocks(&store).iter().map(|id| id.key).collect();
+    let announced_keys: BTreeSet<_> = list_announced_blocks(&store)
+        .iter()
+        .map(|id| id.key)
+        .collect();
     assert!(saved_keys.is_subset(&announced_keys), "seed {seed}");
     for path in host.disk.list_paths("") {
         let name = &path[BLOCK_DIRECTORY.len() + 1..];
         let block = verify_block_file(name, host.disk.get_file(&path).unwrap());
-        assert!(announced_keys.contains(&block.unwrap().id().key), "seed {seed}");
+        assert!(
+            announced_keys.contains(&block.unwrap().id().key),
+            "seed {seed}"
+        );
     }
-    assert_eq!(store.get_used_bytes(), host.count_file_bytes(), "seed {seed}");
+    assert_eq!(
+        store.get_used_bytes(),
+        host.count_file_bytes(),
+        "seed {seed}"
+    );
     saved_keys.len()
 }
 
@@ -67,7 +80,11 @@ fn a_cancelled_save_still_completes() {
     run_simulation(async {
         let host = Host::new(1);
         let (store, block) = (host.open_store(CONFIG).await, create_block(0));
-        assert!(timeout(Duration::from_millis(1), store.save(&block)).await.is_err());
+        assert!(
+            timeout(Duration::from_millis(1), store.save(&block))
+                .await
+                .is_err()
+        );
         sleep(Duration::from_secs(1)).await;
         assert_eq!(list_announced_blocks(&store), [*block.id()]);
         assert_eq!(store.get_used_bytes(), host.count_file_bytes());

@@ -29,7 +29,12 @@ fn create_block(number: u8) -> VerifiedBlock {
     let parent = BlockKey([number / 2; 32]);
     let id = BlockId::derive(parent, number.into(), &[number.into(); 40], salt.as_ref());
     let slices = (0..count_slices(&id)).map(|index| Bytes::from(vec![number ^ index as u8; 100]));
-    VerifiedBlock::sign(FINGERPRINT, id, slices.collect(), &KeyPair::from_seed([3; 32]))
+    VerifiedBlock::sign(
+        FINGERPRINT,
+        id,
+        slices.collect(),
+        &KeyPair::from_seed([3; 32]),
+    )
 }
 
 fn get_path(block: &VerifiedBlock) -> String {
@@ -37,7 +42,11 @@ fn get_path(block: &VerifiedBlock) -> String {
 }
 
 fn concatenate_slices(block: &VerifiedBlock) -> Vec<u8> {
-    block.slices().iter().flat_map(|slice| slice.bytes().to_vec()).collect()
+    block
+        .slices()
+        .iter()
+        .flat_map(|slice| slice.bytes().to_vec())
+        .collect()
 }
 
 /// Returns the blocks that a new subscriber is told of, in order of position.
@@ -59,7 +68,10 @@ struct Host {
 
 impl Host {
     fn new(seed: u64) -> Self {
-        let network = SimNetwork::new(LinkConfig { seed, ..LinkConfig::flat(1) });
+        let network = SimNetwork::new(LinkConfig {
+            seed,
+            ..LinkConfig::flat(1)
+        });
         let disk = network.get_disk(0);
         let host = Self { network, disk };
         host.set_error_shares(0.0, 0.0);
@@ -92,11 +104,15 @@ impl Host {
 
     fn truncate_file(&self, block: &VerifiedBlock) {
         let content = self.disk.get_file(&get_path(block)).unwrap();
-        self.disk.set_file(&get_path(block), content.slice(..content.len() - 1));
+        self.disk
+            .set_file(&get_path(block), content.slice(..content.len() - 1));
     }
 
     fn count_file_bytes(&self) -> u64 {
         let paths = self.disk.list_paths("");
-        paths.iter().map(|path| self.disk.get_file(path).unwrap().len() as u64).sum()
+        paths
+            .iter()
+            .map(|path| self.disk.get_file(path).unwrap().len() as u64)
+            .sum()
     }
 }

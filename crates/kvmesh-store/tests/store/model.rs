@@ -58,15 +58,28 @@ async fn check_steps(steps: Vec<Step>) {
     // The steps also overlap the recovery, which drops two of these blocks.
     let blocks = host.save_blocks(BLOCK_COUNT).await;
     let budget_bytes = host.count_file_bytes() * 3 / u64::from(BLOCK_COUNT);
-    let store = host.open_store(StoreConfig { budget_bytes, ..CONFIG }).await;
+    let store = host
+        .open_store(StoreConfig {
+            budget_bytes,
+            ..CONFIG
+        })
+        .await;
     let mut changes = store.subscribe();
-    join_all(steps.into_iter().map(|step| run_step(&host, &store, budget_bytes, step))).await;
+    join_all(
+        steps
+            .into_iter()
+            .map(|step| run_step(&host, &store, budget_bytes, step)),
+    )
+    .await;
     store.wait_until_verified().await;
 
     let (mut readable_ids, mut expected_paths) = (BTreeSet::new(), BTreeSet::new());
     for block in &blocks {
         let is_readable = store.read(&block.id().key).await.is_some();
-        assert_eq!(store.list_children(&block.id().parent).contains(block.id()), is_readable);
+        assert_eq!(
+            store.list_children(&block.id().parent).contains(block.id()),
+            is_readable
+        );
         if is_readable {
             readable_ids.insert(*block.id());
             expected_paths.insert(get_path(block));
@@ -80,7 +93,10 @@ async fn check_steps(steps: Vec<Step>) {
         }
     }
     assert_eq!(announced_ids, readable_ids);
-    assert_eq!(BTreeSet::from_iter(host.disk.list_paths("")), expected_paths);
+    assert_eq!(
+        BTreeSet::from_iter(host.disk.list_paths("")),
+        expected_paths
+    );
     assert_eq!(store.get_used_bytes(), host.count_file_bytes());
 }
 

@@ -16,7 +16,10 @@ fn blocks_are_readable_at_once_but_announced_only_when_verified() {
         assert_eq!(list_announced_blocks(&store), []);
         assert!(store.read(&blocks[1].id().key).await.is_some());
         store.wait_until_verified().await;
-        assert_eq!(list_announced_blocks(&store), [*blocks[1].id(), *blocks[2].id()]);
+        assert_eq!(
+            list_announced_blocks(&store),
+            [*blocks[1].id(), *blocks[2].id()]
+        );
         assert_eq!(host.disk.get_file(&get_path(&blocks[0])), None);
     });
 }
@@ -26,11 +29,20 @@ fn incomplete_writes_and_other_models_blocks_are_deleted() {
     run_simulation(async {
         let host = Host::new(1);
         host.save_blocks(2).await;
-        host.disk.set_file(&format!("{}.tmp", get_path(&create_block(5))), "torn".into());
-        host.disk.set_file("blocks/notes.txt", "not the store's".into());
+        host.disk.set_file(
+            &format!("{}.tmp", get_path(&create_block(5))),
+            "torn".into(),
+        );
+        host.disk
+            .set_file("blocks/notes.txt", "not the store's".into());
 
         let fingerprint = Fingerprint([9; 32]);
-        let store = host.open_store(StoreConfig { fingerprint, ..CONFIG }).await;
+        let store = host
+            .open_store(StoreConfig {
+                fingerprint,
+                ..CONFIG
+            })
+            .await;
         assert_eq!(store.list_blocks(), []);
         store.wait_until_verified().await;
         assert_eq!(host.disk.list_paths(""), ["blocks/notes.txt"]);
@@ -44,10 +56,18 @@ fn a_lowered_budget_keeps_the_earliest_blocks() {
         let blocks = host.save_blocks(4).await;
         let budget_bytes = host.count_file_bytes() / 2;
 
-        let store = host.open_store(StoreConfig { budget_bytes, ..CONFIG }).await;
+        let store = host
+            .open_store(StoreConfig {
+                budget_bytes,
+                ..CONFIG
+            })
+            .await;
         assert_eq!(store.get_used_bytes(), budget_bytes);
         store.wait_until_verified().await;
-        assert_eq!(list_announced_blocks(&store), [*blocks[0].id(), *blocks[1].id()]);
+        assert_eq!(
+            list_announced_blocks(&store),
+            [*blocks[0].id(), *blocks[1].id()]
+        );
         assert_eq!(host.count_file_bytes(), budget_bytes);
     });
 }
@@ -59,7 +79,12 @@ fn recovery_keeps_a_block_that_was_dropped_and_saved_again() {
         let blocks = host.save_blocks(20).await;
         let budget_bytes = host.count_file_bytes() / 20;
 
-        let store = host.open_store(StoreConfig { budget_bytes, ..CONFIG }).await;
+        let store = host
+            .open_store(StoreConfig {
+                budget_bytes,
+                ..CONFIG
+            })
+            .await;
         store.remove(&blocks[0].id().key).await;
         store.save(&blocks[19]).await.unwrap();
         store.wait_until_verified().await;
@@ -71,7 +96,10 @@ fn recovery_keeps_a_block_that_was_dropped_and_saved_again() {
 fn padding_is_charged_before_and_after_a_restart() {
     run_simulation(async {
         let host = Host::new(1);
-        let config = StoreConfig { padding_bytes_per_token: 1000, ..CONFIG };
+        let config = StoreConfig {
+            padding_bytes_per_token: 1000,
+            ..CONFIG
+        };
         let store = host.open_store(config.clone()).await;
         store.save(&create_block(0)).await.unwrap();
         let expected = host.count_file_bytes() + 40 * 1000;
@@ -90,7 +118,10 @@ fn an_unusable_disk_is_an_empty_store() {
         let store = host.open_store(CONFIG).await;
         store.wait_until_verified().await;
         assert!(store.read(&blocks[0].id().key).await.is_none());
-        assert!(matches!(store.save(&blocks[0]).await, Err(StoreError::Io(_))));
+        assert!(matches!(
+            store.save(&blocks[0]).await,
+            Err(StoreError::Io(_))
+        ));
         assert_eq!(store.get_used_bytes(), 0);
     });
 }
