@@ -4,14 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::identity::NodeId;
-
 pub const LANDMARK_COUNT: usize = 8;
 /// Block bytes that a transfer moves in the airtime of one full-size datagram, after headers,
 /// ACKs and typical loss.
 const GOODPUT_BYTES_PER_DATAGRAM: f64 = 1330.0;
-/// The share of a probe's round trip that the full-size request takes. The reply is small.
-const PROBE_REQUEST_SHARE: f64 = 0.8;
 const DISTANCE_UNIT: Duration = Duration::from_micros(250);
 /// Bounds an encoded distance to 2 bytes.
 const MAX_DISTANCE_UNITS: u16 = (1 << 14) - 1;
@@ -24,20 +20,9 @@ pub struct PathEstimate {
     pub round_trip_time: Duration,
 }
 
-impl PathEstimate {
-    /// `datagram_time` is the interval at which the path delivers full-size datagrams.
-    pub fn from_datagram_time(datagram_time: Duration, round_trip_time: Duration) -> Self {
-        Self {
-            bytes_per_s: GOODPUT_BYTES_PER_DATAGRAM / datagram_time.as_secs_f64().max(1e-5),
-            round_trip_time,
-        }
-    }
-
-    /// `probe_time` is the round trip of one full-size datagram and a small reply. Nearby hops
-    /// share a channel, so a path delivers about one datagram per one-way time.
-    pub fn from_probe_time(probe_time: Duration) -> Self {
-        Self::from_datagram_time(probe_time.mul_f64(PROBE_REQUEST_SHARE), probe_time)
-    }
+/// Returns the goodput of a path that delivers one full-size datagram per `datagram_time`.
+pub fn compute_goodput(datagram_time: Duration) -> f64 {
+    GOODPUT_BYTES_PER_DATAGRAM / datagram_time.as_secs_f64().max(1e-5)
 }
 
 /// A box's measured distances to a few landmark members. Two positions predict the path between
@@ -58,13 +43,14 @@ struct LandmarkDistance {
 }
 
 impl Position {
-    /// Takes the probe times of the first [`LANDMARK_COUNT`] landmarks.
-    pub fn new(probe_times: impl IntoIterator<Item = (NodeId, Duration)>) -> Self {
+    /// Takes, for the first [`LANDMARK_COUNT`] landmarks, a tag and the time that a full-size
+    /// datagram takes to reach it.
+    pub fn new(distances: impl IntoIterator<Item = ([u8; 2], Duration)>) -> Self {
         let mut position = Self::default();
-        for (entry, (landmark, probe_time)) in position.landmarks.iter_mut().zip(probe_times) {
-            let units = probe_time.div_duration_f64(DISTANCE_UNIT).round() as u16;
+        for (entry, (tag, distance)) in position.landmarks.iter_mut().zip(distances) {
+            let units = distance.div_duration_f64(DISTANCE_UNIT).round() as u16;
             *entry = LandmarkDistance {
-                tag: [landmark.0[8], landmark.0[9]],
+                tag,
                 distance_units: units.clamp(1, MAX_DISTANCE_UNITS),
             };
         }
@@ -72,22 +58,22 @@ impl Position {
     }
 
     /// Predicts the goodput between two boxes, or `None` if they have no landmarks in common.
+    /// Distant hops can overlap in time, so a long path may be faster than predicted.
     pub fn predict_bytes_per_s(&self, other: &Self) -> Option<f64> {
-        let probe_time = self.predict_probe_time(other)?;
-        Some(PathEstimate::from_probe_time(probe_time).bytes_per_s)
+        self.predict_distance(other).map(compute_goodput)
     }
 
     /// By the triangle inequality, each landmark bounds the distance from below by the difference
     /// of the two distances to it. The bound is tight for a landmark in line with both boxes.
-    pub fn predict_probe_time(&self, other: &Self) -> Option<Duration> {
-        // Equal positions are still one hop apart.
-        const MIN_PROBE_TIME: Duration = Duration::from_millis(3);
+    pub fn predict_distance(&self, other: &Self) -> Option<Duration> {
+        // Equal positions are still one hop apart: this is a hop at 5 Mbps.
+        const MIN_DISTANCE: Duration = Duration::from_micros(2600);
         let compute_difference = |own: &LandmarkDistance| {
             let matching = other.iter_landmarks().find(|entry| entry.tag == own.tag)?;
             Some(own.distance_units.abs_diff(matching.distance_units))
         };
         let units = self.iter_landmarks().filter_map(compute_difference).max()?;
-        Some((DISTANCE_UNIT * u32::from(units)).max(MIN_PROBE_TIME))
+        Some((DISTANCE_UNIT * u32::from(units)).max(MIN_DISTANCE))
     }
 
     fn iter_landmarks(&self) -> impl Iterator<Item = &LandmarkDistance> {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use kvmesh_core::catalog::{Catalog, LocalSummary, SummaryUpdate, UpdateContent, UpdateError};
 use kvmesh_core::codec::{decode, encode};
-use kvmesh_core::digest::Digest;
 use kvmesh_core::filter::{CountingFilter, FALSE_HIT_RATE, compute_filter_bytes};
 use kvmesh_core::identity::PublicKey;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash, PrivateSalt};
@@ -100,17 +99,11 @@ fn delta_is_rejected_after_a_gap_or_a_restart() {
 #[test]
 fn position_is_small_and_predicts_collinear_boxes() {
     let create_position = |offset_ms: u64| {
-        Position::new((0..8_u8).map(|index| {
-            let landmark = PublicKey(Digest::compute(&[index]).0);
-            (
-                landmark,
-                Duration::from_millis(offset_ms + u64::from(index)),
-            )
-        }))
+        Position::new((0..8_u8).map(|index| ([index; 2], Duration::from_millis(offset_ms + u64::from(index)))))
     };
     assert!(encode(&create_position(1_000_000)).len() <= 32);
-    let probe_time = create_position(10).predict_probe_time(&create_position(30));
-    assert_eq!(probe_time, Some(Duration::from_millis(20)));
+    let distance = create_position(10).predict_distance(&create_position(30));
+    assert_eq!(distance, Some(Duration::from_millis(20)));
     assert_eq!(
         create_position(10).predict_bytes_per_s(&Position::default()),
         None

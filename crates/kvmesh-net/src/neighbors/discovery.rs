@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::path::{LANDMARK_COUNT, Position};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Shared;
-use super::probe::{Prober, Sampling};
+use super::probe::Prober;
 use super::search::search_peers;
 
 /// A joining box finds its own neighbors, so others search again only after this much growth.
@@ -36,10 +35,7 @@ struct Discovery {
 
 pub async fn run_discovery(shared: Arc<Shared>) {
     let mut discovery = Discovery {
-        prober: Prober {
-            shared: shared.clone(),
-            rng: shared.platform.fork_rng(),
-        },
+        prober: Prober::new(shared.clone()),
         shared,
         attempted_neighbors: BTreeSet::new(),
         may_have_missed_peers: true,
@@ -64,7 +60,7 @@ impl Discovery {
         if is_automatic && self.needs_search() {
             self.search().await;
         } else if is_automatic && self.choose_proposal().is_some() {
-            self.prober.wait_intervals(1).await;
+            self.prober.wait_intervals(0.25).await;
             if let Some((peer, is_isolated)) = self.choose_proposal() {
                 self.shared.propose_link(peer, is_isolated).await;
             }
@@ -74,8 +70,8 @@ impl Discovery {
             if has_answered && self.shared.state.lock().is_neighbor(&neighbor) {
                 self.shared.propose_link(neighbor, false).await;
             }
-        } else if is_automatic && self.needs_position() {
-            self.measure_position().await;
+        } else if is_automatic && self.shared.compute_better_distances().is_some() {
+            self.update_distances().await;
         } else {
             return false;
         }
@@ -136,7 +132,7 @@ impl Discovery {
         let start_time = Instant::now();
         while start_time.elapsed() < MEMBER_DEBOUNCE_TIMEOUT {
             sleep(MEMBER_DEBOUNCE).await;
-            self.prober.wait_intervals(32).await;
+            self.prober.wait_intervals(8.0).await;
             let previous_count = member_count;
             member_count = self.shared.mesh.get_members().len();
             if member_count == previous_count && !self.shared.mesh.is_catching_up() {
@@ -170,44 +166,12 @@ impl Discovery {
         })
     }
 
-    /// IDs are uniformly random, so the lowest ones are a sample on which all boxes agree.
-    fn choose_landmarks(&self) -> Vec<NodeId> {
-        let members = self.shared.mesh.get_members();
-        members
-            .iter()
-            .take(LANDMARK_COUNT)
-            .map(|member| member.id)
-            .collect()
-    }
-
-    /// Every box sees a new landmark at the same time, so a single one is not worth the traffic.
-    fn needs_position(&self) -> bool {
-        let landmarks = self.choose_landmarks();
-        let saved = &self.shared.state.lock().saved;
-        let new_count = landmarks
-            .iter()
-            .filter(|id| !saved.landmarks.contains(id))
-            .count();
-        new_count > landmarks.len() / 4
-    }
-
-    async fn measure_position(&mut self) {
-        let landmarks = self.choose_landmarks();
-        let mut order = landmarks.clone();
-        rand::seq::SliceRandom::shuffle(&mut order[..], &mut self.prober.rng);
-        let mut probe_times = Vec::new();
-        for landmark in order {
-            let probe_us = if landmark == self.shared.mesh.local_id() {
-                Some(0)
-            } else {
-                self.prober
-                    .measure_round_trip(landmark, Sampling::LANDMARK)
-                    .await
-            };
-            probe_times.extend(probe_us.map(|us| (landmark, Duration::from_micros(us.into()))));
+    async fn update_distances(&mut self) {
+        // Lets the improvements from several neighbors share one message.
+        self.prober.wait_intervals(3.0).await;
+        if let Some(distances) = self.shared.compute_better_distances() {
+            self.shared.state.lock().saved.distances = distances;
+            self.shared.send_distances(self.shared.list_reachable_neighbors());
         }
-        let saved = &mut self.shared.state.lock().saved;
-        saved.position = Position::new(probe_times);
-        saved.landmarks = landmarks;
     }
 }

@@ -50,6 +50,7 @@ impl Shared {
         let is_current = self.state.lock().proposals.remove(&peer);
         if answer == Some(true) && is_current {
             if self.admit_neighbor(peer, false) {
+                self.send_distances([peer]);
                 return;
             }
             // Cheaper peers took the slot during the call.
@@ -109,6 +110,7 @@ impl Shared {
     fn remove_neighbor_locked(&self, state: &mut State, peer: &NodeId) {
         if self.config.fixed_neighbors.is_none() && state.saved.table.neighbors.remove(peer) {
             state.unreachable.remove(peer);
+            state.neighbor_distances.remove(peer);
             state.send_change(NeighborChange::Removed(*peer));
             self.report_neighbor_set(state);
         }
@@ -177,9 +179,13 @@ impl Shared {
             let Some(message) = decode(&datagram.payload) else {
                 continue;
             };
+            let is_link = matches!(message, Message::Link { .. });
             let response = self.handle_message(datagram.peer, message);
             if let Some(responder) = datagram.responder {
                 responder.respond(&response);
+            }
+            if is_link {
+                self.send_distances([datagram.peer]);
             }
         }
     }
@@ -202,6 +208,7 @@ impl Shared {
                 self.announcement_wakeup.notify_one();
                 return encode(&self.admit_neighbor(peer, is_isolated));
             }
+            Message::Distances(distances) => self.record_distances(peer, distances),
             Message::Unlink => {
                 let mut state = self.state.lock();
                 state.proposals.remove(&peer);

@@ -5,6 +5,7 @@ use kvmesh_core::identity::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::landmarks::Distances;
 use super::table::Measurement;
 use crate::transport::MAX_DATAGRAM_BYTES;
 
@@ -33,6 +34,8 @@ pub enum Message {
     /// Sent to an unreachable neighbor. Not a request, so that a late `Pong` still counts.
     Ping,
     Pong,
+    /// The sender's distances to the landmarks.
+    Distances(Distances),
 }
 
 impl Message {

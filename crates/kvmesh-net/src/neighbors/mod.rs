@@ -4,6 +4,7 @@
 //! that timed out are retried.
 
 mod discovery;
+mod landmarks;
 mod links;
 mod messages;
 mod probe;
@@ -131,7 +132,7 @@ impl Neighbors {
     }
 
     pub fn get_position(&self) -> Position {
-        self.0.state.lock().saved.position.clone()
+        landmarks::create_position(&self.0.state.lock().saved.distances)
     }
 
     /// The bound on the neighbor set of a box that uses discovery.

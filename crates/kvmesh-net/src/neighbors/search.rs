@@ -10,15 +10,17 @@ use kvmesh_core::identity::NodeId;
 use rand::seq::SliceRandom;
 
 use super::messages::{IdPrefix, MAX_LISTED_PEERS, Message, PeerList, get_id_prefix};
-use super::probe::{Prober, Sampling};
+use super::probe::Prober;
 
 /// Members ranked with small probes, and how many of the nearest are then measured.
 const SAMPLE_SIZE: usize = 12;
-const SEED_COUNT: usize = 3;
+const SEED_COUNT: usize = 2;
 /// Lists improve while other boxes search, so each round reads the nearest peers' lists again.
-const ROUND_COUNT: usize = 5;
+const MIN_ROUND_COUNT: usize = 5;
+/// Further rounds follow while the search still finds nearer peers.
+const MAX_ROUND_COUNT: usize = 10;
 const LISTS_PER_ROUND: usize = 3;
-/// Peers measured in all rounds together, per neighbor slot.
+/// Peers measured in the first rounds together, per neighbor slot.
 const PROBES_PER_SLOT: f64 = 1.5;
 
 struct Search<'a> {
@@ -27,6 +29,7 @@ struct Search<'a> {
     random_members: Vec<NodeId>,
     /// An upper bound of the probe time, in microseconds, of each peer seen in a list.
     bounds_us: BTreeMap<NodeId, u32>,
+    probed_peers: BTreeSet<NodeId>,
     silent_peers: BTreeSet<NodeId>,
     /// The probe time of a typical member. Where all boxes share one radio cell, no bound is
     /// lower, and following lists would only send every box to the same few peers.
@@ -48,6 +51,7 @@ pub async fn search_peers(prober: &mut Prober) -> bool {
         prober,
         random_members,
         bounds_us: BTreeMap::new(),
+        probed_peers: BTreeSet::new(),
         silent_peers: BTreeSet::new(),
         typical_probe_us: u32::MAX,
     };
@@ -55,13 +59,15 @@ pub async fn search_peers(prober: &mut Prober) -> bool {
         search.measure_candidates(usize::MAX).await;
     } else {
         search.measure_seeds().await;
-        for _ in 0..ROUND_COUNT {
-            for id in search.list_nearest(LISTS_PER_ROUND) {
-                search.exchange_lists(id).await;
+        for round in 1..=MAX_ROUND_COUNT {
+            let nearest = search.list_nearest(LISTS_PER_ROUND);
+            for id in &nearest {
+                search.exchange_lists(*id).await;
             }
-            search
-                .measure_candidates(probe_count.div_ceil(ROUND_COUNT))
-                .await;
+            search.measure_candidates(probe_count.div_ceil(MIN_ROUND_COUNT)).await;
+            if round >= MIN_ROUND_COUNT && search.list_nearest(LISTS_PER_ROUND) == nearest {
+                break;
+            }
         }
     }
     search.silent_peers.is_empty()
@@ -69,25 +75,20 @@ pub async fn search_peers(prober: &mut Prober) -> bool {
 
 impl Search<'_> {
     async fn measure_seeds(&mut self) {
+        let transport = self.prober.shared.mesh.transport().clone();
+        // Round trips are comparable only if all include a handshake.
+        let members = self.random_members.iter().rev().filter(|id| !transport.has_session(id));
         let mut sample = Vec::new();
-        for _ in 0..SAMPLE_SIZE {
-            let Some(id) = self.random_members.pop() else {
-                break;
-            };
-            match self.prober.measure_round_trip(id, Sampling::SMALL).await {
-                Some(round_trip_us) => sample.push((round_trip_us, id)),
-                None => drop(self.silent_peers.insert(id)),
-            }
+        for id in members.take(SAMPLE_SIZE) {
+            let round_trip_us = self.prober.time_small_probe(*id).await;
+            sample.extend(round_trip_us.map(|round_trip_us| (round_trip_us, *id)));
         }
         sample.sort_unstable();
-        for (_, id) in sample.iter().take(SEED_COUNT) {
-            self.prober.measure_peer(*id).await;
+        if let Some((median_us, _)) = sample.get(sample.len() / 2) {
+            self.typical_probe_us = median_us.saturating_add(median_us / 2);
         }
-        for (_, id) in sample.iter().skip(sample.len() / 2).take(2) {
-            self.prober.measure_peer(*id).await;
-            if let Some(measurement) = self.prober.shared.get_measurement(id) {
-                self.typical_probe_us = self.typical_probe_us.min(measurement.probe_us);
-            }
+        for (_, id) in sample.into_iter().take(SEED_COUNT) {
+            self.prober.measure_peer(id).await;
         }
     }
 
@@ -96,6 +97,7 @@ impl Search<'_> {
             let Some(id) = self.choose_candidate() else {
                 break;
             };
+            self.probed_peers.insert(id);
             if !self.prober.measure_peer(id).await {
                 self.silent_peers.insert(id);
             } else if self
@@ -109,15 +111,18 @@ impl Search<'_> {
 
     fn choose_candidate(&self) -> Option<NodeId> {
         let state = self.prober.shared.state.lock();
-        let is_new = |id: &NodeId| {
-            !state.saved.table.peers.contains_key(id) && !self.silent_peers.contains(id)
+        // A probe time above the bound met contention, so it is measured again.
+        let is_candidate = |id: &NodeId, bound_us: u32| {
+            let peer = state.saved.table.peers.get(id);
+            !self.probed_peers.contains(id)
+                && peer.is_none_or(|peer| peer.measurement.probe_us > bound_us)
         };
-        let listed = (self.bounds_us.iter())
-            .filter(|(id, bound_us)| **bound_us <= self.typical_probe_us && is_new(id));
-        let nearest = listed
-            .min_by_key(|(_, bound_us)| **bound_us)
-            .map(|(id, _)| *id);
-        nearest.or_else(|| self.random_members.iter().rev().copied().find(is_new))
+        let listed = self.bounds_us.iter().filter(|(id, bound_us)| {
+            **bound_us <= self.typical_probe_us && is_candidate(id, **bound_us)
+        });
+        let nearest = listed.min_by_key(|(_, bound_us)| **bound_us).map(|(id, _)| *id);
+        let mut random_members = self.random_members.iter().rev().copied();
+        nearest.or_else(|| random_members.find(|id| is_candidate(id, u32::MAX)))
     }
 
     fn list_nearest(&self, count: usize) -> Vec<NodeId> {

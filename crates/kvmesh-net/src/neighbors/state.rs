@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::path::Position;
 use kvmesh_platform::{Disk, commit_file};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::NeighborChange;
+use super::landmarks::Distances;
 use super::messages::{decode, encode};
 use super::table::PeerTable;
 
@@ -23,9 +23,7 @@ pub struct SavedState {
     /// The number of members, and this box's fingerprint, at the last completed search.
     pub searched_member_count: usize,
     pub searched_fingerprint: Fingerprint,
-    /// The landmarks that `position` was measured against, including those that did not answer.
-    pub landmarks: Vec<NodeId>,
-    pub position: Position,
+    pub distances: Distances,
 }
 
 impl SavedState {
@@ -57,6 +55,8 @@ pub struct State {
     pub has_recovery: bool,
     /// Peers whose answer to a proposal is outstanding. They may already act as neighbors.
     pub proposals: BTreeSet<NodeId>,
+    /// The last distances that each neighbor sent.
+    pub neighbor_distances: BTreeMap<NodeId, Distances>,
     pub is_settled: bool,
     pub subscribers: Vec<mpsc::UnboundedSender<NeighborChange>>,
 }

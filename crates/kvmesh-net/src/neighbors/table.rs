@@ -7,11 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::path::PathEstimate;
+use kvmesh_core::path::{PathEstimate, compute_goodput};
 use serde::{Deserialize, Serialize};
 
 /// Datagrams in a goodput measurement.
-pub const TRAIN_LENGTH: u32 = 6;
+pub const TRAIN_LENGTH: u32 = 3;
+/// An allowance for the reply to a probe on a short path.
+const MAX_REPLY_US: u32 = 1500;
 /// Multiplies the cost of a peer with another fingerprint, whose blocks this box cannot use.
 const OTHER_FINGERPRINT_FACTOR: f64 = 4.0;
 /// A peer replaces a neighbor only below this share of its cost, so that noise causes no churn.
@@ -36,6 +38,14 @@ impl Measurement {
         }
     }
 
+    /// Also bounds the probe time, which corrects a probe that met contention.
+    pub fn from_train_us(train_us: u32) -> Self {
+        Self {
+            probe_us: (train_us / TRAIN_LENGTH).saturating_add(MAX_REPLY_US),
+            train_us: Some(train_us),
+        }
+    }
+
     pub fn merge(self, other: Self) -> Self {
         Self {
             probe_us: self.probe_us.min(other.probe_us),
@@ -43,17 +53,22 @@ impl Measurement {
         }
     }
 
-    pub fn to_path(self) -> PathEstimate {
-        let probe_time = Duration::from_micros(self.probe_us.into());
-        let Some(train_us) = self.train_us else {
-            return PathEstimate::from_probe_time(probe_time);
+    /// The interval at which the path delivers full-size datagrams. Nearby hops share a channel,
+    /// so it is also about the one-way time of one.
+    pub fn compute_datagram_us(self) -> u32 {
+        let from_probe_us = self.probe_us - self.probe_us / 4;
+        // A train that took longer than its datagrams would one by one met contention.
+        let from_train_us = |train_us: u32| {
+            (train_us.saturating_sub(self.probe_us - from_probe_us) / TRAIN_LENGTH).min(self.probe_us)
         };
-        // The difference cancels the reply and fixed delays. The lower bound limits the error
-        // from a `probe_time` that contention inflated.
-        let train_time = Duration::from_micros(train_us.into());
-        let datagram_time = (train_time.saturating_sub(probe_time) / (TRAIN_LENGTH - 1))
-            .clamp(train_time / (TRAIN_LENGTH + 3), train_time / TRAIN_LENGTH);
-        PathEstimate::from_datagram_time(datagram_time, probe_time)
+        self.train_us.map_or(from_probe_us, from_train_us)
+    }
+
+    pub fn to_path(self) -> PathEstimate {
+        PathEstimate {
+            bytes_per_s: compute_goodput(Duration::from_micros(self.compute_datagram_us().into())),
+            round_trip_time: Duration::from_micros(self.probe_us.into()),
+        }
     }
 }
 

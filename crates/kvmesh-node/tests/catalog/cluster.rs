@@ -66,7 +66,7 @@ impl Cluster {
             let fingerprint = self.fingerprints[index];
             let mesh_config = MeshConfig {
                 credentials: Credentials::enrol(&invitation, create_key_pair(index), "flat"),
-                join_addresses: vec![get_node_address(index.saturating_sub(1))],
+                join_addresses: vec![get_node_address(0)],
                 fingerprint,
             };
             let store_config = StoreConfig {

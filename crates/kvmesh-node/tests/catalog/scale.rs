@@ -73,12 +73,12 @@ async fn measure_mesh(config: LinkConfig) -> f64 {
     let mut cluster = Cluster::new(config, 24);
     for index in 0..NODE_COUNT {
         cluster.start_nodes([index]).await;
-        tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+        sleep_seconds(1).await;
     }
     cluster.network.take_counters();
     let mut packet_count = 0;
-    for elapsed_s in (30..=480).step_by(30) {
-        sleep_seconds(30).await;
+    for elapsed_s in (60..=1200).step_by(60) {
+        sleep_seconds(60).await;
         let count_nodes = |condition: fn(&TestNode) -> bool| {
             cluster.nodes.iter().filter(|node| condition(node)).count()
         };
@@ -89,8 +89,8 @@ async fn measure_mesh(config: LinkConfig) -> f64 {
             count_nodes(|node| node.mesh.get_members().len() == NODE_COUNT),
             count_nodes(|node| !node.neighbors.get_neighbors().is_empty()),
             count_nodes(|node| node.neighbors.is_settled()),
-            counters.count_packets() / 30,
-            counters.count_bytes() / 30_000,
+            counters.count_packets() / 60,
+            counters.count_bytes() / 60_000,
         );
     }
     println!("packets after the last box started: {packet_count}");
