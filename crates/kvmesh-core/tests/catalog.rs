@@ -99,7 +99,12 @@ fn delta_is_rejected_after_a_gap_or_a_restart() {
 #[test]
 fn position_is_small_and_predicts_collinear_boxes() {
     let create_position = |offset_ms: u64| {
-        Position::new((0..8_u8).map(|index| ([index; 2], Duration::from_millis(offset_ms + u64::from(index)))))
+        Position::new((0..8_u8).map(|index| {
+            (
+                [index; 2],
+                Duration::from_millis(offset_ms + u64::from(index)),
+            )
+        }))
     };
     assert!(encode(&create_position(1_000_000)).len() <= 32);
     let distance = create_position(10).predict_distance(&create_position(30));

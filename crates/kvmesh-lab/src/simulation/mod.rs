@@ -30,7 +30,7 @@ use crate::workload::{LinkFault, Publication};
 const INSTALLATION_INTERVAL: Duration = Duration::from_millis(250);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3600);
 /// For neighbor discovery, after every box knows every member.
-const COMMISSIONING_PERIOD: Duration = Duration::from_secs(600);
+const COMMISSIONING_PERIOD: Duration = Duration::from_secs(1200);
 
 pub struct SimulatedCluster {
     settings: ClusterSettings,

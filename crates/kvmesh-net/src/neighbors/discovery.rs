@@ -171,7 +171,8 @@ impl Discovery {
         self.prober.wait_intervals(3.0).await;
         if let Some(distances) = self.shared.compute_better_distances() {
             self.shared.state.lock().saved.distances = distances;
-            self.shared.send_distances(self.shared.list_reachable_neighbors());
+            self.shared
+                .send_distances(self.shared.list_reachable_neighbors());
         }
     }
 }

@@ -52,7 +52,12 @@ impl Prober {
 
     /// Waits for a random time whose mean is `interval_count` pacing intervals.
     pub async fn wait_intervals(&mut self, interval_count: f64) {
-        let member_count = self.shared.mesh.get_members().len().min(MAX_PACED_MEMBER_COUNT);
+        let member_count = self
+            .shared
+            .mesh
+            .get_members()
+            .len()
+            .min(MAX_PACED_MEMBER_COUNT);
         let factor = member_count as f64 * interval_count * self.rng.random_range(0.5..1.5);
         sleep(self.pacing.mul_f64(factor)).await;
     }
@@ -67,23 +72,32 @@ impl Prober {
     pub async fn measure_peer(&mut self, peer: NodeId) -> bool {
         let probe_us = self.measure_round_trip(peer, 1, MAX_PROBE_SAMPLES).await;
         if let Some(probe_us) = probe_us {
-            self.shared.record_measurement(peer, Measurement::from_probe_us(probe_us));
+            self.shared
+                .record_measurement(peer, Measurement::from_probe_us(probe_us));
         }
         probe_us.is_some()
     }
 
     /// Measures and records the goodput to `peer`. Returns whether it answered.
     pub async fn measure_goodput(&mut self, peer: NodeId) -> bool {
-        let train_us = self.measure_round_trip(peer, TRAIN_LENGTH, MAX_TRAIN_SAMPLES).await;
+        let train_us = self
+            .measure_round_trip(peer, TRAIN_LENGTH, MAX_TRAIN_SAMPLES)
+            .await;
         if let Some(train_us) = train_us {
-            self.shared.record_measurement(peer, Measurement::from_train_us(train_us));
+            self.shared
+                .record_measurement(peer, Measurement::from_train_us(train_us));
         }
         train_us.is_some()
     }
 
     /// Returns the shortest round trip in microseconds, or `None` if `peer` does not answer.
     /// Ends before `max_sample_count` once the two shortest agree.
-    async fn measure_round_trip(&mut self, peer: NodeId, train_length: u32, max_sample_count: usize) -> Option<u32> {
+    async fn measure_round_trip(
+        &mut self,
+        peer: NodeId,
+        train_length: u32,
+        max_sample_count: usize,
+    ) -> Option<u32> {
         let mut samples_us: Vec<u32> = Vec::new();
         let mut lost_count = 0;
         while samples_us.len() < max_sample_count && lost_count < MAX_LOST_PROBES {
@@ -102,7 +116,11 @@ impl Prober {
             if let [first_us, second_us, ..] = samples_us[..] {
                 let is_consistent = are_consistent(first_us, second_us);
                 if samples_us.len() == 2 {
-                    let factor = if is_consistent { SPEEDUP_FACTOR } else { SLOWDOWN_FACTOR };
+                    let factor = if is_consistent {
+                        SPEEDUP_FACTOR
+                    } else {
+                        SLOWDOWN_FACTOR
+                    };
                     self.pacing = self.pacing.mul_f64(factor).clamp(MIN_PACING, MAX_PACING);
                 }
                 if is_consistent {
@@ -117,7 +135,9 @@ impl Prober {
     /// Only the last is answered.
     async fn time_train(&self, peer: NodeId, train_length: u32) -> Option<u32> {
         let payload = encode(&match train_length {
-            0 => Message::Probe { padding: Vec::new() },
+            0 => Message::Probe {
+                padding: Vec::new(),
+            },
             _ => Message::create_full_probe(),
         });
         let transport = self.shared.mesh.transport();
@@ -125,7 +145,10 @@ impl Prober {
         for _ in 1..train_length {
             transport.send(peer, Service::Neighbors, &payload);
         }
-        transport.call(peer, Service::Neighbors, &payload, 1, PROBE_TIMEOUT).await.ok()?;
+        transport
+            .call(peer, Service::Neighbors, &payload, 1, PROBE_TIMEOUT)
+            .await
+            .ok()?;
         start.elapsed().as_micros().try_into().ok()
     }
 }

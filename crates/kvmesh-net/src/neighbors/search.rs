@@ -64,7 +64,9 @@ pub async fn search_peers(prober: &mut Prober) -> bool {
             for id in &nearest {
                 search.exchange_lists(*id).await;
             }
-            search.measure_candidates(probe_count.div_ceil(MIN_ROUND_COUNT)).await;
+            search
+                .measure_candidates(probe_count.div_ceil(MIN_ROUND_COUNT))
+                .await;
             if round >= MIN_ROUND_COUNT && search.list_nearest(LISTS_PER_ROUND) == nearest {
                 break;
             }
@@ -77,7 +79,11 @@ impl Search<'_> {
     async fn measure_seeds(&mut self) {
         let transport = self.prober.shared.mesh.transport().clone();
         // Round trips are comparable only if all include a handshake.
-        let members = self.random_members.iter().rev().filter(|id| !transport.has_session(id));
+        let members = self
+            .random_members
+            .iter()
+            .rev()
+            .filter(|id| !transport.has_session(id));
         let mut sample = Vec::new();
         for id in members.take(SAMPLE_SIZE) {
             let round_trip_us = self.prober.time_small_probe(*id).await;
@@ -120,7 +126,9 @@ impl Search<'_> {
         let listed = self.bounds_us.iter().filter(|(id, bound_us)| {
             **bound_us <= self.typical_probe_us && is_candidate(id, **bound_us)
         });
-        let nearest = listed.min_by_key(|(_, bound_us)| **bound_us).map(|(id, _)| *id);
+        let nearest = listed
+            .min_by_key(|(_, bound_us)| **bound_us)
+            .map(|(id, _)| *id);
         let mut random_members = self.random_members.iter().rev().copied();
         nearest.or_else(|| random_members.find(|id| is_candidate(id, u32::MAX)))
     }

@@ -59,7 +59,8 @@ impl Measurement {
         let from_probe_us = self.probe_us - self.probe_us / 4;
         // A train that took longer than its datagrams would one by one met contention.
         let from_train_us = |train_us: u32| {
-            (train_us.saturating_sub(self.probe_us - from_probe_us) / TRAIN_LENGTH).min(self.probe_us)
+            (train_us.saturating_sub(self.probe_us - from_probe_us) / TRAIN_LENGTH)
+                .min(self.probe_us)
         };
         self.train_us.map_or(from_probe_us, from_train_us)
     }

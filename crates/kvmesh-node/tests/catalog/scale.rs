@@ -129,7 +129,8 @@ async fn measure_mesh(config: LinkConfig) -> f64 {
 #[ignore = "simulates 600 boxes"]
 fn discovers_the_nearest_boxes_in_a_building() {
     let config = LinkConfig {
-        link_mbps: [2.0, 8.0], loss: 0.02,
+        link_mbps: [2.0, 8.0],
+        loss: 0.02,
         ..LinkConfig::building(NODE_COUNT)
     };
     assert!(run_simulation(measure_mesh(config)) < 1.15);
@@ -139,7 +140,8 @@ fn discovers_the_nearest_boxes_in_a_building() {
 #[ignore = "simulates 600 boxes"]
 fn discovers_fast_links_in_a_flat_mesh() {
     let config = LinkConfig {
-        link_mbps: [2.0, 8.0], loss: 0.02,
+        link_mbps: [2.0, 8.0],
+        loss: 0.02,
         ..LinkConfig::flat(NODE_COUNT)
     };
     assert!(run_simulation(measure_mesh(config)) < 1.3);
