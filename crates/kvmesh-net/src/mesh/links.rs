@@ -129,6 +129,7 @@ impl LinkTable {
         &mut self,
         local_id: NodeId,
         members: &[Arc<Member>],
+        is_list_growing: bool,
         rng: &mut StdRng,
     ) -> Vec<NodeId> {
         let is_member = |id: &NodeId| members.binary_search_by_key(id, |member| member.id).is_ok();
@@ -167,10 +168,17 @@ impl LinkTable {
             SelectionReason::Nearby,
         );
 
+        // A successor is distant, and changes with the list: a new one waits until it is stable.
+        let is_eligible =
+            |id: &NodeId| !is_list_growing || get_reason(id) == Some(SelectionReason::Successor);
         let (earlier, later) =
             members.split_at(members.partition_point(|member| member.id <= local_id));
         select(
-            &mut later.iter().chain(earlier).map(|member| member.id),
+            &mut later
+                .iter()
+                .chain(earlier)
+                .map(|member| member.id)
+                .filter(is_eligible),
             1,
             SelectionReason::Successor,
         );

@@ -155,9 +155,16 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
     }
     if take_expired(&mut state.selection_deadline, now) && !state.is_joining {
         let members = state.records.get_member_list();
-        let deselected = state
-            .link_table
-            .select_links(state.local_id, &members, &mut state.rng);
+        let is_list_growing = state.is_member_list_growing();
+        if is_list_growing {
+            state.schedule_link_selection();
+        }
+        let deselected = state.link_table.select_links(
+            state.local_id,
+            &members,
+            is_list_growing,
+            &mut state.rng,
+        );
         actions.extend(
             deselected
                 .into_iter()

@@ -22,9 +22,13 @@ use super::{Credentials, MemberTopic, MeshChange, MeshError, Urgency};
 use crate::transport::PeerDirectory;
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
-/// Membership records wait one [`NORMAL_PUSH_DELAY`] per this many members, so that the rate of
-/// pushes stays constant when a whole building joins at once.
-const MEMBERS_PER_PUSH_DELAY: f64 = 120.0;
+/// The delay of a membership record grows with the member count, so that the rate of pushes stays
+/// constant when a whole building joins at once.
+const MEMBERSHIP_PUSH_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
+/// Membership records wait this much longer on a distant link, where they cost several hops.
+const DISTANT_DELAY_FACTOR: u32 = 4;
+/// The member list is stable after this many push delays without a new member.
+const STABLE_LIST_DELAY_FACTOR: u32 = 8;
 const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
 /// Lets a box pull an immediate record over one hop before a distant peer offers it.
 const DISTANT_PUSH_DELAY: Duration = Duration::from_millis(100);
@@ -60,6 +64,8 @@ pub struct State {
     /// The invitations of peers that were authorized by certificate and are not listed yet.
     unlisted_peers: BTreeMap<NodeId, PublicKey>,
     deferred_records: VecDeque<Arc<Record>>,
+    /// When this process last learned of a new member.
+    last_growth_time: Option<Instant>,
     /// What this process published, and how often it had to raise the version.
     own_records: BTreeMap<RecordKey, (Arc<Record>, u32)>,
     /// When each member's forwarding budget is full again.
@@ -89,6 +95,7 @@ impl State {
             removed_peers: Vec::new(),
             unlisted_peers: BTreeMap::new(),
             deferred_records: VecDeque::new(),
+            last_growth_time: None,
             own_records: BTreeMap::new(),
             budget_refill_times: BTreeMap::new(),
         }
@@ -205,6 +212,9 @@ impl State {
         self.scheduler_wakeup.notify_one();
         match &record.content {
             Content::Membership(member) => {
+                if removed_records.is_empty() {
+                    self.last_growth_time = Some(now);
+                }
                 self.unlisted_peers.remove(&member.id);
                 self.schedule_link_selection();
                 self.notify_subscribers(MeshChange::Member(member.id));
@@ -262,17 +272,12 @@ impl State {
                 Urgency::Immediate if self.link_table.is_nearby(&peer) => Duration::ZERO,
                 Urgency::Immediate => DISTANT_PUSH_DELAY,
                 Urgency::Normal if record.header.key.topic == Topic::Membership => {
-                    let factor =
-                        (self.records.members().len() as f64 / MEMBERS_PER_PUSH_DELAY).max(0.25);
-                    let distance_factor = if self.link_table.is_nearby(&peer) {
-                        1.0
+                    let factor = if self.link_table.is_nearby(&peer) {
+                        1
                     } else {
-                        4.0
+                        DISTANT_DELAY_FACTOR
                     };
-                    add_jitter(
-                        NORMAL_PUSH_DELAY.mul_f64(factor * distance_factor),
-                        &mut self.rng,
-                    )
+                    add_jitter(factor * self.get_membership_push_delay(), &mut self.rng)
                 }
                 Urgency::Normal => add_jitter(NORMAL_PUSH_DELAY, &mut self.rng),
                 Urgency::Lazy => add_jitter(LAZY_PUSH_DELAY, &mut self.rng),
@@ -324,6 +329,16 @@ impl State {
             *refill_time = next_refill_time;
         }
         is_covered
+    }
+
+    fn get_membership_push_delay(&self) -> Duration {
+        MEMBERSHIP_PUSH_DELAY_PER_MEMBER * self.records.members().len() as u32
+    }
+
+    pub fn is_member_list_growing(&self) -> bool {
+        let stable_period = STABLE_LIST_DELAY_FACTOR * self.get_membership_push_delay();
+        self.last_growth_time
+            .is_some_and(|time| time.elapsed() < stable_period)
     }
 
     pub fn schedule_link_selection(&mut self) {

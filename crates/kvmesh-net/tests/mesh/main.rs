@@ -1,5 +1,6 @@
 //! Membership and record replication in virtual time.
 
+mod addresses;
 mod cluster;
 mod scale;
 

@@ -80,7 +80,7 @@ fn mesh_of_100_boxes_meets_traffic_budgets() {
 }
 
 #[test]
-#[ignore = "a benchmark of about a minute"]
+#[ignore = "a benchmark of a few minutes"]
 fn full_size_meshes_meet_traffic_budgets() {
     for (name, config, box_count) in [
         ("building", LinkConfig::building(600), 600),
