@@ -7,6 +7,7 @@ mod client;
 mod commands;
 pub mod config;
 pub mod data_directory;
+mod http_server;
 pub mod operator;
 mod serve;
 mod shared_texts;

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use axum::serve::ListenerExt;
 use clap::Args;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_engine::Model;
@@ -23,6 +22,7 @@ use crate::api;
 use crate::cli::ConfigOptions;
 use crate::config::{Config, StandInSettings};
 use crate::data_directory::{DirectoryLock, Endpoint};
+use crate::http_server::serve_connections;
 use crate::operator::{enrol_from_image, load_join_addresses};
 
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
@@ -120,13 +120,11 @@ pub async fn run_server(options: ServeOptions, customization: Customization) -> 
         );
     }
     tracing::info!("serving {} at {}", node.model_info().name, endpoint.url);
-    // Without TCP_NODELAY, the first token can wait 40 ms for the ACK of the response header.
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
     tokio::select! {
         biased;
         _ = terminate_signal.recv() => {}
         _ = interrupt_signal.recv() => {}
-        result = axum::serve(listener, router).into_future() => result?,
+        _ = serve_connections(listener, router) => {}
     }
     tokio::time::timeout(FLUSH_TIMEOUT, node.flush())
         .await

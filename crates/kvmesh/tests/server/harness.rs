@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use kvmesh::config::{Config, StandInSettings};
 use kvmesh::data_directory::Endpoint;
+use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
@@ -95,9 +96,7 @@ impl TestBox {
     }
 
     pub fn enrol_box(&mut self, label: &str, first_box: Option<&Self>) {
-        let invitation = create_operator().create_invitation([2; 32]);
-        let credentials =
-            Credentials::enrol(&invitation, KeyPair::from_seed(rand::random()), label);
+        let credentials = create_credentials(label);
         std::fs::create_dir_all(&self.config.data_directory).unwrap();
         run_future(credentials.save(&OsDisk::new(self.config.data_directory.clone()))).unwrap();
         self.config
@@ -305,6 +304,16 @@ impl Drop for TestBox {
 
 pub fn create_operator() -> Operator {
     Operator::new(KeyPair::from_seed([1; 32]))
+}
+
+/// The key depends on `label` alone.
+pub fn create_credentials(label: &str) -> Credentials {
+    let key_pair = KeyPair::from_seed(Digest::compute(label.as_bytes()).0);
+    Credentials::enrol(
+        &create_operator().create_invitation([2; 32]),
+        key_pair,
+        label,
+    )
 }
 
 pub fn create_chat_request(system_text: &str, question: &str) -> Value {

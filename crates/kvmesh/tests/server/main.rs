@@ -3,6 +3,7 @@
 mod access;
 mod apis;
 mod bad_input;
+mod building_view;
 mod commands;
 mod harness;
 mod known_faults;
