@@ -68,10 +68,12 @@ impl BloomFilter {
         std::iter::zip(&self.0, &other.0).all(|(byte, other_byte)| byte & !other_byte == 0)
     }
 
+    #[inline]
     pub(crate) fn bit_count(&self) -> usize {
         self.0.len() * 8
     }
 
+    #[inline]
     pub(crate) fn get_bit(&self, index: usize) -> bool {
         self.0[index / 8] & (1 << (index % 8)) != 0
     }

@@ -141,6 +141,9 @@ impl Graph {
 
     pub fn find_link(&self, source: usize, destination: usize) -> Option<usize> {
         let adjacent = &self.adjacency[source];
+        if self.topology == Topology::Flat && source != destination {
+            return Some(adjacent[destination - usize::from(destination > source)].1 as usize);
+        }
         let position = adjacent.binary_search_by_key(&(destination as u32), |entry| entry.0);
         position.ok().map(|position| adjacent[position].1 as usize)
     }
