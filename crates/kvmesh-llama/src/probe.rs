@@ -12,7 +12,7 @@ use kvmesh_engine::{EngineError, StateReuse};
 use tokio_util::sync::CancellationToken;
 
 use crate::session::{ALIGNED_BATCH_TOKENS, MAX_BATCH_TOKENS, Session};
-use crate::state_layout::relocate_slice;
+use crate::state_layout::{Slice, relocate_slice};
 
 const HEAD_TOKENS: usize = MAX_BATCH_TOKENS;
 /// llama.cpp selects other attention kernels from 512 positions on. The probe gets there cheaply,
@@ -119,10 +119,11 @@ fn run_tail(session: &mut Session, schedule: &Schedule) -> Result<blake3::Hash, 
     hasher.update(hash_logits(session)?.as_bytes());
     hasher.update(&session.export(0..HEAD_TOKENS)?);
     let slice = session.export(HEAD_TOKENS - SLICE_TOKENS..HEAD_TOKENS)?;
-    for start in (HEAD_TOKENS..TAIL_START).step_by(SLICE_TOKENS) {
-        let range = start..start + SLICE_TOKENS;
-        session.import(range.clone(), &relocate_slice(&slice, &range))?;
-    }
+    let starts = (HEAD_TOKENS..TAIL_START).step_by(SLICE_TOKENS);
+    let copies: Vec<_> = starts
+        .map(|start| relocate_slice(&slice, start..start + SLICE_TOKENS))
+        .collect();
+    session.import(&copies)?;
     run_prefills(session, schedule.tail, false)?;
     hasher.update(hash_logits(session)?.as_bytes());
     hasher.update(&session.export(TAIL_START..REQUIRED_CONTEXT_TOKENS)?);
@@ -137,9 +138,19 @@ fn run_prefills(
     for length in lengths {
         let start = session.token_count();
         if reimports_state && start > 0 {
-            let slice = session.export(0..start)?;
+            let ranges = (0..start)
+                .step_by(SLICE_TOKENS)
+                .map(|first| first..start.min(first + SLICE_TOKENS));
+            let slices = ranges
+                .map(|range| {
+                    Ok(Slice {
+                        bytes: session.export(range.clone())?,
+                        range,
+                    })
+                })
+                .collect::<Result<Vec<_>, EngineError>>()?;
             session.truncate(0)?;
-            session.import(0..start, &slice)?;
+            session.import(&slices)?;
         }
         prefill_range(session, start..start + length)?;
     }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::Token;
+use kvmesh_core::block::SLICE_TOKENS;
+use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::EngineError::{self, Internal};
 use kvmesh_engine::{GeneratedToken, Sampling};
 use tokio_util::sync::CancellationToken;
@@ -12,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::StateFormat;
 use crate::ffi::{Context, DecodeOutcome, Weights};
 use crate::sampler::{GrammarCompiler, Sampler};
-use crate::state_layout::{StateLayout, is_finite_f16_slice};
+use crate::state_layout::{Slice, StateLayout, is_finite_f16_slice};
 
 /// Larger batches are no faster, and an interrupt discards the current one.
 pub const MAX_BATCH_TOKENS: usize = 64;
@@ -171,8 +173,18 @@ impl Session {
         Ok(())
     }
 
-    pub fn import(&mut self, range: Range<usize>, slice: &[u8]) -> Result<(), EngineError> {
+    /// Appends contiguous `slices`. After an error, a prefix of them may have been appended.
+    pub fn import(&mut self, slices: &[Slice]) -> Result<(), EngineError> {
         self.pending_token = None;
+        // One block at a time bounds the temporary copy.
+        slices
+            .chunks(BLOCK_TOKENS / SLICE_TOKENS)
+            .try_for_each(|chunk| self.import_chunk(chunk))
+    }
+
+    fn import_chunk(&mut self, slices: &[Slice]) -> Result<(), EngineError> {
+        let start = slices[0].range.start;
+        let range = start..start + slices.iter().map(|slice| slice.range.len()).sum::<usize>();
         // llama.cpp would accept any other position, and silently compute other logits.
         if range.start != self.token_count || range.is_empty() {
             return Err(Internal(format!(
@@ -184,12 +196,16 @@ impl Session {
         self.check_capacity(range.len())?;
         let serialized = self
             .get_layout()?
-            .convert_from_slice(slice, &range)
+            .convert_from_slices(slices)
             .map_err(Internal)?;
         // Flash attention skips unused cells. Plain attention multiplies them by 0, which would
         // carry a NaN into later prompts.
-        if self.state_format == StateFormat::F16 && !is_finite_f16_slice(slice) {
-            return Err(Internal(format!("slice {range:?} has a non-finite value")));
+        if self.state_format == StateFormat::F16
+            && !slices.iter().all(|slice| is_finite_f16_slice(&slice.bytes))
+        {
+            return Err(Internal(format!(
+                "the state of tokens {range:?} has a non-finite value"
+            )));
         }
         self.context
             .append_serialized(&serialized)

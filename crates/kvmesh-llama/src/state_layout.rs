@@ -15,11 +15,18 @@ const SLICE_HEADER_BYTES: usize = 12;
 const SEQUENCE_MAGIC: u32 = 0xaf14_3cd8;
 const STREAM_COUNT: u32 = 1;
 
+pub struct Slice {
+    pub range: Range<usize>,
+    pub bytes: Bytes,
+}
+
 /// The keys or the values of one layer.
 struct Tensor {
     /// The data type and the row size.
     header: [u8; 12],
     bytes_per_token: usize,
+    /// Transposed data has one row per channel, ordered by position. Other data is a single row.
+    row_count: usize,
 }
 
 pub struct StateLayout {
@@ -41,15 +48,19 @@ impl StateLayout {
         let mut tensors = Vec::new();
         while let Some((header, data)) = rest.split_first_chunk::<12>() {
             let mut sizes = &header[4..];
-            let bytes_per_token = if has_transposed_values && tensors.len() >= layer_count {
-                sizes.get_u32_le() as usize * sizes.get_u32_le() as usize
-            } else {
-                sizes.get_u64_le() as usize
-            };
+            let (bytes_per_token, row_count) =
+                if has_transposed_values && tensors.len() >= layer_count {
+                    let (element_bytes, channel_count) =
+                        (sizes.get_u32_le() as usize, sizes.get_u32_le() as usize);
+                    (element_bytes * channel_count, channel_count)
+                } else {
+                    (sizes.get_u64_le() as usize, 1)
+                };
             rest = data.get(bytes_per_token.checked_mul(range.len())?..)?;
             tensors.push(Tensor {
                 header: *header,
                 bytes_per_token,
+                row_count,
             });
         }
         (rest.is_empty() && tensors.len() == 2 * layer_count).then_some(Self {
@@ -82,12 +93,44 @@ impl StateLayout {
         rest.is_empty().then(|| slice.into())
     }
 
-    /// Validates the header and the length of `slice`, and returns it in llama.cpp's format.
-    pub fn convert_from_slice(
+    /// Validates contiguous `slices`, and joins them in llama.cpp's format. llama.cpp copies each
+    /// row by itself, so it imports one long range much faster than many short ones.
+    pub fn convert_from_slices(&self, slices: &[Slice]) -> Result<Vec<u8>, String> {
+        let start = slices.first().map_or(0, |slice| slice.range.start);
+        let mut end = start;
+        // The unread tensor data and the token count of each slice.
+        let mut sources = Vec::new();
+        for slice in slices {
+            let range = end..end + slice.range.len();
+            sources.push((self.strip_slice_header(&slice.bytes, &range)?, range.len()));
+            end = range.end;
+        }
+        let mut serialized = encode_cell_table(&(start..end));
+        serialized.reserve_exact(
+            self.shape.len()
+                + self.tensors.len() * 12
+                + self.count_bytes_per_token() * (end - start),
+        );
+        serialized.put_slice(&self.shape);
+        for tensor in &self.tensors {
+            serialized.put_slice(&tensor.header);
+            let element_bytes = tensor.bytes_per_token / tensor.row_count;
+            for _ in 0..tensor.row_count {
+                for (data, token_count) in &mut sources {
+                    let row;
+                    (row, *data) = data.split_at(element_bytes * *token_count);
+                    serialized.extend_from_slice(row);
+                }
+            }
+        }
+        Ok(serialized)
+    }
+
+    fn strip_slice_header<'a>(
         &self,
-        slice: &[u8],
+        slice: &'a [u8],
         range: &Range<usize>,
-    ) -> Result<Vec<u8>, String> {
+    ) -> Result<&'a [u8], String> {
         let expected_length = SLICE_HEADER_BYTES + self.count_bytes_per_token() * range.len();
         if slice.len() != expected_length {
             return Err(format!(
@@ -95,37 +138,34 @@ impl StateLayout {
                 slice.len()
             ));
         }
-        let (header, mut rest) = slice.split_at(SLICE_HEADER_BYTES);
+        let (header, data) = slice.split_at(SLICE_HEADER_BYTES);
         let expected_header = encode_slice_header(range);
         if header != expected_header {
             return Err(format!(
                 "slice {range:?}: expected header {expected_header:?}, actual {header:?}"
             ));
         }
-        let mut serialized = encode_cell_table(range);
-        serialized.reserve_exact(self.shape.len() + self.tensors.len() * 12 + rest.len());
-        serialized.put_slice(&self.shape);
-        for tensor in &self.tensors {
-            let data;
-            (data, rest) = rest.split_at(tensor.bytes_per_token * range.len());
-            serialized.put_slice(&tensor.header);
-            serialized.put_slice(data);
-        }
-        Ok(serialized)
+        Ok(data)
     }
 }
 
 /// Returns the tensor data of `slice` under the header of another range of equal length.
-pub fn relocate_slice(slice: &[u8], range: &Range<usize>) -> Vec<u8> {
-    [&encode_slice_header(range), &slice[SLICE_HEADER_BYTES..]].concat()
+pub fn relocate_slice(slice: &[u8], range: Range<usize>) -> Slice {
+    let bytes = [&encode_slice_header(&range), &slice[SLICE_HEADER_BYTES..]]
+        .concat()
+        .into();
+    Slice { range, bytes }
 }
 
 pub fn is_finite_f16_slice(slice: &[u8]) -> bool {
     const EXPONENT_MASK: u16 = 0x7c00;
     let (values, _) = slice[SLICE_HEADER_BYTES..].as_chunks();
+    // Unlike `all`, `max` has no early exit and is vectorized.
     values
         .iter()
-        .all(|&value| u16::from_le_bytes(value) & EXPONENT_MASK != EXPONENT_MASK)
+        .map(|&value| u16::from_le_bytes(value) & EXPONENT_MASK)
+        .max()
+        != Some(EXPONENT_MASK)
 }
 
 fn encode_slice_header(range: &Range<usize>) -> Vec<u8> {

@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::session::Session;
+use crate::state_layout::Slice;
 
 type Job = Box<dyn FnOnce(&mut Session) + Send>;
 
@@ -81,13 +82,14 @@ impl Engine for LlamaEngine {
         _tokens: &[Token],
         slices: &[VerifiedSlice],
     ) -> Result<(), EngineError> {
-        let slices = slices.to_vec();
-        self.run_job(move |session| {
-            slices
-                .iter()
-                .try_for_each(|slice| session.import(slice.token_range(), slice.bytes()))
-        })
-        .await
+        let slices: Vec<_> = slices
+            .iter()
+            .map(|slice| Slice {
+                range: slice.token_range(),
+                bytes: slice.bytes().clone(),
+            })
+            .collect();
+        self.run_job(move |session| session.import(&slices)).await
     }
 
     async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError> {

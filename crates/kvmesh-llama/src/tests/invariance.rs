@@ -1,11 +1,12 @@
 //! State and logits must not depend on how the state arose.
 
+use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
 use kvmesh_core::Token;
 use kvmesh_core::block::SLICE_TOKENS;
-use kvmesh_engine::{OutputFormat, Sampling, StateReuse, generate_uncached};
+use kvmesh_engine::{EngineError, OutputFormat, Sampling, StateReuse, generate_uncached};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
@@ -18,6 +19,7 @@ use super::{
 };
 use crate::probe::hash_logits;
 use crate::session::Session;
+use crate::state_layout::Slice;
 use crate::{LlamaConfig, StateFormat, load_model};
 
 fn create_tokens(session: &Session, token_count: usize) -> Vec<Token> {
@@ -38,6 +40,17 @@ fn export_slices(session: &mut Session) -> Vec<Bytes> {
                 .unwrap()
         })
         .collect()
+}
+
+fn import_bytes(
+    session: &mut Session,
+    range: Range<usize>,
+    bytes: &[u8],
+) -> Result<(), EngineError> {
+    session.import(&[Slice {
+        range,
+        bytes: Bytes::copy_from_slice(bytes),
+    }])
 }
 
 /// Hashes the logits after the prompt and while 4 tokens are generated.
@@ -98,9 +111,19 @@ fn check_random_splits(
                             .next_multiple_of(alignment),
                 );
                 match rng.random_range(0..5) {
-                    0 | 1 if end < token_count => session
-                        .import(start..end, &producer.export(start..end).unwrap())
-                        .unwrap(),
+                    0 | 1 if end < token_count => {
+                        let middle = rng.random_range(start..end);
+                        let ranges = [start..middle, middle..end]
+                            .into_iter()
+                            .filter(|range| !range.is_empty());
+                        let slices: Vec<_> = ranges
+                            .map(|range| Slice {
+                                bytes: producer.export(range.clone()).unwrap(),
+                                range,
+                            })
+                            .collect();
+                        session.import(&slices).unwrap();
+                    }
                     2 => {
                         prefill_tokens(&mut session, &[77, 78, 79]);
                         session.truncate(start.saturating_sub(alignment)).unwrap();
@@ -264,20 +287,21 @@ fn import_rejects_wrong_headers_lengths_and_positions() {
     let expected_logits = hash_continuation(&mut session);
     session.truncate(0).unwrap();
 
-    assert!(session.import(16..32, &slices[1]).is_err(), "out of order");
     assert!(
-        session.import(0..16, &slices[1]).is_err(),
+        import_bytes(&mut session, 16..32, &slices[1]).is_err(),
+        "out of order"
+    );
+    assert!(
+        import_bytes(&mut session, 0..16, &slices[1]).is_err(),
         "another position's slice"
     );
     assert!(
-        session
-            .import(0..16, &[&slices[0][..], &[0]].concat())
-            .is_err(),
+        import_bytes(&mut session, 0..16, &[&slices[0][..], &[0]].concat()).is_err(),
         "trailing byte"
     );
     for length in 0..slices[0].len() {
         assert!(
-            session.import(0..16, &slices[0][..length]).is_err(),
+            import_bytes(&mut session, 0..16, &slices[0][..length]).is_err(),
             "length {length}"
         );
     }
@@ -285,11 +309,11 @@ fn import_rejects_wrong_headers_lengths_and_positions() {
         let mut slice = slices[0].to_vec();
         slice[bit_index / 8] ^= 1 << (bit_index % 8);
         assert!(
-            session.import(0..16, &slice).is_err(),
+            import_bytes(&mut session, 0..16, &slice).is_err(),
             "header bit {bit_index}"
         );
     }
-    session.import(0..16, &slices[0]).unwrap();
+    import_bytes(&mut session, 0..16, &slices[0]).unwrap();
     prefill_tokens(&mut session, &tokens[16..]);
     assert_eq!(hash_continuation(&mut session), expected_logits);
 }
@@ -310,7 +334,7 @@ fn imported_nan_does_not_reach_the_next_prompt() {
             session.truncate(32).unwrap();
             // Flash attention on Q8 state is unaffected and accepts the slice.
             assert_eq!(
-                session.import(32..96, &slice).is_ok(),
+                import_bytes(&mut session, 32..96, &slice).is_ok(),
                 state_format == StateFormat::Q8
             );
             session.truncate(kept_token_count).unwrap();

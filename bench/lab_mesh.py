@@ -1,0 +1,105 @@
+"""Drives the processes of `kvmesh-lab up`, for the real-model test and benchmark."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+MODEL_PATH = Path(__file__).parent.parent / "models/SmolLM2-135M-Instruct-Q8_0.gguf"
+TIMEOUT_S = 300
+
+
+@dataclass
+class Answer:
+    text: str
+    first_token_s: float
+    total_s: float
+    # The stream's last chunk, with "usage" and, from kvmesh, "kvmesh".
+    usage_chunk: dict[str, Any]
+
+
+def wait_until(check_condition: Callable[[], object], description: str) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not check_condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timeout of {TIMEOUT_S} s while waiting until {description}")
+        time.sleep(0.05)
+
+
+def read_url(url: str) -> str | None:
+    with suppress(OSError), urllib.request.urlopen(url, timeout=TIMEOUT_S) as response:
+        return str(response.read().decode())
+    return None
+
+
+def send_chat(url: str, request: dict[str, Any], is_marked: bool = False) -> Answer:
+    """Stream a chat completion. is_marked declares the whole first message shareable."""
+    headers = {"Content-Type": "application/json"}
+    if is_marked:
+        headers["Kvmesh-Shared-Prefix-Bytes"] = str(len(request["messages"][0]["content"].encode()))
+    body = json.dumps({**request, "stream": True, "stream_options": {"include_usage": True}}).encode()
+    http_request = urllib.request.Request(f"{url}/v1/chat/completions", body, headers)
+    text, first_token_s, start_time = "", None, time.monotonic()
+    with urllib.request.urlopen(http_request, timeout=TIMEOUT_S) as response:
+        for line in response:
+            if not line.startswith(b"data: {"):
+                continue
+            chunk = json.loads(line.removeprefix(b"data: "))
+            if "error" in chunk:
+                raise RuntimeError(f"{url}: {chunk['error']}")
+            text += "".join(choice["delta"].get("content") or "" for choice in chunk["choices"])
+            if text and first_token_s is None:
+                first_token_s = time.monotonic() - start_time
+    total_s = time.monotonic() - start_time
+    return Answer(text, first_token_s or total_s, total_s, chunk)
+
+
+@contextmanager
+def run_process(command: list[str], **options: Any) -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(command, **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@dataclass
+class Node:
+    url: str
+    pid: int
+    command: list[str]
+    data_directory: Path
+    exit_stack: ExitStack
+    # None while the lab is the parent.
+    process: subprocess.Popen[bytes] | None = None
+
+    def restart(self) -> None:
+        os.kill(self.pid, signal.SIGTERM)
+        if self.process:
+            self.process.wait()
+        wait_until(lambda: not Path(f"/proc/{self.pid}").exists(), "the node has exited")
+        process = self.exit_stack.enter_context(run_process(self.command, stderr=subprocess.DEVNULL))
+        self.process, self.pid = process, process.pid
+        wait_until(lambda: process.poll() is not None or read_url(f"{self.url}/healthz"), "the node is ready")
+
+
+@contextmanager
+def run_mesh(binary_directory: Path, output_directory: Path, *options: str) -> Iterator[list[Node]]:
+    """Run nodes with the real model. Replication is off, so that an unseen prefix stays unseen."""
+    command = [str(binary_directory / "kvmesh-lab"), "up", "--output-directory", str(output_directory)]
+    command += ["--model", str(MODEL_PATH), "--policy", "no-replication", *options]
+    cluster_path = output_directory / "cluster.json"
+    with ExitStack() as exit_stack:
+        lab = exit_stack.enter_context(run_process(command))
+        wait_until(lambda: cluster_path.exists() or lab.poll() is not None, "the mesh is ready")
+        yield [
+            Node(node["url"], node["pid"], node["command"], Path(node["data_directory"]), exit_stack)
+            for node in json.loads(cluster_path.read_text())["nodes"]
+        ]
