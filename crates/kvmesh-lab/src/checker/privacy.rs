@@ -52,13 +52,30 @@ pub(super) fn find_private_keys(run: &Run) -> Vec<String> {
         .collect()
 }
 
+/// Includes each marked text that extends a published one on every other version of that one,
+/// because nodes recompute it after an edit.
+fn list_public_texts(evidence: &Evidence) -> BTreeSet<String> {
+    let publications = || evidence.publications.iter().map(|timed| &timed.value);
+    let marked_texts: BTreeSet<&str> = (evidence.prompts.iter())
+        .map(|prompt| &prompt.request.system_text[..prompt.request.shared_prefix_bytes])
+        .collect();
+    let mut texts: BTreeSet<String> = marked_texts.iter().map(|&text| text.into()).collect();
+    for base in publications() {
+        texts.insert(base.text.to_string());
+        for suffix in marked_texts
+            .iter()
+            .filter_map(|text| text.strip_prefix(&*base.text))
+        {
+            let versions = publications().filter(|other| other.name == base.name);
+            texts.extend(versions.map(|version| format!("{}{suffix}", version.text)));
+        }
+    }
+    texts
+}
+
 /// Returns the blocks of all public texts under all models of the run, with their tokens.
 fn derive_public_blocks(evidence: &Evidence) -> BTreeMap<BlockKey, (BlockId, Vec<Token>)> {
-    let published_texts =
-        (evidence.publications.iter()).map(|publication| &*publication.value.text);
-    let marked_texts = (evidence.prompts.iter())
-        .map(|prompt| &prompt.request.system_text[..prompt.request.shared_prefix_bytes]);
-    let texts: BTreeSet<&str> = published_texts.chain(marked_texts).collect();
+    let texts = list_public_texts(evidence);
 
     let mut blocks = BTreeMap::new();
     for variant in list_variants(evidence) {
