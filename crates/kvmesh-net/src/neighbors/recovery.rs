@@ -14,6 +14,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::Shared;
 use super::messages::Message;
 
+/// A neighbor that has just timed out may only be lossy.
+const SHORT_OUTAGE_PING_INTERVAL: Duration = Duration::from_secs(1);
+const SHORT_OUTAGE: Duration = Duration::from_secs(4);
 const PING_INTERVAL: Duration = Duration::from_secs(4);
 /// Applies once every unreachable neighbor has been so for `LONG_OUTAGE`.
 const LONG_OUTAGE_PING_INTERVAL: Duration = Duration::from_secs(12);
@@ -33,11 +36,10 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
             shared.recovery_wakeup.notified().await;
             continue;
         };
-        let is_long_outage = latest_timeout.elapsed() > LONG_OUTAGE;
-        let interval = if is_long_outage {
-            LONG_OUTAGE_PING_INTERVAL
-        } else {
-            PING_INTERVAL
+        let interval = match latest_timeout.elapsed() {
+            outage if outage < SHORT_OUTAGE => SHORT_OUTAGE_PING_INTERVAL,
+            outage if outage < LONG_OUTAGE => PING_INTERVAL,
+            _ => LONG_OUTAGE_PING_INTERVAL,
         };
         let deadline = Instant::now() + interval.mul_f64(rng.random_range(0.8..1.2));
         if wait_for_recovery(&shared, deadline).await {

@@ -1,28 +1,49 @@
 //! The one exchange of `Service::Summaries`: two packets bring both boxes up to date.
 
+use bytes::Bytes;
 use kvmesh_core::catalog::{Incarnation, SummaryUpdate, SummaryVersion};
 use kvmesh_core::codec;
 use kvmesh_core::filter::MAX_FILTER_BYTES;
+use kvmesh_net::transport::MAX_DATAGRAM_BYTES;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 1;
-pub const MAX_REQUEST_BYTES: usize = MAX_FILTER_BYTES + 256;
+const FORMAT_VERSION: u8 = 2;
+pub const MAX_UPDATE_BYTES: usize = MAX_FILTER_BYTES + 64;
+/// Leaves room in a datagram for the other fields of a [`Request`] at their largest.
+pub const MAX_PART_BYTES: usize = MAX_DATAGRAM_BYTES - 56;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Request {
+/// Identifies a request, so that a retransmission is recognized.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId {
     pub incarnation: Incarnation,
-    /// Increases with each request of an incarnation, so that a retransmission is recognized.
-    pub request_number: u64,
-    pub report: Report,
+    pub number: u64,
 }
 
-/// What each side tells the other. It is also the whole response.
+impl RequestId {
+    /// Any request of another incarnation counts as later.
+    pub fn is_later_than(self, other: Option<Self>) -> bool {
+        other
+            .is_none_or(|other| self.incarnation != other.incarnation || self.number > other.number)
+    }
+}
+
+/// One part of a request. Each part but the last is answered with an empty payload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Report {
+pub struct Request {
+    pub id: RequestId,
     /// The version that the sender holds of the receiver's summary.
     pub held_version: Option<SummaryVersion>,
-    /// For the receiver's copy of the sender's summary.
+    /// The bytes from `offset` of the encoded `Option<SummaryUpdate>` for the sender's summary.
+    pub update_part: Bytes,
+    pub offset: u32,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Response {
+    pub held_version: Option<SummaryVersion>,
+    /// Included only if it fits the datagram.
     pub update: Option<SummaryUpdate>,
 }
 
@@ -32,4 +53,23 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     codec::decode_versioned(FORMAT_VERSION, bytes).ok()
+}
+
+#[test]
+fn largest_request_fits_a_datagram() {
+    let incarnation = [0; 8];
+    let request = Request {
+        id: RequestId {
+            incarnation,
+            number: u64::MAX,
+        },
+        held_version: Some(SummaryVersion {
+            incarnation,
+            sequence: u64::MAX,
+        }),
+        update_part: vec![0; MAX_PART_BYTES].into(),
+        offset: u32::MAX,
+        is_last: true,
+    };
+    assert!(encode(&request).len() <= MAX_DATAGRAM_BYTES);
 }

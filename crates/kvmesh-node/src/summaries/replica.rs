@@ -6,13 +6,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kvmesh_core::catalog::{Catalog, Incarnation, LocalSummary, SummaryUpdate, SummaryVersion};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
 use kvmesh_net::transport::MAX_DATAGRAM_BYTES;
 use kvmesh_platform::Observer;
 
-use super::messages::{Report, Request, encode};
+use super::messages::{
+    MAX_PART_BYTES, MAX_UPDATE_BYTES, Request, RequestId, Response, decode, encode,
+};
 
 #[derive(Default)]
 struct NeighborState {
@@ -20,7 +23,31 @@ struct NeighborState {
     delivered_version: Option<SummaryVersion>,
     /// A request has had no response, so the neighbor may wrongly count an update as delivered.
     has_unanswered_request: bool,
-    last_request: Option<(Incarnation, u64)>,
+    last_answered_id: Option<RequestId>,
+    /// The request whose update is arriving, and the parts so far.
+    arriving_id: Option<RequestId>,
+    arriving_update: Vec<u8>,
+}
+
+impl NeighborState {
+    /// Returns the update once `request` completes it.
+    fn assemble_update(&mut self, request: &Request) -> Option<SummaryUpdate> {
+        if request.id.is_later_than(self.arriving_id) {
+            self.arriving_id = Some(request.id);
+            self.arriving_update.clear();
+        }
+        let is_next_part = self.arriving_id == Some(request.id)
+            && self.arriving_update.len() == request.offset as usize
+            && self.arriving_update.len() + request.update_part.len() <= MAX_UPDATE_BYTES;
+        if !is_next_part {
+            return None;
+        }
+        self.arriving_update.extend_from_slice(&request.update_part);
+        if !request.is_last {
+            return None;
+        }
+        decode(&std::mem::take(&mut self.arriving_update))?
+    }
 }
 
 pub struct Replica {
@@ -66,59 +93,71 @@ impl Replica {
         })
     }
 
-    /// Returns `None` if `id` needs no exchange.
-    pub fn create_request(&mut self, id: &NodeId) -> Option<Request> {
+    /// Returns the parts of a request, or `None` if `id` needs no exchange.
+    pub fn create_request(&mut self, id: &NodeId) -> Option<Vec<Request>> {
         let needs_exchange = self.needs_exchange(id);
         let neighbor = self.neighbors.get_mut(id).filter(|_| needs_exchange)?;
         neighbor.has_unanswered_request = true;
         self.request_count += 1;
-        Some(Request {
-            incarnation: self.local.version().incarnation,
-            request_number: self.request_count,
-            report: Report {
+        let update = Bytes::from(encode(
+            &self.local.create_update(neighbor.delivered_version),
+        ));
+        let create_part = |offset: usize| {
+            let end = update.len().min(offset + MAX_PART_BYTES);
+            Request {
+                id: RequestId {
+                    incarnation: self.local.version().incarnation,
+                    number: self.request_count,
+                },
                 held_version: self.catalog.get_version(id),
-                update: self.local.create_update(neighbor.delivered_version),
-            },
-        })
+                update_part: update.slice(offset..end),
+                offset: offset as u32,
+                is_last: end == update.len(),
+            }
+        };
+        Some(
+            (0..update.len())
+                .step_by(MAX_PART_BYTES)
+                .map(create_part)
+                .collect(),
+        )
     }
 
     /// Whether `request` comes from a later run of a neighbor than the summary held of it.
     pub fn is_restart(&self, id: &NodeId, request: &Request) -> bool {
         let held_version = self.catalog.get_version(id);
-        held_version.is_some_and(|version| version.incarnation != request.incarnation)
+        request.is_last
+            && held_version.is_some_and(|version| version.incarnation != request.id.incarnation)
     }
 
-    /// Returns the response, which fits a datagram, or `None` if `id` is not a neighbor.
-    pub fn handle_request(&mut self, id: NodeId, request: Request) -> Option<Report> {
-        self.apply_update(id, request.report.update);
+    /// Returns the payload of the response, or `None` if `id` is not a neighbor.
+    pub fn handle_request(&mut self, id: NodeId, request: &Request) -> Option<Vec<u8>> {
+        let update = self.neighbors.get_mut(&id)?.assemble_update(request);
+        if !request.is_last {
+            return Some(Vec::new());
+        }
+        self.apply_update(id, update);
         let neighbor = self.neighbors.get_mut(&id)?;
-        let mut response = Report {
+        let mut response = Response {
             held_version: self.catalog.get_version(&id),
-            update: self.local.create_update(request.report.held_version),
+            update: self.local.create_update(request.held_version),
         };
-        let fits_datagram = encode(&response).len() <= MAX_DATAGRAM_BYTES;
-        if !fits_datagram {
+        let is_new = request.id.is_later_than(neighbor.last_answered_id);
+        if is_new {
+            neighbor.last_answered_id = Some(request.id);
+        }
+        if encode(&response).len() > MAX_DATAGRAM_BYTES {
             response.update = None;
+            neighbor.delivered_version = request.held_version;
+        } else if is_new {
+            // The response to a repeated request does not count: the requester may have accepted
+            // an earlier one, and discard it.
+            neighbor.delivered_version = Some(self.local.version());
         }
-        // The requester may have accepted the response to an earlier copy, and discard this one.
-        let is_repeated = neighbor.last_request.is_some_and(|(incarnation, number)| {
-            incarnation == request.incarnation && number >= request.request_number
-        });
-        if !is_repeated {
-            neighbor.last_request = Some((request.incarnation, request.request_number));
-            neighbor.delivered_version = if fits_datagram {
-                Some(self.local.version())
-            } else {
-                request.report.held_version
-            };
-        } else if !fits_datagram {
-            // The requester may instead accept this response, which lacks the update.
-            neighbor.delivered_version = request.report.held_version;
-        }
-        Some(response)
+        Some(encode(&response))
     }
 
-    pub fn handle_response(&mut self, id: NodeId, response: Report) {
+    pub fn handle_response(&mut self, id: NodeId, response: Response) {
         self.apply_update(id, response.update);
         if let Some(neighbor) = self.neighbors.get_mut(&id) {
             neighbor.delivered_version = response.held_version;

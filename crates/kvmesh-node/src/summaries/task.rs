@@ -3,24 +3,24 @@
 //! A new block waits at most `PUBLICATION_INTERVAL`, which leaves over half of the promised 30 s
 //! for retransmissions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::{NeighborChange, Neighbors};
-use kvmesh_net::transport::{Datagram, Service, Stream};
+use kvmesh_net::transport::{Datagram, Service};
 use kvmesh_platform::Platform;
 use kvmesh_store::{Store, StoreChange};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::exchange::{read_request, send_request, write_response};
-use super::messages::{Report, Request, decode, encode};
+use super::exchange::Requester;
+use super::messages::{Response, decode};
 use super::replica::Replica;
 
 /// Lets a template's blocks, and the evictions that they cause, share one delta.
@@ -39,13 +39,6 @@ const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// a faulty neighbor cannot cause a loop or request snapshots without limit.
 const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_EXCHANGE_INTERVAL: Duration = Duration::from_secs(8);
-const MAX_OUTGOING_STREAMS: usize = 2;
-
-/// The result of I/O that ran in its own task.
-enum Completion {
-    Exchange(NodeId, Option<Report>),
-    StreamRead(Box<Stream>, Option<Request>),
-}
 
 #[derive(Default)]
 struct Schedule {
@@ -65,14 +58,11 @@ pub struct SyncTask {
     schedules: BTreeMap<NodeId, Schedule>,
     publication_time: Option<Instant>,
     earliest_publication_time: Instant,
-    stream_slots: Arc<Semaphore>,
-    /// Neighbors with an incoming stream. One each bounds the memory that they can occupy.
-    streaming_neighbors: BTreeSet<NodeId>,
+    requester: Requester,
     neighbor_changes: mpsc::UnboundedReceiver<NeighborChange>,
     datagrams: mpsc::Receiver<Datagram>,
-    streams: mpsc::Receiver<Stream>,
-    completion_sender: mpsc::UnboundedSender<Completion>,
-    completions: mpsc::UnboundedReceiver<Completion>,
+    completion_sender: mpsc::UnboundedSender<(NodeId, Option<Response>)>,
+    completions: mpsc::UnboundedReceiver<(NodeId, Option<Response>)>,
 }
 
 impl SyncTask {
@@ -92,11 +82,9 @@ impl SyncTask {
             schedules: BTreeMap::new(),
             publication_time: None,
             earliest_publication_time: Instant::now(),
-            stream_slots: Arc::new(Semaphore::new(MAX_OUTGOING_STREAMS)),
-            streaming_neighbors: BTreeSet::new(),
+            requester: Requester::new(mesh.transport().clone()),
             neighbor_changes: neighbors.subscribe(),
             datagrams: mesh.transport().receive_datagrams(Service::Summaries),
-            streams: mesh.transport().accept_streams(Service::Summaries),
             completion_sender,
             completions,
         }
@@ -124,12 +112,11 @@ impl SyncTask {
                 biased;
                 Some(change) = self.neighbor_changes.recv() => self.handle_neighbor_change(change),
                 Some(change) = store_changes.recv() => self.handle_store_change(change),
-                Some(completion) = self.completions.recv() => self.handle_completion(completion),
+                Some((id, response)) = self.completions.recv() => self.finish_exchange(id, response),
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                     self.handle_deadline();
                 }
                 Some(datagram) = self.datagrams.recv() => self.handle_datagram(datagram),
-                Some(stream) = self.streams.recv() => self.handle_stream(stream),
             }
         }
     }
@@ -181,7 +168,7 @@ impl SyncTask {
         }
     }
 
-    /// Does nothing during an exchange with `id`, because its completion calls this again.
+    /// Does nothing during an exchange with `id`, because its success calls this again.
     fn schedule_exchange(&mut self, id: NodeId, jitter: Duration) {
         let schedule = self.schedules.entry(id).or_default();
         if !schedule.is_in_flight && self.replica.lock().needs_exchange(&id) {
@@ -193,11 +180,7 @@ impl SyncTask {
         }
     }
 
-    /// An unreachable neighbor is skipped until [`NeighborChange::Recovered`].
     fn start_exchange(&mut self, id: NodeId) {
-        if !self.neighbors.is_reachable(&id) {
-            return;
-        }
         let Some(request) = self.replica.lock().create_request(&id) else {
             return;
         };
@@ -206,68 +189,42 @@ impl SyncTask {
         schedule.earliest_time = Some(Instant::now() + interval.min(MAX_EXCHANGE_INTERVAL));
         schedule.exchange_count = schedule.exchange_count.saturating_add(1);
         schedule.is_in_flight = true;
-        let transport = self.mesh.transport().clone();
-        let exchange = send_request(transport, self.stream_slots.clone(), id, encode(&request));
-        self.spawn_io(async move { Completion::Exchange(id, exchange.await) });
-    }
-
-    fn spawn_io(&self, operation: impl Future<Output = Completion> + Send + 'static) {
-        let sender = self.completion_sender.clone();
+        let is_reachable = self.neighbors.is_reachable(&id);
+        let (requester, sender) = (self.requester.clone(), self.completion_sender.clone());
         self.platform.spawn(async move {
-            let _ = sender.send(operation.await);
+            let _ = sender.send((id, requester.send_request(id, is_reachable, request).await));
         });
     }
 
-    fn handle_completion(&mut self, completion: Completion) {
-        match completion {
-            Completion::Exchange(id, response) => {
-                self.schedules.entry(id).or_default().is_in_flight = false;
-                match response {
-                    Some(response) => self.replica.lock().handle_response(id, response),
-                    None => self.neighbors.report_timeout(&id),
-                }
-                self.schedule_exchange(id, Duration::ZERO);
-            }
-            Completion::StreamRead(stream, request) => {
-                let id = stream.peer();
-                self.streaming_neighbors.remove(&id);
-                if let Some(response) = request.and_then(|request| self.answer_request(id, request))
-                {
-                    self.platform
-                        .spawn(write_response(*stream, response.into()));
-                }
-            }
-        }
+    /// After a timeout, the next publication or a recovery schedules the next exchange.
+    fn finish_exchange(&mut self, id: NodeId, response: Option<Response>) {
+        self.schedules.entry(id).or_default().is_in_flight = false;
+        let Some(response) = response else {
+            return self.neighbors.report_timeout(&id);
+        };
+        self.replica.lock().handle_response(id, response);
+        self.neighbors.confirm_neighbor(&id);
+        self.schedule_exchange(id, Duration::ZERO);
     }
 
     fn handle_datagram(&mut self, datagram: Datagram) {
-        if let Some(responder) = datagram.responder
-            && let Some(request) = decode(&datagram.payload)
-            && let Some(response) = self.answer_request(datagram.peer, request)
-        {
-            responder.respond(&response);
-        }
-    }
-
-    fn handle_stream(&mut self, mut stream: Stream) {
-        let id = stream.peer();
-        if self.neighbors.confirm_neighbor(&id) && self.streaming_neighbors.insert(id) {
-            self.spawn_io(async move {
-                let request = read_request(&mut stream).await;
-                Completion::StreamRead(Box::new(stream), request)
-            });
-        }
-    }
-
-    fn answer_request(&mut self, id: NodeId, request: Request) -> Option<Vec<u8>> {
+        let id = datagram.peer;
+        let (Some(responder), Some(request)) = (datagram.responder, decode(&datagram.payload))
+        else {
+            return;
+        };
         if !self.neighbors.confirm_neighbor(&id) {
-            return None;
+            return;
         }
         if self.replica.lock().is_restart(&id, &request) {
             self.mesh.report_peer_recovered(id);
         }
-        let response = self.replica.lock().handle_request(id, request)?;
-        self.schedule_exchange(id, PUBLICATION_JITTER);
-        Some(encode(&response))
+        let Some(response) = self.replica.lock().handle_request(id, &request) else {
+            return;
+        };
+        responder.respond(&response);
+        if request.is_last {
+            self.schedule_exchange(id, PUBLICATION_JITTER);
+        }
     }
 }

@@ -74,8 +74,14 @@ fn catalogs_stay_current_under_loss_duplication_and_reordering() {
             reorder_share: 0.2,
             max_delay: Duration::from_secs(3),
         });
-        for round in 0..20 {
-            save_on_all_nodes(&cluster, round).await;
+        // The summaries outgrow a datagram on the way.
+        for round in 0..30 {
+            for index in 0..10 {
+                let first_token = round * 10_000 + index as u32 * 20;
+                cluster
+                    .save_blocks(index, first_token..first_token + 20, None)
+                    .await;
+            }
             cluster
                 .wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..10))
                 .await;
@@ -84,7 +90,7 @@ fn catalogs_stay_current_under_loss_duplication_and_reordering() {
 }
 
 #[test]
-fn large_summary_travels_on_a_stream() {
+fn large_summary_travels_in_parts() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
         cluster.save_blocks(0, 0..1000, None).await;
