@@ -18,7 +18,7 @@ pub(super) const TAG_BYTES: usize = 16;
 pub(super) const HANDSHAKE_OVERHEAD_BYTES: usize = 32 + TAG_BYTES;
 
 /// Drawn by the initiator, and used in both directions.
-pub(super) type SessionId = [u8; 4];
+pub(super) type SessionId = u32;
 
 pub(super) struct NoiseIdentity {
     pub id: NodeId,
@@ -51,7 +51,13 @@ impl NoiseIdentity {
         } else {
             (peer, &self.id)
         };
-        let prologue = [PROLOGUE_PREFIX, &session_id, &initiator.0, &responder.0].concat();
+        let prologue = [
+            PROLOGUE_PREFIX,
+            &session_id.to_le_bytes(),
+            &initiator.0,
+            &responder.0,
+        ]
+        .concat();
         let resolver = Box::new(SeededResolver { seed: rng.random() });
         let builder = snow::Builder::with_resolver(PROTOCOL_NAME.parse().ok()?, resolver)
             .local_private_key(&self.private_key)

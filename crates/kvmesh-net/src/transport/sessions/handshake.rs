@@ -91,7 +91,7 @@ impl SessionTable {
         let credential = self.directory.get_credential();
         let ciphertext =
             self.write_handshake(peer, &mut state, credential, is_unlisted, Some(message))?;
-        let parts: [&[u8]; 3] = [&id, &self.identity.id.0, &ciphertext];
+        let parts: [&[u8]; 3] = [&id.to_le_bytes(), &self.identity.id.0, &ciphertext];
         self.socket
             .send_packet(address, PacketKind::Initiation, &parts);
 
@@ -133,7 +133,7 @@ impl SessionTable {
         self.socket.send_packet(
             address,
             PacketKind::HandshakeResponse,
-            &[&handshake.id, &ciphertext],
+            &[&handshake.id.to_le_bytes(), &ciphertext],
         );
         self.install_session(peer, handshake.id, handshake.remote_epoch, *handshake.state)
     }
@@ -198,7 +198,7 @@ impl SessionTable {
     }
 
     pub fn receive_initiation(&mut self, source: SocketAddr, mut body: &[u8]) -> Option<Received> {
-        let id = take_array(&mut body)?;
+        let id = SessionId::from_le_bytes(take_array(&mut body)?);
         let peer = PublicKey(take_array(&mut body)?);
         if body.len() < HANDSHAKE_OVERHEAD_BYTES || self.session_owners.contains_key(&id) {
             return None;
@@ -240,7 +240,7 @@ impl SessionTable {
         source: SocketAddr,
         mut body: &[u8],
     ) -> Option<Received> {
-        let id = take_array(&mut body)?;
+        let id = SessionId::from_le_bytes(take_array(&mut body)?);
         let peer = *self.session_owners.get(&id)?;
         let handshakes = &mut self.peers.get_mut(&peer)?.outgoing_handshakes;
         let index = handshakes.iter().position(|handshake| handshake.id == id)?;

@@ -90,7 +90,7 @@ pub(super) struct SessionTable {
     directory: Arc<dyn PeerDirectory>,
     rng: StdRng,
     /// Only members, and peers that this box addressed, have an entry.
-    peers: BTreeMap<NodeId, Peer>,
+    peers: BTreeMap<NodeId, Box<Peer>>,
     /// Covers sessions and outgoing handshakes.
     session_owners: BTreeMap<SessionId, NodeId>,
     sent_messages: VecDeque<SentMessage>,
@@ -170,11 +170,13 @@ impl SessionTable {
     }
 
     fn get_or_insert_peer(&mut self, peer: NodeId) -> &mut Peer {
-        let create_peer = || Peer {
+        let mut create_peer = || Peer {
             local_epoch: self.rng.random(),
             ..Peer::default()
         };
-        self.peers.entry(peer).or_insert_with(create_peer)
+        self.peers
+            .entry(peer)
+            .or_insert_with(|| Box::new(create_peer()))
     }
 
     fn route_message(&mut self, peer: NodeId, message: Message) -> Option<()> {
@@ -198,7 +200,7 @@ impl SessionTable {
             .write_message(nonce, &message.plaintext, &mut buffer)
             .ok()?;
         let parts: [&[u8]; 3] = [
-            &session.id,
+            &session.id.to_le_bytes(),
             &message.sequence.to_le_bytes(),
             &buffer[..length],
         ];
@@ -237,7 +239,7 @@ impl SessionTable {
     }
 
     pub fn receive_data(&mut self, source: SocketAddr, mut body: &[u8]) -> Option<Received> {
-        let id: SessionId = take_array(&mut body)?;
+        let id = SessionId::from_le_bytes(take_array(&mut body)?);
         let sequence = u32::from_le_bytes(take_array(&mut body)?);
         let plaintext_length = body.len().checked_sub(TAG_BYTES)?;
         let location = self.session_owners.get(&id).and_then(|peer| {
@@ -247,7 +249,7 @@ impl SessionTable {
         });
         let Some((peer, entry, index)) = location else {
             if self.unknown_session_limiter.try_acquire() {
-                let parts: [&[u8]; 2] = [&id, &sequence.to_le_bytes()];
+                let parts: [&[u8]; 2] = [&id.to_le_bytes(), &sequence.to_le_bytes()];
                 self.socket
                     .send_packet(source, PacketKind::UnknownSession, &parts);
             }
@@ -275,7 +277,7 @@ impl SessionTable {
     /// Resends, under a new session, what the peer could not decrypt. The report is not
     /// authenticated, but a forged one costs only a handshake: the peer discards duplicates.
     pub fn receive_unknown_session(&mut self, mut body: &[u8]) -> Option<Received> {
-        let id: SessionId = take_array(&mut body)?;
+        let id = SessionId::from_le_bytes(take_array(&mut body)?);
         let sequence = u32::from_le_bytes(take_array(&mut body)?);
         if let Some(entry) = self
             .session_owners
