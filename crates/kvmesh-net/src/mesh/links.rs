@@ -95,29 +95,38 @@ pub struct LinkTable {
 }
 
 impl LinkTable {
-    /// Returns whether the candidates changed.
-    pub fn set_nearby_peers(&mut self, mut peers: Vec<NodeId>) -> bool {
-        peers.truncate(NEARBY_CANDIDATE_COUNT);
-        let has_changed = peers != self.nearby_peers;
-        self.nearby_peers = peers;
-        has_changed
+    /// Returns whether the candidates for links changed.
+    pub fn set_nearby_peers(&mut self, peers: Vec<NodeId>) -> bool {
+        let previous_peers = std::mem::replace(&mut self.nearby_peers, peers);
+        !previous_peers
+            .into_iter()
+            .take(NEARBY_CANDIDATE_COUNT)
+            .eq(self.iter_candidates())
     }
 
-    /// Whether `peer` is a nearby peer, or in the faster half of the links.
+    fn iter_candidates(&self) -> impl Iterator<Item = NodeId> {
+        self.nearby_peers
+            .iter()
+            .copied()
+            .take(NEARBY_CANDIDATE_COUNT)
+    }
+
+    /// Without nearby peers, the faster half of the links counts as nearby.
     pub fn is_nearby(&self, peer: &NodeId) -> bool {
+        if !self.nearby_peers.is_empty() {
+            return self.nearby_peers.contains(peer);
+        }
         let get_time = |peer| {
             self.round_trip_times
                 .get(peer)
                 .copied()
                 .unwrap_or(Duration::MAX)
         };
-        let count_faster_links = || {
-            self.links
-                .keys()
-                .filter(|other| get_time(other) < get_time(peer))
-                .count()
-        };
-        self.nearby_peers.contains(peer) || 2 * count_faster_links() < self.links.len()
+        let faster_links = self
+            .links
+            .keys()
+            .filter(|other| get_time(other) < get_time(peer));
+        2 * faster_links.count() < self.links.len()
     }
 
     pub fn has_working_link(&self) -> bool {
@@ -160,7 +169,7 @@ impl LinkTable {
             up_count
         };
 
-        let mut nearby = self.nearby_peers.clone();
+        let mut nearby: Vec<_> = self.iter_candidates().collect();
         nearby.sort_by_key(|id| get_reason(id) != Some(SelectionReason::Nearby));
         let nearby_count = select(
             &mut nearby.into_iter(),

@@ -9,12 +9,12 @@ use kvmesh_core::identity::NodeId;
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
-use super::Mesh;
 use super::links::{Link, add_jitter, advance_deadline, take_expired};
 use super::protocol::{MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request, RetryPolicy};
 use super::record::{Record, Topic};
 use super::record_set::RecordSet;
 use super::state::State;
+use super::{Mesh, Urgency};
 
 /// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
 /// and is the only traffic of an idle mesh.
@@ -228,8 +228,12 @@ fn create_push(peer: NodeId, link: &mut Link, record_set: &RecordSet) -> Option<
         );
     }
     // A box that misses one push gets the record over its other links. Acknowledgements would
-    // double the packets, so only records that decide membership or templates get them.
+    // double the packets, so only immediate records, and those that decide membership or templates,
+    // get them.
     let needs_response = records.first()?.header.key.topic <= Topic::Membership
+        || records
+            .iter()
+            .any(|record| record.header.urgency == Urgency::Immediate)
         || requests.len() > 1
         || link.last_receive_time.elapsed() > LINK_SILENCE_TIMEOUT;
     Some(if needs_response {

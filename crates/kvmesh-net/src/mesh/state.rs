@@ -9,6 +9,7 @@ use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::{NodeId, PublicKey};
 use parking_lot::Mutex;
+use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
@@ -30,8 +31,9 @@ const DISTANT_DELAY_FACTOR: u32 = 4;
 /// The member list is stable after this many push delays without a new member.
 const STABLE_LIST_DELAY_FACTOR: u32 = 8;
 const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
-/// Lets a box pull an immediate record over one hop before a distant peer offers it.
-const DISTANT_PUSH_DELAY: Duration = Duration::from_millis(100);
+/// An immediate record waits a random time up to this on a distant link. A few early pushes seed
+/// other regions, and most boxes pull over one hop before a distant peer offers the record.
+const MAX_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(4);
 const MEMBERSHIP_SAVE_DELAY: Duration = Duration::from_secs(10);
 const MEMBER_RECORD_SAVE_DELAY: Duration = Duration::from_secs(300);
 const LINK_SELECTION_DELAY: Duration = Duration::from_secs(5);
@@ -270,7 +272,7 @@ impl State {
             // With independent delays, the two ends of a link rarely push the same record at once.
             let delay = match urgency {
                 Urgency::Immediate if self.link_table.is_nearby(&peer) => Duration::ZERO,
-                Urgency::Immediate => DISTANT_PUSH_DELAY,
+                Urgency::Immediate => MAX_DISTANT_PUSH_DELAY.mul_f64(self.rng.random()),
                 Urgency::Normal if record.header.key.topic == Topic::Membership => {
                     let factor = if self.link_table.is_nearby(&peer) {
                         1

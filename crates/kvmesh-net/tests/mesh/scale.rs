@@ -1,12 +1,30 @@
 //! The cost and the speed of spreading records. `--nocapture` prints the figures.
 
 use bytes::Bytes;
-use kvmesh_net::mesh::{MemberTopic, Urgency};
+use futures::future::join_all;
+use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
 use kvmesh_sim::{LinkConfig, run_simulation};
 
 use crate::cluster::{Cluster, has_template_text, sleep_seconds};
 
 const TOPIC: MemberTopic = MemberTopic::TemplateAdvertisement;
+
+const NEIGHBOR_COUNT: usize = 24;
+
+/// In the `building` topology. It stands in for neighbor discovery.
+fn compute_squared_distance(left: usize, right: usize) -> usize {
+    let get_coordinates = |index: usize| {
+        [
+            index % 10 + 10 * (index / 100 % 3),
+            2 * (index / 300),
+            index / 10 % 10,
+        ]
+    };
+    let pairs = get_coordinates(left)
+        .into_iter()
+        .zip(get_coordinates(right));
+    pairs.map(|(left, right)| left.abs_diff(right).pow(2)).sum()
+}
 
 async fn measure_mesh(config: LinkConfig, box_count: usize) {
     let cluster = Cluster::start(config, box_count).await;
@@ -16,7 +34,21 @@ async fn measure_mesh(config: LinkConfig, box_count: usize) {
         cluster.network.get_elapsed_time(),
         count_packets()
     );
-    cluster.set_nearby_groups(20);
+    for (index, mesh) in cluster.meshes.iter().enumerate() {
+        let mut peers: Vec<_> = (0..box_count).filter(|peer| *peer != index).collect();
+        peers.sort_by_key(|peer| {
+            (
+                compute_squared_distance(index, *peer),
+                cluster.get_id(*peer),
+            )
+        });
+        mesh.set_nearby_peers(
+            peers[..NEIGHBOR_COUNT]
+                .iter()
+                .map(|peer| cluster.get_id(*peer))
+                .collect(),
+        );
+    }
     sleep_seconds(300).await;
 
     count_packets();
@@ -41,15 +73,21 @@ async fn measure_mesh(config: LinkConfig, box_count: usize) {
     println!("200 B record: {packets_per_record} packets");
     assert!(packets_per_record < 4 * box_count);
 
+    let has_large_record = |mesh: &Mesh| mesh.get_records(TOPIC).len() > record_count;
     cluster.meshes[1]
         .publish_record(TOPIC, 1, Bytes::from(vec![7; 7000]), Urgency::Immediate)
         .unwrap();
-    let duration = cluster
-        .wait_until(0..box_count, 20, |mesh| {
-            mesh.get_records(TOPIC).len() > record_count
-        })
-        .await;
-    println!("7 KB record: {duration:.1?}, {} packets", count_packets());
+    let mut durations =
+        join_all((0..box_count).map(|index| cluster.wait_until([index], 60, has_large_record)))
+            .await;
+    durations.sort();
+    let [median, p95, maximum] =
+        [50, 95, 100].map(|percent| durations[(box_count - 1) * percent / 100]);
+    sleep_seconds(10).await;
+    println!(
+        "7 KB record: median {median:.1?}, p95 {p95:.1?}, maximum {maximum:.1?}, {} packets",
+        count_packets()
+    );
 
     for index in (4..box_count).step_by(5) {
         cluster.network.power_off_node(index);
