@@ -1,8 +1,7 @@
-//! Retries unreachable neighbors at a cost that does not grow with their number.
+//! Pings unreachable neighbors in turn.
 //!
-//! A box that restarts contacts its neighbors itself, so retries exist for partitions and pauses.
-//! Those end for many neighbors at once: a box pings one neighbor per interval, and all of them
-//! when one recovers.
+//! A box that restarts contacts its neighbors itself, so pings exist for partitions and pauses.
+//! Those usually end for many neighbors at once, so one recovery causes a ping to all the others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +17,10 @@ use super::messages::Message;
 const SHORT_OUTAGE_PING_INTERVAL: Duration = Duration::from_secs(1);
 const SHORT_OUTAGE: Duration = Duration::from_secs(4);
 const PING_INTERVAL: Duration = Duration::from_secs(4);
-/// Applies once every unreachable neighbor has been so for `LONG_OUTAGE`.
-const LONG_OUTAGE_PING_INTERVAL: Duration = Duration::from_secs(12);
+/// Each neighbor gets two pings within the 30 s in which a catalog must be current.
+const PING_CYCLE: Duration = Duration::from_secs(14);
+/// Once every unreachable neighbor has been so for `LONG_OUTAGE`, each gets one ping in that time.
+const LONG_OUTAGE_PING_CYCLE: Duration = Duration::from_secs(22);
 const LONG_OUTAGE: Duration = Duration::from_secs(600);
 /// After this time a neighbor's slot goes to another peer.
 const MAX_OUTAGE: Duration = Duration::from_secs(6 * 3600);
@@ -36,12 +37,13 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
             shared.recovery_wakeup.notified().await;
             continue;
         };
+        let count = shared.state.lock().unreachable.len().max(1) as u32;
         let interval = match latest_timeout.elapsed() {
-            outage if outage < SHORT_OUTAGE => SHORT_OUTAGE_PING_INTERVAL,
-            outage if outage < LONG_OUTAGE => PING_INTERVAL,
-            _ => LONG_OUTAGE_PING_INTERVAL,
+            outage if outage < SHORT_OUTAGE => SHORT_OUTAGE_PING_INTERVAL.min(PING_CYCLE / count),
+            outage if outage < LONG_OUTAGE => PING_INTERVAL.min(PING_CYCLE / count),
+            _ => LONG_OUTAGE_PING_CYCLE / count,
         };
-        let deadline = Instant::now() + interval.mul_f64(rng.random_range(0.8..1.2));
+        let deadline = Instant::now() + interval.mul_f64(rng.random_range(0.9..1.1));
         if wait_for_recovery(&shared, deadline).await {
             for _ in 0..SWEEP_COUNT {
                 shared.state.lock().has_recovery = false;

@@ -146,10 +146,29 @@ fn catalogs_recover_from_a_partition_and_a_pause() {
 }
 
 #[test]
-fn unreachable_neighbors_cost_one_ping_per_interval() {
+fn one_reconnected_neighbor_is_noticed_among_many_dead_ones() {
     run_simulation(async {
-        let cluster = Cluster::start(LinkConfig::flat(10), 24).await;
-        (1..10).for_each(|index| cluster.network.kill_node(index));
+        let cluster = Cluster::start(LinkConfig::flat(20), 24).await;
+        (2..20).for_each(|index| cluster.network.kill_node(index));
+        for (round, outage_s) in [100, 107, 114, 1000].into_iter().enumerate() {
+            cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
+            cluster
+                .save_blocks(0, round as u32..round as u32 + 1, None)
+                .await;
+            sleep_seconds(outage_s).await;
+            cluster.network.apply_fault(&LinkFault::Heal);
+            cluster
+                .wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..2))
+                .await;
+        }
+    });
+}
+
+#[test]
+fn dead_neighbors_cost_little_traffic() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(6), 24).await;
+        (1..6).for_each(|index| cluster.network.kill_node(index));
         cluster.save_blocks(0, 0..5, None).await;
         sleep_seconds(300).await;
         let packet_count = cluster.count_packets_during(200).await;
