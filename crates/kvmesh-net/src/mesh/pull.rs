@@ -8,19 +8,22 @@ use futures::{StreamExt, stream};
 use kvmesh_core::identity::NodeId;
 
 use super::Mesh;
+use super::links::LinkTable;
 use super::protocol::{Announcement, MAX_CHUNK_BYTES, Request, RetryPolicy};
 use super::record::{MAX_RECORD_BYTES, RecordId};
 
 const MAX_QUEUED_COUNT_PER_PEER: usize = 8192;
 const MAX_HOLDER_COUNT: usize = 16;
 /// Chunks of one record in flight. A 7 KB record takes one round trip.
-const WINDOW_SIZE: usize = 6;
+const NEARBY_WINDOW_SIZE: usize = 6;
+/// Distant downloads share the same few radios.
+const DISTANT_WINDOW_SIZE: usize = 2;
 /// No record is shorter, so a request for one chunk has few IDs.
 const MIN_RECORD_BYTES: usize = 100;
 
 struct MissingRecord {
     size_bytes: usize,
-    /// The first is being asked, and the others are the fallback.
+    /// Never empty. The first is being asked, and the others are the fallback.
     holders: Vec<NodeId>,
 }
 
@@ -52,7 +55,8 @@ impl PullQueue {
             .unwrap_or_default()
     }
 
-    fn add_holder(&mut self, peer: NodeId, announcement: Announcement) {
+    /// A nearby holder takes over from a distant one.
+    fn add_holder(&mut self, peer: NodeId, announcement: Announcement, link_table: &LinkTable) {
         let size_bytes = announcement.size_bytes as usize;
         let is_queue_full = self
             .queues
@@ -61,7 +65,16 @@ impl PullQueue {
         match self.missing_records.entry(announcement.id) {
             Entry::Occupied(entry) => {
                 let holders = &mut entry.into_mut().holders;
-                if holders.len() < MAX_HOLDER_COUNT && !holders.contains(&peer) {
+                if holders.len() == MAX_HOLDER_COUNT || holders.contains(&peer) {
+                    return;
+                }
+                if !is_queue_full
+                    && link_table.is_nearby(&peer)
+                    && !link_table.is_nearby(&holders[0])
+                {
+                    holders.insert(0, peer);
+                    self.enqueue(peer, announcement.id);
+                } else {
                     holders.push(peer);
                 }
             }
@@ -93,9 +106,11 @@ impl PullQueue {
         let Some(missing) = self.missing_records.get_mut(&id) else {
             return;
         };
+        let was_first = missing.holders[0] == *peer;
         missing.holders.retain(|holder| holder != peer);
         match missing.holders.first().copied() {
-            Some(next_peer) => self.enqueue(next_peer, id),
+            Some(next_peer) if was_first => self.enqueue(next_peer, id),
+            Some(_) => {}
             None => drop(self.missing_records.remove(&id)),
         }
     }
@@ -108,7 +123,9 @@ impl PullQueue {
             size_bytes: 0,
         };
         while let Some(id) = queue.front() {
-            if let Some(missing) = self.missing_records.get(id) {
+            if let Some(missing) = self.missing_records.get(id)
+                && missing.holders[0] == *peer
+            {
                 if !group.ids.is_empty() && group.size_bytes + missing.size_bytes > MAX_CHUNK_BYTES
                 {
                     break;
@@ -129,14 +146,17 @@ impl PullQueue {
 impl Mesh {
     /// Notes that `peer` has the announced records, and downloads those that this box lacks.
     pub(super) fn receive_announcements(&self, peer: NodeId, announcements: &[Announcement]) {
-        let mut state = self.lock_state();
+        let mut guard = self.lock_state();
+        let state = &mut *guard;
         for announcement in announcements {
             state.cancel_push(&peer, &announcement.id);
             if state.records.get_by_id(&announcement.id).is_none() {
-                state.pull_queue.add_holder(peer, *announcement);
+                state
+                    .pull_queue
+                    .add_holder(peer, *announcement, &state.link_table);
             }
         }
-        drop(state);
+        drop(guard);
         self.start_downloads();
     }
 
@@ -178,10 +198,20 @@ impl Mesh {
                     .await
             });
         }
-        let mut responses = stream::iter(calls).buffered(WINDOW_SIZE);
+        let is_nearby = self.lock_state().link_table.is_nearby(&peer);
+        let window_size = if is_nearby {
+            NEARBY_WINDOW_SIZE
+        } else {
+            DISTANT_WINDOW_SIZE
+        };
+        let mut responses = stream::iter(calls).buffered(window_size);
         let mut encoded = Vec::new();
         while let Some(chunk) = responses.next().await {
             encoded.extend_from_slice(&chunk?);
+            let state = self.lock_state();
+            if !group.ids.iter().any(|id| state.pull_queue.contains(id)) {
+                return Some(());
+            }
         }
         self.lock_state().receive_records(peer, &encoded);
         Some(())

@@ -1,4 +1,4 @@
-//! The cost and the speed of spreading records. `--nocapture` prints the figures.
+//! The cost and the speed of spreading records. `--show-output` prints the figures.
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -118,14 +118,19 @@ fn mesh_of_100_boxes_meets_traffic_budgets() {
 }
 
 #[test]
-#[ignore = "a benchmark of a few minutes"]
-fn full_size_meshes_meet_traffic_budgets() {
-    for (name, config, box_count) in [
-        ("building", LinkConfig::building(600), 600),
-        ("flat", LinkConfig::flat(600), 600),
-        ("building", LinkConfig::building(1000), 1000),
-    ] {
-        println!("{name}:");
-        run_simulation(measure_mesh(config, box_count));
-    }
+#[ignore = "a benchmark"]
+fn building_of_600_boxes_meets_traffic_budgets() {
+    run_simulation(measure_mesh(LinkConfig::building(600), 600));
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn flat_mesh_of_600_boxes_meets_traffic_budgets() {
+    run_simulation(measure_mesh(LinkConfig::flat(600), 600));
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn building_of_1000_boxes_meets_traffic_budgets() {
+    run_simulation(measure_mesh(LinkConfig::building(1000), 1000));
 }
