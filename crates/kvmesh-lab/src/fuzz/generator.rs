@@ -203,11 +203,19 @@ impl Generator {
             31..34 => self.add_fault("partition", nodes),
             34..37 => self.add_event("fault", json!({"action": "heal"})),
             37..39 => {
+                let loss = *[0.0, 0.05, 0.2].choose(&mut self.rng).expect("not empty");
+                // Routes ignore loss, and several very lossy hops amount to a partition that the
+                // checker cannot see. A low rate makes routes avoid such links.
+                let rates_mbps: &[f64] = if self.is_building && loss > 0.1 {
+                    &[0.5]
+                } else {
+                    &[0.5, 2.0, 8.0]
+                };
                 let fault = json!({
                     "action": "degrade",
                     "nodes": nodes,
-                    "mbps": ([0.5, 2.0, 8.0].choose(&mut self.rng)),
-                    "loss": ([0.0, 0.05, 0.2].choose(&mut self.rng)),
+                    "mbps": rates_mbps.choose(&mut self.rng),
+                "loss": loss,
                     "corruption": ([0.0, 0.05].choose(&mut self.rng)),
                 });
                 self.add_event("fault", fault);

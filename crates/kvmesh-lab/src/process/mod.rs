@@ -82,6 +82,7 @@ pub struct ProcessCluster {
     engine: EngineSettings,
     directory: PathBuf,
     nodes: Vec<NodeProcess>,
+    operator: Operator,
     relay: Relay,
     client: reqwest::Client,
     outcome: RefCell<ProcessOutcome>,
@@ -102,6 +103,7 @@ impl ProcessCluster {
         let create_node = |node: usize| NodeProcess::new(directory.join(node.to_string()));
         Ok(Self {
             settings: settings.clone(),
+            operator: Operator::new(settings.derive_operator_key()),
             engine,
             nodes: (0..settings.scenario.node_count)
                 .map(create_node)
@@ -115,7 +117,7 @@ impl ProcessCluster {
 
     pub async fn enrol_nodes(&self) -> Result<()> {
         let invitation = self
-            .create_operator()
+            .operator
             .create_invitation(self.settings.derive_seed("invitation"));
         for node in 0..self.nodes.len() {
             let credentials = Credentials::enrol(
@@ -197,10 +199,6 @@ impl ProcessCluster {
         }
     }
 
-    fn create_operator(&self) -> Operator {
-        Operator::new(self.settings.derive_operator_key())
-    }
-
     /// Prefers the box's own binary, beside the lab's. The lab's binary contains the same `serve`.
     fn get_command(&self, node: usize) -> Result<Vec<String>> {
         let format_path = |path: &Path| path.display().to_string();
@@ -278,7 +276,7 @@ impl Cluster for ProcessCluster {
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
         let url = self.nodes[publication.node].get_url();
         let Publication { name, text, .. } = publication;
-        kvmesh::operator::publish_template(&url, &self.create_operator(), name, text).await
+        kvmesh::operator::publish_template(&url, &self.operator, name, text).await
     }
 
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {

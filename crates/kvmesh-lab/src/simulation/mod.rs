@@ -35,6 +35,7 @@ const COMMISSIONING_PERIOD: Duration = Duration::from_secs(1200);
 pub struct SimulatedCluster {
     settings: ClusterSettings,
     is_compact: bool,
+    operator: Operator,
     network: SimNetwork,
     epoch: Instant,
     /// By node index. `None` while a node is stopped or starting.
@@ -81,6 +82,7 @@ impl SimulatedCluster {
         Self {
             settings: settings.clone(),
             is_compact,
+            operator: Operator::new(settings.derive_operator_key()),
             network,
             epoch: Instant::now(),
             nodes: RefCell::new(vec![None; node_count]),
@@ -91,7 +93,7 @@ impl SimulatedCluster {
 
     async fn enrol_nodes(&self) -> Result<()> {
         let invitation = self
-            .create_operator()
+            .operator
             .create_invitation(self.settings.derive_seed("invitation"));
         for node in 0..self.settings.scenario.node_count {
             let key_pair = self.settings.derive_node_key(node);
@@ -126,10 +128,6 @@ impl SimulatedCluster {
     pub async fn flush_nodes(&self) {
         let nodes: Vec<Node> = self.nodes.borrow().iter().flatten().cloned().collect();
         futures::future::join_all(nodes.iter().map(Node::flush)).await;
-    }
-
-    fn create_operator(&self) -> Operator {
-        Operator::new(self.settings.derive_operator_key())
     }
 
     async fn wait_until_joined(&self) -> Result<()> {
@@ -202,7 +200,7 @@ impl Cluster for SimulatedCluster {
             .mesh()
             .cloned()
             .context("the node is not enrolled")?;
-        let operator = self.create_operator();
+        let operator = self.operator.clone();
         self.run_on_node(node, async move {
             Ok(operator.publish_template(&mesh, &name, &text).await?)
         })

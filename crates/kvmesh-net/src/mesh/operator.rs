@@ -1,10 +1,12 @@
 //! Signs invitations and operator records. It needs no network: a [`MeshView`] is its input.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::record::{
@@ -39,11 +41,16 @@ pub struct SignedChange {
 #[derive(Clone)]
 pub struct Operator {
     key_pair: KeyPair,
+    /// The highest version of each template that this value or its clones have signed.
+    signed_versions: Arc<Mutex<BTreeMap<String, u64>>>,
 }
 
 impl Operator {
     pub fn new(key_pair: KeyPair) -> Self {
-        Self { key_pair }
+        Self {
+            key_pair,
+            signed_versions: Arc::default(),
+        }
     }
 
     pub fn public_key(&self) -> PublicKey {
@@ -78,8 +85,8 @@ impl Operator {
     }
 
     /// Signs the next version of the template `name`, which trusts the box that exported `view`.
-    /// The version also exceeds `last_signed_version`, in case that box is in a partition that
-    /// missed the previous edit.
+    /// The version also exceeds those signed here before and `last_signed_version`, in case that
+    /// box is in a partition that missed the previous edit.
     pub fn sign_template_edit(
         &self,
         view: &MeshView,
@@ -94,7 +101,13 @@ impl Operator {
                 .get_operator_record(topic, slot)
                 .map_or(0, |record| record.header.version)
         };
-        let version = get_version(Topic::Template, slot).max(last_signed_version) + 1;
+        let mut signed_versions = self.signed_versions.lock();
+        let signed_version = signed_versions.entry(name.into()).or_default();
+        let version = get_version(Topic::Template, slot)
+            .max(last_signed_version)
+            .max(*signed_version)
+            + 1;
+        *signed_version = version;
         let current = view.get_template(name);
         let current_text = current.and_then(|template| template.text.clone());
         let (text, staged_text) = match edit {

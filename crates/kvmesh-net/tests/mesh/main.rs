@@ -317,8 +317,8 @@ fn history_is_bounded_and_a_stale_edit_is_refused() {
         assert_eq!(&*history[0].text, "text 39");
         assert!(cluster.network.get_disk(0).list_paths("records/").len() <= 17);
 
-        let change = cluster
-            .operator
+        // A restored key does not know which versions it has signed.
+        let change = Operator::new(cluster.operator.key_pair().clone())
             .sign_template_edit(&stale_view, "house", TemplateEdit::Remove, 0)
             .unwrap();
         assert!(matches!(
