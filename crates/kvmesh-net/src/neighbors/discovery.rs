@@ -57,7 +57,10 @@ impl Discovery {
     async fn run_step(&mut self) -> bool {
         let config = &self.shared.config;
         let is_automatic = config.fixed_neighbors.is_none() && config.neighbor_count > 0;
-        if is_automatic && self.needs_search() {
+        let link_to_repeat = self.shared.state.lock().links_to_repeat.pop_first();
+        if let Some(neighbor) = link_to_repeat {
+            self.shared.propose_link(neighbor, false).await;
+        } else if is_automatic && self.needs_search() {
             self.search().await;
         } else if is_automatic && self.choose_proposal().is_some() {
             self.prober.wait_intervals(0.25).await;

@@ -154,9 +154,15 @@ impl Shared {
         self.mark_reachable(peer);
         let state = self.state.lock();
         let (is_neighbor, is_proposed) = (state.is_neighbor(peer), state.proposals.contains(peer));
+        let has_searched = state.saved.searched_member_count > 0;
         drop(state);
         if !is_neighbor && !is_proposed {
-            self.send(*peer, &Message::Unlink);
+            let message = if has_searched {
+                Message::Unlink
+            } else {
+                Message::RepeatLink
+            };
+            self.send(*peer, &message);
         }
         is_neighbor
     }
@@ -209,6 +215,13 @@ impl Shared {
                 return encode(&self.admit_neighbor(peer, is_isolated));
             }
             Message::Distances(distances) => self.record_distances(peer, distances),
+            Message::RepeatLink => {
+                let mut state = self.state.lock();
+                if state.is_neighbor(&peer) {
+                    state.links_to_repeat.insert(peer);
+                    self.discovery_wakeup.notify_one();
+                }
+            }
             Message::Unlink => {
                 let mut state = self.state.lock();
                 state.proposals.remove(&peer);

@@ -36,6 +36,8 @@ pub enum Message {
     Pong,
     /// The sender's distances to the landmarks.
     Distances(Distances),
+    /// Replaces `Unlink` from a box that may have lost its state. A neighbor repeats its `Link`.
+    RepeatLink,
 }
 
 impl Message {

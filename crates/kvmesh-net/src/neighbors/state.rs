@@ -57,6 +57,8 @@ pub struct State {
     pub proposals: BTreeSet<NodeId>,
     /// The last distances that each neighbor sent.
     pub neighbor_distances: BTreeMap<NodeId, Distances>,
+    /// Neighbors that sent `RepeatLink`.
+    pub links_to_repeat: BTreeSet<NodeId>,
     pub is_settled: bool,
     pub subscribers: Vec<mpsc::UnboundedSender<NeighborChange>>,
 }

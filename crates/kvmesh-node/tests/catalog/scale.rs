@@ -68,6 +68,31 @@ fn print_quality(cluster: &Cluster) -> f64 {
     print_percentiles("neighbors' airtime / nearest boxes' airtime", cost_ratios)
 }
 
+async fn measure_power_cut(cluster: &mut Cluster, block_count: u32) {
+    let node_count = cluster.nodes.len();
+    for index in 0..node_count {
+        cluster
+            .save_blocks(index, index as u32..index as u32 + block_count, None)
+            .await;
+    }
+    sleep_seconds(60).await;
+    (0..node_count).for_each(|index| cluster.network.power_off_node(index));
+    cluster.network.take_counters();
+    cluster.start_nodes(0..node_count).await;
+    let recovery_time = cluster
+        .wait_until(60, || cluster.are_catalogs_current(0..node_count))
+        .await;
+    sleep_seconds(60).await;
+    let pair_count = (0..node_count)
+        .map(|index| cluster.list_neighbors(index).len())
+        .sum::<usize>()
+        / 2;
+    let packet_count = cluster.network.take_counters().count_packets();
+    println!(
+        "power cut: current in {recovery_time:?}, {packet_count} packets for {pair_count} pairs"
+    );
+}
+
 async fn measure_mesh(config: LinkConfig) -> f64 {
     println!("{:?}, loss {}", config.topology, config.loss);
     let mut cluster = Cluster::new(config, 24);
@@ -101,27 +126,7 @@ async fn measure_mesh(config: LinkConfig) -> f64 {
         cluster.count_packets_during(3600).await
     );
 
-    for index in 0..NODE_COUNT {
-        cluster
-            .save_blocks(index, index as u32..index as u32 + 45, None)
-            .await;
-    }
-    sleep_seconds(60).await;
-    (0..NODE_COUNT).for_each(|index| cluster.network.power_off_node(index));
-    cluster.network.take_counters();
-    cluster.start_nodes(0..NODE_COUNT).await;
-    let recovery_time = cluster
-        .wait_until(60, || cluster.are_catalogs_current(0..NODE_COUNT))
-        .await;
-    sleep_seconds(60).await;
-    let pair_count = (0..NODE_COUNT)
-        .map(|index| cluster.list_neighbors(index).len())
-        .sum::<usize>()
-        / 2;
-    let packet_count = cluster.network.take_counters().count_packets();
-    println!(
-        "power cut: current in {recovery_time:?}, {packet_count} packets for {pair_count} pairs"
-    );
+    measure_power_cut(&mut cluster, 45).await;
     cost_ratio
 }
 
@@ -145,4 +150,17 @@ fn discovers_fast_links_in_a_flat_mesh() {
         ..LinkConfig::flat(NODE_COUNT)
     };
     assert!(run_simulation(measure_mesh(config)) < 1.3);
+}
+
+#[test]
+#[ignore = "saves 100,000 blocks"]
+fn large_summaries_recover_from_a_power_cut() {
+    run_simulation(async {
+        let config = LinkConfig {
+            link_mbps: [2.0, 8.0],
+            loss: 0.02,
+            ..LinkConfig::building(100)
+        };
+        measure_power_cut(&mut Cluster::start(config, 24).await, 1000).await;
+    });
 }

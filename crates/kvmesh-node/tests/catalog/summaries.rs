@@ -210,3 +210,22 @@ fn wiped_box_withdraws_its_blocks() {
         assert!(!cluster.is_in_catalog(0, 2, &key));
     });
 }
+
+#[test]
+fn wiped_box_regains_the_neighbors_that_contact_it_before_its_search() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(30), 8).await;
+        let expected = cluster.list_neighbors(2);
+        cluster.network.kill_node(2);
+        cluster.network.get_disk(2).delete_files("state/");
+        let keys = cluster.save_blocks(expected[0], 0..1, None).await;
+        sleep_seconds(1).await;
+        cluster.start_nodes([2]).await;
+        cluster
+            .wait_until(2, || cluster.list_neighbors(2) == expected[..1])
+            .await;
+        cluster
+            .wait_until(5, || cluster.is_in_catalog(2, expected[0], &keys[0]))
+            .await;
+    });
+}
