@@ -67,7 +67,7 @@ async fn main() -> std::io::Result<()> {
     let start_time = Instant::now();
     for id in (0..PROMPT_COUNT).flat_map(derive_prompt_blocks) {
         assert!(store.get(&id.key).is_some(), "block {id:?} is missing");
-        black_box(store.list_children(&id.parent));
+        black_box(store.list_child_token_counts(&id.parent));
     }
     let lookup_duration = start_time.elapsed() / PROMPT_COUNT;
     println!("derive and look up {BLOCKS_PER_PROMPT} keys: {lookup_duration:.0?}");

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvmesh_core::key::{BlockId, BlockKey};
+use kvmesh_core::key::BlockKey;
 use tokio::sync::mpsc;
 
 use crate::{StoreChange, StoredBlock};
@@ -18,8 +18,8 @@ pub(crate) struct Entry {
 #[derive(Default)]
 pub(crate) struct Index {
     entries: BTreeMap<BlockKey, Entry>,
-    /// Pairs of parent and child.
-    edges: BTreeSet<(BlockKey, BlockKey)>,
+    /// The parent, token count and key of each block.
+    edges: BTreeSet<(BlockKey, u16, BlockKey)>,
     stored_bytes: u64,
     /// Charged for saves in progress.
     pub reserved_bytes: u64,
@@ -42,11 +42,15 @@ impl Index {
         self.entries.values().map(|entry| entry.block).collect()
     }
 
-    pub fn list_children(&self, parent: &BlockKey) -> Vec<BlockId> {
-        self.edges
-            .range((*parent, BlockKey([0; 32]))..=(*parent, BlockKey([u8::MAX; 32])))
-            .map(|(_, child)| self.entries[child].block.id)
-            .collect()
+    pub fn list_child_token_counts(&self, parent: &BlockKey) -> Vec<u16> {
+        let find_next_count = |min_count| {
+            let edge = self
+                .edges
+                .range((*parent, min_count, BlockKey([0; 32]))..)
+                .next()?;
+            (edge.0 == *parent).then_some(edge.1)
+        };
+        std::iter::successors(find_next_count(0), |count| find_next_count(count + 1)).collect()
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -62,7 +66,8 @@ impl Index {
         };
         self.next_generation += 1;
         self.stored_bytes += block.size_bytes;
-        self.edges.insert((block.id.parent, block.id.key));
+        self.edges
+            .insert((block.id.parent, block.id.token_count, block.id.key));
         self.entries.insert(block.id.key, entry);
         entry
     }
@@ -83,7 +88,8 @@ impl Index {
             return;
         };
         self.stored_bytes -= entry.block.size_bytes;
-        self.edges.remove(&(entry.block.id.parent, *key));
+        self.edges
+            .remove(&(entry.block.id.parent, entry.block.id.token_count, *key));
         if entry.is_verified {
             self.publish_change(StoreChange::Removed(entry.block.id));
         }

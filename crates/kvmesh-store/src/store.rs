@@ -53,9 +53,10 @@ impl Store {
         self.0.index.lock().list_blocks()
     }
 
-    /// The blocks whose parent is `parent`.
-    pub fn list_children(&self, parent: &BlockKey) -> Vec<BlockId> {
-        self.0.index.lock().list_children(parent)
+    /// The distinct token counts of the children of `parent`, ascending. The cost does not grow
+    /// with the number of children, of which the root has one per template.
+    pub fn list_child_token_counts(&self, parent: &BlockKey) -> Vec<u16> {
+        self.0.index.lock().list_child_token_counts(parent)
     }
 
     /// Includes saves in progress.

@@ -100,9 +100,11 @@ impl Shared {
         };
         get_if_cached(start + BLOCK_TOKENS).or_else(|| {
             let parent = layout.get_parent(position);
-            let mut siblings = self.store.list_children(&parent);
-            siblings.extend(self.cache.memory.lock().list_children(&parent));
-            let ends: BTreeSet<usize> = siblings.iter().map(|id| id.token_range().end).collect();
+            let unsaved_siblings = self.cache.memory.lock().list_children(&parent);
+            let ends: BTreeSet<usize> = (self.store.list_child_token_counts(&parent).into_iter())
+                .chain(unsaved_siblings.iter().map(|id| id.token_count))
+                .map(|token_count| start + usize::from(token_count))
+                .collect();
             ends.into_iter().rev().find_map(get_if_cached)
         })
     }

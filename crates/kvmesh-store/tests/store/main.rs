@@ -25,9 +25,19 @@ const CONFIG: StoreConfig = StoreConfig {
 
 /// Returns a block of three slices at position `number`. Odd numbers are private.
 fn create_block(number: u8) -> VerifiedBlock {
+    create_block_of_length(number, 40)
+}
+
+/// Two consecutive numbers share a parent.
+fn create_block_of_length(number: u8, token_count: usize) -> VerifiedBlock {
     let salt = (number % 2 == 1).then_some(PrivateSalt([2; 32]));
     let parent = BlockKey([number / 2; 32]);
-    let id = BlockId::derive(parent, number.into(), &[number.into(); 40], salt.as_ref());
+    let id = BlockId::derive(
+        parent,
+        number.into(),
+        &vec![number.into(); token_count],
+        salt.as_ref(),
+    );
     let slices = (0..count_slices(&id)).map(|index| Bytes::from(vec![number ^ index as u8; 100]));
     VerifiedBlock::sign(
         FINGERPRINT,

@@ -10,7 +10,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tokio::time::sleep;
 
-use crate::{CONFIG, Host, concatenate_slices, create_block, get_path};
+use crate::{CONFIG, Host, concatenate_slices, create_block, create_block_of_length, get_path};
 
 const BLOCK_COUNT: u8 = 5;
 
@@ -76,10 +76,7 @@ async fn check_steps(steps: Vec<Step>) {
     let (mut readable_ids, mut expected_paths) = (BTreeSet::new(), BTreeSet::new());
     for block in &blocks {
         let is_readable = store.read(&block.id().key).await.is_some();
-        assert_eq!(
-            store.list_children(&block.id().parent).contains(block.id()),
-            is_readable
-        );
+        assert_eq!(store.get(&block.id().key).is_some(), is_readable);
         if is_readable {
             readable_ids.insert(*block.id());
             expected_paths.insert(get_path(block));
@@ -98,6 +95,29 @@ async fn check_steps(steps: Vec<Step>) {
         expected_paths
     );
     assert_eq!(store.get_used_bytes(), host.count_file_bytes());
+}
+
+#[test]
+fn each_token_count_of_the_children_is_listed_once() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let store = host.open_store(CONFIG).await;
+        for (number, token_count) in [(0, 256), (1, 256), (0, 7), (1, 8), (2, 9)] {
+            store
+                .save(&create_block_of_length(number, token_count))
+                .await
+                .unwrap();
+        }
+        assert_eq!(
+            store.list_child_token_counts(&create_block(0).id().parent),
+            [7, 8, 256]
+        );
+        store.remove(&create_block_of_length(0, 7).id().key).await;
+        assert_eq!(
+            store.list_child_token_counts(&create_block(0).id().parent),
+            [8, 256]
+        );
+    });
 }
 
 proptest! {
