@@ -65,3 +65,24 @@ are for paths with 8 to 16 ms of airtime per packet, and the packets for 16 to 3
 The third row was chosen. Nearly all failures are on paths above 16 ms, where fetching is slower than
 computing anyway. The ignored test `transfers_across_the_building_rarely_stall` repeats the run: 46 failures,
 since connections that still acknowledge probes are now kept longer.
+
+## Under the peak workloads
+
+`perf record` on `kvmesh-lab simulate`, seed 1, default policy, with temporary counters. The first profile
+of `peak-building` was about 40 % X25519 (of the run's first 200 s): discovery makes tens of thousands of
+handshakes, each with eight key agreements. Per-packet encryption, the expected cost, was minor. After the
+move to AWS-LC's X25519, whole runs, with mesh formation and history, gave:
+
+| | `peak-building` | `peak-flat` |
+| --- | --- | --- |
+| CPU in Curve25519, signatures included | 10 % | 10 % |
+| CPU in symmetric ciphers and Noise | 7 % | 7 % |
+| CPU in the transport module, and in quinn | 7 %, 3 % | 7 %, 3 % |
+| Datagram packets | 3.22 M | 3.00 M |
+| Handshake and unknown-session packets | 0.14 M | 0.12 M |
+| Block streams opened | 3,208 | 3,695 |
+| Connect timeouts, stalls and lost connections | 4, 8 and 1 | 0 |
+
+No function exceeds 6 %, so the profile was left there. A lighter handshake (NNpsk0 with a cached
+static secret) would halve the key agreements, but a stolen key would then let its thief pose as any
+peer towards that box. It was not built.
