@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kvmesh_core::filter::BloomFilter;
-use kvmesh_core::key::Scope;
+use kvmesh_core::key::{BlockId, Scope};
 use kvmesh_core::trace::Event;
 
 use super::Run;
@@ -34,6 +34,16 @@ impl NeighborView<'_> {
             None if is_listed => self.listed_periods.push(time_s..f64::INFINITY),
             _ => {}
         }
+    }
+
+    fn describe_arrival(&self, id: &BlockId, deadline_s: f64) -> String {
+        let arrival = self.summaries.iter().find(|(time_s, summary)| {
+            *time_s > deadline_s
+                && summary.is_some_and(|summary| summary.contains(id.key.to_key_hash()))
+        });
+        arrival.map_or("it never arrived".into(), |(time_s, _)| {
+            format!("it arrived {:.1} s late", time_s - deadline_s)
+        })
     }
 
     fn get_summary(&self, time_s: f64) -> Option<&BloomFilter> {
@@ -122,10 +132,11 @@ pub(super) fn find_late_summaries(run: &Run) -> Vec<String> {
                         && !(receiver_view.get_summary(deadline_s))
                             .is_some_and(|summary| summary.contains(holding.id.key.to_key_hash()));
                     is_late.then(|| {
+                        let arrival = receiver_view.describe_arrival(&holding.id, deadline_s);
                         format!(
                             "at {deadline_s:.1} s, node {receiver}'s catalog lacked block {:?}, \
                              which its neighbor {holder} saved at {:.1} s; they were connected \
-                             since {:.1} s",
+                             since {:.1} s; {arrival}",
                             holding.id.key, holding.period.start, period.start
                         )
                     })
