@@ -151,7 +151,7 @@ impl LocalSummary {
         if (required_bytes..=required_bytes * 4).contains(&self.filter.bits().byte_count()) {
             return;
         }
-        self.filter = CountingFilter::new(required_bytes * 3 / 2);
+        self.filter = CountingFilter::new(required_bytes * 4 / 3);
         for key in &self.keys {
             self.filter.insert(key.to_key_hash());
         }

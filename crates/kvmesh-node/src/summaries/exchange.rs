@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::transport::{Service, Transport};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use super::messages::{Request, Response, decode, encode};
 
@@ -19,23 +19,30 @@ use super::messages::{Request, Response, decode, encode};
 const ATTEMPT_COUNT: u32 = 7;
 /// A neighbor that timed out may only be lossy. It gets the two packets that a live one costs.
 const UNREACHABLE_ATTEMPT_COUNT: u32 = 2;
-const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
-/// Datagrams above this size share a window, so that snapshots slow down in a congested mesh.
+const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+/// Datagrams above this size are sent one at a time, so that snapshots slow down in a busy mesh.
 const MAX_UNPACED_BYTES: usize = 512;
-const WINDOW_SIZE: usize = 2;
-/// An unanswered datagram leaves the window after this time, so that dead neighbors delay no others.
-const WINDOW_TIMEOUT: Duration = Duration::from_millis(400);
+/// The least time that such a datagram delays the next one while it is unanswered.
+const MIN_LOSS_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_LOSS_TIMEOUT: Duration = Duration::from_secs(3);
+/// Every other box may be starting too.
+const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Requester {
     transport: Transport,
-    window: Arc<Semaphore>,
+    /// A moving average over all neighbors: queueing on the shared channel dominates it.
+    round_trip_time: Arc<Mutex<Duration>>,
+    pacing_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Requester {
     pub fn new(transport: Transport) -> Self {
-        let window = Arc::new(Semaphore::new(WINDOW_SIZE));
-        Self { transport, window }
+        Self {
+            transport,
+            round_trip_time: Arc::new(Mutex::new(INITIAL_ROUND_TRIP_TIME)),
+            pacing_lock: Arc::default(),
+        }
     }
 
     /// Returns the response to the last of `parts`, or `None` after a timeout.
@@ -59,7 +66,16 @@ impl Requester {
     }
 
     async fn send_part(&self, peer: NodeId, payload: &[u8], attempt_count: u32) -> Option<Bytes> {
-        let call_timeout = ATTEMPT_INTERVAL * attempt_count;
+        let pacing_guard = if payload.len() > MAX_UNPACED_BYTES {
+            Some(self.pacing_lock.lock().await)
+        } else {
+            None
+        };
+        let loss_timeout =
+            (*self.round_trip_time.lock() * 4).clamp(MIN_LOSS_TIMEOUT, MAX_LOSS_TIMEOUT);
+        let attempt_interval = loss_timeout.max(MIN_ATTEMPT_INTERVAL);
+        let call_timeout = attempt_interval * attempt_count;
+        let start_time = Instant::now();
         let mut call = pin!(self.transport.call(
             peer,
             Service::Summaries,
@@ -67,12 +83,17 @@ impl Requester {
             attempt_count,
             call_timeout
         ));
-        if payload.len() > MAX_UNPACED_BYTES {
-            let _permit = self.window.acquire().await;
-            if let Ok(result) = timeout(WINDOW_TIMEOUT, &mut call).await {
-                return result.ok();
-            }
+        let early_result = timeout(loss_timeout, &mut call).await;
+        drop(pacing_guard);
+        let response = match early_result {
+            Ok(result) => result.ok()?,
+            Err(_) => call.await.ok()?,
+        };
+        // A later response may belong to a retransmission.
+        if start_time.elapsed() < attempt_interval {
+            let mut round_trip_time = self.round_trip_time.lock();
+            *round_trip_time = (*round_trip_time * 3 + start_time.elapsed()) / 4;
         }
-        call.await.ok()
+        Some(response)
     }
 }
