@@ -54,7 +54,7 @@ impl SimulatedCluster {
         let Some(directory) = std::env::var_os(mesh_cache::DIRECTORY_VARIABLE) else {
             let cluster = Self::new(settings, is_compact);
             cluster.enrol_nodes().await?;
-            cluster.commission_nodes().await?;
+            cluster.commission_nodes(INSTALLATION_INTERVAL).await?;
             return Ok(cluster);
         };
         let snapshot = mesh_cache::load_or_create_snapshot(directory.as_ref(), settings)
@@ -67,7 +67,8 @@ impl SimulatedCluster {
                 cluster.network.get_disk(node).set_file(&path, content);
             }
         }
-        cluster.commission_nodes().await?;
+        // Started one by one, nodes would keep retrying the neighbors that have yet to start.
+        cluster.commission_nodes(Duration::ZERO).await?;
         Ok(cluster)
     }
 
@@ -104,10 +105,10 @@ impl SimulatedCluster {
     }
 
     /// Starts all nodes, and waits until they know each other and have chosen their neighbors.
-    async fn commission_nodes(&self) -> Result<()> {
+    async fn commission_nodes(&self, start_interval: Duration) -> Result<()> {
         for node in 0..self.settings.scenario.node_count {
             self.start_node(node, ModelVariant::default()).await?;
-            tokio::time::sleep(INSTALLATION_INTERVAL).await;
+            tokio::time::sleep(start_interval).await;
         }
         self.wait_until_joined().await?;
         tokio::time::sleep(COMMISSIONING_PERIOD).await;
