@@ -40,6 +40,9 @@ that is 599 QUIC handshakes through one radio, with a 5 s timeout. Reporting tha
 flattered kvmesh. Limiting the exchanges in flight to 36 removed the collapse, which confirmed the cause.
 The limit was not kept, because snapshots moved from QUIC to paced datagrams at the same time.
 
+`central` first also inherited `textbook`'s whole blocks, which gave it a p50 TTFT of 5.07 s where the
+planning model had 0.8 s. That was a handicap and not a property of the design, so it has partial blocks.
+
 ## `flood` and `full-resend`
 
 Both get their best case. Flood's peers stay silent unless they hold a block, and it probes only on a

@@ -39,7 +39,12 @@ impl LabPolicy {
             Self::NoFetch => Policy::NO_FETCH,
             Self::LocalOnly => Policy::LOCAL_ONLY,
             Self::LocalPrecompute => Policy::LOCAL_PRECOMPUTE,
-            Self::Textbook | Self::Central | Self::Flood | Self::FullResend => Policy::TEXTBOOK,
+            Self::Textbook | Self::Flood | Self::FullResend => Policy::TEXTBOOK,
+            // The published design matches prefixes of any length.
+            Self::Central => Policy {
+                uses_partial_blocks: true,
+                ..Policy::TEXTBOOK
+            },
         }
     }
 

@@ -41,7 +41,8 @@ fn simulate_policy(policy: &str, fault_records: &str) -> (Value, u64) {
 #[test]
 fn central_serves_blocks_whose_producer_is_dead() {
     let (report, fetched_tokens) = simulate_policy("central", KILL_PRODUCER);
-    assert_eq!(fetched_tokens, 512, "{report}");
+    // The marker token and the text, whose last block is partial.
+    assert_eq!(fetched_tokens, 601, "{report}");
     assert_eq!(simulate_policy("textbook", KILL_PRODUCER).1, 0);
 }
 

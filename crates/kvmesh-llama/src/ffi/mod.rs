@@ -54,8 +54,8 @@ fn take_logged_error() -> String {
 /// # Safety
 /// `text` must be null or NUL-terminated.
 unsafe fn copy_string(text: *const c_char) -> Option<String> {
-    // SAFETY: guaranteed by the caller.
     (!text.is_null()).then(|| {
+        // SAFETY: guaranteed by the caller.
         unsafe { CStr::from_ptr(text) }
             .to_string_lossy()
             .into_owned()
