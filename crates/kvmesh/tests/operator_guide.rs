@@ -275,6 +275,10 @@ fn guide_works_on_real_processes() {
             "kvmesh template remove garden --yes",
             "no template is named",
         ),
+        (
+            r#"echo '{"house":7}' > .config/kvmesh/operator.key.versions; kvmesh template publish house.txt --stage --yes"#,
+            "signed version 7",
+        ),
         ("kvmesh revoke 9Z --yes", "no box has the label"),
         ("kvmesh revoke office --yes", "another box"),
         (

@@ -21,6 +21,7 @@ const REPLICA_COUNT: usize = 3;
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long one peer may take to download and save a change before another is asked.
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
+const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CONCURRENT_PEER_COUNT: usize = 4;
 
@@ -29,6 +30,21 @@ impl Mesh {
     pub async fn catch_up(&self) -> Result<(), MeshError> {
         self.reach_quorum(|peer| self.sync_with_peer(peer, RetryPolicy::NORMAL))
             .await
+    }
+
+    /// Resolves once this process has synced with a peer, so that an old disk does not supply an
+    /// outdated template. An isolated box must still answer, so the wait ends 10 s after the start.
+    pub async fn wait_for_first_sync(&self) {
+        let deadline = self.inner.start_time + FIRST_SYNC_TIMEOUT;
+        let is_pending = || {
+            Instant::now() < deadline && self.get_quorum_size() > 1 && !self.lock_state().has_synced
+        };
+        if is_pending() {
+            self.lock_state().select_links_now();
+        }
+        while is_pending() {
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Encodes the records in `scope` for [`super::MeshView::decode`].
@@ -56,6 +72,10 @@ impl Mesh {
         }
         self.check_current(&records)?;
         self.save_records().await?;
+        if self.get_quorum_size() < REPLICA_COUNT {
+            // An old disk can understate the size of the mesh.
+            self.catch_up().await?;
+        }
         let result = self
             .reach_quorum(|peer| self.wait_until_saved(peer, &records))
             .await;

@@ -1,13 +1,13 @@
 //! Publishes this box's membership record, and joins through an address.
 
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
 use rand::seq::IteratorRandom;
-use tokio::time::Instant;
 
 use super::links::add_jitter;
 use super::protocol::{JoinResponse, Request, RetryPolicy};
@@ -82,20 +82,24 @@ impl Mesh {
             .identify_peer(address, IDENTIFY_TIMEOUT)
             .await?;
         if peer == self.local_id() {
-            self.inner
-                .is_join_target
-                .store(true, std::sync::atomic::Ordering::Relaxed);
+            self.inner.is_join_target.store(true, Ordering::Relaxed);
             return None;
         }
         self.lock_state().is_joining = true;
         let result = self.request_join(peer).await;
-        // The member list is large, so finding a near source for it pays for these requests.
-        let mut asked_peers = vec![self.local_id(), peer];
-        for _ in 0..if result.is_some() {
-            SAMPLE_ROUND_COUNT
-        } else {
-            0
-        } {
+        if result.is_some() {
+            self.sample_members(peer).await;
+        }
+        let mut state = self.lock_state();
+        state.is_joining = false;
+        state.select_links_now();
+        result
+    }
+
+    /// Measures a few members. The member list is large, so a near source for it saves airtime.
+    async fn sample_members(&self, join_peer: NodeId) {
+        let mut asked_peers = vec![self.local_id(), join_peer];
+        for _ in 0..SAMPLE_ROUND_COUNT {
             let members = self.get_members();
             let new_peers = members
                 .iter()
@@ -105,11 +109,6 @@ impl Mesh {
             join_all(peers.iter().map(|peer| self.request_join(*peer))).await;
             asked_peers.extend(peers);
         }
-        let mut state = self.lock_state();
-        state.is_joining = false;
-        state.selection_deadline = Some(Instant::now());
-        state.scheduler_wakeup.notify_one();
-        result
     }
 
     /// Exchanges a few membership records with `peer`, which also measures the round trip.

@@ -4,6 +4,7 @@
 //! records are pushed over a few links per box, and digest comparisons repair what pushes miss.
 
 mod administration;
+mod budget;
 mod credentials;
 mod join;
 mod links;
@@ -30,6 +31,7 @@ use kvmesh_platform::Platform;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use crate::transport::{Service, Transport};
 pub use credentials::{Credentials, Invitation, MAX_LABEL_BYTES};
@@ -162,6 +164,7 @@ pub struct Mesh {
 struct Inner {
     platform: Platform,
     transport: Transport,
+    start_time: Instant,
     local_id: NodeId,
     operator_key: PublicKey,
     fingerprint: Fingerprint,
@@ -192,6 +195,7 @@ impl Mesh {
             platform: platform.clone(),
             transport: Transport::start(platform, &credentials.key_pair, state.clone()),
             local_id: credentials.key_pair.public_key(),
+            start_time: Instant::now(),
             operator_key: credentials.operator,
             fingerprint,
             join_addresses,

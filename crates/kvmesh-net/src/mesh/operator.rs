@@ -103,7 +103,7 @@ impl Operator {
         };
         let mut signed_versions = self.signed_versions.lock();
         let signed_version = signed_versions.entry(name.into()).or_default();
-        let version = get_version(Topic::Template, slot)
+        let version = view.get_template_version(name)
             .max(last_signed_version)
             .max(*signed_version)
             + 1;

@@ -99,6 +99,7 @@ impl Mesh {
                 if let Some(link) = state.link_table.links.get_mut(&peer) {
                     link.is_syncing = false;
                 }
+                state.has_synced |= result.is_some();
                 if result.is_none() {
                     state.record_failure(&peer);
                 }

@@ -6,25 +6,33 @@ use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 
 use super::Mesh;
+use super::budget::MemberBudgets;
 use super::protocol::{
     CompareResponse, JoinResponse, ListResponse, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request,
     decode_message, encode_message,
 };
 use super::record::{RecordId, RecordKey, Topic};
 use super::record_set::{RecordSet, get_bucket_index};
-use crate::transport::Datagram;
+use crate::transport::{Datagram, MAX_DATAGRAM_BYTES};
 
 /// With the longest labels, three membership records fit in one datagram.
 const JOIN_SAMPLE_COUNT: usize = 3;
+/// What one peer's requests may cost, each counted as a full response. The burst covers a join.
+const REQUEST_BYTES_PER_S: f64 = 30_000.0;
+const REQUEST_BURST_BYTES: usize = 8 << 20;
 
 impl Mesh {
     pub(super) async fn serve_requests(self, mut datagrams: mpsc::Receiver<Datagram>) {
+        let mut budgets = MemberBudgets::new(REQUEST_BYTES_PER_S, REQUEST_BURST_BYTES);
         while let Some(Datagram {
             peer,
             payload,
             responder,
         }) = datagrams.recv().await
         {
+            if !budgets.try_charge(peer, MAX_DATAGRAM_BYTES) {
+                continue;
+            }
             let Some(request) = decode_message(&payload) else {
                 continue;
             };

@@ -14,6 +14,7 @@ use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
+use super::budget::MemberBudgets;
 use super::credentials::Certificate;
 use super::links::{LinkTable, add_jitter, advance_deadline};
 use super::pull::PullQueue;
@@ -43,8 +44,7 @@ const MAX_DEFERRED_RECORD_COUNT: usize = 32;
 const MAX_REPUBLISH_COUNT: u32 = 3;
 /// A member's records are forwarded at their urgency up to this rate, and lazily beyond it.
 const FORWARDING_BYTES_PER_S: f64 = 100.0;
-const FORWARDING_BURST_BYTES: f64 = 256_000.0;
-const MIN_FORWARDING_COST_BYTES: usize = 1000;
+const FORWARDING_BURST_BYTES: usize = 256_000;
 
 pub struct State {
     pub credentials: Credentials,
@@ -54,6 +54,8 @@ pub struct State {
     pub pull_queue: PullQueue,
     /// Links are selected once the join has measured some members.
     pub is_joining: bool,
+    /// Whether this process has completed a sync with any peer.
+    pub has_synced: bool,
     pub rng: StdRng,
     pub unsaved_ids: BTreeSet<RecordId>,
     pub save_deadline: Option<Instant>,
@@ -70,8 +72,7 @@ pub struct State {
     last_growth_time: Option<Instant>,
     /// What this process published, and how often it had to raise the version.
     own_records: BTreeMap<RecordKey, (Arc<Record>, u32)>,
-    /// When each member's forwarding budget is full again.
-    budget_refill_times: BTreeMap<NodeId, Instant>,
+    forwarding_budgets: MemberBudgets,
 }
 
 impl State {
@@ -88,6 +89,7 @@ impl State {
             link_table: LinkTable::default(),
             pull_queue: PullQueue::default(),
             is_joining: false,
+            has_synced: false,
             rng,
             unsaved_ids: BTreeSet::new(),
             save_deadline: None,
@@ -99,7 +101,7 @@ impl State {
             deferred_records: VecDeque::new(),
             last_growth_time: None,
             own_records: BTreeMap::new(),
-            budget_refill_times: BTreeMap::new(),
+            forwarding_budgets: MemberBudgets::new(FORWARDING_BYTES_PER_S, FORWARDING_BURST_BYTES),
         }
     }
 
@@ -320,17 +322,8 @@ impl State {
         {
             return true;
         }
-        let now = Instant::now();
-        let refill_time = self.budget_refill_times.entry(signer).or_insert(now);
-        let cost_bytes = record.encoded.len().max(MIN_FORWARDING_COST_BYTES);
-        let next_refill_time = now.max(*refill_time)
-            + Duration::from_secs_f64(cost_bytes as f64 / FORWARDING_BYTES_PER_S);
-        let is_covered = (next_refill_time - now).as_secs_f64() * FORWARDING_BYTES_PER_S
-            <= FORWARDING_BURST_BYTES;
-        if is_covered {
-            *refill_time = next_refill_time;
-        }
-        is_covered
+        self.forwarding_budgets
+            .try_charge(signer, record.encoded.len())
     }
 
     fn get_membership_push_delay(&self) -> Duration {
@@ -349,6 +342,11 @@ impl State {
                 Some(Instant::now() + add_jitter(LINK_SELECTION_DELAY, &mut self.rng));
             self.scheduler_wakeup.notify_one();
         }
+    }
+
+    pub fn select_links_now(&mut self) {
+        self.selection_deadline = Some(Instant::now());
+        self.scheduler_wakeup.notify_one();
     }
 
     pub fn schedule_sync(&mut self, peer: &NodeId) {
@@ -373,8 +371,7 @@ impl State {
 
     pub fn record_failure(&mut self, peer: &NodeId) {
         self.link_table.record_failure(peer, &mut self.rng);
-        self.selection_deadline = Some(Instant::now());
-        self.scheduler_wakeup.notify_one();
+        self.select_links_now();
     }
 }
 

@@ -39,6 +39,8 @@ impl Storage {
     ) -> io::Result<(Self, Vec<Arc<Record>>)> {
         let mut storage = Self::default();
         let mut records = Vec::new();
+        // A loaded record counts as saved, but a kill can precede the sync of its segment's name.
+        let _ = disk.sync_directory(DIRECTORY).await;
         for file in disk.list(DIRECTORY).await? {
             let path = format!("{DIRECTORY}/{}", file.name);
             if file.name.ends_with(TEMPORARY_SUFFIX) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use super::record::{Content, Record, RecordError, Topic};
+use super::record::{Content, Record, RecordError, Topic, derive_slot};
 use super::record_set::RecordSet;
 use super::{Member, MeshError, PublishedTemplate, TemplateRevision};
 
@@ -76,10 +76,7 @@ impl MeshView {
 
     pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
         self.records
-            .get_operator_record(
-                Topic::InvitationClosure,
-                super::record::derive_slot(invitation),
-            )
+            .get_operator_record(Topic::InvitationClosure, derive_slot(invitation))
             .is_some()
     }
 
@@ -91,6 +88,14 @@ impl MeshView {
         self.records
             .iter_templates()
             .find(|template| template.name == name)
+    }
+
+    /// Returns the version of the template `name`, even if it is removed, or 0 if there is none.
+    pub fn get_template_version(&self, name: &str) -> u64 {
+        let record = self
+            .records
+            .get_operator_record(Topic::Template, derive_slot(name));
+        record.map_or(0, |record| record.header.version)
     }
 
     /// Returns the earlier texts of the template `name`, newest first.

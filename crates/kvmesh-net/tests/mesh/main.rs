@@ -134,6 +134,8 @@ fn old_disk_catches_up_and_cannot_roll_back() {
         cluster.start_box(5).await;
         assert!(has_template_text(&cluster.meshes[5], "first"));
         publish_body(&cluster.meshes[5], "after the restart");
+        cluster.meshes[5].wait_for_first_sync().await;
+        assert!(has_template_text(&cluster.meshes[5], "third"));
         cluster.publish_template(5, "fourth").await.unwrap();
         let is_current = |mesh: &Mesh| {
             has_template_text(mesh, "fourth") && has_record_body(mesh, "after the restart")

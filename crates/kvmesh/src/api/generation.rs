@@ -59,14 +59,20 @@ impl Server {
     }
 
     /// An absent or empty `name` selects the base model. Ollama's clients may append `:latest`.
-    pub(super) fn find_model(&self, name: Option<&str>) -> Result<NamedModel, ApiError> {
+    pub(super) async fn find_model(&self, name: Option<&str>) -> Result<NamedModel, ApiError> {
         let name = name.unwrap_or_default();
-        let mut models = self.list_models();
-        let index = models.iter().position(|model| {
+        let is_requested = |model_name: &str| {
             name.is_empty()
-                || model.name == name
-                || name.strip_suffix(":latest") == Some(&model.name)
-        });
+                || model_name == name
+                || name.strip_suffix(":latest") == Some(model_name)
+        };
+        if !is_requested(&self.node.model_info().name)
+            && let Some(mesh) = self.node.mesh()
+        {
+            mesh.wait_for_first_sync().await;
+        }
+        let mut models = self.list_models();
+        let index = models.iter().position(|model| is_requested(&model.name));
         index.map(|index| models.swap_remove(index)).ok_or_else(|| {
             let names: Vec<&str> = models.iter().map(|model| model.name.as_str()).collect();
             let message = format!(

@@ -100,7 +100,9 @@ async fn show_model(
     State(server): State<Arc<Server>>,
     JsonBody(fields): JsonBody<ModelFields>,
 ) -> Result<Json<Value>, ApiError> {
-    let model = server.find_model(fields.model.or(fields.name).as_deref())?;
+    let model = server
+        .find_model(fields.model.or(fields.name).as_deref())
+        .await?;
     let info = server.node.model_info();
     Ok(Json(json!({
         "modelfile": "",
@@ -123,7 +125,9 @@ async fn pull_model(
     State(server): State<Arc<Server>>,
     JsonBody(fields): JsonBody<ModelFields>,
 ) -> Result<Json<Value>, ApiError> {
-    server.find_model(fields.model.or(fields.name).as_deref())?;
+    server
+        .find_model(fields.model.or(fields.name).as_deref())
+        .await?;
     Ok(Json(json!({"status": "success"})))
 }
 
@@ -190,7 +194,7 @@ async fn answer_prompt(
 ) -> Result<Response, ApiError> {
     let fields: CommonFields = parse_object(&body)?;
     drop(body);
-    let model = server.find_model(fields.model.as_deref())?;
+    let model = server.find_model(fields.model.as_deref()).await?;
     let renderer = Renderer {
         model_name: model.name.clone(),
         is_chat,

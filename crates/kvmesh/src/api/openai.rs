@@ -85,7 +85,7 @@ async fn get_model(
 ) -> Result<Json<Value>, ApiError> {
     Ok(Json(describe_model(
         &server,
-        &server.find_model(Some(&name))?,
+        &server.find_model(Some(&name)).await?,
     )))
 }
 
@@ -167,7 +167,7 @@ async fn answer_prompt(
             .schema
             .map_or(OutputFormat::Json, OutputFormat::JsonSchema),
     };
-    let model = server.find_model(fields.model.as_deref())?;
+    let model = server.find_model(fields.model.as_deref()).await?;
     let includes_usage = fields
         .stream_options
         .and_then(|options| options.include_usage)

@@ -62,9 +62,13 @@ impl KeyOptions {
         Ok(Operator::new(KeyPair::from_seed(seed)))
     }
 
-    /// The last version that this machine signed of each template. The file is a second source
+    /// The last version that this machine signed of `name`, or 0. The file is a second source
     /// besides the box, so its absence is not an error.
-    pub fn load_signed_versions(&self) -> BTreeMap<String, u64> {
+    pub fn load_signed_version(&self, name: &str) -> u64 {
+        self.load_signed_versions().get(name).copied().unwrap_or(0)
+    }
+
+    fn load_signed_versions(&self) -> BTreeMap<String, u64> {
         let load = || {
             anyhow::Ok(serde_json::from_str(&read_text_file(
                 &self.get_versions_path()?,

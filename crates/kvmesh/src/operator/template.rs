@@ -117,16 +117,23 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             } else {
                 TemplateEdit::Publish(text)
             };
-            edit_template(&name, &options, |_| Ok(edit))
+            edit_template(&name, &options, |view| {
+                if stage {
+                    check_view_is_current(view, &name, &options)?;
+                }
+                Ok(edit)
+            })
         }
         Command::Activate { name, options } => edit_template(&name, &options, |view| {
+            check_view_is_current(view, &name, &options)?;
             Ok(TemplateEdit::Publish(
                 get_staged_text(get_template(view, &name)?)?.into(),
             ))
         }),
-        Command::Rollback { name, to, options } => {
-            edit_template(&name, &options, |view| plan_rollback(view, &name, to))
-        }
+        Command::Rollback { name, to, options } => edit_template(&name, &options, |view| {
+            check_view_is_current(view, &name, &options)?;
+            plan_rollback(view, &name, to)
+        }),
         Command::Remove { name, options } => edit_template(&name, &options, |view| {
             // An unconfirmed removal, which has left its history, can be repeated.
             if view.get_history(&name).is_empty() {
@@ -179,6 +186,18 @@ fn get_staged_text(template: &PublishedTemplate) -> anyhow::Result<&str> {
     template.staged_text.as_deref().with_context(create_message)
 }
 
+/// An edit that copies a text from `view` would undo a change that the box's partition missed.
+fn check_view_is_current(view: &MeshView, name: &str, options: &EditOptions) -> anyhow::Result<()> {
+    let version = view.get_template_version(name);
+    let signed_version = options.key_options.load_signed_version(name);
+    ensure!(
+        version >= signed_version,
+        "the box has version {version} of {name:?}, but this computer signed version {signed_version}; \
+         use another box, wait until it reconnects, or publish a file without --stage"
+    );
+    Ok(())
+}
+
 fn plan_rollback(
     view: &MeshView,
     name: &str,
@@ -219,12 +238,7 @@ fn edit_template(
     eprintln!("Reading the current records...");
     let view = fetch_current_view(&client, &operator, ViewScope::Template(name.to_owned()))?;
     let edit = plan_edit(&view)?;
-    let last_signed_version = options
-        .key_options
-        .load_signed_versions()
-        .get(name)
-        .copied()
-        .unwrap_or(0);
+    let last_signed_version = options.key_options.load_signed_version(name);
     let change = operator.sign_template_edit(&view, name, edit.clone(), last_signed_version)?;
     let (verb, outcome, new_text) = match &edit {
         TemplateEdit::Publish(text) => ("Publish", "in effect", Some(text)),
