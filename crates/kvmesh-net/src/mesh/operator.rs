@@ -103,7 +103,8 @@ impl Operator {
         };
         let mut signed_versions = self.signed_versions.lock();
         let signed_version = signed_versions.entry(name.into()).or_default();
-        let version = view.get_template_version(name)
+        let version = view
+            .get_template_version(name)
             .max(last_signed_version)
             .max(*signed_version)
             + 1;
