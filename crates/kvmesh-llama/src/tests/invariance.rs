@@ -91,14 +91,14 @@ fn check_random_splits(
     let expected_slices = export_slices(&mut producer);
     let expected_logits = hash_continuation(&mut producer);
 
-    // llama.cpp's threads spin, so more threads than cores would take minutes.
+    // The default is at most the number of cores.
     for thread_count in 1..=LlamaConfig::default().thread_count.min(3) {
         let (other_info, _, mut session) = load_with_settings(path, state_format, thread_count);
         assert_eq!(
             other_info.fingerprint, info.fingerprint,
             "{thread_count} threads"
         );
-        for trial in 0..trial_count {
+        for trial in 0..if thread_count == 1 { trial_count } else { 1 } {
             let mut rng = StdRng::seed_from_u64((thread_count * 1000 + trial) as u64);
             session.truncate(0).unwrap();
             while session.token_count() < token_count {

@@ -6,6 +6,7 @@ mod prompts;
 mod sampling;
 
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use kvmesh_core::Token;
 use kvmesh_engine::{Message, ModelInfo, Prompt, Role, Sampling};
@@ -16,6 +17,14 @@ use crate::tokenizer::LlamaTokenizer;
 use crate::{LlamaConfig, StateFormat, load_session};
 
 const STATE_FORMATS: [StateFormat; 2] = [StateFormat::F16, StateFormat::Q8];
+
+static CORES: Mutex<()> = Mutex::new(());
+
+thread_local! {
+    /// Serializes the tests from first use to the end of the test's thread. llama.cpp's threads
+    /// spin, so they become very slow when another test takes one of their cores.
+    static EXCLUSIVE_ACCESS: MutexGuard<'static, ()> = CORES.lock().unwrap_or_else(PoisonError::into_inner);
+}
 
 fn get_real_model_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../models/SmolLM2-135M-Instruct-Q8_0.gguf")
@@ -30,6 +39,7 @@ fn load_with_settings(
     state_format: StateFormat,
     thread_count: usize,
 ) -> (ModelInfo, LlamaTokenizer, Session) {
+    EXCLUSIVE_ACCESS.with(|_| ());
     let config = LlamaConfig {
         model_path: path.into(),
         context_tokens: 2048,

@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Runs the engine's bit-identity tests on aarch64 under QEMU.
+# Requires g++-aarch64-linux-gnu, qemu-user and `rustup target add aarch64-unknown-linux-gnu`.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+scripts/get-model.sh >/dev/null
+export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
+export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch64-linux-gnu"
+# Emulation computes about one token of the real model per second.
+export KVMESH_TEST_PROMPT_TOKENS=100
+test_command=(cargo test --locked -p kvmesh-llama --lib --target aarch64-unknown-linux-gnu)
+"${test_command[@]}" -- invariance
+# On one core, the test does not repeat itself for other thread counts.
+taskset -c 0 "${test_command[@]}" -- --ignored invariance
