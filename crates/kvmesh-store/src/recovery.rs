@@ -1,6 +1,7 @@
 //! Rebuilding the index after a restart, and verifying the files in the background.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvmesh_core::key::{BlockKey, Scope};
 use kvmesh_core::trace::Event;
@@ -10,6 +11,9 @@ use tokio::time::{Instant, sleep};
 use crate::StoredBlock;
 use crate::format::{BLOCK_DIRECTORY, FileName};
 use crate::store::Shared;
+
+/// A pause of the process counts as verification time, and must not delay the next block as well.
+const MAX_VERIFICATION_GAP: Duration = Duration::from_millis(250);
 
 /// Fills the index, and spawns the task that deletes and verifies files.
 pub(crate) async fn start_recovery(store: &Arc<Shared>) {
@@ -95,6 +99,6 @@ async fn verify_block(store: &Arc<Shared>, key: &BlockKey) {
     if let Some(entry) = store.get_entry(key).filter(|entry| !entry.is_verified) {
         let start_time = Instant::now();
         store.read_entry(entry).await;
-        sleep(start_time.elapsed()).await;
+        sleep(start_time.elapsed().min(MAX_VERIFICATION_GAP)).await;
     }
 }

@@ -22,7 +22,7 @@ use crate::simulation::SimulatedCluster;
 use crate::workload::{LinkFault, Publication};
 
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
-/// The directories that return to an earlier state on the node with an old disk.
+/// The directories that are emptied, or return to an earlier state, on the node with an old disk.
 const RESTORED_PREFIXES: [&str; 2] = ["records/", "state/"];
 
 pub struct FaultyCluster {
@@ -131,7 +131,8 @@ impl Cluster for FaultyCluster {
             RESTORED_PREFIXES
                 .iter()
                 .for_each(|prefix| disk.delete_files(prefix));
-            for (path, content) in &self.old_disk_files {
+            let is_empty = self.rng.borrow_mut().random_bool(0.25);
+            for (path, content) in self.old_disk_files.iter().filter(|_| !is_empty) {
                 disk.set_file(path, content.clone());
             }
         }
