@@ -74,8 +74,11 @@ def simulate_run(run: Run, lab_path: Path) -> int:
     result = subprocess.run(command, check=False, capture_output=True, text=True)
     message = f"{run.output_directory}: exit code {result.returncode}"
     message += f" after {time.monotonic() - start_s:.0f} s"
-    print(f"{message} {result.stderr[-500:]}".strip(), file=sys.stderr)
-    return result.returncode if result.returncode in (0, 1) else ERROR_EXIT_CODE
+    if result.returncode not in (0, 1):
+        print(f"{message}\n{result.stderr[-500:]}", file=sys.stderr)
+        return ERROR_EXIT_CODE
+    print(message, file=sys.stderr)
+    return result.returncode
 
 
 def format_percentiles(percentiles: dict[str, float | None]) -> str:
