@@ -36,12 +36,12 @@ const REFERENCE: Schedule = Schedule {
 };
 /// Single tokens, as in generation, and every remainder of the kernels' tile sizes.
 const RAGGED: Schedule = Schedule {
-    head: &[1, 3, 10, 19, 31],
+    head: &[1, 3, 10, 19, 31, 64],
     tail: &[2, 13, 1],
     reimports_state: true,
 };
 const ALIGNED: Schedule = Schedule {
-    head: &[ALIGNED_BATCH_TOKENS, ALIGNED_BATCH_TOKENS],
+    head: &[ALIGNED_BATCH_TOKENS; HEAD_TOKENS / ALIGNED_BATCH_TOKENS],
     tail: &[TAIL_TOKENS],
     reimports_state: true,
 };

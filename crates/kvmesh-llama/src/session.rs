@@ -16,8 +16,11 @@ use crate::ffi::{Context, DecodeOutcome, Weights};
 use crate::sampler::{GrammarCompiler, Sampler};
 use crate::state_layout::{Slice, StateLayout, is_finite_f16_slice};
 
-/// Larger batches are no faster, and an interrupt discards the current one.
-pub const MAX_BATCH_TOKENS: usize = 64;
+/// 256 would be 3 % faster, but the probe must cover this size, and an interrupt discards a batch.
+pub const MAX_BATCH_TOKENS: usize = 128;
+/// Attention scores take memory in proportion to batch size times position, so batches are halved
+/// from this position on.
+const HALF_BATCH_POSITION: usize = 2048;
 /// The fixed batch size of a model whose results depend on batch boundaries.
 pub const ALIGNED_BATCH_TOKENS: usize = 32;
 
@@ -150,9 +153,16 @@ impl Session {
         interrupt: &CancellationToken,
     ) -> Result<(), EngineError> {
         self.check_capacity(tokens.len())?;
-        let end_position = self.token_count + tokens.len();
-        for batch in tokens.chunks(self.batch_tokens) {
-            let is_last = self.token_count + batch.len() == end_position;
+        let mut rest = tokens;
+        while !rest.is_empty() {
+            let limit = if self.token_count < HALF_BATCH_POSITION {
+                MAX_BATCH_TOKENS
+            } else {
+                MAX_BATCH_TOKENS / 2
+            };
+            let batch;
+            (batch, rest) = rest.split_at(rest.len().min(self.batch_tokens).min(limit));
+            let is_last = rest.is_empty();
             if interrupt.is_cancelled()
                 || self
                     .context
