@@ -33,7 +33,7 @@ pub fn check_resources(required: &Requirements) -> Result<()> {
     let available_bytes = read_memory_field("/proc/meminfo", "MemAvailable")?;
     check_bytes(
         "available memory",
-        required.memory_bytes.max(tmpfs_bytes),
+        required.memory_bytes + tmpfs_bytes,
         available_bytes,
     )?;
 
@@ -65,7 +65,7 @@ pub fn read_memory_field(path: &str, field_name: &str) -> Result<u64> {
     Ok(size_kib * 1024)
 }
 
-/// Returns freed heap pages to the operating system. glibc otherwise keeps the gigabytes of blocks
+/// Returns freed heap pages to the operating system. glibc otherwise keeps the blocks
 /// that a simulated history held.
 pub fn release_free_memory() {
     #[cfg(target_env = "gnu")]
@@ -83,4 +83,39 @@ fn check_bytes(resource_name: &str, required_bytes: u64, actual_bytes: u64) -> R
         actual_bytes as f64 / 1e9,
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_missing_resource_is_named() {
+        let directory = tempfile::tempdir().unwrap();
+        let check_amounts = |disk_bytes, memory_bytes, file_descriptor_count| {
+            let required = Requirements {
+                directory: directory.path(),
+                disk_bytes,
+                memory_bytes,
+                file_descriptor_count,
+            };
+            check_resources(&required).map_err(|error| error.to_string())
+        };
+        check_amounts(1, 1, 1).unwrap();
+        assert!(
+            check_amounts(1 << 60, 1, 1)
+                .unwrap_err()
+                .contains("free disk space")
+        );
+        assert!(
+            check_amounts(1, 1 << 60, 1)
+                .unwrap_err()
+                .contains("available memory")
+        );
+        assert!(
+            check_amounts(1, 1, 1 << 60)
+                .unwrap_err()
+                .contains("file descriptors")
+        );
+    }
 }

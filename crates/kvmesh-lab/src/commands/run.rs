@@ -85,11 +85,10 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
     let parent_directory = data_directory.as_ref().unwrap_or(&options.output_directory);
     create_directory(parent_directory)?;
     let node_count = workload.scenario.node_count as u64;
-    let (history_bytes, total_bytes) = estimate_state_bytes(&workload);
     check_resources(&Requirements {
         directory: parent_directory,
-        disk_bytes: total_bytes + OUTPUT_BYTES,
-        memory_bytes: history_bytes.max(node_count * PROCESS_MEMORY_BYTES),
+        disk_bytes: estimate_state_bytes(&workload, settings.node_policy.replicates) + OUTPUT_BYTES,
+        memory_bytes: node_count * PROCESS_MEMORY_BYTES,
         file_descriptor_count: 4 * node_count + 64,
     })?;
 
@@ -197,27 +196,26 @@ fn finish_run(options: &ReplayOptions, report: &Report, evidence: &Evidence) -> 
     }))
 }
 
-/// Estimates the state that all nodes have saved after the history and at the end: that of their own
-/// distinct system messages and turns, within the cache budget. Replication can add to it.
-fn estimate_state_bytes(workload: &Workload) -> (u64, u64) {
-    let budget_bytes = workload.scenario.get_cache_budget_bytes();
-    let sum_state_bytes = |event_count: usize| {
-        let mut seen_texts = BTreeSet::new();
-        let mut token_counts = vec![0; workload.scenario.node_count];
-        for event in &workload.events[..event_count] {
-            if let EventKind::Prompt(prompt) = &event.kind
-                && seen_texts.insert((prompt.node, &*prompt.system_text))
-            {
-                token_counts[prompt.node] += prompt.system_text.split_whitespace().count() as u64;
-            }
+/// Estimates the state that all nodes have saved at the end, within the cache budget: that of their
+/// own distinct system messages or, with replication, that of every node's.
+fn estimate_state_bytes(workload: &Workload, replicates: bool) -> u64 {
+    let mut texts_by_node = vec![BTreeSet::new(); workload.scenario.node_count];
+    for event in &workload.events {
+        if let EventKind::Prompt(prompt) = &event.kind {
+            texts_by_node[prompt.node].insert(&*prompt.system_text);
         }
-        token_counts
+    }
+    let compute_bytes = |texts: &BTreeSet<&str>| {
+        let token_count: usize = texts
             .iter()
-            .map(|count| budget_bytes.min(count * STATE_BYTES_PER_TOKEN))
-            .sum()
+            .map(|text| text.split_whitespace().count())
+            .sum();
+        (token_count as u64 * STATE_BYTES_PER_TOKEN).min(workload.scenario.get_cache_budget_bytes())
     };
-    (
-        sum_state_bytes(workload.split_history().0.len()),
-        sum_state_bytes(workload.events.len()),
-    )
+    if replicates {
+        compute_bytes(&texts_by_node.iter().flatten().copied().collect())
+            * texts_by_node.len() as u64
+    } else {
+        texts_by_node.iter().map(compute_bytes).sum()
+    }
 }

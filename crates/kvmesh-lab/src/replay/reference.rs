@@ -44,3 +44,62 @@ pub async fn compare_answers(prompts: &mut [PromptEvidence]) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::{ChatRequest, ModelVariant};
+
+    #[tokio::test(start_paused = true)]
+    async fn answer_is_identical_only_for_its_own_prompt_and_model() {
+        let create_request = |system_text: &str| ChatRequest {
+            system_text: system_text.into(),
+            shared_prefix_bytes: 0,
+            turns: vec!["hello".into()],
+            max_tokens: 4,
+        };
+        let mut model = load_model(StandInConfig::default());
+        let text = generate_uncached(&mut model, &create_request("be brief").to_prompt(), 4)
+            .await
+            .unwrap();
+        let cases = [
+            ("be brief", 0, 0),
+            ("be verbose", 0, 0),
+            ("be brief", 1, 0),
+            ("be brief", 0, 1),
+        ];
+        let mut prompts =
+            cases.map(
+                |(system_text, model_version, tokenizer_version)| PromptEvidence {
+                    line: 1,
+                    node: 0,
+                    tag: None,
+                    is_measured: true,
+                    at_s: 0.0,
+                    finished_s: 1.0,
+                    variant: ModelVariant {
+                        model_version,
+                        tokenizer_version,
+                    },
+                    request: create_request(system_text),
+                    outcome: PromptOutcome::Answered {
+                        text: text.clone(),
+                        ttft_s: 0.5,
+                        sources: Default::default(),
+                        is_identical: false,
+                    },
+                },
+            );
+        compare_answers(&mut prompts).await.unwrap();
+        let results = prompts.map(|prompt| {
+            matches!(
+                prompt.outcome,
+                PromptOutcome::Answered {
+                    is_identical: true,
+                    ..
+                }
+            )
+        });
+        assert_eq!(results, [true, false, false, false]);
+    }
+}
