@@ -76,6 +76,18 @@ impl Position {
         Some((DISTANCE_UNIT * u32::from(units)).max(MIN_DISTANCE))
     }
 
+    /// The goodput to the median landmark. Landmarks are random members, so it is typical.
+    pub fn estimate_typical_bytes_per_s(&self) -> Option<f64> {
+        let mut distances: Vec<_> = self
+            .iter_landmarks()
+            .map(|entry| entry.distance_units)
+            .collect();
+        distances.sort_unstable();
+        Some(compute_goodput(
+            DISTANCE_UNIT * u32::from(*distances.get(distances.len() / 2)?),
+        ))
+    }
+
     fn iter_landmarks(&self) -> impl Iterator<Item = &LandmarkDistance> {
         self.landmarks
             .iter()

@@ -1,24 +1,21 @@
 //! Predicts what a copy of a block saves this box and its neighbors. See journal/placement.md.
 
 /// Waits shorter than this are not in the tail, and cost little.
-const TOLERATED_WAIT_S: f64 = 3.0;
-/// A neighbor is on average further from a third box than this box is.
+const TOLERATED_WAIT_S: f64 = 6.0;
+/// Keeps short waits worth avoiding when flash is plentiful.
+const SHORT_WAIT_WEIGHT: f64 = 0.05;
+/// Small, because a percentile counts a long wait once. Larger weights spend the flash on a few
+/// long templates.
+const QUADRATIC_WEIGHT: f64 = 0.02;
+/// Transfers contend, and a neighbor is on average further from a third box than this box is.
 const NEIGHBOR_RATE_FACTOR: f64 = 0.85;
 /// Neighbors are modeled in groups of this many, by link rate.
 const GROUP_SIZE: usize = 8;
 
-pub fn tune(name: &'static str, default: f64) -> f64 {
-    thread_local! { static VALUES: std::cell::RefCell<std::collections::BTreeMap<&'static str, f64>> = const { std::cell::RefCell::new(std::collections::BTreeMap::new()) }; }
-    VALUES.with_borrow_mut(|values| {
-        *values
-            .entry(name)
-            .or_insert_with(|| std::env::var(name).map_or(default, |text| text.parse().unwrap()))
-    })
-}
-
 /// Convex, so that one long wait outweighs several short ones.
 pub fn compute_wait_cost(wait_s: f64) -> f64 {
-    wait_s + (wait_s - tune("T_WAIT", TOLERATED_WAIT_S)).max(0.0).powi(2)
+    let excess_s = (wait_s - TOLERATED_WAIT_S).max(0.0);
+    SHORT_WAIT_WEIGHT * wait_s + excess_s + QUADRATIC_WEIGHT * excess_s * excess_s
 }
 
 /// Where one block of a template is available.
@@ -37,11 +34,17 @@ pub struct Neighborhood {
     prefill_tokens_per_s: f64,
     /// The size and the mean fetch rate of each group of neighbors.
     groups: Vec<(f64, f64)>,
+    /// The fetch rate from a typical member, which a rendezvous box can name.
+    distant_tokens_per_s: f64,
 }
 
 impl Neighborhood {
     /// `link_tokens_per_s` has the fetch rate of each neighbor, fastest first.
-    pub fn new(prefill_tokens_per_s: f64, link_tokens_per_s: &[f64]) -> Self {
+    pub fn new(
+        prefill_tokens_per_s: f64,
+        link_tokens_per_s: &[f64],
+        distant_tokens_per_s: f64,
+    ) -> Self {
         let groups = (link_tokens_per_s.chunks(GROUP_SIZE))
             .map(|rates| {
                 (
@@ -53,14 +56,16 @@ impl Neighborhood {
         Self {
             prefill_tokens_per_s,
             groups,
+            distant_tokens_per_s,
         }
     }
 
     /// The summed cost if this box and each neighbor use the template once.
     pub fn estimate_cost(&self, blocks: &[BlockSupply]) -> f64 {
-        let estimate_cost_at = |local_tokens_per_s: f64, rate_factor: f64| {
+        let estimate_cost_at = |local_tokens_per_s: f64| {
             let get_rate = |block: &BlockSupply| {
-                let rate = block.neighbor_tokens_per_s * rate_factor;
+                let rate = (block.neighbor_tokens_per_s * NEIGHBOR_RATE_FACTOR)
+                    .max(self.distant_tokens_per_s);
                 if block.is_local {
                     rate.max(local_tokens_per_s)
                 } else {
@@ -69,10 +74,11 @@ impl Neighborhood {
             };
             compute_wait_cost(self.estimate_wait_s(blocks, get_rate))
         };
-        let neighbor_costs = self.groups.iter().map(|(size, rate)| {
-            size * estimate_cost_at(*rate, tune("T_FACTOR", NEIGHBOR_RATE_FACTOR))
-        });
-        estimate_cost_at(f64::INFINITY, 1.0) + neighbor_costs.sum::<f64>()
+        let neighbor_costs = self
+            .groups
+            .iter()
+            .map(|(size, rate)| size * estimate_cost_at(*rate));
+        estimate_cost_at(f64::INFINITY) + neighbor_costs.sum::<f64>()
     }
 
     /// The time until computing from the front meets fetching from the back, plus the time for the
@@ -130,7 +136,7 @@ mod tests {
             (&[f64::INFINITY, 0.0, f64::INFINITY], 4.0),
         ];
         for (rates, expected_s) in cases {
-            let actual_s = Neighborhood::new(50.0, &[])
+            let actual_s = Neighborhood::new(50.0, &[], 0.0)
                 .estimate_wait_s(&create_blocks(rates), |block| block.neighbor_tokens_per_s);
             assert!(
                 (actual_s - expected_s).abs() < 1e-9,
@@ -141,13 +147,13 @@ mod tests {
 
     #[test]
     fn first_copy_in_a_neighborhood_saves_more_than_the_second() {
-        let neighborhood = Neighborhood::new(43.0, &[150.0; 24]);
+        let neighborhood = Neighborhood::new(43.0, &[150.0; 24], 0.0);
         let estimate_saving = |rate: f64| {
             let mut blocks = create_blocks(&[rate; 5]);
             let cost = neighborhood.estimate_cost(&blocks);
             blocks.iter_mut().for_each(|block| block.is_local = true);
             cost - neighborhood.estimate_cost(&blocks)
         };
-        assert!(estimate_saving(0.0) > 20.0 * estimate_saving(150.0));
+        assert!(estimate_saving(0.0) > 10.0 * estimate_saving(150.0));
     }
 }

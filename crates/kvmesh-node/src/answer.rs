@@ -153,7 +153,7 @@ async fn generate_answer(
         interrupt: cancellation,
         sources: TokenSources::default(),
     };
-    let fetched_headers = prefill
+    let mut fetched_headers = prefill
         .run_with_fetch(Fetch {
             shared,
             layout,
@@ -162,6 +162,10 @@ async fn generate_answer(
         })
         .await?;
     let sources = prefill.sources;
+    // This box signs what it audits, because a requester trusts only a holder's own signature.
+    fetched_headers.retain(|header| {
+        !shared.policy.audits || header.id.token_range().end <= layout.boundaries().published
+    });
     shared.cache.history.lock().usage.start_prompt();
     if cancellation.is_cancelled() {
         // A client that timed out and retries continues from here.

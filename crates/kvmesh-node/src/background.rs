@@ -23,7 +23,7 @@ const COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 1800.0,
     refill_per_s: 0.07,
 };
-/// Copies stop earlier, so that audits and urgent templates always find some budget left.
+/// Work that other members can trigger stops earlier, so that it cannot starve the audits.
 const REPLICA_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 1200.0,
     ..COMPUTE_LIMIT
@@ -110,6 +110,7 @@ pub async fn run_background_job(
         Purpose::Replica(template_id) => {
             shared.has_replica_budget() && shared.is_replica_wanted(template_id)
         }
+        Purpose::Trending => shared.has_replica_budget(),
         _ => !shared
             .cache
             .history

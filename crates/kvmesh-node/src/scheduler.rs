@@ -49,9 +49,9 @@ impl WorkQueue {
         self.state.lock().prompts.len()
     }
 
-    pub fn count_background_jobs(&self) -> usize {
+    pub fn has_background_job(&self) -> bool {
         let state = self.state.lock();
-        state.background_jobs.len() + usize::from(state.running_job.is_some())
+        !state.background_jobs.is_empty() || state.running_job.is_some()
     }
 
     pub fn push_prompt(&self, job: PromptJob) -> Result<(), SubmitError> {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash};
-use kvmesh_core::placement::tune;
 use kvmesh_core::template::Advertisement;
 use kvmesh_store::StoredBlock;
 
@@ -14,10 +13,14 @@ use crate::shared::Shared;
 
 /// A new block must be this much more valuable than the one that it replaces. Every replacement
 /// costs flash writes and a delta to each neighbor.
-const REPLACEMENT_FACTOR: f64 = 2.0;
+const REPLACEMENT_FACTOR: f64 = 2.5;
 /// The value per token that a copy of an advertised template needs when the flash is nearly full.
 /// It falls to 0 with the occupancy, so that the first templates do not take all of the flash.
-const RESERVE_PRICE: f64 = 2e-4;
+const RESERVE_PRICE: f64 = 2e-5;
+/// The budget at which [`RESERVE_PRICE`] was chosen: 48 MB of stand-in state.
+const REFERENCE_BUDGET_TOKENS: f64 = 11_700.0;
+/// A copy costs a delta to each neighbor whatever its size, so a box makes few and large ones.
+const MIN_COPY_TOKENS: usize = 500;
 /// How long an eviction price serves to screen templates.
 const PRICE_LIFETIME_S: f64 = 600.0;
 
@@ -124,7 +127,12 @@ impl<'a> Ranking<'a> {
             .list_with_blocks(&held_blocks);
         let advertised_blocks = held_templates
             .iter()
-            .flat_map(|template| template.key_hashes.iter().copied())
+            .flat_map(|template| {
+                template
+                    .key_hashes
+                    .iter()
+                    .map(|key_hash| (*key_hash, template.use_count))
+            })
             .collect();
         let values = valuation.evaluate_own_use(&ids, &advertised_blocks);
         let templates = held_templates
@@ -175,7 +183,7 @@ impl<'a> Ranking<'a> {
                 .get(&block.id.key.to_key_hash())
                 .map_or(0.0, |value| value.max(0.0));
             if self.offered_keys.contains(&block.id.key) {
-                value / tune("T_REPLACE", REPLACEMENT_FACTOR)
+                value / REPLACEMENT_FACTOR
             } else {
                 value
             }
@@ -233,11 +241,10 @@ impl Shared {
         // A value is per prompt of one box, so it falls with the number of templates that fit.
         let scale =
             REFERENCE_BUDGET_TOKENS / self.convert_to_tokens(self.cache.budget_bytes.max(1) as f64);
-        (tune("T_PRICE", RESERVE_PRICE) * scale * scale * occupancy.powf(tune("T_POWER", 1.0)))
-            .max(f64::MIN_POSITIVE)
+        (RESERVE_PRICE * scale * scale * occupancy.sqrt()).max(f64::MIN_POSITIVE)
     }
 
-    /// Predicts whether [`plan_admission`] would save at least half a block of `template`.
+    /// Predicts whether [`plan_admission`] would save enough of `template` to be worth a job.
     pub fn is_worth_computing(
         &self,
         valuation: &Valuation,
@@ -249,9 +256,8 @@ impl Shared {
             .map(|(key_hash, token_count, _)| (key_hash, token_count))
             .collect();
         let mut held_blocks: BTreeSet<_> = template.key_hashes.iter().copied().collect();
-        let minimum_tokens = (BLOCK_TOKENS / 2).min(new_blocks.values().sum()).max(1);
-        let price = tune("T_REPLACE", REPLACEMENT_FACTOR)
-            * self.get_reserve_price().max(self.get_eviction_price());
+        let minimum_tokens = MIN_COPY_TOKENS.min(new_blocks.values().sum()).max(1);
+        let price = REPLACEMENT_FACTOR * self.get_reserve_price().max(self.get_eviction_price());
         while new_blocks.values().sum::<usize>() >= minimum_tokens {
             let values = valuation
                 .evaluate_template(template, &held_blocks)
@@ -298,6 +304,3 @@ impl Shared {
         price
     }
 }
-
-/// The budget at which [`RESERVE_PRICE`] was chosen: 48 MB of stand-in state.
-const REFERENCE_BUDGET_TOKENS: f64 = 11_700.0;

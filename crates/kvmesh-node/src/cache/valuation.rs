@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, KeyHash};
-use kvmesh_core::placement::{BlockSupply, Neighborhood, compute_wait_cost, tune};
+use kvmesh_core::placement::{BlockSupply, Neighborhood, compute_wait_cost};
 use kvmesh_core::template::Advertisement;
 
 use super::usage::BlockRole;
@@ -20,8 +20,15 @@ const PROBATION_BUDGET_SHARE: f64 = 0.4;
 const ADVERTISED_PROMPT_SHARE: f64 = 0.4;
 /// The probability that the latest conversation continues, relative to a repeat of its preamble.
 const FOLLOW_UP_FACTOR: f64 = 0.2;
-/// Advertised demand already includes this box's uses, so its own count adds only its preference.
-const OWN_PREFERENCE_FACTOR: f64 = 0.02;
+/// Added to the total demand, so that values rise as demand accumulates. Otherwise the first
+/// templates look popular, fill every box, and are replaced later at the cost of many deltas.
+const PRIOR_USES_PER_MEMBER: f64 = 2.0;
+/// A distant holder may be gone or busy, and a long path takes airtime from many boxes.
+const DISTANT_RATE_FACTOR: f64 = 0.6;
+/// A user's copy of a rare template is what rendezvous boxes name to the whole mesh.
+const SOLE_COPY_FACTOR: f64 = 4.0;
+/// No other box can supply a private preamble.
+const PREAMBLE_FACTOR: f64 = 4.0;
 
 /// A snapshot of what the value of a marked template's block depends on.
 pub struct Valuation<'a> {
@@ -39,12 +46,25 @@ impl<'a> Valuation<'a> {
         } else {
             Vec::new()
         };
+        let peers = shared.peers.as_ref();
+        let distant_bytes_per_s = peers.filter(|_| is_fetching).and_then(|peers| {
+            peers
+                .neighbors
+                .get_position()
+                .estimate_typical_bytes_per_s()
+        });
+        let prior_use_count =
+            PRIOR_USES_PER_MEMBER * peers.map_or(1, |peers| peers.mesh.get_members().len()) as f64;
         let rates: Vec<f64> = neighbor_rates.iter().map(|(_, rate)| *rate).collect();
         Self {
             shared,
-            neighborhood: Neighborhood::new(shared.get_prefill_tokens_per_s(), &rates),
+            neighborhood: Neighborhood::new(
+                shared.get_prefill_tokens_per_s(),
+                &rates,
+                DISTANT_RATE_FACTOR * shared.convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)),
+            ),
             neighbor_rates: neighbor_rates.into_iter().collect(),
-            total_use_count: shared.demand.advertisements.lock().total_use_count,
+            total_use_count: shared.demand.advertisements.lock().total_use_count + prior_use_count,
         }
     }
 
@@ -66,8 +86,7 @@ impl<'a> Valuation<'a> {
             }
         };
         let mut supply: Vec<_> = template.iter_blocks().map(create_supply).collect();
-        let share = ADVERTISED_PROMPT_SHARE * f64::from(template.use_count)
-            / (self.total_use_count + tune("T_PRIOR", 100.0));
+        let share = ADVERTISED_PROMPT_SHARE * f64::from(template.use_count) / self.total_use_count;
         let cost = self.neighborhood.estimate_cost(&supply);
         let mut values = Vec::new();
         for (index, (key_hash, _, stored_token_count)) in template.iter_blocks().enumerate() {
@@ -87,7 +106,7 @@ impl<'a> Valuation<'a> {
     pub fn evaluate_own_use(
         &self,
         blocks: &[BlockId],
-        advertised_blocks: &BTreeSet<KeyHash>,
+        advertised_use_counts: &BTreeMap<KeyHash, f32>,
     ) -> BTreeMap<KeyHash, f64> {
         let shared = self.shared;
         let prefill_tokens_per_s = shared.get_prefill_tokens_per_s();
@@ -109,21 +128,22 @@ impl<'a> Valuation<'a> {
         for (id, usage) in used_blocks {
             let key_hash = id.key.to_key_hash();
             let age_prompts = history.usage.get_prompt_count() - usage.last_prompt_number;
-            let is_advertised = advertised_blocks.contains(&key_hash);
+            let mesh_use_count = advertised_use_counts
+                .get(&key_hash)
+                .map(|count| f64::from(*count));
             let factor = match usage.role {
-                _ if is_advertised => {
-                    if usage.is_reused {
-                        tune("T_OWN", OWN_PREFERENCE_FACTOR)
-                    } else {
-                        0.0
-                    }
+                // The more boxes have used a template, the less the mesh depends on this copy.
+                BlockRole::Template => {
+                    SOLE_COPY_FACTOR
+                        * mesh_use_count.map_or(1.0, |count| (2.0 / count.max(2.0)).powi(2))
                 }
+                BlockRole::Preamble => PREAMBLE_FACTOR,
                 BlockRole::Conversation => {
                     FOLLOW_UP_FACTOR * 0.1f64.powi(age_prompts.min(9) as i32)
                 }
-                BlockRole::Template | BlockRole::Preamble => 1.0,
             };
-            if !usage.is_reused && !is_advertised && usage.role != BlockRole::Conversation {
+            if !usage.is_reused && mesh_use_count.is_none() && usage.role != BlockRole::Conversation
+            {
                 probation_tokens -= f64::from(id.token_count);
                 if probation_tokens < 0.0 {
                     continue;

@@ -12,6 +12,7 @@ use kvmesh_core::template::{Advertisement, TemplateId, TemplateText, compute_ran
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_net::mesh::{MemberTopic, Urgency};
 use kvmesh_net::transport::{Datagram, Service};
+use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -162,6 +163,13 @@ impl Shared {
         table.record_use(template_id, requester, lookup_id, now_s);
         let (hints, is_backup) = match kind {
             RequestKind::Lookup { keys } => {
+                let mut hints = table.take_hints(&template_id, requester, &position, now_s);
+                if hints.is_empty() {
+                    hints.extend(
+                        keys.first()
+                            .and_then(|key| self.find_nearby_hint(key, &position)),
+                    );
+                }
                 if requester != self.local_id() {
                     self.record_event(Event::LookupReceived {
                         requester,
@@ -169,10 +177,7 @@ impl Shared {
                         keys,
                     });
                 }
-                (
-                    table.take_hints(&template_id, requester, &position, now_s),
-                    false,
-                )
+                (hints, false)
             }
             RequestKind::Report {
                 is_holder,
@@ -202,6 +207,23 @@ impl Shared {
             });
         }
         hints
+    }
+
+    /// Copies that were computed while idle are not reported, but those near this box are known.
+    fn find_nearby_hint(&self, key: &BlockKey, requester_position: &Position) -> Option<Hint> {
+        let holder = *self
+            .find_holders(key.to_key_hash())
+            .choose(&mut *self.rng.lock())?;
+        let predicted_bytes_per_s = self
+            .peers
+            .as_ref()?
+            .neighbors
+            .get_position()
+            .predict_bytes_per_s(requester_position);
+        Some(Hint {
+            holder,
+            predicted_bytes_per_s: predicted_bytes_per_s.map(|rate| rate as f32),
+        })
     }
 
     fn advertise_template(

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use kvmesh_core::budget::{Budget, BudgetLimit};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::Position;
-use kvmesh_core::placement::tune;
 use kvmesh_core::template::{TemplateId, TemplateText};
 use kvmesh_core::trace::LookupId;
 use kvmesh_net::mesh::Urgency;
@@ -16,12 +16,17 @@ const MAX_UNCONFIRMED_PER_MEMBER: usize = 64;
 /// The slots of `MemberTopic::TemplateAdvertisement`.
 const SLOT_COUNT: u16 = 32;
 const MAX_HOLDER_COUNT: usize = 32;
-/// With the rendezvous box itself, these use up a block's three contacts.
-const HINT_COUNT: usize = 2;
-/// A holder is named first at most once in this time, so that a stampede does not reach it.
-const HINT_INTERVAL_S: f64 = 3.0;
+/// The requester contacts two at most, but may have measured paths to some of the others.
+const HINT_COUNT: usize = 8;
+/// How often a holder is named, so that a stampede does not reach it.
+const HINT_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 3.0,
+    refill_per_s: 0.3,
+};
 const RECENT_USE_COUNT: usize = 16;
 const DEMAND_HALF_LIFE_S: f64 = 3.0 * 86_400.0;
+/// A new count is advertised once it has grown this much. Each update reaches every box.
+const UPDATE_FACTOR: f64 = 2.4;
 /// A template expires below this count: after six days if it had two uses.
 const MIN_USE_COUNT: f64 = 0.5;
 /// A template is trending if this many boxes use it within the window, and they make up at least
@@ -39,7 +44,7 @@ pub struct Hint {
 struct Holder {
     id: NodeId,
     position: Position,
-    hinted_at_s: f64,
+    hint_budget: Budget,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -72,8 +77,7 @@ impl Entry {
             .collect();
         users.sort();
         users.dedup();
-        users.len() as f64 >= tune("T_TREND", TRENDING_BOX_COUNT as f64)
-            && 2.0 * users.len() as f64 >= self.use_count
+        users.len() >= TRENDING_BOX_COUNT && 2.0 * users.len() as f64 >= self.use_count
     }
 }
 
@@ -145,7 +149,7 @@ impl RendezvousTable {
         entry.holders.extend(position.map(|position| Holder {
             id,
             position,
-            hinted_at_s: f64::MIN,
+            hint_budget: Budget::default(),
         }));
         if entry.holders.len() > MAX_HOLDER_COUNT {
             entry.holders.pop_front();
@@ -167,13 +171,13 @@ impl RendezvousTable {
             .flat_map(|entry| entry.holders.iter_mut().rev());
         let mut candidates: Vec<_> = holders
             .filter(|holder| {
-                holder.id != requester && now_s - holder.hinted_at_s >= HINT_INTERVAL_S
+                holder.id != requester && !holder.hint_budget.is_exhausted(HINT_LIMIT, now_s)
             })
             .map(|holder| (position.predict_bytes_per_s(&holder.position), holder))
             .collect();
         candidates.sort_by(|left, right| right.0.unwrap_or(0.0).total_cmp(&left.0.unwrap_or(0.0)));
         if let Some((_, holder)) = candidates.first_mut() {
-            holder.hinted_at_s = now_s;
+            holder.hint_budget.spend(HINT_LIMIT, 1.0, now_s);
         }
         let create_hint = |(rate, holder): &(Option<f64>, &mut Holder)| Hint {
             holder: holder.id,
@@ -197,7 +201,7 @@ impl RendezvousTable {
             Urgency::Immediate
         } else if entry.advertised_count == 0.0 {
             Urgency::Normal
-        } else if entry.use_count >= 1.9 * entry.advertised_count
+        } else if entry.use_count >= UPDATE_FACTOR * entry.advertised_count
             && !entry.is_trending(now_s)
             && (!entry.has_trended || entry.use_count > RECENT_USE_COUNT as f64)
         {
@@ -264,5 +268,74 @@ impl RendezvousTable {
             .extract_if(.., |_, entry| entry.get_use_count(now_s) < MIN_USE_COUNT)
             .filter_map(|(_, entry)| entry.slot)
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvmesh_core::digest::Digest;
+    use kvmesh_core::identity::PublicKey;
+
+    use super::*;
+
+    const TEMPLATE_ID: TemplateId = Digest([1; 32]);
+
+    fn record_use(
+        table: &mut RendezvousTable,
+        user: u8,
+        lookup_id: LookupId,
+        now_s: f64,
+    ) -> Option<Urgency> {
+        table.record_use(TEMPLATE_ID, PublicKey([user; 32]), lookup_id, now_s);
+        table.claim_advertisement(&TEMPLATE_ID, now_s)
+    }
+
+    #[test]
+    fn template_is_advertised_after_a_second_box_and_expires_unused() {
+        let mut table = RendezvousTable::default();
+        assert_eq!(record_use(&mut table, 1, 1, 0.0), None);
+        assert_eq!(record_use(&mut table, 1, 2, 100.0), None);
+        assert_eq!(record_use(&mut table, 2, 3, 200.0), Some(Urgency::Normal));
+        let text = TemplateText {
+            base_name: None,
+            suffix: "text".to_owned(),
+        };
+        let (slot, _) = table.assign_slot(&TEMPLATE_ID, text, 200.0).unwrap();
+        assert_eq!(table.remove_expired(2.0 * DEMAND_HALF_LIFE_S), []);
+        assert_eq!(table.remove_expired(3.0 * DEMAND_HALF_LIFE_S), [slot]);
+    }
+
+    #[test]
+    fn flood_of_one_offs_displaces_only_its_sender() {
+        let mut table = RendezvousTable::default();
+        record_use(&mut table, 1, 1, 0.0);
+        for index in 0..5000u64 {
+            table.record_use(
+                Digest::compute(&index.to_le_bytes()),
+                PublicKey([9; 32]),
+                index,
+                1.0,
+            );
+        }
+        assert_eq!(table.0.len(), MAX_UNCONFIRMED_PER_MEMBER + 1);
+        assert_eq!(record_use(&mut table, 2, 2, 100.0), Some(Urgency::Normal));
+    }
+
+    #[test]
+    fn stampede_is_sent_to_a_holder_only_a_few_times() {
+        let mut table = RendezvousTable::default();
+        record_use(&mut table, 0, 0, 0.0);
+        table.set_holder(&TEMPLATE_ID, PublicKey([0; 32]), Some(Position::default()));
+        let count_hints = |user| {
+            table
+                .take_hints(
+                    &TEMPLATE_ID,
+                    PublicKey([user; 32]),
+                    &Position::default(),
+                    1.0,
+                )
+                .len()
+        };
+        assert_eq!((1..=200).map(count_hints).sum::<usize>(), 3);
     }
 }

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::budget::{Budget, BudgetLimit};
 use kvmesh_core::key::KeyHash;
-use kvmesh_core::placement::tune;
 use kvmesh_core::template::{Advertisement, TemplateId, TemplateText, compute_rank};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -19,17 +19,24 @@ use crate::cache::valuation::Valuation;
 use crate::shared::Shared;
 
 /// With each advertisement, this many other templates are reviewed, because the copies nearby change.
-const EXTRA_REVIEW_COUNT: usize = 4;
+const EXTRA_REVIEW_COUNT: usize = 2;
 /// The time for a saved copy to appear in its neighbors' summaries.
 const SUMMARY_DELAY_S: f64 = 5.0;
-/// Queued jobs beyond which further reviews wait, so that each decides on current summaries.
-const MAX_QUEUED_JOB_COUNT: usize = 2;
+/// A review waits for the running job, so that it decides on current summaries.
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Each copy costs a delta to every neighbor. After an edit of a base all boxes want many copies
+/// at once, and without this limit their deltas and text pulls congest the mesh.
+const JOB_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 3.0,
+    refill_per_s: 0.01,
+};
 
 #[derive(Default)]
 pub struct ReviewSchedule {
     due_at: Mutex<BTreeMap<TemplateId, Instant>>,
     changed: Notify,
+    job_budget: Mutex<Budget>,
 }
 
 impl Shared {
@@ -49,11 +56,11 @@ impl Shared {
                 purpose: Purpose::Trending,
             });
         }
-        let mut template_ids =
-            self.demand
-                .advertisements
-                .lock()
-                .take_next_for_review(tune("T_EXTRA", EXTRA_REVIEW_COUNT as f64) as usize);
+        let mut template_ids = self
+            .demand
+            .advertisements
+            .lock()
+            .take_next_for_review(EXTRA_REVIEW_COUNT);
         template_ids.push(template_id);
         for template in self.select_wanted_templates(&template_ids) {
             let due_at = Instant::now() + self.compute_review_delay(&template);
@@ -98,14 +105,37 @@ impl Shared {
             .count();
         let token_count = template.token_count - template.published_token_count;
         let stage_s = f64::from(token_count) / self.get_prefill_tokens_per_s() + SUMMARY_DELAY_S;
-        let stage = ((earlier_count + 1) as f64).log2() * tune("T_STAGE", 1.0);
+        let stage = ((earlier_count + 1) as f64).log2();
         Duration::from_secs_f64(stage * stage_s + self.rng.lock().random_range(0.0..1.0))
     }
 
     async fn queue_replica(&self, template_id: TemplateId) -> Option<()> {
         let (source, template) = self.demand.advertisements.lock().get(&template_id)?;
         (self.has_replica_budget() && self.is_replica_wanted(&template_id)).then_some(())?;
-        let text = self.obtain_text(source, template_id).await?;
+        self.demand
+            .reviews
+            .job_budget
+            .lock()
+            .spend(JOB_LIMIT, 1.0, self.get_uptime_s());
+        // A neighbor with a copy probably has the text, and is several hops nearer than its advertiser.
+        let holders: Vec<_> = template
+            .key_hashes
+            .iter()
+            .flat_map(|key_hash| self.find_holders(*key_hash))
+            .collect();
+        let neighbor = self
+            .list_neighbor_rates()
+            .into_iter()
+            .map(|(id, _)| id)
+            .find(|id| holders.contains(id));
+        let text = match self
+            .obtain_text(neighbor.unwrap_or(source), template_id)
+            .await
+        {
+            None if neighbor.is_some() => self.obtain_text(source, template_id).await?,
+            text => text?,
+        };
+        self.remember_text(text.clone());
         let layout = self.resolve_marked_text(&text)?;
         // The keys differ while an edit of the base has reached only one of the two boxes.
         layout
@@ -135,7 +165,12 @@ pub async fn run_replication(shared: Arc<Shared>) {
         {
             continue;
         }
-        if shared.work.count_background_jobs() >= MAX_QUEUED_JOB_COUNT {
+        if shared.work.has_background_job()
+            || reviews
+                .job_budget
+                .lock()
+                .is_exhausted(JOB_LIMIT, shared.get_uptime_s())
+        {
             tokio::time::sleep(BUSY_RETRY_INTERVAL).await;
             continue;
         }

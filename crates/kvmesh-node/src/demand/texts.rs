@@ -14,9 +14,9 @@ use tokio::sync::mpsc;
 
 use crate::shared::Shared;
 
-const RECENT_TEXT_COUNT: usize = 16;
-const CHUNK_ATTEMPT_COUNT: u32 = 5;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
+const RECENT_TEXT_COUNT: usize = 48;
+const CHUNK_ATTEMPT_COUNT: u32 = 4;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The response is that chunk of the encoded text. The last chunk is short; an unknown text is empty.
 #[derive(Serialize, Deserialize)]

@@ -5,14 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::block::{count_slices, get_slice_range};
+use kvmesh_core::block::{SLICE_TOKENS, count_slices, get_slice_range};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::Layout;
-use kvmesh_core::placement::tune;
 use kvmesh_core::template::TemplateId;
 use kvmesh_core::trace::{Event, LookupId};
-use kvmesh_net::transport::TransportError;
+
 use tokio::time::Instant;
 
 use super::Inbox;
@@ -31,7 +30,21 @@ const MIN_RATE_FACTOR: f64 = 0.1;
 /// A fetch must be expected to save at least this much, to pay for its handshake.
 const MIN_SAVING_S: f64 = 0.1;
 /// A transfer's goodput is judged after this long.
-const RATE_MEASUREMENT_TIME: Duration = Duration::from_secs(2);
+const RATE_MEASUREMENT_TIME: Duration = Duration::from_millis(1500);
+/// A transfer below this share of another holder's expected rate moves to that holder.
+const SWITCH_RATE_FACTOR: f64 = 0.6;
+
+/// While the engine computes blocks that no holder supplies, the lookup is repeated this often.
+const RETRY_INTERVAL: Duration = Duration::from_secs(4);
+/// A holder is given up after this many transfers in a row without a slice.
+const MAX_FAILURE_COUNT: u32 = 3;
+/// A path slower than the engine has several hops, and is used only to shorten a longer wait.
+const MIN_WAIT_FOR_SLOW_PATH_S: f64 = 5.0;
+
+/// A transfer below this share of its expected rate is contending with others.
+const CONTENDED_RATE_FACTOR: f64 = 0.65;
+/// Such a transfer ends if the engine alone keeps the wait below this.
+const MAX_YIELDING_WAIT_S: f64 = 11.0;
 
 pub struct Fetch<'a> {
     pub shared: &'a Arc<Shared>,
@@ -77,6 +90,12 @@ struct Transfer {
     has_alternative: bool,
 }
 
+struct Progress {
+    current_id: BlockId,
+    /// Known after [`RATE_MEASUREMENT_TIME`].
+    tokens_per_s: Option<f64>,
+}
+
 struct Session<'a> {
     fetch: &'a Fetch<'a>,
     peers: &'a Peers,
@@ -86,7 +105,9 @@ struct Session<'a> {
     /// The expected tokens per second of each holder that is still worth asking.
     rates: BTreeMap<NodeId, f64>,
     busy_holders: Vec<NodeId>,
+    failure_counts: BTreeMap<NodeId, u32>,
     is_overlapped: bool,
+    started_at: Instant,
 }
 
 impl Fetch<'_> {
@@ -102,6 +123,8 @@ impl Fetch<'_> {
             blocks: self.list_missing_blocks(inbox),
             rates: shared.list_neighbor_rates().into_iter().collect(),
             busy_holders: Vec::new(),
+            failure_counts: BTreeMap::new(),
+            started_at: Instant::now(),
             is_overlapped,
         };
         if is_overlapped {
@@ -109,8 +132,17 @@ impl Fetch<'_> {
         }
         session.apply_locator().await;
         session.run_transfers().await;
-        if let Some(template_id) = self.template_id {
-            session.ask_rendezvous(template_id).await;
+        // Another box may be computing the same blocks, and a holder that was slow or busy may recover.
+        while is_overlapped && session.count_remaining_s() >= MIN_SAVING_S {
+            if let Some(template_id) = self.template_id {
+                session.ask_rendezvous(template_id).await;
+                session.run_transfers().await;
+            }
+            if session.count_remaining_s() < 2.0 * RETRY_INTERVAL.as_secs_f64() {
+                return;
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            session.refresh_holders();
             session.run_transfers().await;
         }
     }
@@ -140,6 +172,25 @@ impl Fetch<'_> {
 }
 
 impl Session<'_> {
+    /// The time that the engine alone would need for the missing blocks.
+    fn count_remaining_s(&self) -> f64 {
+        let slice_count: usize = self
+            .blocks
+            .iter()
+            .filter_map(|block| block.find_needed_slices(self.inbox))
+            .map(|slices| slices.len())
+            .sum();
+        (slice_count * SLICE_TOKENS) as f64 / self.fetch.shared.get_prefill_tokens_per_s()
+    }
+
+    fn refresh_holders(&mut self) {
+        let shared = self.fetch.shared;
+        for block in &mut self.blocks {
+            block.holders = shared.find_holders(block.id.key.to_key_hash());
+        }
+        self.rates = shared.list_neighbor_rates().into_iter().collect();
+    }
+
     async fn apply_locator(&mut self) {
         let shared = self.fetch.shared;
         let Some(locator) = shared.locator.as_ref().filter(|_| !self.blocks.is_empty()) else {
@@ -180,7 +231,7 @@ impl Session<'_> {
     fn get_min_rate(&self) -> f64 {
         self.fetch.shared.get_prefill_tokens_per_s()
             * if self.is_overlapped {
-                tune("T_MINRATE", MIN_RATE_FACTOR)
+                MIN_RATE_FACTOR
             } else {
                 1.0
             }
@@ -198,7 +249,8 @@ impl Session<'_> {
             let mut blocks: Vec<_> = (self.blocks.iter_mut())
                 .filter(|block| block.id.token_range().end > layout.boundaries().published)
                 .filter(|block| {
-                    block.contacts.len() + 2 <= MAX_CONTACTS_PER_BLOCK
+                    (block.contacts.contains(&rendezvous)
+                        || block.contacts.len() + 2 <= MAX_CONTACTS_PER_BLOCK)
                         && block.find_needed_slices(self.inbox).is_some()
                 })
                 .collect();
@@ -241,26 +293,36 @@ impl Session<'_> {
             {
                 block.add_contact(holder);
             }
-            let mut current_id = transfer.blocks[0].0;
-            let Err(error) = self.run_transfer(&transfer, &mut current_id).await else {
-                continue;
+            let mut progress = Progress {
+                current_id: transfer.blocks[0].0,
+                tokens_per_s: None,
             };
+            let result = self.run_transfer(&transfer, &mut progress).await;
+            if let Some(tokens_per_s) = progress.tokens_per_s {
+                self.rates.insert(holder, tokens_per_s);
+                self.failure_counts.remove(&holder);
+            }
+            let Err(error) = result else { continue };
             tracing::debug!("fetch from {holder:?} failed: {error}");
             match error {
                 DownloadError::Missing => {
                     self.blocks
                         .iter_mut()
-                        .filter(|block| block.id == current_id)
+                        .filter(|block| block.id == progress.current_id)
                         .for_each(|block| block.holders.retain(|other| *other != holder));
+                }
+                DownloadError::TooSlow { .. } if self.is_overlapped => {
+                    self.rates.clear();
+                    return;
                 }
                 DownloadError::Busy { other_holder } => {
                     self.handle_refusal(&transfer, other_holder)
                 }
                 error => {
-                    if matches!(
-                        error,
-                        DownloadError::Transport(TransportError::Timeout { .. })
-                    ) {
+                    let is_transient = matches!(error, DownloadError::Transport(_));
+                    let failure_count = self.failure_counts.entry(holder).or_default();
+                    *failure_count += if is_transient { 1 } else { MAX_FAILURE_COUNT };
+                    if is_transient && (*failure_count > 1 || !self.is_overlapped) {
                         self.peers.neighbors.report_timeout(&holder);
                     }
                     shared.status.lock().failed_fetch_count += 1;
@@ -269,7 +331,7 @@ impl Session<'_> {
                         holder,
                     });
                     self.inbox.set_abandoned_flag();
-                    self.rates.remove(&holder);
+                    self.rates.entry(holder).and_modify(|rate| *rate *= 0.6);
                     // The engine is waiting, and must start within 2 s (promise 2).
                     if !self.is_overlapped {
                         return;
@@ -307,6 +369,11 @@ impl Session<'_> {
         let mut holders: Vec<_> = (block.holders.iter())
             .filter(|holder| {
                 block.may_contact(holder) && !self.fetch.shared.trust.lock().is_blocked(holder)
+            })
+            .filter(|holder| {
+                self.failure_counts
+                    .get(holder)
+                    .is_none_or(|count| *count < MAX_FAILURE_COUNT)
             })
             .filter_map(|holder| {
                 Some((
@@ -360,28 +427,46 @@ impl Session<'_> {
             .map(|(block, slices, _)| (block.id, slices.clone()))
             .collect();
         let prefill_rate = shared.get_prefill_tokens_per_s();
-        let token_count = options
-            .iter()
-            .map(|(_, slices, _)| slices.len() * kvmesh_core::block::SLICE_TOKENS)
-            .sum::<usize>() as f64;
+        let remaining_s = self.count_remaining_s();
+        let is_worth_airtime = remaining_s * rate / (prefill_rate + rate) >= MIN_SAVING_S
+            && (rate >= prefill_rate || remaining_s >= MIN_WAIT_FOR_SLOW_PATH_S);
         let has_alternative = !self.busy_holders.contains(&holder)
             && first_block.contacts.len() + 2 <= MAX_CONTACTS_PER_BLOCK
             && first_holders
                 .get(1)
                 .is_some_and(|(_, other_rate)| *other_rate >= SIMILAR_RATE_FACTOR * rate);
-        (token_count / prefill_rate - token_count / (prefill_rate + rate) >= MIN_SAVING_S)
-            .then_some(Transfer {
-                holder,
-                blocks,
-                has_alternative,
-            })
+        is_worth_airtime.then_some(Transfer {
+            holder,
+            blocks,
+            has_alternative,
+        })
     }
 
-    /// Keeps `current_id` at the block that is being received.
+    /// A transfer far below its expected rate is contending with others. It leaves them the airtime
+    /// if the engine alone would finish soon enough.
+    fn should_yield(&self, holder: NodeId, tokens_per_s: f64) -> bool {
+        let wait_s = self.started_at.elapsed().as_secs_f64() + self.count_remaining_s();
+        let is_contended = self
+            .rates
+            .get(&holder)
+            .is_some_and(|rate| tokens_per_s < CONTENDED_RATE_FACTOR * rate);
+        self.is_overlapped && is_contended && wait_s < MAX_YIELDING_WAIT_S
+    }
+
+    fn has_faster_holder(&self, id: &BlockId, holder: NodeId, tokens_per_s: f64) -> bool {
+        let mut holders = self
+            .blocks
+            .iter()
+            .filter(|block| block.id == *id)
+            .flat_map(|block| self.rank_holders(block));
+        holders.any(|(other, rate)| other != holder && tokens_per_s < SWITCH_RATE_FACTOR * rate)
+    }
+
+    /// Returns early if another holder promises to be much faster.
     async fn run_transfer(
         &self,
         transfer: &Transfer,
-        current_id: &mut BlockId,
+        progress: &mut Progress,
     ) -> Result<(), DownloadError> {
         let Fetch {
             shared,
@@ -401,7 +486,7 @@ impl Session<'_> {
         .await?;
         let (started_at, mut received_tokens) = (Instant::now(), 0);
         for (id, slice_indexes) in &transfer.blocks {
-            *current_id = *id;
+            progress.current_id = *id;
             let header = download.read_header(id).await?;
             let verdict = shared
                 .trust
@@ -432,10 +517,18 @@ impl Session<'_> {
                         .for_each(|slice| self.inbox.insert_slice(slice, &header, needs_audit));
                 }
                 let tokens_per_s = received_tokens as f64 / started_at.elapsed().as_secs_f64();
-                if started_at.elapsed() >= RATE_MEASUREMENT_TIME
-                    && tokens_per_s < self.get_min_rate()
-                {
-                    return Err(DownloadError::TooSlow { tokens_per_s });
+                if started_at.elapsed() >= RATE_MEASUREMENT_TIME {
+                    progress.tokens_per_s = Some(tokens_per_s);
+                    if tokens_per_s < self.get_min_rate()
+                        || self.should_yield(transfer.holder, tokens_per_s)
+                    {
+                        return Err(DownloadError::TooSlow { tokens_per_s });
+                    }
+                    if self.is_overlapped
+                        && self.has_faster_holder(id, transfer.holder, tokens_per_s)
+                    {
+                        return Ok(());
+                    }
                 }
             }
         }
