@@ -13,6 +13,8 @@ use kvmesh_core::trace::Event;
 use super::Run;
 
 const MAX_CATALOG_DELAY_S: f64 = 30.0;
+/// For the blocks from before a power cut of all nodes, after which every catalog is rebuilt at once.
+const MAX_POWER_CUT_RECOVERY_S: f64 = 60.0;
 
 /// What one node knew of one neighbor.
 #[derive(Default)]
@@ -109,6 +111,13 @@ fn list_connected_periods(
     periods
 }
 
+fn compute_deadline_s(run: &Run, saved_s: f64, connected_s: f64) -> f64 {
+    (run.timeline.get_power_cuts().iter())
+        .filter(|cut| saved_s <= cut.start && cut.end <= connected_s)
+        .map(|cut| cut.end + MAX_POWER_CUT_RECOVERY_S)
+        .fold(saved_s.max(connected_s) + MAX_CATALOG_DELAY_S, f64::max)
+}
+
 /// Reports at most one block per pair of nodes and connected period.
 pub(super) fn find_late_summaries(run: &Run) -> Vec<String> {
     let views: Vec<_> = (0..run.holdings.len())
@@ -127,7 +136,7 @@ pub(super) fn find_late_summaries(run: &Run) -> Vec<String> {
             let pair_views = [holder_view, receiver_view];
             for period in list_connected_periods(run, [holder, receiver], pair_views) {
                 descriptions.extend(owed_holdings.iter().find_map(|holding| {
-                    let deadline_s = holding.period.start.max(period.start) + MAX_CATALOG_DELAY_S;
+                    let deadline_s = compute_deadline_s(run, holding.period.start, period.start);
                     let is_late = deadline_s < holding.period.end.min(period.end)
                         && !(receiver_view.get_summary(deadline_s))
                             .is_some_and(|summary| summary.contains(holding.id.key.to_key_hash()));

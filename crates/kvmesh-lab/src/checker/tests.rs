@@ -387,6 +387,20 @@ fn a_restarted_neighbor_needs_the_summary_again() {
 }
 
 #[test]
+fn a_summary_is_due_60_s_after_a_power_cut_of_all_nodes() {
+    let all_nodes: Vec<usize> = (0..NODE_COUNT).collect();
+    for (summary_s, expected) in [(179.0, &[][..]), (181.0, &[CatalogDelay])] {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(110.0, FaultAction::PowerOff, &all_nodes);
+        fixture.add_fault(120.0, FaultAction::Start, &all_nodes);
+        fixture.add_neighbor(120.0, HOLDER, REQUESTER);
+        fixture.add_neighbor(120.0, REQUESTER, HOLDER);
+        fixture.add_summary(summary_s, &[derive_block(MARKED_TEXT)]);
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
 fn a_request_beyond_the_marked_prefix_is_reported() {
     let mut fixture = Fixture::new();
     fixture.add_lookup(REQUESTER, HOLDER, derive_block("one two "));

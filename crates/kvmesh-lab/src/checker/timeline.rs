@@ -75,6 +75,8 @@ pub(super) struct Timeline {
     injected_partitions: Partitions,
     /// Caused by relays that were powered off or unusable.
     routing_partitions: Partitions,
+    /// When all nodes were powered off.
+    power_cuts: Intervals,
 }
 
 impl Timeline {
@@ -83,6 +85,7 @@ impl Timeline {
         let mut injected_partitions = Partitions::default();
         let mut routing_partitions = Partitions::default();
         let mut failed_relays = Vec::new();
+        let mut power_cuts = Intervals::default();
         for Timed { time_s, value } in faults {
             match value.action {
                 FaultAction::Link(LinkFault::Partition) => {
@@ -96,6 +99,7 @@ impl Timeline {
             for &node in &value.nodes {
                 nodes[node].apply_fault(*time_s, value.action);
             }
+            power_cuts.set_active(*time_s, nodes.iter().all(|node| node.is_powered_off));
             let is_failed = |node: &usize| !nodes[*node].is_forwarding();
             let new_failed_relays: Vec<_> = (0..nodes.len()).filter(is_failed).collect();
             if new_failed_relays != failed_relays {
@@ -107,7 +111,13 @@ impl Timeline {
             nodes,
             injected_partitions,
             routing_partitions,
+            power_cuts,
         }
+    }
+
+    /// The periods in which all nodes were powered off.
+    pub fn get_power_cuts(&self) -> &[Range<f64>] {
+        &self.power_cuts.0
     }
 
     /// Whether `node` was stopped or paused at any time in `period`.

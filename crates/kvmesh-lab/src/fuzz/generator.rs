@@ -11,8 +11,6 @@ const TEMPLATE_COUNT: usize = 5;
 const FAULT_PERIOD_S: f64 = 400.0;
 /// After all faults have ended.
 const RECOVERY_PERIOD_S: f64 = 200.0;
-/// The checker knows no topology, so power-offs must not cut a building of two floors or more.
-const MAX_POWERED_OFF_IN_BUILDING: usize = 2;
 
 /// Returns the JSON Lines of a valid workload in which every fault has ended before the end.
 pub fn generate_workload(seed: u64, node_count: Option<usize>) -> String {
@@ -38,7 +36,6 @@ pub fn generate_workload(seed: u64, node_count: Option<usize>) -> String {
         time_s: 0.0,
         records: vec![scenario],
         stopped_nodes: BTreeSet::new(),
-        powered_off_nodes: BTreeSet::new(),
         recent_nodes: vec![0],
     };
     generator.add_texts();
@@ -57,7 +54,6 @@ struct Generator {
     time_s: f64,
     records: Vec<Value>,
     stopped_nodes: BTreeSet<usize>,
-    powered_off_nodes: BTreeSet<usize>,
     /// The nodes of the latest prompts and publications, which probably save or serve blocks.
     recent_nodes: Vec<usize>,
 }
@@ -188,10 +184,6 @@ impl Generator {
             .collect();
         match self.rng.random_range(0..40) {
             0..4 => self.add_fault("kill", nodes),
-            4..9 if self.is_building => {
-                let count = MAX_POWERED_OFF_IN_BUILDING - self.powered_off_nodes.len();
-                self.add_fault("power_off", nodes.into_iter().take(count).collect());
-            }
             4..9 => self.add_fault("power_off", nodes),
             9..17 => self.add_fault("start", stopped_nodes),
             17..20 => self.add_fault("pause", nodes),
@@ -232,12 +224,8 @@ impl Generator {
         if action == "kill" || action == "power_off" {
             self.stopped_nodes.extend(&nodes);
         }
-        if action == "power_off" {
-            self.powered_off_nodes.extend(&nodes);
-        }
         if action == "start" {
             self.stopped_nodes.retain(|node| !nodes.contains(node));
-            self.powered_off_nodes.retain(|node| !nodes.contains(node));
         }
         if !nodes.is_empty() {
             self.add_event("fault", json!({"action": action, "nodes": nodes}));
