@@ -45,7 +45,11 @@ impl ClusterSettings {
     }
 
     pub fn derive_operator_key(&self) -> KeyPair {
-        KeyPair::from_seed(self.derive_seed("operator"))
+        KeyPair::from_seed(self.derive_operator_seed())
+    }
+
+    pub fn derive_operator_seed(&self) -> [u8; 32] {
+        self.derive_seed("operator")
     }
 
     /// Returns a reproducible seed for `purpose`, such as `"invitation"`.

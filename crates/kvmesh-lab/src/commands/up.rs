@@ -78,7 +78,10 @@ pub async fn run_mesh(options: UpOptions) -> Result<ExitCode> {
         let (cluster, _port) =
             start_mesh(&options.mesh_options, options.node_count.into(), &directory).await?;
         let nodes = (0..options.node_count.into()).map(|node| cluster.describe_node(node));
-        let description = json!({ "nodes": nodes.collect::<Result<Vec<_>>>()? });
+        let description = json!({
+            "nodes": nodes.collect::<Result<Vec<_>>>()?,
+            "operator_key": cluster.write_operator_key()?,
+        });
         let temporary_path = cluster_path.with_extension("tmp");
         write_file(&temporary_path, format!("{description:#}\n"))?;
         std::fs::rename(&temporary_path, &cluster_path)?;

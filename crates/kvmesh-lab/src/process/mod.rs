@@ -180,6 +180,13 @@ impl ProcessCluster {
         }))
     }
 
+    /// Writes the key that the operator's commands need, and returns its path.
+    pub fn write_operator_key(&self) -> Result<PathBuf> {
+        let path = self.directory.join("operator.key");
+        kvmesh::operator::write_key_file(&path, &self.settings.derive_operator_seed())?;
+        Ok(path)
+    }
+
     pub fn reap_exited_processes(&self) {
         for process in &self.nodes {
             process.reap();

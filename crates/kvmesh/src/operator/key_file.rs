@@ -112,7 +112,7 @@ pub fn create_key(options: InitOptions) -> anyhow::Result<()> {
     }
     // The backup comes first, so that the command can be repeated if its path is wrong.
     for path in paths.into_iter().rev() {
-        write_secret_file(path, KEY_HEADER, &seed)?;
+        write_key_file(path, &seed)?;
     }
     let operator = KeyPair::from_seed(seed).public_key();
     let text = format!(
@@ -126,6 +126,11 @@ pub fn create_key(options: InitOptions) -> anyhow::Result<()> {
         &text,
     );
     Ok(())
+}
+
+/// Creates the file that `--operator-key` names. Fails if `path` exists.
+pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> anyhow::Result<()> {
+    write_secret_file(path, KEY_HEADER, seed)
 }
 
 /// Durably creates a one-line text file that only its owner can read. Fails if `path` exists.

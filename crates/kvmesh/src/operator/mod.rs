@@ -14,6 +14,7 @@ use serde_json::Value;
 use crate::client::Client;
 pub(crate) use enrolment::{enrol_from_image, load_join_addresses};
 pub(crate) use key_file::KeyOptions;
+pub use key_file::write_key_file;
 use messages::{CHANGE_PATH, ChangeRequest, VIEW_PATH, ViewRequest, ViewResponse};
 pub(crate) use template::read_template_file;
 
