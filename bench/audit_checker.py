@@ -3,7 +3,6 @@
 import copy
 import json
 from collections import Counter, defaultdict
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
@@ -274,12 +273,10 @@ def plant_violations(original: Record) -> Record:
     answered = [exchange for exchange in record.exchanges if exchange.usage and exchange.kind == "private"]
     answered[0].text += "x"
     answered[0].usage["fetched_tokens"] = answered[0].usage["prompt_tokens"]
-    record.exchanges = [answered[0], *(exchange for exchange in record.exchanges if exchange is not answered[0])]
     record.exchanges.append(Exchange(0, "private", answered[0].variants, [0], 1, error="planted"))
     directories = record.node_directories
-    for path in iterate_private_blocks(directories):
-        (path.parent / path.name.replace("-private-", "-shared-")).write_bytes(path.read_bytes())
-        break
+    for path in (path for directory in directories for path in list_block_files(directory)):
+        path.rename(path.with_name(path.name.replace("-private-", "-shared-")))
     with (directories[0] / "kvmesh.log").open("a") as log:
         log.write(f"{CANARY}0\n")
     events: list[dict[str, Any]] = [
@@ -291,10 +288,6 @@ def plant_violations(original: Record) -> Record:
         with (directory / "trace.jsonl").open("a") as trace:
             trace.writelines(json.dumps({"unix_time_s": 1e10, **event}) + "\n" for event in events)
     return record
-
-
-def iterate_private_blocks(node_directories: list[Path]) -> Iterator[Path]:
-    return (path for directory in node_directories for path in list_block_files(directory) if "-private-" in path.name)
 
 
 def list_undetected_violations(record: Record, findings: Findings) -> list[str]:

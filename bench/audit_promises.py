@@ -36,7 +36,7 @@ from audit_checker import (
 from lab_mesh import TIMEOUT_S, Node, read_url, run_process, send_chat, wait_until
 
 WORDS = "the door lamp water key rule room open night floor café 温度 heat, guest. 22:00 bicycle window".split()  # noqa: SIM905
-KINDS = ["marked", "marked", "marked_inside", "published", "published_part", "extended", "model", "private", "guess"]
+KINDS = ["marked"] * 6 + ["marked_inside", "published", "published_part", "extended", "model", "private", "guess"]
 FAULT_WEIGHTS = {"kill": 3, "wipe": 1, "pause": 3, "corrupt": 6, "delete": 3}
 TEMPLATE_NAME = "house"
 # A real model's reference takes one process per distinct request.
@@ -65,7 +65,7 @@ class Audit:
         self.max_word_count = 256 if options.model else 1280
         rng = random.Random(options.seed)
         self.marked_texts = [
-            create_text(rng, draw_word_count(rng, self.max_word_count)) for _ in range(4 if options.model else 150)
+            create_text(rng, draw_word_count(rng, self.max_word_count)) for _ in range(4 if options.model else 60)
         ]
         original_text = create_text(rng, self.max_word_count // 2 + 45)
         edited_text = original_text.rsplit(" ", 200)[0] + " " + create_text(rng, 210)
@@ -286,8 +286,8 @@ def apply_chunk(chunk: dict[str, Any], exchange: Exchange) -> None:
 def record_run(options: argparse.Namespace) -> Record:
     command = [str(options.binary_directory / "kvmesh-lab"), "up", "--nodes", str(options.nodes)]
     command += ["--output-directory", str(options.output_directory), "--link-mbps", "100" if options.model else "20"]
-    command += ["--flash-mb", "60" if options.model else "30"]
-    command += ["--model", str(options.model)] if options.model else ["--prefill-tokens-per-s", "600"]
+    command += ["--flash-mb", "60" if options.model else "40"]
+    command += ["--model", str(options.model)] if options.model else ["--prefill-tokens-per-s", "400"]
     cluster_path = options.output_directory / "cluster.json"
     # The most verbose level of the nodes' own messages, so that the search for private text covers all of them.
     os.environ["KVMESH_LOG"] = "debug"

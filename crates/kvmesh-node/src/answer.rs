@@ -152,6 +152,7 @@ async fn generate_answer(
         goal,
         interrupt: cancellation,
         sources: TokenSources::default(),
+        has_import_failed: false,
     };
     let mut fetched_headers = prefill
         .run_with_fetch(Fetch {
@@ -175,13 +176,14 @@ async fn generate_answer(
     job.send_event(CompletionEvent::Prefilled(sources));
 
     let mut finish_reason = FinishReason::Length;
-    for token_index in 0..job.max_tokens {
+    let mut is_prompt_cached = false;
+    for _ in 0..job.max_tokens {
         let Some(generated) = context.generate_token(shared).await? else {
             finish_reason = FinishReason::Stop;
             break;
         };
         job.send_event(CompletionEvent::Token(generated.text));
-        if token_index == 0 {
+        if !std::mem::replace(&mut is_prompt_cached, true) {
             // Lets the first token leave before the export.
             tokio::task::yield_now().await;
             cache_prompt(shared, context, job, &fetched_headers).await?;
@@ -191,6 +193,10 @@ async fn generate_answer(
         }
     }
     job.send_event(CompletionEvent::Finished(finish_reason));
+    // An empty answer needs its audit too: wrong state may be what ended it.
+    if !is_prompt_cached {
+        cache_prompt(shared, context, job, &fetched_headers).await?;
+    }
     let conversation = Layout::new(
         &shared.key_space,
         context.tokens().to_vec(),

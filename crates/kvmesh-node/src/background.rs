@@ -23,7 +23,12 @@ const COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 1800.0,
     refill_per_s: 0.07,
 };
-/// Work that other members can trigger stops earlier, so that it cannot starve the audits.
+/// Any member can declare a template trending, and must not thereby prevent audits.
+const TRENDING_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 1500.0,
+    ..COMPUTE_LIMIT
+};
+/// Copies stop earlier, so that audits and urgent templates always find some budget left.
 const REPLICA_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 1200.0,
     ..COMPUTE_LIMIT
@@ -86,14 +91,15 @@ impl Shared {
         }
     }
 
+    fn has_compute_budget(&self, limit: BudgetLimit) -> bool {
+        let budget = self.cache.history.lock().background_compute;
+        !budget.is_exhausted(limit, self.get_uptime_s())
+    }
+
     pub fn has_replica_budget(&self) -> bool {
-        let (history, now_s) = (self.cache.history.lock(), self.get_uptime_s());
-        !history
-            .background_compute
-            .is_exhausted(REPLICA_COMPUTE_LIMIT, now_s)
-            && !history
-                .background_writes
-                .is_exhausted(BACKGROUND_WRITE_LIMIT, now_s)
+        let writes = self.cache.history.lock().background_writes;
+        self.has_compute_budget(REPLICA_COMPUTE_LIMIT)
+            && !writes.is_exhausted(BACKGROUND_WRITE_LIMIT, self.get_uptime_s())
     }
 }
 
@@ -110,13 +116,8 @@ pub async fn run_background_job(
         Purpose::Replica(template_id) => {
             shared.has_replica_budget() && shared.is_replica_wanted(template_id)
         }
-        Purpose::Trending => shared.has_replica_budget(),
-        _ => !shared
-            .cache
-            .history
-            .lock()
-            .background_compute
-            .is_exhausted(COMPUTE_LIMIT, shared.get_uptime_s()),
+        Purpose::Trending => shared.has_compute_budget(TRENDING_COMPUTE_LIMIT),
+        Purpose::Published | Purpose::Audit { .. } => shared.has_compute_budget(COMPUTE_LIMIT),
     };
     if !is_allowed {
         return Ok(true);
@@ -129,6 +130,7 @@ pub async fn run_background_job(
         goal: None,
         interrupt,
         sources: TokenSources::default(),
+        has_import_failed: false,
     }
     .run_locally()
     .await?;

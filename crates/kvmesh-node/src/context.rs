@@ -24,6 +24,8 @@ pub struct Context {
     engine: Box<dyn Engine>,
     /// The tokens whose state equals that of a prefill. The engine may hold more.
     tokens: Vec<Token>,
+    /// The number of leading `tokens` that belong to a template.
+    shared_token_count: usize,
     /// The fetched blocks that the state from `unaudited_start` on is built on.
     unaudited_headers: Vec<VerifiedHeader>,
     unaudited_start: usize,
@@ -36,6 +38,7 @@ impl Context {
         Self {
             engine,
             tokens: Vec::new(),
+            shared_token_count: 0,
             unaudited_headers: Vec::new(),
             unaudited_start: usize::MAX,
             pending_token: None,
@@ -50,13 +53,22 @@ impl Context {
         &self.unaudited_headers
     }
 
-    /// Keeps the audited state that is a prefix of `tokens`, and discards the rest.
+    /// Keeps the audited state that is a prefix of `layout`, and discards the rest.
+    ///
+    /// A background job keeps no private state: other boxes choose its text and see when it ends,
+    /// so its duration would confirm a guess of the last prompt.
     pub async fn keep_prefix(
         &mut self,
         shared: &Shared,
-        tokens: &[Token],
+        layout: &Layout,
+        is_background: bool,
     ) -> Result<(), EngineError> {
-        let token_count = count_common_tokens(&self.tokens, tokens).min(self.unaudited_start);
+        let mut token_count =
+            count_common_tokens(&self.tokens, layout.tokens()).min(self.unaudited_start);
+        if is_background {
+            token_count = token_count.min(self.shared_token_count);
+        }
+        self.shared_token_count = layout.boundaries().count_shared_tokens();
         self.unaudited_headers.clear();
         self.unaudited_start = usize::MAX;
         self.truncate(shared.key_space.align_down(token_count))

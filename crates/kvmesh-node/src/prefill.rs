@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kvmesh_core::block::{SLICE_TOKENS, VerifiedHeader};
+use kvmesh_core::block::{SLICE_TOKENS, VerifiedHeader, VerifiedSlice};
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::{Event, LookupId};
@@ -28,6 +28,8 @@ pub struct Prefill<'a> {
     pub goal: Option<PromptGoal<'a>>,
     pub interrupt: &'a CancellationToken,
     pub sources: TokenSources,
+    /// The engine refused state, so all tokens are computed.
+    pub has_import_failed: bool,
 }
 
 impl Prefill<'_> {
@@ -65,7 +67,7 @@ impl Prefill<'_> {
 
     async fn restore_prefix(&mut self) -> Result<(), EngineError> {
         self.context
-            .keep_prefix(self.shared, self.layout.tokens())
+            .keep_prefix(self.shared, self.layout, self.goal.is_none())
             .await?;
         self.sources.local_tokens = self.truncate_to_import_limit().await?;
         while self.import_cached_block().await? {}
@@ -100,7 +102,7 @@ impl Prefill<'_> {
     async fn import_cached_block(&mut self) -> Result<bool, EngineError> {
         let position = self.get_position();
         let allows_unaudited = self.goal.is_some() && self.layout.boundaries().is_marked();
-        let id = (position < self.get_import_limit()).then(|| {
+        let id = self.can_import().then(|| {
             self.shared
                 .find_cached_block(self.layout, position, allows_unaudited)
         });
@@ -111,10 +113,10 @@ impl Prefill<'_> {
             return Ok(false);
         };
         let slices = &cached.block.slices()[position % BLOCK_TOKENS / SLICE_TOKENS..];
-        self.context
-            .import(self.layout.tokens(), slices, &cached.unaudited_headers)
+        let token_count = self
+            .import_slices(slices, &cached.unaudited_headers)
             .await?;
-        self.sources.local_tokens += self.truncate_to_import_limit().await? - position;
+        self.sources.local_tokens += token_count;
         Ok(true)
     }
 
@@ -122,14 +124,33 @@ impl Prefill<'_> {
         let position = self.get_position();
         let (slices, unaudited_headers) =
             inbox.take_run(position, self.shared.key_space.alignment_tokens);
-        if slices.is_empty() || position >= self.get_import_limit() {
+        if slices.is_empty() || !self.can_import() {
             return Ok(false);
         }
-        self.context
-            .import(self.layout.tokens(), &slices, &unaudited_headers)
-            .await?;
-        self.sources.fetched_tokens += self.truncate_to_import_limit().await? - position;
+        let token_count = self.import_slices(&slices, &unaudited_headers).await?;
+        self.sources.fetched_tokens += token_count;
         Ok(true)
+    }
+
+    fn can_import(&self) -> bool {
+        !self.has_import_failed && self.get_position() < self.get_import_limit()
+    }
+
+    /// Returns the number of added tokens. A member can sign state that the engine refuses: the
+    /// prefill then restarts at position 0, and the audit of `unaudited_headers` blocks the member.
+    async fn import_slices(
+        &mut self,
+        slices: &[VerifiedSlice],
+        unaudited_headers: &[VerifiedHeader],
+    ) -> Result<usize, EngineError> {
+        let (tokens, position) = (self.layout.tokens(), self.get_position());
+        if let Err(error) = self.context.import(tokens, slices, unaudited_headers).await {
+            tracing::warn!("cannot import state at token {position}; recomputing: {error}");
+            (self.has_import_failed, self.sources) = (true, TokenSources::default());
+            self.context.truncate(0).await?;
+            return Ok(0);
+        }
+        Ok(self.truncate_to_import_limit().await? - position)
     }
 
     /// Computes a short step while slices may arrive, and otherwise up to the next available state.

@@ -64,8 +64,9 @@ pub struct Settings {
     pub policy: Policy,
     pub cache_budget_bytes: u64,
     pub neighbor_count: usize,
-    /// This box signs and serves state with one wrong byte per slice.
+    /// This box signs and serves slices that went through `corrupt_slice`.
     pub dishonest_index: Option<usize>,
+    pub corrupt_slice: fn(Bytes) -> Bytes,
 }
 
 impl Default for Settings {
@@ -75,6 +76,7 @@ impl Default for Settings {
             cache_budget_bytes: 48_000_000,
             neighbor_count: 24,
             dishonest_index: None,
+            corrupt_slice: |slice| [&[!slice[0]], &slice[1..]].concat().into(),
         }
     }
 }
@@ -112,7 +114,7 @@ impl TestMesh {
             ..StandInConfig::default()
         });
         if self.settings.dishonest_index == Some(index) {
-            model.engine = Box::new(DishonestEngine(model.engine));
+            model.engine = Box::new(DishonestEngine(model.engine, self.settings.corrupt_slice));
         }
         let mesh_config = MeshConfig {
             credentials: Credentials::enrol(
@@ -195,7 +197,7 @@ impl TestMesh {
     }
 }
 
-struct DishonestEngine(Box<dyn Engine>);
+struct DishonestEngine(Box<dyn Engine>, fn(Bytes) -> Bytes);
 
 #[async_trait]
 impl Engine for DishonestEngine {
@@ -224,13 +226,12 @@ impl Engine for DishonestEngine {
     }
 
     async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError> {
-        let flip_byte = |slice: Bytes| Bytes::from([&[!slice[0]], &slice[1..]].concat());
         Ok(self
             .0
             .export(token_ranges)
             .await?
             .into_iter()
-            .map(flip_byte)
+            .map(self.1)
             .collect())
     }
 
