@@ -16,8 +16,8 @@ if ! command -v cargo >/dev/null; then
     echo "error: cargo is not on PATH; install Rust 1.95 or later with rustup" >&2
     exit 1
 fi
-require_command g++ build-essential
-require_command make build-essential
+require_command g++ g++
+require_command make make
 require_command cmake cmake
 require_command clang clang
 has_libclang || missing_packages+=(libclang-dev)
