@@ -89,6 +89,8 @@ pub fn plan_admission(shared: &Shared, offered_blocks: &[VerifiedBlock]) -> Admi
     plan
 }
 
+type BlockValues = Vec<(KeyHash, f64)>;
+
 /// Blocks by value. Removing one of a template's blocks changes the value of the others.
 struct Ranking<'a> {
     valuation: Valuation<'a>,
@@ -97,7 +99,7 @@ struct Ranking<'a> {
     held_blocks: BTreeSet<KeyHash>,
     values: BTreeMap<KeyHash, f64>,
     /// Each advertised template with a held block, and its part of `values`.
-    templates: Vec<(Arc<Advertisement>, Vec<(KeyHash, f64)>)>,
+    templates: Vec<(Arc<Advertisement>, BlockValues)>,
 }
 
 impl<'a> Ranking<'a> {

@@ -1,0 +1,132 @@
+# Placement and eviction
+
+All figures are from the simulator with the stand-in engine. "p99" is p99 excess TTFT in seconds.
+Tuning used seeds 1 to 4; docs/performance.md uses seeds 11 to 15. With four seeds, p99 rests on 50
+prompts, and differences under about 0.6 s are noise.
+
+## Problem
+
+With the fetch path alone, p99 on `peak-building` is 23 s. The slow prompts use templates whose only
+holders are several hops away, where a fetch gives 15 to 30 tokens/s beside the engine's 43. A good
+neighbor gives 175. The 200 templates have about 170,000 tokens, and a box with its 24 neighbors has
+flash for about 260,000, so a neighborhood can hold everything once, but not twice.
+
+## Options considered and not built
+
+- **Spread every text to every box.** About 18 templates get their second user in a peak run.
+  18 x 600 x 4 KB is 48 KB/s, above the whole control budget of 38 KB/s. So only an advertisement
+  spreads, and a box pulls the text once it has decided to compute it.
+- **Placement by hash alone** (a box holds a template if it ranks first among k neighbors). It needs
+  no feedback, but leaves holes and ignores what users already hold. The rank survives as the order
+  in which boxes decide.
+- **Advertisements riding on summary deltas.** No extra packets, but the wave stops wherever no box
+  copies the template, which is the case for the rare templates that make up the tail.
+- **Copying a template after its first use.** It would remove the largest cause of the tail, but the
+  design lets text spread only once two boxes have used it.
+
+## What was built
+
+A block's value is the template's share of prompts, times the fall in a convex cost of the wait for
+this box and its neighbors, per token of flash. The wait comes from a model of fetching while
+computing, so the front of a template, which is computed anyway, has no value to neighbors. One
+greedy elimination decides admission, eviction and whether a copy is worth computing.
+
+## First version: worse than no replication on `flat`
+
+Cost `wait + (wait - 3)^2`, share = count / (total + 100).
+
+| | `peak-building` (1 seed) | `peak-flat` (3 seeds) | Control packets/s |
+| --- | --- | --- | --- |
+| `no-replication` | 31.7 (3 seeds) | 12.3 | 73; 63 |
+| `default` | 16.3 | 13.4 | 166; 103 |
+
+The `building` figures of this round also suffered from wrong path estimates (journal/neighbor-discovery.md).
+Three mistakes:
+
+1. Early in the history the total count is small, so every template looked popular. Boxes filled
+   up, and then swapped for hours at about 500 packets/s. A prior of two uses per member makes values
+   rise with time instead of fall.
+2. Those inflated copies evicted the only copy of templates with one user. A user's copy of a rare
+   template now has a value of its own, which fades as the count grows.
+3. The model assumed that a block without a nearby holder cannot be fetched. On `flat` any holder is
+   one hop away. The model now has a distant rate, from the median distance to the landmarks.
+
+Together with the fetch changes of journal/fetch-path.md: `peak-building` 14.2, `peak-flat` 8.3.
+These three were not measured one by one, except that removing the third gives 15.1 on `building`.
+
+## Sweeps on `peak-building`, one change at a time
+
+Cost `a * wait + x + q * x^2`, where `x = max(0, wait - t)`. Round 1 starts from a = 0.1, t = 6,
+q = 0.05, reserve price 5e-5, replacement factor 2, neighbor rate factor 0.85, smallest copy 200
+tokens and 4 extra reviews.
+
+| Change | Seeds | p99 | Control packets/s | Control KB/s |
+| --- | --- | --- | --- | --- |
+| none | 4 | 14.2 | 187 | 51.5 |
+| a 0.02 | 4 | 14.1 | 176 | 49.0 |
+| distant rate factor 0 | 4 | 14.4 | 184 | 49.8 |
+| extra reviews 0 | 4 | 14.4 | 159 | 44.0 |
+| extra reviews 10 | 4 | 14.3 | 184 | 51.1 |
+| neighbor rate factor 0.65 | 4 | 14.1 | 151 | 43.4 |
+| neighbor rate factor 1.1 | 4 | 15.1 | 169 | 47.0 |
+| prior per member 6 | 4 | 14.7 | 143 | 40.9 |
+| q 0 | 4 | 13.9 | 148 | 41.7 |
+| q 0.3 | 4 | 14.3 | 196 | 54.1 |
+| replacement factor 1.3 | 4 | 14.3 | 248 | 66.0 |
+| replacement factor 3.5 | 4 | 14.3 | 132 | 38.7 |
+| reserve price 1e-5 | 4 | 14.3 | 195 | 52.8 |
+| reserve price 2e-4 | 4 | 15.3 | 106 | 32.9 |
+| reserve price 6e-4 | 4 | 19.8 | 79 | 26.1 |
+| shortest wait for a slow path 10 | 4 | 14.3 | 173 | 47.8 |
+| smallest copy 400 | 4 | 14.6 | 115 | 33.3 |
+| sole-copy exponent 1 | 4 | 14.7 | 183 | 48.8 |
+| sole-copy factor 1 | 4 | 14.3 | 175 | 49.3 |
+| stage length factor 0.5 | 4 | 14.0 | 192 | 56.5 |
+| t 3 | 4 | 14.7 | 163 | 44.3 |
+| t 8 | 4 | 14.7 | 151 | 43.1 |
+
+Round 2 starts from a = 0.05, q = 0, price 2e-5, replacement factor 2.5, rate factor 0.65, smallest
+copy 400 tokens, 2 extra reviews, and yielding fetches below 9 s.
+
+| Change | Seeds | p99 | Control packets/s | Control KB/s |
+| --- | --- | --- | --- | --- |
+| none | 4 | 14.7 | 87 | 27.7 |
+| contention threshold 0.85 | 4 | 14.7 | 92 | 28.7 |
+| contention threshold 0.85, yield below 11, shortest wait for a slow path 10 | 4 | 14.7 | 89 | 28.2 |
+| count update factor 4 | 4 | 14.3 | 114 | 30.5 |
+| distant rate factor 1.0 | 4 | 14.3 | 84 | 26.5 |
+| extra reviews 8 | 4 | 14.3 | 85 | 26.9 |
+| lowest rate factor 0.4 | 4 | 15.1 | 93 | 30.2 |
+| neighbor rate factor 0.45 | 4 | 16.9 | 86 | 27.1 |
+| neighbor rate factor 0.85 | 4 | 13.9 | 114 | 33.9 |
+| occupancy exponent 2, reserve price 6e-5 | 4 | 14.3 | 80 | 25.8 |
+| replacement factor 1.5 | 4 | 14.7 | 125 | 36.7 |
+| replacement factor 5 | 4 | 14.9 | 73 | 24.1 |
+| reserve price 5e-6 | 4 | 14.1 | 93 | 28.7 |
+| reserve price 6e-5 | 4 | 14.7 | 80 | 25.6 |
+| smallest copy 260 | 4 | 14.7 | 91 | 28.1 |
+| smallest copy 600 | 4 | 14.0 | 90 | 28.2 |
+| sole-copy factor 0.5 | 4 | 14.3 | 81 | 26.9 |
+| stage length factor 1.4 | 4 | 14.3 | 87 | 26.7 |
+| switch threshold 0.3 | 4 | 14.3 | 92 | 28.8 |
+| t 4 | 4 | 14.9 | 88 | 27.6 |
+| t 8 | 4 | 14.8 | 101 | 31.1 |
+| yield below 0 | 4 | 14.9 | 93 | 29.2 |
+| yield below 12 | 4 | 14.0 | 95 | 30.2 |
+
+Chosen: round 2 with rate factor 0.85, q = 0.02, smallest copy 500 and yielding below 11 s. With the
+job limit it gives 13.8 and 109 packets/s on `building`, and 9.1 and 95 on `flat`. Round 1's setting
+gave 8.3 on `flat`, but 187 packets/s on `building`, over the budget of 125. That is the trade:
+0.8 s on `flat` for 40 % less control traffic.
+
+## Why it stops at 14 s
+
+No parameter moves p99 below 13.8. Of the 100 slowest of 5,000 prompts (over 11.6 s), 28 used a
+template that one other box had used, which may not be copied. They take more than half of the 50
+places above the 99th percentile at any threshold near 11 s. The rest are long templates from one
+neighbor (2,000 tokens at 43 + 130 tokens/s is 11.6 s), transfers that contend, and mid-sized
+templates that lost the competition for flash. We expected the price and the cost function to matter
+most; they decide only the control traffic.
+
+Not tried: copies striped over several near neighbors, knowledge of the links between neighbors, and
+a link-layer priority for long waits.
