@@ -119,11 +119,11 @@ impl<'a> Phase<'a> {
             .collect()
     }
 
-    /// The checker sees a change of cluster as a restart of every running node.
-    pub(super) fn record_restart_kill(self) {
+    /// The checker sees a change of cluster as a power cut of every running node.
+    pub(super) fn record_power_cut(self) {
         let nodes = self.select_nodes(|state| !state.is_stopped);
         self.record_fault(Fault {
-            action: FaultAction::Kill,
+            action: FaultAction::PowerOff,
             nodes,
         });
     }
@@ -143,6 +143,11 @@ impl<'a> Phase<'a> {
             self.cluster.stop_node(node, true).await?;
         }
         let nodes = self.select_nodes(|state| !state.is_stopped);
+        // The checker attributes events before this record to the previous processes.
+        self.record_fault(Fault {
+            action: FaultAction::Start,
+            nodes: nodes.clone(),
+        });
         let get_variant = |node: usize| self.replay.nodes.borrow()[node].variant;
         try_join_all(
             nodes
@@ -150,10 +155,6 @@ impl<'a> Phase<'a> {
                 .map(|&node| self.cluster.start_node(node, get_variant(node))),
         )
         .await?;
-        self.record_fault(Fault {
-            action: FaultAction::Start,
-            nodes,
-        });
         let nodes = self.select_nodes(|state| state.is_paused);
         for &node in &nodes {
             self.cluster.set_paused(node, true)?;

@@ -91,7 +91,7 @@ impl<'a> Replay<'a> {
     /// Kills the nodes that ran the history, so that another cluster can continue on their disks.
     pub async fn suspend_cluster(&self, cluster: &dyn Cluster) -> Result<()> {
         let phase = Phase::new(self, cluster, Instant::now());
-        phase.record_restart_kill();
+        phase.record_power_cut();
         phase.stop_all_nodes().await?;
         shift_times(&mut self.evidence.borrow_mut(), -phase.get_time_s());
         Ok(())
