@@ -7,7 +7,6 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 use super::messages::{MAX_LISTED_PEERS, Message, PeerList, decode, encode, get_id_prefix};
 use super::state::State;
@@ -112,7 +111,6 @@ impl Shared {
         if self.config.fixed_neighbors.is_none() && state.saved.table.neighbors.remove(peer) {
             state.unreachable.remove(peer);
             state.neighbor_distances.remove(peer);
-            state.reachability_changes.remove(peer);
             state.send_change(NeighborChange::Removed(*peer));
             self.report_neighbor_set(state);
         }
@@ -175,7 +173,6 @@ impl Shared {
             return;
         }
         state.has_recovery = true;
-        state.reachability_changes.insert(*peer, Instant::now());
         state.send_change(NeighborChange::Recovered(*peer));
         drop(state);
         self.recovery_wakeup.notify_one();

@@ -151,15 +151,6 @@ impl Neighbors {
         self.0.state.lock().is_settled
     }
 
-    /// The number of neighbors that timed out or recovered within the last `period`.
-    pub fn count_reachability_changes(&self, period: Duration) -> usize {
-        let changes = &self.0.state.lock().reachability_changes;
-        changes
-            .values()
-            .filter(|time| time.elapsed() < period)
-            .count()
-    }
-
     /// Yields `Added` for every current neighbor, and then every change.
     pub fn subscribe(&self) -> mpsc::UnboundedReceiver<NeighborChange> {
         let (sender, receiver) = mpsc::unbounded_channel();
@@ -177,7 +168,6 @@ impl Neighbors {
         let mut state = self.0.state.lock();
         if state.is_neighbor(peer) && !state.unreachable.contains_key(peer) {
             state.unreachable.insert(*peer, Instant::now());
-            state.reachability_changes.insert(*peer, Instant::now());
             self.0.recovery_wakeup.notify_one();
             self.0.announcement_wakeup.notify_one();
         }

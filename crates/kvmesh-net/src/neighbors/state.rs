@@ -59,8 +59,6 @@ pub struct State {
     pub neighbor_distances: BTreeMap<NodeId, Distances>,
     /// Neighbors that sent `RepeatLink`.
     pub links_to_repeat: BTreeSet<NodeId>,
-    /// When each neighbor last timed out or recovered.
-    pub reachability_changes: BTreeMap<NodeId, Instant>,
     pub is_settled: bool,
     pub subscribers: Vec<mpsc::UnboundedSender<NeighborChange>>,
 }

@@ -25,12 +25,6 @@ const SUMMARY_DELAY_S: f64 = 5.0;
 /// A review waits for the running job, so that it decides on current summaries.
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Most outages are short. Replacing the copies of absent neighbors at once would evict others,
-/// which further boxes would replace in turn.
-const OUTAGE_GRACE_PERIOD: Duration = Duration::from_secs(300);
-/// A single timeout is more often a busy path than an outage.
-const MIN_OUTAGE_NEIGHBOR_COUNT: usize = 2;
-
 /// Each copy costs a delta to every neighbor. After an edit of a base all boxes want many copies
 /// at once, and without this limit their deltas and text pulls congest the mesh.
 const JOB_LIMIT: BudgetLimit = BudgetLimit {
@@ -82,16 +76,6 @@ impl Shared {
 
     pub fn is_replica_wanted(&self, template_id: &TemplateId) -> bool {
         !self.select_wanted_templates(&[*template_id]).is_empty()
-    }
-
-    /// Whether the copies within reach now say little about those in a few minutes.
-    fn is_neighborhood_changing(&self) -> bool {
-        self.peers.as_ref().is_some_and(|peers| {
-            let change_count = peers
-                .neighbors
-                .count_reachability_changes(OUTAGE_GRACE_PERIOD);
-            change_count >= MIN_OUTAGE_NEIGHBOR_COUNT || !peers.neighbors.is_settled()
-        })
     }
 
     fn select_wanted_templates(&self, template_ids: &[TemplateId]) -> Vec<Arc<Advertisement>> {
@@ -182,7 +166,6 @@ pub async fn run_replication(shared: Arc<Shared>) {
             continue;
         }
         if shared.work.has_background_job()
-            || shared.is_neighborhood_changing()
             || reviews
                 .job_budget
                 .lock()
