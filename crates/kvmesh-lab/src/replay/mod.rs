@@ -3,6 +3,8 @@
 mod disk;
 mod faults;
 mod reference;
+#[cfg(test)]
+mod tests;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
