@@ -301,7 +301,7 @@ mod tests {
             suffix: "text".to_owned(),
         };
         let (slot, _) = table.assign_slot(&TEMPLATE_ID, text, 200.0).unwrap();
-        assert_eq!(table.remove_expired(2.0 * DEMAND_HALF_LIFE_S), []);
+        assert!(table.remove_expired(2.0 * DEMAND_HALF_LIFE_S).is_empty());
         assert_eq!(table.remove_expired(3.0 * DEMAND_HALF_LIFE_S), [slot]);
     }
 
