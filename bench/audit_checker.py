@@ -270,10 +270,10 @@ def plant_violations(original: Record) -> Record:
     record.faults = [Fault(0, "kill", started_at=2e10, ended_at=2e10)]
     record.faults += [fault for fault in original.faults if fault.action == "corrupt"]
     record.exited_nodes.append(0)
-    answered = [exchange for exchange in record.exchanges if exchange.usage and exchange.kind == "private"]
-    answered[0].text += "x"
-    answered[0].usage["fetched_tokens"] = answered[0].usage["prompt_tokens"]
-    record.exchanges.append(Exchange(0, "private", answered[0].variants, [0], 1, error="planted"))
+    answered = next(exchange for exchange in record.exchanges if exchange.usage)
+    answered.kind, answered.text = "private", answered.text + "x"
+    answered.usage["fetched_tokens"] = answered.usage["prompt_tokens"]
+    record.exchanges.append(Exchange(0, "private", answered.variants[:1], [0], 1, error="planted"))
     directories = record.node_directories
     for path in (path for directory in directories for path in list_block_files(directory)):
         path.rename(path.with_name(path.name.replace("-private-", "-shared-")))

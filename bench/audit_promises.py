@@ -65,7 +65,7 @@ class Audit:
         self.max_word_count = 256 if options.model else 1280
         rng = random.Random(options.seed)
         self.marked_texts = [
-            create_text(rng, draw_word_count(rng, self.max_word_count)) for _ in range(4 if options.model else 60)
+            create_text(rng, draw_word_count(rng, self.max_word_count)) for _ in range(4 if options.model else 30)
         ]
         original_text = create_text(rng, self.max_word_count // 2 + 45)
         edited_text = original_text.rsplit(" ", 200)[0] + " " + create_text(rng, 210)
@@ -285,9 +285,9 @@ def apply_chunk(chunk: dict[str, Any], exchange: Exchange) -> None:
 
 def record_run(options: argparse.Namespace) -> Record:
     command = [str(options.binary_directory / "kvmesh-lab"), "up", "--nodes", str(options.nodes)]
-    command += ["--output-directory", str(options.output_directory), "--link-mbps", "100" if options.model else "20"]
+    command += ["--output-directory", str(options.output_directory), "--link-mbps", "100" if options.model else "50"]
     command += ["--flash-mb", "60" if options.model else "40"]
-    command += ["--model", str(options.model)] if options.model else ["--prefill-tokens-per-s", "400"]
+    command += ["--model", str(options.model)] if options.model else ["--prefill-tokens-per-s", "250"]
     cluster_path = options.output_directory / "cluster.json"
     # The most verbose level of the nodes' own messages, so that the search for private text covers all of them.
     os.environ["KVMESH_LOG"] = "debug"

@@ -118,10 +118,10 @@ fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Sess
     if hash_file(path)? != file_digest {
         return Err(reject_model("it changed while it was loaded".into()));
     }
-    let tokenizer = LlamaTokenizer::new(weights.clone()).map_err(reject_model)?;
     let context_tokens = config
         .context_tokens
         .min(weights.get_trained_context_tokens());
+    let tokenizer = LlamaTokenizer::new(weights.clone(), context_tokens).map_err(reject_model)?;
     let capacity_tokens = context_tokens.max(probe::REQUIRED_CONTEXT_TOKENS);
     let mut session = Session::new(
         weights,

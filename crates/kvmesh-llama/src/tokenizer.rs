@@ -17,19 +17,22 @@ use crate::ffi::{ControlToken, Weights};
 
 /// A Unicode noncharacter. In escaped text, a pair stands for the character itself.
 const MARKER: char = '\u{fdd0}';
-const MAX_PROMPT_BYTES: usize = 16 << 20;
+/// Per token of the context; prose has about 4. Tokenizing runs on the node's only thread, and
+/// 1 MB takes up to 4 s and 150 MB, so a text that is far too long is refused by its size.
+const MAX_BYTES_PER_TOKEN: usize = 32;
 /// One of each character class that tokenizers distinguish.
 const PROBE_CONTINUATIONS: [&str; 6] = ["", "s", "0", ".", " a", "\n\n\u{4e2d}"];
 
 pub struct LlamaTokenizer {
     weights: Arc<Weights>,
     template: ChatTemplate,
+    context_tokens: usize,
     /// By first character, the longest first.
     control_tokens: BTreeMap<char, Vec<ControlToken>>,
 }
 
 impl LlamaTokenizer {
-    pub fn new(weights: Arc<Weights>) -> Result<Self, String> {
+    pub fn new(weights: Arc<Weights>, context_tokens: usize) -> Result<Self, String> {
         let get_text = |token: Option<Token>| {
             let bytes = token
                 .map(|token| weights.get_token_bytes(token, true))
@@ -55,6 +58,7 @@ impl LlamaTokenizer {
         Ok(Self {
             weights,
             template,
+            context_tokens,
             control_tokens,
         })
     }
@@ -109,10 +113,12 @@ impl LlamaTokenizer {
     }
 
     fn tokenize_escaped(&self, mut text: &str) -> Result<Vec<Token>, PromptError> {
-        if text.len() > MAX_PROMPT_BYTES {
+        let max_bytes = MAX_BYTES_PER_TOKEN * self.context_tokens;
+        if text.len() > max_bytes {
             return Err(PromptError(format!(
-                "the prompt has {} bytes, but the limit is {MAX_PROMPT_BYTES}",
-                text.len()
+                "the prompt has {} bytes, but a context of {} tokens allows at most {max_bytes}",
+                text.len(),
+                self.context_tokens
             )));
         }
         let mut tokens = Vec::new();

@@ -100,6 +100,7 @@ pub async fn run_server(options: ServeOptions, customization: Customization) -> 
         .mesh
         .join_addresses
         .extend(load_join_addresses(&disk).await);
+    tracing::info!("loading and checking the model");
     let model = load_model(&config)?;
     let listener = bind_http_listener(&config).await?;
     let mut terminate_signal = signal(SignalKind::terminate())?;

@@ -203,11 +203,23 @@ fn real_tokenizer_has_stable_prefixes_and_accepts_long_runs() {
     for fragment in ["a", " ", "1", "\n", "<", "\u{4e2d}", "\0"] {
         assert!(
             tokenizer
-                .encode_prompt(&create_chat("", &fragment.repeat(200_000)))
+                .encode_prompt(&create_chat("", &fragment.repeat(65_000 / fragment.len())))
                 .unwrap()
                 .tokens
                 .len()
-                > 1000
+                > 500
         );
     }
+}
+
+#[test]
+fn text_far_beyond_the_context_is_refused_before_tokenizing() {
+    let file = ModelSpec::default().write_file();
+    let (info, tokenizer, _) = load_test_model(file.path());
+    let text = " ".repeat(32 * info.context_tokens);
+    let error = tokenizer
+        .encode_prompt(&create_chat(&text, "~"))
+        .unwrap_err();
+    assert!(error.0.contains("allows at most"), "{error}");
+    assert!(tokenizer.encode_template(&text).is_err());
 }

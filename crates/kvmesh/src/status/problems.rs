@@ -93,7 +93,7 @@ pub fn find_problems(report: &BoxReport, mesh: &MeshSummary) -> Vec<Problem> {
             add_problem(
                 "unreachable_neighbors",
                 format!(
-                    "Only {reachable_count} of {neighbor_count} neighbors are reachable. Check the network, and that the UDP port of mesh.listen_address is open."
+                    "Only {reachable_count} of {neighbor_count} neighbors are reachable. Check the network, that the UDP port of mesh.listen_address is open, and that the operator has not revoked this box."
                 ),
             );
         }
