@@ -120,6 +120,10 @@ pub async fn answer_prompt(shared: &Arc<Shared>, context: &mut Context, job: Pro
     });
     let Err(error) = result else { return true };
     job.send_event(CompletionEvent::Failed(error));
+    // Wrong state can cause the error, and would then fail every retry.
+    if job.layout.boundaries().is_marked() {
+        queue_audit(shared, context, &job, &mut None);
+    }
     false
 }
 
@@ -241,22 +245,33 @@ async fn cache_prompt(
     let mut template_use = job
         .template_id
         .map(|template_id| (template_id, job.lookup_id));
-    if !context.unaudited_headers().is_empty() {
-        let purpose = Purpose::Audit {
-            headers: context.unaudited_headers().to_vec(),
-            template_use: template_use.take(),
-        };
-        shared.work.push_background_job(BackgroundJob {
-            layout: shared.lay_out_marked(tokens[..shared_count].to_vec()),
-            purpose,
-        });
-    }
+    queue_audit(shared, context, job, &mut template_use);
     shared.cache.offer_blocks(Offer {
         blocks,
         is_background: false,
         template_use,
     });
     Ok(())
+}
+
+/// If the prompt used unaudited state, queues its audit, which then takes `template_use`.
+fn queue_audit(
+    shared: &Shared,
+    context: &Context,
+    job: &PromptJob,
+    template_use: &mut Option<(TemplateId, LookupId)>,
+) {
+    if context.unaudited_headers().is_empty() {
+        return;
+    }
+    let shared_count = job.layout.boundaries().count_shared_tokens();
+    shared.work.push_background_job(BackgroundJob {
+        layout: shared.lay_out_marked(job.layout.tokens()[..shared_count].to_vec()),
+        purpose: Purpose::Audit {
+            headers: context.unaudited_headers().to_vec(),
+            template_use: template_use.take(),
+        },
+    });
 }
 
 impl PromptJob {

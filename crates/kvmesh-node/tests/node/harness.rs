@@ -67,6 +67,8 @@ pub struct Settings {
     /// This box signs and serves slices that went through `corrupt_slice`.
     pub dishonest_index: Option<usize>,
     pub corrupt_slice: fn(Bytes) -> Bytes,
+    /// This box's engine fails at the first token, as a real one does if the logits contain NaN.
+    pub failing_index: Option<usize>,
 }
 
 impl Default for Settings {
@@ -76,6 +78,7 @@ impl Default for Settings {
             cache_budget_bytes: 48_000_000,
             neighbor_count: 24,
             dishonest_index: None,
+            failing_index: None,
             corrupt_slice: |slice| [&[!slice[0]], &slice[1..]].concat().into(),
         }
     }
@@ -113,9 +116,12 @@ impl TestMesh {
             is_compact: true,
             ..StandInConfig::default()
         });
-        if self.settings.dishonest_index == Some(index) {
-            model.engine = Box::new(DishonestEngine(model.engine, self.settings.corrupt_slice));
-        }
+        model.engine = Box::new(FaultyEngine {
+            engine: model.engine,
+            corrupt_slice: (self.settings.dishonest_index == Some(index))
+                .then_some(self.settings.corrupt_slice),
+            fails_to_generate: self.settings.failing_index == Some(index),
+        });
         let mesh_config = MeshConfig {
             credentials: Credentials::enrol(
                 &create_operator().create_invitation([3; 32]),
@@ -197,16 +203,20 @@ impl TestMesh {
     }
 }
 
-struct DishonestEngine(Box<dyn Engine>, fn(Bytes) -> Bytes);
+struct FaultyEngine {
+    engine: Box<dyn Engine>,
+    corrupt_slice: Option<fn(Bytes) -> Bytes>,
+    fails_to_generate: bool,
+}
 
 #[async_trait]
-impl Engine for DishonestEngine {
+impl Engine for FaultyEngine {
     fn token_count(&self) -> usize {
-        self.0.token_count()
+        self.engine.token_count()
     }
 
     async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
-        self.0.truncate(token_count).await
+        self.engine.truncate(token_count).await
     }
 
     async fn prefill(
@@ -214,7 +224,7 @@ impl Engine for DishonestEngine {
         tokens: &[Token],
         interrupt: &CancellationToken,
     ) -> Result<(), EngineError> {
-        self.0.prefill(tokens, interrupt).await
+        self.engine.prefill(tokens, interrupt).await
     }
 
     async fn import(
@@ -222,24 +232,27 @@ impl Engine for DishonestEngine {
         tokens: &[Token],
         slices: &[VerifiedSlice],
     ) -> Result<(), EngineError> {
-        self.0.import(tokens, slices).await
+        self.engine.import(tokens, slices).await
     }
 
     async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError> {
         Ok(self
-            .0
+            .engine
             .export(token_ranges)
             .await?
             .into_iter()
-            .map(self.1)
+            .map(self.corrupt_slice.unwrap_or(std::convert::identity))
             .collect())
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
-        self.0.set_sampling(sampling).await
+        self.engine.set_sampling(sampling).await
     }
 
     async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
-        self.0.generate_token().await
+        if self.fails_to_generate {
+            return Err(EngineError::Internal("the logits contain NaN".into()));
+        }
+        self.engine.generate_token().await
     }
 }

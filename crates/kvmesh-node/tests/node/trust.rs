@@ -187,6 +187,20 @@ fn state_of_an_empty_answer_is_audited() {
 }
 
 #[test]
+fn state_of_a_failed_answer_is_audited() {
+    run_simulation(async {
+        let settings = Settings {
+            failing_index: Some(1),
+            ..Settings::default()
+        };
+        let (mesh, request) = start_with_dishonest_holder(settings).await;
+        let _completion = mesh.nodes[1].submit(request).unwrap();
+        sleep_seconds(120).await;
+        assert!(mesh.nodes[1].get_status().failed_audit_count > 0);
+    });
+}
+
+#[test]
 fn false_trending_templates_leave_budget_for_audits() {
     run_simulation(async {
         let (mesh, request) = start_with_dishonest_holder(Settings::default()).await;
