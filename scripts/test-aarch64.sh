@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 scripts/get-model.sh >/dev/null
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch64-linux-gnu"
-# Emulation computes about one token of the real model per second.
+# Emulation computes under one token of the real model per second.
 export KVMESH_TEST_PROMPT_TOKENS=100
 test_command=(cargo test --locked -p kvmesh-llama --lib --target aarch64-unknown-linux-gnu)
 "${test_command[@]}" -- invariance

@@ -1,0 +1,52 @@
+# Bit-identical state from llama.cpp
+
+**Problem.** llama.cpp picks kernels by batch size, so a resumed prefill gives other logits than a cold one.
+llama-server's warm answer differed from its cold one in every round of our benchmark. We need identical results
+at any split, and a cold prompt within 10 % of llama-server.
+
+All figures: SmolLM2-135M Q8_0, one thread, about 1,200 tokens, on a heavily loaded VM.
+
+## Attention settings
+
+| Setting | Prefill tokens/s | 20 warm tokens | Decode tokens/s | Bytes per token | Invariant |
+| --- | --- | --- | --- | --- | --- |
+| Flash, q8_0, batch 64 | 99, 96 | 0.35, 0.28 s | 51, 49 | 12,240 | Always |
+| Plain, f16, batch 64 | 200, 147 | 0.14, 0.15 s | 61, 40 | 23,040 | Except 1-token batches |
+| Flash, f16, batch 64 | 188, 216 | 0.24, 0.22 s | 36, 34 | 23,040 | Only batches of 64 or more |
+| Flash, f16, batch 512 (llama-server) | 226, 223 | 0.22, 0.28 s | 29, 28 | 23,040 | No |
+
+The first version used the first row, the only one that is invariant as it stands. It takes twice as long as
+llama-server on a cold prompt.
+
+Flash f16 with fixed 64-token boundaries would be close to llama-server. It was rejected without being built: a warm
+prompt recomputes up to 63 tokens, it decodes more slowly, and its decode kernel splits the keys by thread count.
+
+Plain f16 needs no fixed boundaries. Only very short batches take another kernel, so they are padded to 8 with
+tokens that are removed afterwards. Generation is not padded, so generated state is not reusable; the session
+refuses to export or extend it. This is the default. q8_0 stays behind `model.state_format`, because it halves
+flash and airtime: on a new box at 8 Mbps it fetched twice the tokens and about matched f16.
+
+Batch size, interleaved, two runs: 32: 149 and 172 tokens/s; 64: 161, 182; 128: 169, 205; 256: 174, 210. With 64,
+cold prompts were 14 to 18 % slower than llama-server in three rounds. We use 128. Plain attention computes masked
+positions up to the next multiple of 256, which flash attention skips; that is probably the remaining gap.
+
+## Wrong guesses and failures
+
+- **The baseline.** conda-forge's llama-server (MKL) took 10.3 s cold and decoded 6 tokens/s, and we beat it by
+  30 %. A build from source takes about 5 s. The docs use the stronger one.
+- **Importing slice by slice** took 248 ms for 1,200 tokens: f16 values are transposed, so each 16-token slice is
+  5,760 small copies. Joining a block's slices first brought the median under 100 ms.
+- **Clearing the cache between prompts does not remove an imported NaN.** A test showed that it survives a partial
+  truncation, because plain attention multiplies unused cells by 0. Imports now reject non-finite values.
+- **The 50-prompt test was nearly vacuous at first:** many answers were "Yes.". It now asserts that most differ.
+- **llama.cpp's threads spin.** Parallel tests did not finish in 100 s on two cores, so they are serialized. For the
+  same reason the probe does not vary the thread count; the fingerprint would show such a dependence.
+- **RSS** is 414 MB when one prompt fills a 4,096-token f16 context, above the 400 MB target: the node holds the
+  exported blocks (92 MB) until they are saved. Saving them one by one would fix it, and has not been done.
+
+## Smaller decisions
+
+- Slices have their own 12-byte header. llama.cpp accepts wrong positions and cell counts, so its header is rebuilt
+  locally instead of being validated. This also lets the probe reach position 576 by importing copies of a slice.
+- No mmap: overwriting the file would change the weights under the old fingerprint.
+- llguidance instead of llama.cpp's grammars, whose schema converter needs the `common` library, a longer C++ build.
