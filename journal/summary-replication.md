@@ -62,3 +62,10 @@ timed out or recovered, and while discovery runs (367d975, reverted):
 That saves 6 %, does not reach 250, and may cost tail latency. Of the 347, about 150 are summaries,
 120 records, 45 rediscovery by wiped and changed boxes, 20 pings and 20 template texts. These shares
 come from temporary counters, which did not attribute responses, so they are estimates.
+
+## Heals on lossy paths
+
+A held-out seed of `faults-building` had one delta 12 s late, from a degraded box after a heal. With
+two boxes and 40 % loss each way, 7 of 2,000 heals were late with a ping every 4 s, and none with one
+every 2 s. A recovery now also pings the other unreachable neighbors 4 times instead of twice. The
+`faults` traffic figures predate this change, which adds pings. I did not rerun that seed.

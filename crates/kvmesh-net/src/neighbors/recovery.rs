@@ -16,7 +16,8 @@ use super::messages::Message;
 /// A neighbor that has just timed out may only be lossy.
 const SHORT_OUTAGE_PING_INTERVAL: Duration = Duration::from_secs(1);
 const SHORT_OUTAGE: Duration = Duration::from_secs(4);
-const PING_INTERVAL: Duration = Duration::from_secs(4);
+/// Leaves 15 pings within 30 s, because a lossy path must deliver both a ping and its pong.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
 /// Each neighbor gets two pings within the 30 s in which a catalog must be current.
 const PING_CYCLE: Duration = Duration::from_secs(14);
 /// Once every unreachable neighbor has been so for `LONG_OUTAGE`, each gets one ping in that time.
@@ -25,7 +26,7 @@ const LONG_OUTAGE: Duration = Duration::from_secs(600);
 /// After this time a neighbor's slot goes to another peer.
 const MAX_OUTAGE: Duration = Duration::from_secs(6 * 3600);
 /// A recovery pings all unreachable neighbors this often, because a ping may be lost.
-const SWEEP_COUNT: usize = 2;
+const SWEEP_COUNT: usize = 4;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {

@@ -229,3 +229,39 @@ fn wiped_box_regains_the_neighbors_that_contact_it_before_its_search() {
             .await;
     });
 }
+
+/// Two degraded hops lose about 40 % of the packets in each direction.
+#[test]
+fn heal_is_noticed_in_time_on_a_lossy_path() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(2), 24).await;
+        let fault = LinkFault::Degrade {
+            nodes: vec![0],
+            mbps: 0.5,
+            loss: 0.4,
+            corruption: 0.0,
+        };
+        cluster.network.apply_fault(&fault);
+        let mut late_count = 0;
+        for round in 0..2000 {
+            cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
+            let keys = cluster.save_blocks(0, round..round + 1, None).await;
+            sleep_seconds(60).await;
+            cluster.network.apply_fault(&LinkFault::Heal);
+            let delay = cluster
+                .wait_until(600, || cluster.is_in_catalog(1, 0, &keys[0]))
+                .await;
+            late_count += u32::from(delay.as_secs() >= PROMISED_DELAY_S);
+            // The last response may have been lost, which leaves the neighbor unreachable.
+            cluster
+                .wait_until(600, || {
+                    cluster.nodes[0].neighbors.is_reachable(&cluster.get_id(1))
+                })
+                .await;
+            cluster.nodes[0].store.remove(&keys[0]).await;
+            sleep_seconds(40).await;
+        }
+        println!("late_count is {late_count} of 2000");
+        assert!(late_count <= 2);
+    });
+}
