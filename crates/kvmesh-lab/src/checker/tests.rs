@@ -434,3 +434,12 @@ fn a_stale_summary_entry_is_allowed() {
     fixture.add_summary(250.0, &[id]);
     fixture.assert_violations(&[]);
 }
+
+#[test]
+fn a_repeated_model_change_excuses_no_lost_block() {
+    let mut fixture = Fixture::new();
+    fixture.evidence.disk_listings[0].files.remove(0);
+    fixture.add_fault(1.0, FaultAction::ChangeModel, &[HOLDER]);
+    fixture.add_fault(250.0, FaultAction::ChangeModel, &[HOLDER]);
+    fixture.assert_violations(&[Durability]);
+}

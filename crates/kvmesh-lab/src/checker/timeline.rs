@@ -47,6 +47,7 @@ struct NodeTimeline {
     is_powered_off: bool,
     /// When a wipe or another model invalidated the node's blocks.
     reset_times_s: Vec<f64>,
+    applied_changes: Vec<FaultAction>,
 }
 
 /// A period in which packets travel only between nodes of the same component.
@@ -197,8 +198,13 @@ impl NodeTimeline {
             }
             FaultAction::Pause => self.paused.set_active(time_s, true),
             FaultAction::Resume => self.paused.set_active(time_s, false),
-            FaultAction::Wipe | FaultAction::ChangeModel | FaultAction::ChangeTokenizer => {
-                self.reset_times_s.push(time_s);
+            FaultAction::Wipe => self.reset_times_s.push(time_s),
+            FaultAction::ChangeModel | FaultAction::ChangeTokenizer => {
+                // A repeated change gives the same version, so the blocks stay valid.
+                if !self.applied_changes.contains(&action) {
+                    self.applied_changes.push(action);
+                    self.reset_times_s.push(time_s);
+                }
             }
             FaultAction::Link(LinkFault::Degrade {
                 mbps,
