@@ -118,12 +118,21 @@ impl Mesh {
             signer: self.local_id(),
             slot: 0,
         };
-        let record = self.lock_state().records.get_by_key(&key)?.encoded.clone();
-        let response: JoinResponse = self
-            .call_peer(peer, &Request::Join { record }, RetryPolicy::NORMAL)
-            .await?;
-        self.publish_membership(response.observed_address);
-        self.lock_state().receive_records(peer, &response.records);
+        let get_own_record = || Some(self.lock_state().records.get_by_key(&key)?.encoded.clone());
+        // The first response can give this box its address, without which `peer` lists it uselessly.
+        for _ in 0..2 {
+            let record = get_own_record()?;
+            let request = Request::Join {
+                record: record.clone(),
+            };
+            let response: JoinResponse =
+                self.call_peer(peer, &request, RetryPolicy::NORMAL).await?;
+            self.publish_membership(response.observed_address);
+            self.lock_state().receive_records(peer, &response.records);
+            if get_own_record()? == record {
+                break;
+            }
+        }
         Some(())
     }
 }

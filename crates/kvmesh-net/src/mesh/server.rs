@@ -119,18 +119,25 @@ impl Mesh {
         }
     }
 
-    /// Returns the records of a few members other than `joining_peer`.
+    /// Returns the records of this box and of a few members other than `joining_peer`. Boxes that
+    /// join at the same time could otherwise learn only of each other, and form a separate mesh.
     fn sample_membership_records(&self, joining_peer: NodeId) -> Bytes {
         let state = &mut *self.lock_state();
         let members = state.records.get_member_list();
-        let sample = members
-            .sample(&mut state.rng, JOIN_SAMPLE_COUNT + 1)
-            .filter(|member| member.id != joining_peer);
-        let keys = sample.map(|member| RecordKey {
-            topic: Topic::Membership,
-            signer: member.id,
-            slot: 0,
-        });
+        let local_id = state.local_id;
+        let others = members
+            .sample(&mut state.rng, JOIN_SAMPLE_COUNT + 2)
+            .filter(|member| {
+                ![joining_peer, local_id].contains(&member.id)
+                    && !member.address.ip().is_unspecified()
+            });
+        let keys = std::iter::once(local_id)
+            .chain(others.map(|member| member.id))
+            .map(|signer| RecordKey {
+                topic: Topic::Membership,
+                signer,
+                slot: 0,
+            });
         let records = keys
             .filter_map(|key| state.records.get_by_key(&key))
             .take(JOIN_SAMPLE_COUNT);

@@ -80,3 +80,26 @@ fn boxes_learn_their_addresses_from_peers() {
         assert!(has_template_text(&cluster.meshes[3], "first"));
     });
 }
+
+#[test]
+fn boxes_that_join_at_once_form_one_mesh() {
+    const BOX_COUNT: usize = 24;
+    for seed in 0..20 {
+        run_simulation(async {
+            let config = LinkConfig {
+                seed,
+                ..LinkConfig::flat(BOX_COUNT)
+            };
+            let mut cluster = Cluster::start(config, 0).await;
+            for index in 0..BOX_COUNT {
+                let mesh = start_wildcard_box(&cluster, index, index).await;
+                cluster.meshes.push(mesh);
+            }
+            cluster
+                .wait_until(0..BOX_COUNT, 60, |mesh| {
+                    mesh.get_members().len() == BOX_COUNT
+                })
+                .await;
+        });
+    }
+}
