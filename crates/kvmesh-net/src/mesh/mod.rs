@@ -108,7 +108,7 @@ impl MemberTopic {
 pub enum Urgency {
     /// No delay.
     Immediate,
-    /// About 1 s.
+    /// About 1 s, or about 20 s on a distant link during a burst of member records.
     Normal,
     /// About an hour.
     Lazy,

@@ -35,6 +35,12 @@ const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
 /// An immediate record waits a random time up to this on a distant link. A few early pushes seed
 /// other regions, and most boxes pull over one hop before a distant peer offers the record.
 const MAX_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(4);
+/// A `Normal` member record is part of a burst if this many preceded it within `BURST_WINDOW`.
+const BURST_RECORD_COUNT: usize = 3;
+const BURST_WINDOW: Duration = Duration::from_secs(15);
+/// The delay of such a record on a distant link. These links share a few radios, which one push per
+/// link and second would saturate.
+const BURST_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(20);
 const MEMBERSHIP_SAVE_DELAY: Duration = Duration::from_secs(10);
 const MEMBER_RECORD_SAVE_DELAY: Duration = Duration::from_secs(300);
 const LINK_SELECTION_DELAY: Duration = Duration::from_secs(5);
@@ -73,6 +79,8 @@ pub struct State {
     /// What this process published, and how often it had to raise the version.
     own_records: BTreeMap<RecordKey, (Arc<Record>, u32)>,
     forwarding_budgets: MemberBudgets,
+    /// When the last `Normal` member records were accepted, oldest first.
+    recent_record_times: [Option<Instant>; BURST_RECORD_COUNT],
 }
 
 impl State {
@@ -102,6 +110,7 @@ impl State {
             last_growth_time: None,
             own_records: BTreeMap::new(),
             forwarding_budgets: MemberBudgets::new(FORWARDING_BYTES_PER_S, FORWARDING_BURST_BYTES),
+            recent_record_times: [None; BURST_RECORD_COUNT],
         }
     }
 
@@ -263,6 +272,9 @@ impl State {
         } else {
             Urgency::Lazy
         };
+        let is_burst = urgency == Urgency::Normal
+            && matches!(record.header.key.topic, Topic::Member(_))
+            && self.detect_burst();
         let peers: Vec<_> = self
             .link_table
             .links
@@ -283,11 +295,21 @@ impl State {
                     };
                     add_jitter(factor * self.get_membership_push_delay(), &mut self.rng)
                 }
+                Urgency::Normal if is_burst && !self.link_table.is_nearby(&peer) => {
+                    add_jitter(BURST_DISTANT_PUSH_DELAY, &mut self.rng)
+                }
                 Urgency::Normal => add_jitter(NORMAL_PUSH_DELAY, &mut self.rng),
                 Urgency::Lazy => add_jitter(LAZY_PUSH_DELAY, &mut self.rng),
             };
             self.queue_push(&peer, record.id, delay);
         }
+    }
+
+    /// Counts one `Normal` member record, and returns whether it is part of a burst.
+    fn detect_burst(&mut self) -> bool {
+        let oldest_time = self.recent_record_times[0].replace(Instant::now());
+        self.recent_record_times.rotate_left(1);
+        oldest_time.is_some_and(|time| time.elapsed() < BURST_WINDOW)
     }
 
     pub fn queue_push(&mut self, peer: &NodeId, id: RecordId, delay: Duration) {

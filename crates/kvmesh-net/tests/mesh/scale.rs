@@ -1,5 +1,7 @@
 //! The cost and the speed of spreading records. `--show-output` prints the figures.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::join_all;
 use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
@@ -26,14 +28,8 @@ fn compute_squared_distance(left: usize, right: usize) -> usize {
     pairs.map(|(left, right)| left.abs_diff(right).pow(2)).sum()
 }
 
-async fn measure_mesh(config: LinkConfig, box_count: usize) {
-    let cluster = Cluster::start(config, box_count).await;
-    let count_packets = || cluster.network.take_counters().count_packets() as usize;
-    println!(
-        "{box_count} boxes joined in {:.0?} with {} packets",
-        cluster.network.get_elapsed_time(),
-        count_packets()
-    );
+fn set_nearest_peers(cluster: &Cluster) {
+    let box_count = cluster.meshes.len();
     for (index, mesh) in cluster.meshes.iter().enumerate() {
         let mut peers: Vec<_> = (0..box_count).filter(|peer| *peer != index).collect();
         peers.sort_by_key(|peer| {
@@ -49,6 +45,17 @@ async fn measure_mesh(config: LinkConfig, box_count: usize) {
                 .collect(),
         );
     }
+}
+
+async fn measure_mesh(config: LinkConfig, box_count: usize) {
+    let cluster = Cluster::start(config, box_count).await;
+    let count_packets = || cluster.network.take_counters().count_packets() as usize;
+    println!(
+        "{box_count} boxes joined in {:.0?} with {} packets",
+        cluster.network.get_elapsed_time(),
+        count_packets()
+    );
+    set_nearest_peers(&cluster);
     sleep_seconds(300).await;
 
     count_packets();
@@ -115,6 +122,33 @@ async fn measure_mesh(config: LinkConfig, box_count: usize) {
 #[test]
 fn mesh_of_100_boxes_meets_traffic_budgets() {
     run_simulation(async { measure_mesh(LinkConfig::building(100), 100).await });
+}
+
+/// After an edit of a published template, all templates that extend it are advertised again.
+#[test]
+fn burst_of_records_is_batched_on_distant_links() {
+    run_simulation(async {
+        let (box_count, record_count) = (100, 60);
+        let cluster = Cluster::start(LinkConfig::building(box_count), box_count).await;
+        set_nearest_peers(&cluster);
+        sleep_seconds(300).await;
+        cluster.network.take_counters();
+        for mesh in &cluster.meshes[..record_count] {
+            mesh.publish_record(TOPIC, 0, Bytes::from(vec![7; 200]), Urgency::Normal)
+                .unwrap();
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        cluster
+            .wait_until(0..box_count, 30, |mesh| {
+                mesh.get_records(TOPIC).len() == record_count
+            })
+            .await;
+        sleep_seconds(60).await;
+        let frame_count = cluster.network.take_counters().frames;
+        println!("burst of {record_count} records: {frame_count} frames");
+        // About 7,700 with `BURST_DISTANT_PUSH_DELAY`, and 12,900 without it.
+        assert!(frame_count < 10_000, "frame_count is {frame_count}");
+    });
 }
 
 #[test]
