@@ -114,7 +114,7 @@ pub async fn run_background_job(
     let is_allowed = match &job.purpose {
         // A neighbor may have saved a copy while the job was queued.
         Purpose::Replica(template_id) => {
-            shared.has_replica_budget() && shared.is_replica_wanted(template_id)
+            shared.has_replica_budget() && shared.is_replica_useful(template_id)
         }
         Purpose::Trending => shared.has_compute_budget(TRENDING_COMPUTE_LIMIT),
         Purpose::Published | Purpose::Audit { .. } => shared.has_compute_budget(COMPUTE_LIMIT),

@@ -62,7 +62,7 @@ impl Shared {
             .lock()
             .take_next_for_review(EXTRA_REVIEW_COUNT);
         template_ids.push(template_id);
-        for template in self.select_wanted_templates(&template_ids) {
+        for template in self.select_useful_templates(&template_ids) {
             let due_at = Instant::now() + self.compute_review_delay(&template);
             self.demand
                 .reviews
@@ -74,11 +74,11 @@ impl Shared {
         }
     }
 
-    pub fn is_replica_wanted(&self, template_id: &TemplateId) -> bool {
-        !self.select_wanted_templates(&[*template_id]).is_empty()
+    pub fn is_replica_useful(&self, template_id: &TemplateId) -> bool {
+        !self.select_useful_templates(&[*template_id]).is_empty()
     }
 
-    fn select_wanted_templates(&self, template_ids: &[TemplateId]) -> Vec<Arc<Advertisement>> {
+    fn select_useful_templates(&self, template_ids: &[TemplateId]) -> Vec<Arc<Advertisement>> {
         let valuation = Valuation::new(self);
         let stored_blocks: BTreeSet<KeyHash> = self
             .store
@@ -111,7 +111,7 @@ impl Shared {
 
     async fn queue_replica(&self, template_id: TemplateId) -> Option<()> {
         let (source, template) = self.demand.advertisements.lock().get(&template_id)?;
-        (self.has_replica_budget() && self.is_replica_wanted(&template_id)).then_some(())?;
+        (self.has_replica_budget() && self.is_replica_useful(&template_id)).then_some(())?;
         self.demand
             .reviews
             .job_budget
