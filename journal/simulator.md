@@ -64,3 +64,6 @@ Bugs that I planted by hand, with 40 seeds each:
 | Private blocks in summaries | 39 | `privacy` |
 
 Each count can include one seed that then failed with `catalog_delay` without a planted bug.
+
+The checker also treated a repeated `change_model` as a reset, which gave two false `durability`
+reports in 5,000 seeds. Only the first change counts now.

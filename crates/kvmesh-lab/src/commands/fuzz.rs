@@ -15,7 +15,8 @@ use crate::fuzz::{FuzzOutcome, generate_workload, run_with_faults};
 use crate::report::{write_file, write_trace};
 use crate::workload::parse_workload;
 
-const MAX_PRINTED_FAILURES_PER_SEED: usize = 3;
+/// Per seed. A limit across kinds could hide a rare kind behind a frequent one.
+const MAX_PRINTED_FAILURES_PER_KIND: usize = 3;
 
 #[derive(Args)]
 pub struct FuzzOptions {
@@ -58,7 +59,9 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
                 }
                 Err(error) => vec![format!("Error: {error:#}")],
             };
-            for failure in failures.iter().take(MAX_PRINTED_FAILURES_PER_SEED) {
+            let kinds =
+                failures.chunk_by(|left, right| left.split(':').next() == right.split(':').next());
+            for failure in kinds.flat_map(|kind| kind.iter().take(MAX_PRINTED_FAILURES_PER_KIND)) {
                 println!("seed {seed}: {failure}");
             }
             if !failures.is_empty() {
