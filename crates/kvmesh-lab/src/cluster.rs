@@ -31,6 +31,8 @@ pub struct ClusterSettings {
     pub policy: LabPolicy,
     /// The switches of `policy`, with the command line's overrides.
     pub node_policy: Policy,
+    /// The number of neighbors that each node aims for.
+    pub neighbor_count: usize,
     /// The UDP port that all nodes share, each on its own IP address.
     pub node_port: u16,
 }

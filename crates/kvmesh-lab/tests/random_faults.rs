@@ -13,6 +13,7 @@ fn run_seed(seed: u64, ignores_sync: bool) -> FuzzOutcome {
         scenario: workload.scenario.clone(),
         policy,
         node_policy: policy.to_node_policy(),
+        neighbor_count: 24,
         node_port: 7400,
     };
     run_with_faults(&workload, &settings, ignores_sync).unwrap()

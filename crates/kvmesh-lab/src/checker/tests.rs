@@ -70,6 +70,7 @@ impl Fixture {
             },
             policy: LabPolicy::Textbook,
             node_policy: LabPolicy::Textbook.to_node_policy(),
+            neighbor_count: 24,
             node_port: 1,
         };
         let blocks = [derive_block(MARKED_TEXT), derive_private_block()];

@@ -9,7 +9,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use clap::builder::RangedU64ValueParser;
 use clap::{Args, Parser, Subcommand};
+use kvmesh_net::neighbors::NeighborConfig;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep};
@@ -60,6 +62,10 @@ struct PolicyOptions {
     /// Override one switch of the policy, such as audits=false; may be repeated
     #[arg(long = "set", value_name = "FIELD=VALUE")]
     overrides: Vec<String>,
+    /// The number of neighbors, and so of summaries, that each node aims for
+    #[arg(long, value_name = "COUNT", default_value_t = NeighborConfig::default().neighbor_count)]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=1000))]
+    neighbor_count: usize,
 }
 
 impl PolicyOptions {
@@ -68,6 +74,7 @@ impl PolicyOptions {
             scenario,
             policy: self.policy,
             node_policy: apply_overrides(self.policy.to_node_policy(), &self.overrides)?,
+            neighbor_count: self.neighbor_count,
             node_port,
         })
     }

@@ -151,7 +151,9 @@ impl ProcessCluster {
     pub async fn wait_until_nodes_have_neighbors(&self) -> Result<()> {
         let expected_count = match self.settings.policy {
             LabPolicy::Central => 0,
-            _ => MIN_NEIGHBOR_COUNT.min(self.nodes.len() - 1),
+            _ => MIN_NEIGHBOR_COUNT
+                .min(self.settings.neighbor_count)
+                .min(self.nodes.len() - 1),
         };
         let start_time = Instant::now();
         for (node, process) in self.nodes.iter().enumerate() {
@@ -240,6 +242,7 @@ impl ProcessCluster {
         config.http.queue_capacity = QUEUE_CAPACITY;
         config.mesh.listen_address = self.settings.get_node_address(node);
         config.mesh.join_addresses = vec![self.settings.get_node_address(0)];
+        config.mesh.neighbor_count = self.settings.neighbor_count;
         config.lab.policy = Some(self.settings.node_policy);
         config.lab.relay_port = Some(self.relay.port());
         config.lab.trace_file = Some(self.nodes[node].get_trace_path());

@@ -27,6 +27,7 @@ fn start_relay() -> (Relay, [UdpSocket; 2]) {
         scenario,
         policy,
         node_policy: policy.to_node_policy(),
+        neighbor_count: 24,
         node_port,
     };
     (Relay::start(&settings).unwrap(), [first, second])

@@ -71,6 +71,7 @@ async fn replay_restart() -> Evidence {
         scenario: workload.scenario.clone(),
         policy: LabPolicy::Textbook,
         node_policy: LabPolicy::Textbook.to_node_policy(),
+        neighbor_count: 24,
         node_port: 1,
     };
     let (replay, cluster) = (

@@ -28,7 +28,13 @@ pub fn load_or_create_snapshot(directory: &Path, settings: &ClusterSettings) -> 
         _ => LabPolicy::Textbook,
     };
     let link_config = create_link_config(&settings.scenario);
-    let key = blake3::hash(format!("{link_config:?} {policy} {}", settings.node_port).as_bytes());
+    let key = blake3::hash(
+        format!(
+            "{link_config:?} {policy} {} {}",
+            settings.node_port, settings.neighbor_count
+        )
+        .as_bytes(),
+    );
     let path = directory.join(&key.to_hex()[..16]);
     std::fs::create_dir_all(directory)?;
     // Concurrent runs wait for the first one.

@@ -231,7 +231,10 @@ impl Cluster for SimulatedCluster {
             policy: self.settings.node_policy,
             cache_budget_bytes: self.settings.scenario.get_cache_budget_bytes(),
             queue_capacity: QUEUE_CAPACITY,
-            neighbors: NeighborConfig::default(),
+            neighbors: NeighborConfig {
+                neighbor_count: self.settings.neighbor_count,
+                fixed_neighbors: None,
+            },
             locator: None,
         };
         let join_addresses = vec![self.settings.get_node_address(0)];
