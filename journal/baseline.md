@@ -38,7 +38,8 @@ Percentiles agreed within 8.3 %. Control traffic agreed within 10 %, except its 
   There was no time to repeat all runs. We kept their trace files and block listings, and gave them
   to the corrected checker through a throwaway program: 0 `catalog_delay` in all five. That check
   omits the blocks from the history that were evicted or wiped before the listing. As a control, the
-  `faults` traces without their fault records gave 435 violations.
+  `faults` traces without their fault records gave 435 violations. We did repeat `smoke` and `faults`
+  with the corrected lab: no violation, and 5.2 / 32.2 / 55.5 s on `faults`.
 - **`central` with whole blocks** had a p50 of 5.07 s, a handicap that its design does not have. The
   table uses partial blocks.
 
