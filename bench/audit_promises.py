@@ -147,6 +147,7 @@ class Audit:
             os.kill(node.pid, signal.SIGKILL)
             wait_until(lambda: not self.is_running(node), f"node {index} has exited")
         else:
+            print(f"node {index} had exited with the status {node.process and node.process.returncode}")
             self.record.exited_nodes.append(index)
         fault.file_names = [path.name for path in list_block_files(node.data_directory.parent)]
 

@@ -123,8 +123,8 @@ pub async fn run_server(options: ServeOptions, customization: Customization) -> 
     tracing::info!("serving {} at {}", node.model_info().name, endpoint.url);
     tokio::select! {
         biased;
-        _ = terminate_signal.recv() => {}
-        _ = interrupt_signal.recv() => {}
+        _ = terminate_signal.recv() => tracing::info!("stopping after SIGTERM"),
+        _ = interrupt_signal.recv() => tracing::info!("stopping after SIGINT"),
         _ = serve_connections(listener, router) => {}
     }
     tokio::time::timeout(FLUSH_TIMEOUT, node.flush())
