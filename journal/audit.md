@@ -33,3 +33,5 @@ In two runs with seed 2, a restarted node exited without a panic, an OOM kill or
 into a pause by SIGSTOP, and into the second in which the shell that had started the audit in the background
 ended. The second node was stopped at the time of its exit, so the signal came from outside; the sender was
 not identified. `kvmesh serve` now logs SIGTERM and SIGINT, and the audit prints exit statuses.
+A likely cause, not confirmed: when a process group with a stopped member loses its parent, the kernel
+sends it SIGHUP.
