@@ -45,7 +45,30 @@ impl RelaySocket {
         socket::setsockopt(&fd, sockopt::RcvBufForce, &RECEIVE_BUFFER_BYTES)
             .or_else(|_| socket::setsockopt(&fd, sockopt::RcvBuf, &RECEIVE_BUFFER_BYTES))?;
         socket::bind(fd.as_raw_fd(), &SockaddrIn::new(0, 0, 0, 0, 0))?;
-        Ok(Self(fd))
+        let socket = Self(fd);
+        socket.wait_for_timestamps()?;
+        Ok(socket)
+    }
+
+    /// The kernel enables arrival timestamps asynchronously. Until then it stamps a datagram when it
+    /// is read, which would hide the relay's lag.
+    fn wait_for_timestamps(&self) -> io::Result<()> {
+        const PROBE_DELAY: Duration = Duration::from_millis(5);
+        const MAX_PROBE_COUNT: usize = 1000;
+        let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, self.get_port()?);
+        for _ in 0..MAX_PROBE_COUNT {
+            self.send_datagram(Ipv4Addr::LOCALHOST, address, &[0])?;
+            std::thread::sleep(PROBE_DELAY);
+            if self
+                .receive_datagram()
+                .is_some_and(|probe| probe.queueing_delay >= PROBE_DELAY / 2)
+            {
+                return Ok(());
+            }
+        }
+        Err(io::Error::other(
+            "the kernel does not timestamp arriving datagrams",
+        ))
     }
 
     pub fn get_port(&self) -> io::Result<u16> {
