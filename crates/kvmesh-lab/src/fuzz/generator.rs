@@ -32,7 +32,6 @@ pub fn generate_workload(seed: u64, node_count: Option<usize>) -> String {
     let mut generator = Generator {
         rng,
         node_count,
-        is_building,
         time_s: 0.0,
         records: vec![scenario],
         stopped_nodes: BTreeSet::new(),
@@ -50,7 +49,6 @@ pub fn generate_workload(seed: u64, node_count: Option<usize>) -> String {
 struct Generator {
     rng: Xoshiro256PlusPlus,
     node_count: usize,
-    is_building: bool,
     time_s: f64,
     records: Vec<Value>,
     stopped_nodes: BTreeSet<usize>,
@@ -196,18 +194,11 @@ impl Generator {
             34..37 => self.add_event("fault", json!({"action": "heal"})),
             37..39 => {
                 let loss = *[0.0, 0.05, 0.2].choose(&mut self.rng).expect("not empty");
-                // Routes ignore loss, and several very lossy hops amount to a partition that the
-                // checker cannot see. A low rate makes routes avoid such links.
-                let rates_mbps: &[f64] = if self.is_building && loss > 0.1 {
-                    &[0.5]
-                } else {
-                    &[0.5, 2.0, 8.0]
-                };
                 let fault = json!({
                     "action": "degrade",
                     "nodes": nodes,
-                    "mbps": rates_mbps.choose(&mut self.rng),
-                "loss": loss,
+                    "mbps": ([0.5, 2.0, 8.0].choose(&mut self.rng)),
+                    "loss": loss,
                     "corruption": ([0.0, 0.05].choose(&mut self.rng)),
                 });
                 self.add_event("fault", fault);
