@@ -4,4 +4,5 @@
 
 pub mod mesh;
 pub mod neighbors;
+pub mod rate_limiter;
 pub mod transport;

@@ -1,12 +1,14 @@
 //! Small files of soft state. A missing, damaged or newer file reads as the default.
 
-use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::codec::{decode, decode_versioned, encode, encode_versioned};
 use kvmesh_core::digest::Digest;
 use kvmesh_platform::{Platform, commit_file};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const FORMAT_VERSION: u8 = 1;
+/// The format version and the checksum of the body.
+const HEADER_BYTES: usize = 1 + size_of::<Digest>();
 
 pub async fn load_state<T: DeserializeOwned + Default>(platform: &Platform, path: &str) -> T {
     let file = platform.disk.read(path).await.ok();
@@ -16,7 +18,11 @@ pub async fn load_state<T: DeserializeOwned + Default>(platform: &Platform, path
 
 pub fn encode_state(value: &impl Serialize) -> Vec<u8> {
     let body = encode(value);
-    [&[FORMAT_VERSION], &Digest::compute(&body).0[..], &body].concat()
+    [
+        encode_versioned(FORMAT_VERSION, &Digest::compute(&body)),
+        body,
+    ]
+    .concat()
 }
 
 pub async fn save_state(platform: &Platform, path: &str, encoded_state: Vec<u8>) {
@@ -26,6 +32,16 @@ pub async fn save_state(platform: &Platform, path: &str, encoded_state: Vec<u8>)
 }
 
 fn decode_state<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let (checksum, body) = bytes.strip_prefix(&[FORMAT_VERSION])?.split_first_chunk()?;
-    (Digest::compute(body).0 == *checksum).then(|| decode(body).ok())?
+    let (header, body) = bytes.split_at_checked(HEADER_BYTES)?;
+    let checksum: Digest = decode_versioned(FORMAT_VERSION, header).ok()?;
+    (Digest::compute(body) == checksum).then(|| decode(body).ok())?
+}
+
+#[test]
+fn layout_is_version_checksum_and_body() {
+    let mut file = [&[1], &Digest::compute(&[7]).0[..], &[7]].concat();
+    assert_eq!(encode_state(&7u8), file);
+    assert_eq!(decode_state(&file), Some(7u8));
+    file[HEADER_BYTES] = 8;
+    assert_eq!(decode_state::<u8>(&file), None);
 }

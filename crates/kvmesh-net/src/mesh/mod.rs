@@ -4,7 +4,6 @@
 //! records are pushed over a few links per box, and digest comparisons repair what pushes miss.
 
 mod administration;
-mod budget;
 mod credentials;
 mod join;
 mod links;

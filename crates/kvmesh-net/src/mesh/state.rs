@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::{NodeId, PublicKey};
 use parking_lot::Mutex;
@@ -14,13 +15,13 @@ use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
-use super::budget::MemberBudgets;
 use super::credentials::Certificate;
 use super::links::{LinkTable, add_jitter, advance_deadline};
 use super::pull::PullQueue;
 use super::record::{Content, Header, MAX_MEMBER_COUNT, Record, RecordId, RecordKey, Topic};
 use super::record_set::{InsertError, RecordSet};
 use super::{Credentials, MemberTopic, MeshChange, MeshError, Urgency};
+use crate::rate_limiter::RateLimiter;
 use crate::transport::PeerDirectory;
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
@@ -49,8 +50,12 @@ const MAX_DEFERRED_RECORD_COUNT: usize = 32;
 /// Bounds the conflict between two boxes with a copy of one key.
 const MAX_REPUBLISH_COUNT: u32 = 3;
 /// A member's records are forwarded at their urgency up to this rate, and lazily beyond it.
-const FORWARDING_BYTES_PER_S: f64 = 100.0;
-const FORWARDING_BURST_BYTES: usize = 256_000;
+const FORWARDING_BYTES_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 256_000.0,
+    refill_per_s: 100.0,
+};
+/// Small records cost packets and signature checks too.
+const MIN_RECORD_COST_BYTES: usize = 1000;
 
 pub struct State {
     pub credentials: Credentials,
@@ -78,7 +83,7 @@ pub struct State {
     last_growth_time: Option<Instant>,
     /// What this process published, and how often it had to raise the version.
     own_records: BTreeMap<RecordKey, (Arc<Record>, u32)>,
-    forwarding_budgets: MemberBudgets,
+    forwarding_budgets: RateLimiter<NodeId>,
     /// When the last `Normal` member records were accepted, oldest first.
     recent_record_times: [Option<Instant>; BURST_RECORD_COUNT],
 }
@@ -109,7 +114,7 @@ impl State {
             deferred_records: VecDeque::new(),
             last_growth_time: None,
             own_records: BTreeMap::new(),
-            forwarding_budgets: MemberBudgets::new(FORWARDING_BYTES_PER_S, FORWARDING_BURST_BYTES),
+            forwarding_budgets: RateLimiter::new(FORWARDING_BYTES_LIMIT),
             recent_record_times: [None; BURST_RECORD_COUNT],
         }
     }
@@ -344,8 +349,10 @@ impl State {
         {
             return true;
         }
-        self.forwarding_budgets
-            .try_charge(signer, record.encoded.len())
+        self.forwarding_budgets.try_spend(
+            signer,
+            record.encoded.len().max(MIN_RECORD_COST_BYTES) as f64,
+        )
     }
 
     fn get_membership_push_delay(&self) -> Duration {

@@ -4,16 +4,18 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::packet::{PacketKind, PacketSocket, RateLimiter, take_array};
+use super::packet::{PacketKind, PacketSocket, take_array};
 use super::requests::PendingRequests;
+use crate::rate_limiter::RateLimiter;
 
 const ATTEMPT_COUNT: u32 = 3;
-const RESPONSES_PER_S: f64 = 200.0;
+const RESPONSE_LIMIT: BudgetLimit = BudgetLimit::per_second(200.0);
 /// Makes a request as long as its response, which prevents amplification.
 const REQUEST_PADDING: [u8; 32] = [0; 32];
 
@@ -33,7 +35,7 @@ impl Identifier {
             local_id,
             socket,
             rng: Mutex::new(rng),
-            limiter: Mutex::new(RateLimiter::new(RESPONSES_PER_S)),
+            limiter: Mutex::new(RateLimiter::new(RESPONSE_LIMIT)),
             requests: PendingRequests::default(),
         }
     }
@@ -55,7 +57,7 @@ impl Identifier {
     pub fn receive_request(&self, source: SocketAddr, mut body: &[u8]) {
         if let Some::<Nonce>(nonce) = take_array(&mut body)
             && body == REQUEST_PADDING
-            && self.limiter.lock().try_acquire()
+            && self.limiter.lock().try_spend((), 1.0)
         {
             self.socket.send_packet(
                 source,

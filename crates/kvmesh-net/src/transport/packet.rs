@@ -7,7 +7,6 @@ use bytes::{BufMut, Bytes};
 use kvmesh_platform::Socket;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::time::Instant;
 
 /// The high nibble is the wire format version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,33 +116,4 @@ pub(super) fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     let (head, tail) = input.split_first_chunk()?;
     *input = tail;
     Some(*head)
-}
-
-/// A token bucket that holds one second of tokens. Bounds the work that unauthenticated packets cause.
-pub(super) struct RateLimiter {
-    tokens_per_s: f64,
-    token_count: f64,
-    updated_at: Instant,
-}
-
-impl RateLimiter {
-    pub fn new(tokens_per_s: f64) -> Self {
-        Self {
-            tokens_per_s,
-            token_count: tokens_per_s,
-            updated_at: Instant::now(),
-        }
-    }
-
-    pub fn try_acquire(&mut self) -> bool {
-        let now = Instant::now();
-        let refill = (now - self.updated_at).as_secs_f64() * self.tokens_per_s;
-        self.token_count = (self.token_count + refill).min(self.tokens_per_s);
-        self.updated_at = now;
-        let is_available = self.token_count >= 1.0;
-        if is_available {
-            self.token_count -= 1.0;
-        }
-        is_available
-    }
 }

@@ -209,7 +209,7 @@ impl SessionTable {
         } else {
             &mut self.unlisted_limiter
         };
-        if !limiter.try_acquire() {
+        if !limiter.try_spend((), 1.0) {
             return None;
         }
         let mut state =
