@@ -1,0 +1,72 @@
+#!/usr/bin/env python3
+"""Publish templates and revoke boxes with the operator's commands during a workload, and record the results.
+
+Changes follow a fixed schedule, and do not wait for each other. A restart skips those that were due.
+"""
+
+import itertools
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from machines_host import ID_LENGTH
+from machines_recorder import Recorder, create_parser
+from machines_workload import WorkloadFile
+
+# Later publications edit earlier templates.
+TEMPLATE_COUNT = 200
+RETRY_INTERVAL_S = 1
+
+
+def submit_change(recorder: Recorder, url: str, kind: str, name: str, *arguments: str | Path) -> bool:
+    """Return whether the change was confirmed."""
+    fields = {"kind": kind, "name": name, "url": url, "started_at_s": recorder.get_time_s()}
+    recorder.write_record("attempt", **fields)
+    try:
+        result = recorder.run_kvmesh(*arguments, "--yes", "--url", url, "--operator-key", recorder.args.operator_key)
+    except OSError as error:
+        recorder.write_record("unconfirmed", **fields, error=str(error))
+        return False
+    recorder.write_record("confirmed", **fields, version=result.get("version"), id=result.get("id", "")[:ID_LENGTH])
+    return True
+
+
+def publish_template(recorder: Recorder, url: str, name: str, text: str) -> bool:
+    path = recorder.args.output_directory / f"{name}.txt"
+    path.write_text(text)
+    is_confirmed = submit_change(recorder, url, "publication", name, "template", "publish", path)
+    path.unlink()
+    return is_confirmed
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--operator-key", type=Path, required=True)
+    parser.add_argument("--urls", nargs="+", required=True, help="the boxes to submit changes through, in turn")
+    parser.add_argument("--publication-interval-s", type=float, default=1.5)
+    parser.add_argument("--revoke", type=int, nargs="*", default=[], metavar="INDEX", help="evenly spaced in time")
+    args = parser.parse_args()
+    recorder, workload = Recorder(args, "operator"), WorkloadFile(args.workload)
+    duration_s, urls = workload.scenario["duration_s"], itertools.cycle(args.urls)
+    start_s = recorder.get_time_s()
+    for record in workload.publications if start_s < 0 else []:
+        while not publish_template(recorder, args.urls[0], record["name"], workload.join_texts(record)):
+            time.sleep(RETRY_INTERVAL_S)
+    publication_count = math.ceil(duration_s / args.publication_interval_s)
+    schedule = [(index * args.publication_interval_s, "publication", index) for index in range(publication_count)]
+    schedule += [
+        ((rank + 0.5) * duration_s / len(args.revoke), "revocation", box) for rank, box in enumerate(args.revoke)
+    ]
+    with ThreadPoolExecutor(len(schedule)) as executor:
+        for at_s, kind, index in sorted(change for change in schedule if change[0] >= start_s):
+            recorder.sleep_until(at_s)
+            if kind == "publication":
+                text = f"Notice {index}: the laundry room is closed today."
+                executor.submit(publish_template, recorder, next(urls), f"notice-{index % TEMPLATE_COUNT}", text)
+            else:
+                executor.submit(submit_change, recorder, next(urls), kind, f"box-{index}", "revoke", f"box-{index}")
+
+
+if __name__ == "__main__":
+    main()

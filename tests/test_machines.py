@@ -1,0 +1,125 @@
+"""Runs the scripts for separate machines on loopback, and requires their checker to detect planted violations."""
+
+import copy
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import pytest
+from conftest import API_KEY, BINARY_DIRECTORY, REPOSITORY, TIMEOUT_S, wait_until
+from machines_checker import Run, check_run, load_run, summarize_run
+from machines_host import verify_saved_blocks
+
+HOST_COUNT = 5
+REVOKED_BOX = 4
+
+
+def find_free_port() -> int:
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        return int(listener.getsockname()[1])
+
+
+@contextmanager
+def run_script(name: str, *arguments: object) -> Iterator[subprocess.Popen[bytes]]:
+    command = [sys.executable, str(REPOSITORY / f"bench/machines_{name}.py"), *map(str, arguments)]
+    with subprocess.Popen(command, start_new_session=True) as process:
+        try:
+            yield process
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+@pytest.fixture(scope="module")
+def run_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Five hosts of one box each. One is killed after a save and restarted, and one is revoked."""
+    directory, binary = tmp_path_factory.mktemp("machines"), BINARY_DIRECTORY / "kvmesh"
+    ports = [find_free_port() for _ in range(HOST_COUNT)]
+    key_option = ["--operator-key", str(directory / "operator.key")]
+    subprocess.run([binary, "init", *key_option], check=True)
+    join_option = ["--join-address", f"127.0.0.1:{ports[0]}"]
+    subprocess.run([binary, "invite", directory / "invitation", *join_option, *key_option], check=True)
+    options = ["--boxes", REVOKED_BOX, "--templates", 4, "--duration-s", 8, "--prompts-per-hour", 10_000]
+    with run_script("workload", directory / "workload", *options) as generator:
+        assert generator.wait() == 0
+    common = ["--binary", binary, "--workload", directory / "workload", "--api-key", API_KEY]
+    common += ["--origin-unix-s", time.time() + 4]
+    with ExitStack() as exit_stack:
+
+        def start_host(index: int) -> subprocess.Popen[bytes]:
+            options = ["--boxes", index, "--first-port", ports[index], "--listen-ip", "127.0.0.1"]
+            options += ["--invitation", directory / "invitation", "--output-directory", directory / f"output/{index}"]
+            options += ["--data-directory", directory, "--trace-directory", directory, "--settle-s", 12]
+            options += ["--linger-s", 0, "--stand-in", "prefill_tokens_per_s = 0.0, decode_time_s = 0.0"]
+            return exit_stack.enter_context(run_script("host", *common, *options))
+
+        processes = [start_host(index) for index in range(HOST_COUNT)]
+        options = ["--urls", f"http://127.0.0.1:{ports[0]}", "--revoke", REVOKED_BOX, *key_option]
+        options += ["--output-directory", directory / "output/operator"]
+        processes.append(exit_stack.enter_context(run_script("operator", *common, *options)))
+        wait_until(lambda: any('"answer"' in path.read_text() for path in directory.glob("output/1/*.jsonl")))
+        os.killpg(processes[1].pid, signal.SIGKILL)
+        processes[1].wait()
+        processes[1] = start_host(1)
+        assert [process.wait(TIMEOUT_S) for process in processes] == [0] * len(processes)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def run(run_directory: Path) -> Run:
+    return load_run(run_directory / "workload", [run_directory / "output"])
+
+
+def plant_lost_revocation(run: Run) -> None:
+    for final in run.select("final"):
+        final["members"].append(run.list_changes("confirmed", "revocation")[0]["id"])
+
+
+def get_final_state(run: Run) -> dict[str, object]:
+    return next(final for final in run.select("final") if final["box"] == 0)
+
+
+PLANTED_VIOLATIONS: list[tuple[str, Callable[[Run], object]]] = [
+    ("answered", lambda run: run.select("answer")[-1].update(type="failure")),
+    ("answered", lambda run: run.select("answer")[-1].update(type="deleted")),
+    ("answered", lambda run: run.select("answer")[-1].update(at_s=1000)),
+    ("identical", lambda run: run.select("answer")[0].update(text="planted")),
+    ("saved_blocks", lambda run: run.select("blocks")[0].update(lost_keys=["planted"])),
+    ("no_crash", lambda run: run.hosts[0].records.append({"type": "exit", "at_s": run.hosts[0].start_s - 1})),
+    ("served_state", lambda run: run.select("sample")[0].update(failed_audits_total=1)),
+    ("clean_log", lambda run: run.logs.update(planted="removing an unreadable block")),
+    ("membership", lambda run: get_final_state(run).update(members=[])),
+    ("membership", lambda run: get_final_state(run).update(type="deleted")),
+    ("publications", lambda run: run.list_changes("confirmed", "publication")[0].update(version=1000)),
+    ("revocations", plant_lost_revocation),
+]
+
+
+def test_run_keeps_every_promise(run: Run) -> None:
+    findings = check_run(run, TIMEOUT_S)
+    assert not findings.violations
+    assert set(+findings.trial_counts) == {promise for promise, _ in PLANTED_VIOLATIONS}
+    assert summarize_run(run, [])["faults"]["machine_stops"] == 1
+
+
+@pytest.mark.parametrize(("promise", "plant_violation"), PLANTED_VIOLATIONS)
+def test_checker_detects_planted_violation(run: Run, promise: str, plant_violation: Callable[[Run], object]) -> None:
+    modified_run = copy.deepcopy(run)
+    plant_violation(modified_run)
+    assert list(check_run(modified_run, TIMEOUT_S).violations) == [promise]
+
+
+def test_host_detects_missing_short_and_zeroed_blocks(run_directory: Path) -> None:
+    missing, short, zeroed, *_ = sorted(run_directory.glob("box-0/blocks/*-256-*.block"))
+    missing.unlink()
+    short.write_bytes(short.read_bytes()[:-1])
+    content = zeroed.read_bytes()
+    zeroed.write_bytes(content[:8192] + bytes(4096) + content[12288:])
+    assert len(verify_saved_blocks(run_directory / "box-0.trace", run_directory / "box-0")["lost_keys"]) == 3
