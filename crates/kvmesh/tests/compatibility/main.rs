@@ -1,0 +1,194 @@
+//! Runs today's binary on the files that each release wrote. A directory beside this file holds
+//! one release's files, as recorded by `scripts/record-release-fixture.sh`. Never edit them.
+
+use std::fs;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use kvmesh::config::Config;
+use kvmesh::data_directory::Endpoint;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A line of `commands.jsonl`: what the release itself printed for its files.
+#[derive(Deserialize)]
+struct RecordedCommand {
+    #[serde(rename = "box")]
+    box_name: String,
+    arguments: Vec<String>,
+    output: Value,
+}
+
+/// A temporary copy of one release's files, and the boxes that run on it.
+struct Building {
+    directory: TempDir,
+    /// Replaces the recorded port in every packet's destination, so that tests can run in parallel.
+    mesh_port: u16,
+    servers: Vec<Child>,
+}
+
+impl Building {
+    fn copy_fixture(fixture_directory: &Path) -> Self {
+        let directory = TempDir::new().unwrap();
+        let status = Command::new("cp")
+            .arg("-R")
+            .args([&fixture_directory.join("."), directory.path()])
+            .status();
+        assert!(status.unwrap().success());
+        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap();
+        Self {
+            directory,
+            mesh_port: socket.local_addr().unwrap().port(),
+            servers: Vec::new(),
+        }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn create_command(&self, box_name: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kvmesh"));
+        command
+            .env_clear()
+            .env("HOME", self.directory.path())
+            .env("KVMESH_CONFIG", format!("{box_name}.toml"))
+            .env("KVMESH_OPERATOR_KEY", "operator.key")
+            .current_dir(self.directory.path());
+        command
+    }
+
+    fn start_box(&mut self, box_name: &str) {
+        let config_path = self.get_path(&format!("{box_name}.toml"));
+        let mut config = Config::load(&config_path).unwrap();
+        config.mesh.listen_address.set_port(self.mesh_port);
+        config.lab.relay_port = Some(self.mesh_port);
+        fs::write(config_path, config.to_toml().unwrap()).unwrap();
+        let mut command = self.create_command(box_name);
+        let server = command.args(["serve", "--log-level", "warn"]).spawn();
+        self.servers.push(server.unwrap());
+        let pid = self.servers.last().unwrap().id();
+        wait_until(&format!("the start of {box_name}"), || {
+            Endpoint::load(&self.get_path(box_name)).is_ok_and(|endpoint| endpoint.pid == pid)
+        });
+    }
+
+    fn kill_boxes(&mut self) {
+        for mut server in self.servers.drain(..) {
+            let _ = server.kill();
+            server.wait().unwrap();
+        }
+    }
+
+    fn run_command(&self, box_name: &str, arguments: &[impl AsRef<str>]) -> Value {
+        let mut command = self.create_command(box_name);
+        command.args(arguments.iter().map(AsRef::as_ref));
+        let output = command.arg("--json").output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{command:?}: {error}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    fn list_labels(&self, box_name: &str) -> Vec<String> {
+        let members = self.run_command(box_name, &["members"]);
+        let get_label = |member: &Value| member["label"].as_str().unwrap().to_owned();
+        members.as_array().unwrap().iter().map(get_label).collect()
+    }
+}
+
+impl Drop for Building {
+    fn drop(&mut self) {
+        self.kill_boxes();
+    }
+}
+
+fn list_fixture_directories() -> Vec<PathBuf> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/compatibility");
+    let paths = fs::read_dir(root)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let directories: Vec<_> = paths.filter(|path| path.is_dir()).collect();
+    assert!(!directories.is_empty());
+    directories
+}
+
+fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timeout of {TIMEOUT:?} for {description}"
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// A later version may add fields to an object. Only a member's address may change.
+fn contains_value(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Object(actual), Value::Object(expected)) => expected.iter().all(|(key, value)| {
+            (actual.get(key)).is_some_and(|other| key == "address" || contains_value(other, value))
+        }),
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len()
+                && (actual.iter().zip(expected)).all(|(left, right)| contains_value(left, right))
+        }
+        _ => actual == expected,
+    }
+}
+
+/// Each box runs alone, so its members, templates and cache hits can only come from its own files.
+#[test]
+fn data_directories_keep_identity_records_and_blocks() {
+    for fixture_directory in list_fixture_directories() {
+        let mut building = Building::copy_fixture(&fixture_directory);
+        let lines = fs::read_to_string(building.get_path("commands.jsonl")).unwrap();
+        let commands: Vec<RecordedCommand> = (lines.lines())
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect();
+        for box_name in ["standalone", "office", "flat"] {
+            building.start_box(box_name);
+            for command in commands.iter().filter(|other| other.box_name == box_name) {
+                let actual = building.run_command(box_name, &command.arguments);
+                assert!(
+                    contains_value(&actual, &command.output),
+                    "{}, {box_name}: expected {}, actual {actual}",
+                    fixture_directory.display(),
+                    command.output
+                );
+            }
+            building.kill_boxes();
+        }
+        // The block of the resident's registered text is shared, so its hit proves the registration.
+        let cached_answers = (commands.iter())
+            .filter(|command| command.output["kvmesh"]["local_tokens"].as_u64() >= Some(300));
+        assert_eq!(cached_answers.count(), 5);
+    }
+}
+
+#[test]
+fn operator_key_and_invitation_keep_working() {
+    for fixture_directory in list_fixture_directories() {
+        let mut building = Building::copy_fixture(&fixture_directory);
+        building.start_box("office");
+        building.start_box("flat");
+        building.run_command("standalone", &["join", "open-invitation", "--label", "new"]);
+        building.start_box("standalone");
+        wait_until("the new box's membership", || {
+            building.list_labels("office") == ["flat", "new", "office"]
+        });
+
+        building.run_command("office", &["template", "rollback", "garden", "--yes"]);
+        let expected_template = json!({"name": "garden", "version": 3});
+        wait_until("the restored template", || {
+            let templates = building.run_command("flat", &["template", "list"]);
+            contains_value(&templates[0], &expected_template)
+        });
+    }
+}
