@@ -8,16 +8,6 @@ pub struct BudgetLimit {
     pub refill_per_s: f64,
 }
 
-impl BudgetLimit {
-    /// A limit whose burst is one second of `rate`.
-    pub const fn per_second(rate: f64) -> Self {
-        Self {
-            burst: rate,
-            refill_per_s: rate,
-        }
-    }
-}
-
 /// Work may start while the debt is below the burst, so its cost need not be known in advance.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Budget {

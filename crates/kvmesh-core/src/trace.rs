@@ -39,4 +39,9 @@ pub enum Event {
     PromptFinished { lookup_id: LookupId },
     /// The engine spent `duration_s` on work that no prompt waited for.
     BackgroundCompute { duration_s: f64 },
+    /// The transport began to drop messages to or from `peer`. A ping has no `service_code`.
+    PeerThrottled {
+        peer: NodeId,
+        service_code: Option<u8>,
+    },
 }

@@ -58,6 +58,29 @@ impl<Key: Ord> RateLimiter<Key> {
     }
 }
 
+/// A limit per key within a limit for all keys, where one party can have many keys. What a key's
+/// own limit refuses costs the other keys nothing.
+pub struct NestedRateLimiter<Key> {
+    per_key: RateLimiter<Key>,
+    total: RateLimiter,
+}
+
+impl<Key: Ord> NestedRateLimiter<Key> {
+    pub fn new(key_limit: BudgetLimit, total_limit: BudgetLimit) -> Self {
+        Self {
+            per_key: RateLimiter::new(key_limit),
+            total: RateLimiter::new(total_limit),
+        }
+    }
+
+    /// Spends `amount` unless either budget is exhausted.
+    pub fn try_spend(&mut self, key: Key, amount: f64) -> bool {
+        !self.total.is_exhausted(&())
+            && self.per_key.try_spend(key, amount)
+            && self.total.try_spend((), amount)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;

@@ -1,7 +1,6 @@
 //! Answers peers' requests.
 
 use bytes::Bytes;
-use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
@@ -13,29 +12,19 @@ use super::protocol::{
 };
 use super::record::{RecordId, RecordKey, Topic};
 use super::record_set::{RecordSet, get_bucket_index};
-use crate::rate_limiter::RateLimiter;
-use crate::transport::{Datagram, MAX_DATAGRAM_BYTES};
+use crate::transport::Datagram;
 
 /// With the longest labels, three membership records fit in one datagram.
 const JOIN_SAMPLE_COUNT: usize = 3;
-/// What one peer's requests may cost, each counted as a full response. The burst covers a join.
-const REQUEST_BYTES_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 8e6,
-    refill_per_s: 30_000.0,
-};
 
 impl Mesh {
     pub(super) async fn serve_requests(self, mut datagrams: mpsc::Receiver<Datagram>) {
-        let mut budgets = RateLimiter::new(REQUEST_BYTES_LIMIT);
         while let Some(Datagram {
             peer,
             payload,
             responder,
         }) = datagrams.recv().await
         {
-            if !budgets.try_spend(peer, MAX_DATAGRAM_BYTES as f64) {
-                continue;
-            }
             let Some(request) = decode_message(&payload) else {
                 continue;
             };

@@ -10,6 +10,7 @@ use kvmesh_platform::{Platform, Spawner};
 use parking_lot::Mutex;
 use rand::RngExt;
 
+use super::limits::PeerLimiter;
 use super::packet::{PacketKind, PacketSocket, take_array};
 use super::requests::PendingRequests;
 use super::sessions::SessionTable;
@@ -55,6 +56,7 @@ impl Responder {
 pub(super) struct DatagramLayer {
     local_id: NodeId,
     spawner: Arc<dyn Spawner>,
+    limiter: Arc<PeerLimiter>,
     pub sessions: Mutex<SessionTable>,
     pub queues: ServiceQueues<Datagram>,
     /// Starts at random, so that a response from before a restart matches no request.
@@ -68,11 +70,13 @@ impl DatagramLayer {
         key_pair: &KeyPair,
         socket: Arc<PacketSocket>,
         directory: Arc<dyn PeerDirectory>,
+        limiter: Arc<PeerLimiter>,
     ) -> Self {
         let mut rng = platform.fork_rng();
         Self {
             local_id: key_pair.public_key(),
             spawner: platform.spawner.clone(),
+            limiter,
             next_request_id: Mutex::new(rng.random()),
             sessions: Mutex::new(SessionTable::new(key_pair, socket, directory, rng)),
             queues: ServiceQueues::new(QUEUE_CAPACITY),
@@ -94,9 +98,19 @@ impl DatagramLayer {
     fn send_message(self: &Arc<Self>, peer: NodeId, message: Bytes) {
         if peer == self.local_id {
             self.dispatch_message(peer, message);
-        } else {
+        } else if self.admit_message(peer, &message) {
             self.sessions.lock().send_message(peer, message);
         }
+    }
+
+    fn admit_message(&self, peer: NodeId, message: &[u8]) -> bool {
+        message
+            .first()
+            .is_some_and(|header| match header & TYPE_MASK {
+                RESPONSE => true,
+                PING => self.limiter.admit_message(peer, None),
+                _ => self.limiter.admit_message(peer, Some(header & !TYPE_MASK)),
+            })
     }
 
     /// Calls `service`, or pings the peer's transport if it is `None`.
@@ -146,7 +160,9 @@ impl DatagramLayer {
                 layer.sessions.lock().respond_to_handshake(peer);
             }));
         }
-        if let Some(message) = received.plaintext {
+        if let Some(message) = received.plaintext
+            && self.admit_message(peer, &message)
+        {
             self.dispatch_message(peer, message);
         }
     }

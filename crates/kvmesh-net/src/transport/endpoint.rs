@@ -17,9 +17,12 @@ use quinn::{Connection, Incoming};
 use rand::RngExt;
 use tokio::sync::mpsc;
 
+use super::limits::{PeerLimiter, create_packet_limiter};
 use super::packet::{PacketKind, PacketSocket};
 use super::pool::{ConnectionPool, PooledConnection, close_connection};
-use super::quic_config::{create_endpoint_config, create_transport_config};
+use super::quic_config::{
+    RECEIVE_WINDOW_BYTES, REQUEST_WINDOW_BYTES, create_endpoint_config, create_transport_config,
+};
 use super::quic_runtime::{PlatformRuntime, QuicSocket};
 use super::tls::{TlsConfigs, get_peer_id};
 use super::{MAX_CREDENTIAL_BYTES, PeerDirectory, Service, ServiceQueues, Stream, TrafficClass};
@@ -34,13 +37,19 @@ const LIVENESS_CHECK_IDLE_TIME: Duration = Duration::from_secs(1);
 
 type BoxedError = Box<dyn Error + Send + Sync>;
 
+/// Where both endpoints deliver incoming streams.
+pub(super) struct StreamSink {
+    pub queues: ServiceQueues<Stream>,
+    pub limiter: Arc<PeerLimiter>,
+}
+
 pub(super) struct QuicEndpoint {
     class: TrafficClass,
     platform: Platform,
     directory: Arc<dyn PeerDirectory>,
     endpoint: quinn::Endpoint,
     packet_sender: mpsc::Sender<(SocketAddr, Bytes)>,
-    stream_queues: Arc<ServiceQueues<Stream>>,
+    stream_sink: Arc<StreamSink>,
     pub pool: ConnectionPool,
     /// Makes concurrent callers share one handshake.
     connect_locks: Mutex<BTreeMap<NodeId, Weak<tokio::sync::Mutex<()>>>>,
@@ -66,17 +75,18 @@ impl QuicEndpoint {
         tls: &TlsConfigs,
         socket: Arc<PacketSocket>,
         directory: Arc<dyn PeerDirectory>,
-        stream_queues: Arc<ServiceQueues<Stream>>,
+        stream_sink: Arc<StreamSink>,
     ) -> Arc<Self> {
-        let transport_config = Arc::new(create_transport_config(class));
+        let mut server_transport_config = create_transport_config(class);
+        server_transport_config.receive_window(REQUEST_WINDOW_BYTES.into());
         let mut server_config = quinn::ServerConfig::with_crypto(tls.server.clone());
         server_config
-            .transport_config(transport_config.clone())
+            .transport_config(Arc::new(server_transport_config))
             .max_incoming(MAX_HANDSHAKES)
             .incoming_buffer_size(16 << 10);
         server_config.validation_token.sent(0);
         let mut client_config = quinn::ClientConfig::new(tls.client.clone());
-        client_config.transport_config(transport_config);
+        client_config.transport_config(Arc::new(create_transport_config(class)));
 
         let kind = match class {
             TrafficClass::Control => PacketKind::ControlQuic,
@@ -102,7 +112,7 @@ impl QuicEndpoint {
             directory,
             endpoint,
             packet_sender,
-            stream_queues,
+            stream_sink,
             pool: ConnectionPool::default(),
             connect_locks: Mutex::default(),
             handshake_sources: Mutex::default(),
@@ -175,11 +185,15 @@ impl QuicEndpoint {
     }
 
     async fn accept_connections(self: Arc<Self>) {
+        let mut limiter = create_packet_limiter();
         while let Some(incoming) = self.endpoint.accept().await {
             let source = incoming.remote_address();
             let mut sources = self.handshake_sources.lock();
             let same_source_count = sources.iter().filter(|other| **other == source).count();
-            if sources.len() >= MAX_HANDSHAKES || same_source_count >= MAX_HANDSHAKES_PER_ADDRESS {
+            if sources.len() >= MAX_HANDSHAKES
+                || same_source_count >= MAX_HANDSHAKES_PER_ADDRESS
+                || !limiter.try_spend(source, 1.0)
+            {
                 incoming.ignore();
             } else {
                 sources.push(source);
@@ -198,7 +212,11 @@ impl QuicEndpoint {
             .ok()?;
         self.directory
             .authorize_peer(&peer, &credential)
-            .then(|| self.pool.insert(peer, connection))
+            .then_some(())?;
+        if self.class == TrafficClass::Control {
+            connection.set_receive_window(RECEIVE_WINDOW_BYTES.into());
+        }
+        Some(self.pool.insert(peer, connection))
     }
 
     async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
@@ -247,8 +265,9 @@ impl QuicEndpoint {
         if let Ok(Some(service_code)) =
             tokio::time::timeout(ACCEPT_TIMEOUT, stream.read_service_code()).await
             && (service_code == Service::Blocks as u8) == (self.class == TrafficClass::Block)
+            && (self.stream_sink.limiter).admit_message(stream.peer(), Some(service_code))
         {
-            self.stream_queues.try_push(service_code, stream);
+            self.stream_sink.queues.try_push(service_code, stream);
         }
     }
 }

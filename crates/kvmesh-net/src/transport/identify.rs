@@ -4,18 +4,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use super::limits::create_packet_limiter;
 use super::packet::{PacketKind, PacketSocket, take_array};
 use super::requests::PendingRequests;
-use crate::rate_limiter::RateLimiter;
+use crate::rate_limiter::NestedRateLimiter;
 
 const ATTEMPT_COUNT: u32 = 3;
-const RESPONSE_LIMIT: BudgetLimit = BudgetLimit::per_second(200.0);
 /// Makes a request as long as its response, which prevents amplification.
 const REQUEST_PADDING: [u8; 32] = [0; 32];
 
@@ -25,7 +24,7 @@ pub(super) struct Identifier {
     local_id: NodeId,
     socket: Arc<PacketSocket>,
     rng: Mutex<StdRng>,
-    limiter: Mutex<RateLimiter>,
+    limiter: Mutex<NestedRateLimiter<SocketAddr>>,
     requests: PendingRequests<Nonce, NodeId>,
 }
 
@@ -35,7 +34,7 @@ impl Identifier {
             local_id,
             socket,
             rng: Mutex::new(rng),
-            limiter: Mutex::new(RateLimiter::new(RESPONSE_LIMIT)),
+            limiter: Mutex::new(create_packet_limiter()),
             requests: PendingRequests::default(),
         }
     }
@@ -57,7 +56,7 @@ impl Identifier {
     pub fn receive_request(&self, source: SocketAddr, mut body: &[u8]) {
         if let Some::<Nonce>(nonce) = take_array(&mut body)
             && body == REQUEST_PADDING
-            && self.limiter.lock().try_spend((), 1.0)
+            && self.limiter.lock().try_spend(source, 1.0)
         {
             self.socket.send_packet(
                 source,

@@ -3,6 +3,7 @@
 mod datagrams;
 mod endpoint;
 mod identify;
+mod limits;
 mod noise;
 mod packet;
 mod pool;
@@ -28,8 +29,9 @@ use tokio::sync::mpsc;
 
 use datagrams::DatagramLayer;
 pub use datagrams::{Datagram, Responder};
-use endpoint::QuicEndpoint;
+use endpoint::{QuicEndpoint, StreamSink};
 use identify::Identifier;
+use limits::PeerLimiter;
 use packet::{PacketKind, PacketSocket};
 pub use packet::{Traffic, TrafficClass, TrafficCounters, classify_packet};
 pub use stream::{Stream, StreamReader, StreamWriter};
@@ -120,7 +122,7 @@ pub struct Transport {
     datagrams: Arc<DatagramLayer>,
     control_endpoint: Arc<QuicEndpoint>,
     block_endpoint: Arc<QuicEndpoint>,
-    stream_queues: Arc<ServiceQueues<Stream>>,
+    stream_sink: Arc<StreamSink>,
 }
 
 impl Transport {
@@ -135,7 +137,11 @@ impl Transport {
         });
         let tls =
             tls::create_tls_configs(key_pair).expect("rustls supports Ed25519 keys and TLS 1.3");
-        let stream_queues = Arc::new(ServiceQueues::new(STREAM_QUEUE_CAPACITY));
+        let limiter = Arc::new(PeerLimiter::new(platform.observer.clone()));
+        let stream_sink = Arc::new(StreamSink {
+            queues: ServiceQueues::new(STREAM_QUEUE_CAPACITY),
+            limiter: limiter.clone(),
+        });
         let [control_endpoint, block_endpoint] =
             [TrafficClass::Control, TrafficClass::Block].map(|class| {
                 QuicEndpoint::start(
@@ -145,7 +151,7 @@ impl Transport {
                     &tls,
                     socket.clone(),
                     directory.clone(),
-                    stream_queues.clone(),
+                    stream_sink.clone(),
                 )
             });
         let transport = Self {
@@ -159,18 +165,20 @@ impl Transport {
                 key_pair,
                 socket.clone(),
                 directory.clone(),
+                limiter,
             )),
             socket,
             directory,
             control_endpoint,
             block_endpoint,
-            stream_queues,
+            stream_sink,
         };
         platform.spawn(transport.clone().receive_packets());
         transport
     }
 
-    /// Sends at most once, with a handshake if there is no session. Never blocks.
+    /// Sends at most once, with a handshake if there is no session. Never blocks. A message above
+    /// the rate limit of `peer` and `service` is dropped, here and in [`Transport::call`].
     pub fn send(&self, peer: NodeId, service: Service, payload: &[u8]) {
         self.datagrams.send(peer, service, payload);
     }
@@ -232,7 +240,7 @@ impl Transport {
 
     /// The streams that peers open for `service`. Called once per service. The queue is bounded.
     pub fn accept_streams(&self, service: Service) -> mpsc::Receiver<Stream> {
-        self.stream_queues.take_receiver(service)
+        self.stream_sink.queues.take_receiver(service)
     }
 
     /// The source of the last authenticated packet of `peer`, or else its listed address.

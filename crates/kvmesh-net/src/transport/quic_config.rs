@@ -17,6 +17,10 @@ use super::TrafficClass;
 const MTU: u16 = MAX_UDP_PAYLOAD_BYTES as u16 - 1;
 const BLOCK_WINDOW_BYTES: u64 = 16 * MTU as u64;
 const MAX_STREAMS_PER_CONNECTION: u32 = 32;
+pub(super) const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
+/// The unread data that a server buffers for a client whose credential it has not checked, and for
+/// a block connection, whose client sends only requests.
+pub(super) const REQUEST_WINDOW_BYTES: u32 = 16 << 10;
 
 /// Both keys derive from `key_pair`, so that a restarted box resets its old connections at once.
 pub(super) fn create_endpoint_config(key_pair: &KeyPair, rng_seed: [u8; 32]) -> EndpointConfig {
@@ -48,7 +52,7 @@ pub(super) fn create_transport_config(class: TrafficClass) -> TransportConfig {
         .max_concurrent_bidi_streams(MAX_STREAMS_PER_CONNECTION.into())
         .max_concurrent_uni_streams(MAX_STREAMS_PER_CONNECTION.into())
         .stream_receive_window((512u32 << 10).into())
-        .receive_window((1u32 << 20).into())
+        .receive_window(RECEIVE_WINDOW_BYTES.into())
         // Datagrams are only stall probes, which nothing reads.
         .datagram_receive_buffer_size(Some(256))
         .datagram_send_buffer_size(256);

@@ -203,13 +203,12 @@ impl SessionTable {
         if body.len() < HANDSHAKE_OVERHEAD_BYTES || self.session_owners.contains_key(&id) {
             return None;
         }
-        let is_listed = self.directory.authorize_peer(&peer, &[]);
-        let limiter = if is_listed {
+        let limiter = if self.directory.get_address(&peer) == Some(source) {
             &mut self.listed_limiter
         } else {
             &mut self.unlisted_limiter
         };
-        if !limiter.try_spend((), 1.0) {
+        if !limiter.try_spend(source, 1.0) {
             return None;
         }
         let mut state =

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::MAX_UDP_PAYLOAD_BYTES;
 use rand::RngExt;
@@ -21,10 +20,11 @@ use snow::StatelessTransportState;
 use tokio::time::Instant;
 
 use super::PeerDirectory;
+use super::limits::create_packet_limiter;
 use super::noise::{NoiseIdentity, SessionId, TAG_BYTES};
 use super::packet::{PacketKind, PacketSocket, take_array};
 use super::replay::ReplayFilter;
-use crate::rate_limiter::RateLimiter;
+use crate::rate_limiter::NestedRateLimiter;
 use handshake::{IncomingHandshake, OutgoingHandshake};
 
 /// A message waits for a handshake in progress that is younger than this.
@@ -33,9 +33,6 @@ const HANDSHAKE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_QUEUED_MESSAGES_PER_PEER: usize = 32;
 const MAX_RESENDABLE_MESSAGES: usize = 256;
-const LISTED_INITIATION_LIMIT: BudgetLimit = BudgetLimit::per_second(1000.0);
-const UNLISTED_INITIATION_LIMIT: BudgetLimit = BudgetLimit::per_second(200.0);
-const UNKNOWN_SESSION_REPLY_LIMIT: BudgetLimit = BudgetLimit::per_second(200.0);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Message {
@@ -96,9 +93,11 @@ pub(super) struct SessionTable {
     /// Covers sessions and outgoing handshakes.
     session_owners: BTreeMap<SessionId, NodeId>,
     sent_messages: VecDeque<SentMessage>,
-    listed_limiter: RateLimiter,
-    unlisted_limiter: RateLimiter,
-    unknown_session_limiter: RateLimiter,
+    /// For initiations from the listed address of their ID, which other senders cannot exhaust
+    /// without forging addresses.
+    listed_limiter: NestedRateLimiter<SocketAddr>,
+    unlisted_limiter: NestedRateLimiter<SocketAddr>,
+    unknown_session_limiter: NestedRateLimiter<SocketAddr>,
 }
 
 impl SessionTable {
@@ -116,9 +115,9 @@ impl SessionTable {
             peers: BTreeMap::new(),
             session_owners: BTreeMap::new(),
             sent_messages: VecDeque::new(),
-            listed_limiter: RateLimiter::new(LISTED_INITIATION_LIMIT),
-            unlisted_limiter: RateLimiter::new(UNLISTED_INITIATION_LIMIT),
-            unknown_session_limiter: RateLimiter::new(UNKNOWN_SESSION_REPLY_LIMIT),
+            listed_limiter: create_packet_limiter(),
+            unlisted_limiter: create_packet_limiter(),
+            unknown_session_limiter: create_packet_limiter(),
         }
     }
 
@@ -250,7 +249,7 @@ impl SessionTable {
             Some((*peer, entry, index))
         });
         let Some((peer, entry, index)) = location else {
-            if self.unknown_session_limiter.try_spend((), 1.0) {
+            if self.unknown_session_limiter.try_spend(source, 1.0) {
                 let parts: [&[u8]; 2] = [&id.to_le_bytes(), &sequence.to_le_bytes()];
                 self.socket
                     .send_packet(source, PacketKind::UnknownSession, &parts);
