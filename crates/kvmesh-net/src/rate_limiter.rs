@@ -79,6 +79,11 @@ impl<Key: Ord> NestedRateLimiter<Key> {
             && self.per_key.try_spend(key, amount)
             && self.total.try_spend((), amount)
     }
+
+    /// Counts work that cannot be refused, against `key` alone.
+    pub fn charge_key(&mut self, key: Key, amount: f64) {
+        self.per_key.spend(key, amount);
+    }
 }
 
 #[cfg(test)]

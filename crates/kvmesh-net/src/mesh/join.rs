@@ -1,6 +1,6 @@
 //! Publishes this box's membership record, and joins through an address.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use rand::seq::IteratorRandom;
 use super::links::add_jitter;
 use super::protocol::{JoinResponse, Request, RetryPolicy};
 use super::record::{MembershipBody, RecordKey, Topic};
+use super::state::State;
 use super::{Mesh, Urgency};
 
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -23,22 +24,16 @@ const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Mesh {
     /// Lists this box. One that listens on all interfaces lists the address that peers observe.
-    pub(super) fn publish_membership(&self, observed_address: Option<SocketAddr>) {
+    /// `observation` is a peer and the address that it reports.
+    pub(super) fn publish_membership(&self, observation: Option<(NodeId, SocketAddr)>) {
         let mut address = self.inner.platform.socket.local_address();
         let mut state = self.lock_state();
         if address.ip().is_unspecified() {
-            let listed_address = state
-                .records
-                .members()
-                .get(&state.local_id)
-                .map(|member| member.address);
-            let candidates = [listed_address, observed_address]
-                .into_iter()
-                .flatten()
-                .map(|address| address.ip());
-            // On a tie, the observed address wins.
-            let best_ip = candidates.max_by_key(|ip| (!ip.is_unspecified(), !ip.is_loopback()));
-            address.set_ip(best_ip.unwrap_or(address.ip()));
+            let listed_ip = (state.records.members().get(&state.local_id))
+                .map_or(address.ip(), |member| member.address.ip());
+            address.set_ip(observation.map_or(listed_ip, |(peer, observed)| {
+                select_ip(&mut state, listed_ip, peer, observed.ip())
+            }));
         }
         let certificate = state.credentials.certificate.clone();
         let body = MembershipBody {
@@ -127,7 +122,7 @@ impl Mesh {
             };
             let response: JoinResponse =
                 self.call_peer(peer, &request, RetryPolicy::NORMAL).await?;
-            self.publish_membership(response.observed_address);
+            self.publish_membership(Some(peer).zip(response.observed_address));
             self.lock_state().receive_records(peer, &response.records);
             if get_own_record()? == record {
                 break;
@@ -135,4 +130,28 @@ impl Mesh {
         }
         Some(())
     }
+}
+
+/// A usable address changes on the reports of two peers, so that one cannot make a box unreachable.
+fn select_ip(state: &mut State, listed_ip: IpAddr, peer: NodeId, observed_ip: IpAddr) -> IpAddr {
+    let get_rank = |ip: IpAddr| (!ip.is_unspecified(), !ip.is_loopback());
+    let earlier_report = state.unconfirmed_address.take();
+    if observed_ip == listed_ip || get_rank(observed_ip) < get_rank(listed_ip) {
+        return listed_ip;
+    }
+    if get_rank(observed_ip) > get_rank(listed_ip)
+        || state.records.members().len() <= 2
+        || earlier_report.is_some_and(|(other, ip)| other != peer && ip == observed_ip)
+    {
+        return observed_ip;
+    }
+    state.unconfirmed_address = Some((peer, observed_ip));
+    let other_links =
+        (state.link_table.links.iter()).filter(|(id, link)| **id != peer && link.is_up());
+    if earlier_report.is_none()
+        && let Some(witness) = other_links.map(|(id, _)| *id).choose(&mut state.rng)
+    {
+        state.schedule_sync(&witness);
+    }
+    listed_ip
 }

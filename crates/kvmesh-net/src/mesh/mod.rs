@@ -4,12 +4,14 @@
 //! records are pushed over a few links per box, and digest comparisons repair what pushes miss.
 
 mod administration;
+mod admission;
 mod credentials;
 mod join;
 mod links;
 mod operator;
 mod protocol;
 mod pull;
+mod quota;
 mod record;
 mod record_set;
 mod scheduler;
@@ -33,6 +35,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::transport::{Service, Transport};
+pub use admission::MAX_BOXES_PER_OPEN_INVITATION;
 pub use credentials::{Credentials, Invitation, MAX_LABEL_BYTES};
 pub use operator::{HISTORY_LENGTH, Operator, SignedChange, TemplateEdit};
 use record::{Content, Topic};
@@ -85,11 +88,11 @@ pub struct TemplateRevision {
 /// The kinds of record that any member may sign. Each has a limit of slots per member and of size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberTopic {
-    /// Payload digests of a published template. 1,024 slots of 4 KB, from trusted boxes only.
+    /// Payload digests of a published template. 1,024 slots of 9 KB, from trusted boxes only.
     DigestList,
     /// A marked template that several boxes have used. 32 slots of 64 KB, 128 KB in all.
     TemplateAdvertisement,
-    /// Proof that a box signed wrong state. 4 slots of 64 KB.
+    /// Proof that a box signed wrong state. 4 slots of 2 KB.
     Evidence,
 }
 
@@ -127,7 +130,8 @@ pub enum MeshChange {
     /// The member joined, changed its address or fingerprint, or was revoked.
     Member(NodeId),
     PublishedTemplates,
-    /// Includes this box's own records. Loaded records cause no change.
+    /// Includes this box's own records. Loaded records cause no change. The body is empty if the
+    /// record was removed, with its signer or for lack of space.
     Record(MemberRecord),
 }
 

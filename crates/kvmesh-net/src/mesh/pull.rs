@@ -2,6 +2,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -20,11 +21,18 @@ const NEARBY_WINDOW_SIZE: usize = 6;
 const DISTANT_WINDOW_SIZE: usize = 2;
 /// No record is shorter, so a request for one chunk has few IDs.
 const MIN_RECORD_BYTES: usize = 100;
+/// Records pass to their next holder this often, so that a slow or dishonest one cannot keep them.
+const HOLDER_ROTATION_INTERVAL: Duration = Duration::from_secs(20);
+
+struct Holder {
+    id: NodeId,
+    /// As this holder announced it.
+    size_bytes: usize,
+}
 
 struct MissingRecord {
-    size_bytes: usize,
     /// Never empty. The first is being asked, and the others are the fallback.
-    holders: Vec<NodeId>,
+    holders: Vec<Holder>,
 }
 
 #[derive(Default)]
@@ -51,13 +59,20 @@ impl PullQueue {
     pub fn complete(&mut self, id: &RecordId) -> Vec<NodeId> {
         self.missing_records
             .remove(id)
-            .map(|missing| missing.holders)
+            .map(|missing| missing.holders.iter().map(|holder| holder.id).collect())
             .unwrap_or_default()
     }
 
     /// A nearby holder takes over from a distant one.
     fn add_holder(&mut self, peer: NodeId, announcement: Announcement, link_table: &LinkTable) {
         let size_bytes = announcement.size_bytes as usize;
+        if !(MIN_RECORD_BYTES..=MAX_RECORD_BYTES).contains(&size_bytes) {
+            return;
+        }
+        let holder = Holder {
+            id: peer,
+            size_bytes,
+        };
         let is_queue_full = self
             .queues
             .get(&peer)
@@ -65,24 +80,25 @@ impl PullQueue {
         match self.missing_records.entry(announcement.id) {
             Entry::Occupied(entry) => {
                 let holders = &mut entry.into_mut().holders;
-                if holders.len() == MAX_HOLDER_COUNT || holders.contains(&peer) {
+                if holders.len() == MAX_HOLDER_COUNT
+                    || holders.iter().any(|holder| holder.id == peer)
+                {
                     return;
                 }
                 if !is_queue_full
                     && link_table.is_nearby(&peer)
-                    && !link_table.is_nearby(&holders[0])
+                    && !link_table.is_nearby(&holders[0].id)
                 {
-                    holders.insert(0, peer);
+                    holders.insert(0, holder);
                     self.enqueue(peer, announcement.id);
                 } else {
-                    holders.push(peer);
+                    holders.push(holder);
                 }
             }
             Entry::Vacant(entry) => {
-                if !is_queue_full && (MIN_RECORD_BYTES..=MAX_RECORD_BYTES).contains(&size_bytes) {
+                if !is_queue_full {
                     entry.insert(MissingRecord {
-                        size_bytes,
-                        holders: vec![peer],
+                        holders: vec![holder],
                     });
                     self.enqueue(peer, announcement.id);
                 }
@@ -106,12 +122,31 @@ impl PullQueue {
         let Some(missing) = self.missing_records.get_mut(&id) else {
             return;
         };
-        let was_first = missing.holders[0] == *peer;
-        missing.holders.retain(|holder| holder != peer);
-        match missing.holders.first().copied() {
+        let was_first = missing.holders[0].id == *peer;
+        missing.holders.retain(|holder| holder.id != *peer);
+        match missing.holders.first().map(|holder| holder.id) {
             Some(next_peer) if was_first => self.enqueue(next_peer, id),
             Some(_) => {}
             None => drop(self.missing_records.remove(&id)),
+        }
+    }
+
+    /// Makes `peer` the last holder of the records that wait for it and have another.
+    fn rotate_holders(&mut self, peer: &NodeId) {
+        let mut moves = Vec::new();
+        for (id, MissingRecord { holders }) in &mut self.missing_records {
+            if holders.len() > 1 && holders[0].id == *peer {
+                holders.rotate_left(1);
+                moves.push((holders[0].id, *id));
+            }
+        }
+        for (next_peer, id) in moves {
+            self.enqueue(next_peer, id);
+        }
+        if let Some(queue) = self.queues.get_mut(peer) {
+            queue.retain(|id| {
+                (self.missing_records.get(id)).is_some_and(|missing| missing.holders[0].id == *peer)
+            });
         }
     }
 
@@ -124,14 +159,17 @@ impl PullQueue {
         };
         while let Some(id) = queue.front() {
             if let Some(missing) = self.missing_records.get(id)
-                && missing.holders[0] == *peer
+                && let Holder {
+                    id: holder,
+                    size_bytes,
+                } = missing.holders[0]
+                && holder == *peer
             {
-                if !group.ids.is_empty() && group.size_bytes + missing.size_bytes > MAX_CHUNK_BYTES
-                {
+                if !group.ids.is_empty() && group.size_bytes + size_bytes > MAX_CHUNK_BYTES {
                     break;
                 }
                 group.ids.push(*id);
-                group.size_bytes += missing.size_bytes;
+                group.size_bytes += size_bytes;
             }
             queue.pop_front();
         }
@@ -150,7 +188,9 @@ impl Mesh {
         let state = &mut *guard;
         for announcement in announcements {
             state.cancel_push(&peer, &announcement.id);
-            if state.records.get_by_id(&announcement.id).is_none() {
+            if state.records.get_by_id(&announcement.id).is_none()
+                && !state.admission.is_excess_membership(&announcement.id)
+            {
                 state
                     .pull_queue
                     .add_holder(peer, *announcement, &state.link_table);
@@ -170,6 +210,21 @@ impl Mesh {
     }
 
     async fn download_records(self, peer: NodeId) {
+        let rotate_periodically = async {
+            loop {
+                tokio::time::sleep(HOLDER_ROTATION_INTERVAL).await;
+                self.lock_state().pull_queue.rotate_holders(&peer);
+                self.start_downloads();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.download_queue(peer) => {}
+            () = rotate_periodically => {}
+        }
+    }
+
+    async fn download_queue(&self, peer: NodeId) {
         let mut is_reachable = true;
         loop {
             let Some(group) = self.lock_state().pull_queue.take_group(&peer) else {

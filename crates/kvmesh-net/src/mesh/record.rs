@@ -43,20 +43,23 @@ impl Topic {
 pub struct TopicLimits {
     pub slot_count: u128,
     pub body_bytes: usize,
-    /// Over all slots of one member.
+    /// The bodies of one member.
+    pub member_bytes: usize,
+    /// The memory for all members' records.
     pub total_bytes: usize,
 }
 
 impl MemberTopic {
     pub(super) fn get_limits(self) -> TopicLimits {
-        let (slot_count, body_bytes, total_bytes) = match self {
-            Self::DigestList => (1024, 4 << 10, 4 << 20),
-            Self::TemplateAdvertisement => (32, 64 << 10, 128 << 10),
-            Self::Evidence => (4, 64 << 10, 256 << 10),
+        let (slot_count, body_bytes, member_bytes, total_bytes) = match self {
+            Self::DigestList => (1024, 9 << 10, 4 << 20, 8 << 20),
+            Self::TemplateAdvertisement => (32, 64 << 10, 128 << 10, 12 << 20),
+            Self::Evidence => (4, 2 << 10, 8 << 10, 3 << 20),
         };
         TopicLimits {
             slot_count,
             body_bytes,
+            member_bytes,
             total_bytes,
         }
     }

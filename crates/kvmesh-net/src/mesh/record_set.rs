@@ -1,5 +1,5 @@
-//! The latest authorized record of each key. Its content does not depend on the order of arrival,
-//! so two boxes that received the same records have the same digests.
+//! The latest authorized record of each key. Two boxes that have exchanged their records have the
+//! same digests, whatever the order of arrival.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use kvmesh_core::identity::{NodeId, PublicKey};
 
+use super::quota::Quota;
 use super::record::{Content, MAX_MEMBER_COUNT, Record, RecordId, RecordKey, Topic, derive_slot};
 use super::{Member, MemberTopic, PublishedTemplate};
 
@@ -22,14 +23,17 @@ pub enum InsertError {
     #[error("the same or a newer version is stored")]
     Outdated,
     /// A record that is still in transit may change this.
-    #[error("the signer is not a member, is not trusted for the topic, or exceeds its quota")]
+    #[error("the signer is not a member, or is not trusted for the topic")]
     Unauthorized,
+    #[error("the signer's quota, or its share of the space for the topic, is full")]
+    QuotaExceeded,
 }
 
 pub struct RecordSet {
     operator: PublicKey,
     records_by_key: BTreeMap<RecordKey, Arc<Record>>,
     records_by_id: BTreeMap<RecordId, Arc<Record>>,
+    quotas: BTreeMap<MemberTopic, Quota>,
     bucket_digests: [u64; BUCKET_COUNT],
     members: BTreeMap<NodeId, Arc<Member>>,
     member_list: OnceLock<Arc<[Arc<Member>]>>,
@@ -41,13 +45,14 @@ impl RecordSet {
             operator,
             records_by_key: BTreeMap::new(),
             records_by_id: BTreeMap::new(),
+            quotas: BTreeMap::new(),
             bucket_digests: [0; BUCKET_COUNT],
             members: BTreeMap::new(),
             member_list: OnceLock::new(),
         }
     }
 
-    /// Returns the records that `record` replaced or deprived of their authorization.
+    /// Returns the records that `record` replaced, displaced or deprived of their authorization.
     pub fn insert(&mut self, record: &Arc<Record>) -> Result<Vec<Arc<Record>>, InsertError> {
         let key = record.header.key;
         if self
@@ -56,10 +61,15 @@ impl RecordSet {
         {
             return Err(InsertError::Outdated);
         }
-        if !self.is_authorized(record) || !self.is_within_quota(record) {
+        if !self.is_authorized(record) {
             return Err(InsertError::Unauthorized);
         }
-        let mut removed: Vec<_> = self.remove(&key).into_iter().collect();
+        let mut replaced_keys = self.allocate_space(record)?;
+        replaced_keys.push(key);
+        let mut removed: Vec<_> = replaced_keys
+            .iter()
+            .filter_map(|key| self.remove(key))
+            .collect();
         self.records_by_key.insert(key, record.clone());
         self.records_by_id.insert(record.id, record.clone());
         self.toggle_digest(record.id);
@@ -88,6 +98,11 @@ impl RecordSet {
             .filter(|record| !self.is_authorized(record))
             .map(|record| record.header.key)
             .collect();
+        if let Topic::Member(topic) = topic {
+            let quota = self.get_quota(topic);
+            keys.iter()
+                .for_each(|key| quota.free_slot(key.signer, key.slot));
+        }
         removed.extend(keys.iter().filter_map(|key| self.remove(key)));
     }
 
@@ -120,28 +135,30 @@ impl RecordSet {
         }
     }
 
-    fn is_within_quota(&self, record: &Record) -> bool {
+    /// Returns the keys of the records that `record` displaces.
+    fn allocate_space(&mut self, record: &Record) -> Result<Vec<RecordKey>, InsertError> {
         let key = record.header.key;
-        match key.topic {
-            Topic::Membership => {
-                self.members.len() < MAX_MEMBER_COUNT || self.members.contains_key(&key.signer)
-            }
+        let is_full =
+            self.members.len() >= MAX_MEMBER_COUNT && !self.members.contains_key(&key.signer);
+        let slots = match key.topic {
+            Topic::Membership if is_full => None,
             Topic::Member(topic) => {
-                let other_bytes: usize = self
-                    .records_by_key
-                    .range(
-                        RecordKey { slot: 0, ..key }..=RecordKey {
-                            slot: u128::MAX,
-                            ..key
-                        },
-                    )
-                    .filter(|(other_key, _)| **other_key != key)
-                    .map(|(_, other)| other.body.len())
-                    .sum();
-                other_bytes + record.body.len() <= topic.get_limits().total_bytes
+                (self.get_quota(topic)).allocate_slot(key.signer, key.slot, record.body.len())
             }
-            _ => true,
-        }
+            _ => Some(Vec::new()),
+        };
+        let slots = slots.ok_or(InsertError::QuotaExceeded)?.into_iter();
+        Ok(slots
+            .map(|(signer, slot)| RecordKey {
+                signer,
+                slot,
+                ..key
+            })
+            .collect())
+    }
+
+    fn get_quota(&mut self, topic: MemberTopic) -> &mut Quota {
+        (self.quotas.entry(topic)).or_insert_with(|| Quota::new(topic.get_limits()))
     }
 
     /// Whether a box with a valid certificate of `invitation` is a member.
@@ -152,6 +169,11 @@ impl RecordSet {
             Some(Content::InvitationClosure(closure)) if !closure.admitted_boxes.contains(id)
         );
         !is_excluded && !self.is_revoked(id)
+    }
+
+    pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
+        self.get_operator_record(Topic::InvitationClosure, derive_slot(invitation))
+            .is_some()
     }
 
     pub fn is_revoked(&self, id: &NodeId) -> bool {

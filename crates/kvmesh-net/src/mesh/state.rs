@@ -1,12 +1,11 @@
 //! A box's records and links, and what follows from accepting a record. No I/O happens here.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::{NodeId, PublicKey};
 use parking_lot::Mutex;
@@ -15,13 +14,13 @@ use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
+use super::admission::{Admission, is_invitation_full};
 use super::credentials::Certificate;
 use super::links::{LinkTable, add_jitter, advance_deadline};
 use super::pull::PullQueue;
 use super::record::{Content, Header, MAX_MEMBER_COUNT, Record, RecordId, RecordKey, Topic};
 use super::record_set::{InsertError, RecordSet};
-use super::{Credentials, MemberTopic, MeshChange, MeshError, Urgency};
-use crate::rate_limiter::RateLimiter;
+use super::{Credentials, MemberRecord, MeshChange, MeshError, Urgency};
 use crate::transport::PeerDirectory;
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
@@ -49,13 +48,6 @@ const LINK_SELECTION_DELAY: Duration = Duration::from_secs(5);
 const MAX_DEFERRED_RECORD_COUNT: usize = 32;
 /// Bounds the conflict between two boxes with a copy of one key.
 const MAX_REPUBLISH_COUNT: u32 = 3;
-/// A member's records are forwarded at their urgency up to this rate, and lazily beyond it.
-const FORWARDING_BYTES_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 256_000.0,
-    refill_per_s: 100.0,
-};
-/// Small records cost packets and signature checks too.
-const MIN_RECORD_COST_BYTES: usize = 1000;
 
 pub struct State {
     pub credentials: Credentials,
@@ -83,7 +75,9 @@ pub struct State {
     last_growth_time: Option<Instant>,
     /// What this process published, and how often it had to raise the version.
     own_records: BTreeMap<RecordKey, (Arc<Record>, u32)>,
-    forwarding_budgets: RateLimiter<NodeId>,
+    pub admission: Admission,
+    /// An address of this box that differs from the listed one, and the one peer that observed it.
+    pub unconfirmed_address: Option<(NodeId, IpAddr)>,
     /// When the last `Normal` member records were accepted, oldest first.
     recent_record_times: [Option<Instant>; BURST_RECORD_COUNT],
 }
@@ -114,7 +108,8 @@ impl State {
             deferred_records: VecDeque::new(),
             last_growth_time: None,
             own_records: BTreeMap::new(),
-            forwarding_budgets: RateLimiter::new(FORWARDING_BYTES_LIMIT),
+            admission: Admission::default(),
+            unconfirmed_address: None,
             recent_record_times: [None; BURST_RECORD_COUNT],
         }
     }
@@ -135,7 +130,12 @@ impl State {
         let record = match self.records.get_by_key(&key).cloned() {
             Some(stored) if stored.body == body => stored,
             stored => {
-                let version = stored.map_or(1, |stored| stored.header.version.saturating_add(1));
+                // Other boxes may still hold a version that this box evicted.
+                let previous = stored
+                    .as_ref()
+                    .or(self.own_records.get(&key).map(|(own, _)| own));
+                let version =
+                    previous.map_or(1, |previous| previous.header.version.saturating_add(1));
                 let Credentials {
                     operator, key_pair, ..
                 } = &self.credentials;
@@ -166,9 +166,14 @@ impl State {
             let mut holders = self.pull_queue.complete(&record.id);
             holders.push(peer);
             self.cancel_push(&peer, &record.id);
+            if record.header.key.signer != self.local_id
+                && !self.admission.admit_record(&record, &self.records)
+            {
+                continue;
+            }
             match self.insert(&record, &holders) {
                 Ok(()) => self.republish_own_record(&record),
-                Err(InsertError::Outdated) => {}
+                Err(InsertError::Outdated | InsertError::QuotaExceeded) => {}
                 Err(InsertError::Unauthorized) => self.defer_record(record),
             }
         }
@@ -220,10 +225,16 @@ impl State {
             for link in self.link_table.links.values_mut() {
                 link.pending_ids.remove(&removed.id);
             }
-            if let Content::Membership(member) = &removed.content
-                && removed.header.key != record.header.key
-            {
-                self.remove_peer(member.id);
+            match &removed.content {
+                _ if removed.header.key == record.header.key => {}
+                Content::Membership(member) => self.remove_peer(member.id),
+                Content::Member(removed) => {
+                    self.notify_subscribers(MeshChange::Record(MemberRecord {
+                        body: Bytes::new(),
+                        ..*removed
+                    }));
+                }
+                _ => {}
             }
         }
         self.schedule_push(record, holders);
@@ -272,11 +283,7 @@ impl State {
     }
 
     fn schedule_push(&mut self, record: &Record, holders: &[NodeId]) {
-        let urgency = if self.charge_forwarding_budget(record) {
-            record.header.urgency
-        } else {
-            Urgency::Lazy
-        };
+        let urgency = record.header.urgency;
         let is_burst = urgency == Urgency::Normal
             && matches!(record.header.key.topic, Topic::Member(_))
             && self.detect_burst();
@@ -337,22 +344,6 @@ impl State {
         {
             link.push_deadline = None;
         }
-    }
-
-    /// Returns whether the signer's budget covers `record`.
-    fn charge_forwarding_budget(&mut self, record: &Record) -> bool {
-        let RecordKey { topic, signer, .. } = record.header.key;
-        let is_first_membership = topic == Topic::Membership && record.header.version == 1;
-        if topic.is_operator_topic()
-            || topic == Topic::Member(MemberTopic::DigestList)
-            || is_first_membership
-        {
-            return true;
-        }
-        self.forwarding_budgets.try_spend(
-            signer,
-            record.encoded.len().max(MIN_RECORD_COST_BYTES) as f64,
-        )
     }
 
     fn get_membership_push_delay(&self) -> Duration {
@@ -420,6 +411,11 @@ impl PeerDirectory for Mutex<State> {
         };
         let is_member = state.unlisted_peers.len() < MAX_MEMBER_COUNT
             && state.records.is_admitted(peer, &certificate.invitation)
+            && !is_invitation_full(
+                &state.records,
+                &certificate.invitation,
+                state.unlisted_peers.values(),
+            )
             && certificate.is_valid(&state.credentials.operator, peer);
         if is_member {
             state.unlisted_peers.insert(*peer, certificate.invitation);

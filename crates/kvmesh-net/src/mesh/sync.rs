@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use tokio::time::timeout;
 
 use super::Mesh;
 use super::protocol::{CompareResponse, ListResponse, Request, RetryPolicy};
@@ -11,6 +12,8 @@ use super::record_set::get_bucket_index;
 
 /// Bounds the memory and the requests of one sync, at about 60,000 records.
 const MAX_PAGE_COUNT: usize = 512;
+/// A peer that answers slowly must not keep a box from getting a revocation from another.
+const SYNC_LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Mesh {
@@ -23,9 +26,11 @@ impl Mesh {
         }
         // One listing at a time: the first peer usually has all that the others would list.
         let _guard = match self.inner.sync_lock.try_lock() {
-            Ok(guard) => guard,
+            Ok(guard) => Some(guard),
             Err(_) => {
-                let guard = self.inner.sync_lock.lock().await;
+                let guard = timeout(SYNC_LOCK_TIMEOUT, self.inner.sync_lock.lock())
+                    .await
+                    .ok();
                 bucket_mask = self.compare_digests(peer, RetryPolicy::NORMAL).await?;
                 guard
             }
@@ -88,7 +93,7 @@ impl Mesh {
             }
         };
         let response: CompareResponse = self.call_peer(peer, &request, policy).await?;
-        self.publish_membership(response.observed_address);
+        self.publish_membership(Some(peer).zip(response.observed_address));
         let mut state = self.lock_state();
         state.record_contact(&peer);
         let pairs = state

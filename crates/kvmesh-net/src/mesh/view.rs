@@ -75,9 +75,7 @@ impl MeshView {
     }
 
     pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
-        self.records
-            .get_operator_record(Topic::InvitationClosure, derive_slot(invitation))
-            .is_some()
+        self.records.is_invitation_closed(invitation)
     }
 
     pub fn get_templates(&self) -> Vec<PublishedTemplate> {
