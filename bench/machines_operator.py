@@ -2,6 +2,7 @@
 """Publish templates and revoke boxes with the operator's commands during a workload, and record the results.
 
 Changes follow a fixed schedule, and do not wait for each other. A restart skips those that were due.
+Each publication has its own name, because a later version would hide the loss of an earlier one.
 """
 
 import itertools
@@ -14,8 +15,6 @@ from machines_host import ID_LENGTH
 from machines_recorder import Recorder, create_parser
 from machines_workload import WorkloadFile
 
-# Later publications edit earlier templates.
-TEMPLATE_COUNT = 200
 RETRY_INTERVAL_S = 1
 
 
@@ -49,10 +48,14 @@ def main() -> None:
     args = parser.parse_args()
     recorder, workload = Recorder(args, "operator"), WorkloadFile(args.workload)
     duration_s, urls = workload.scenario["duration_s"], itertools.cycle(args.urls)
+    for record in workload.publications:
+        marker_path = args.output_directory / f"{record['name']}.confirmed"
+        while not marker_path.exists():
+            if publish_template(recorder, args.urls[0], record["name"], workload.join_texts(record)):
+                marker_path.touch()
+            else:
+                time.sleep(RETRY_INTERVAL_S)
     start_s = recorder.get_time_s()
-    for record in workload.publications if start_s < 0 else []:
-        while not publish_template(recorder, args.urls[0], record["name"], workload.join_texts(record)):
-            time.sleep(RETRY_INTERVAL_S)
     publication_count = math.ceil(duration_s / args.publication_interval_s)
     schedule = [(index * args.publication_interval_s, "publication", index) for index in range(publication_count)]
     schedule += [
@@ -63,7 +66,7 @@ def main() -> None:
             recorder.sleep_until(at_s)
             if kind == "publication":
                 text = f"Notice {index}: the laundry room is closed today."
-                executor.submit(publish_template, recorder, next(urls), f"notice-{index % TEMPLATE_COUNT}", text)
+                executor.submit(publish_template, recorder, next(urls), f"notice-{index}", text)
             else:
                 executor.submit(submit_change, recorder, next(urls), kind, f"box-{index}", "revoke", f"box-{index}")
 
