@@ -18,13 +18,13 @@ const MAX_TIMER_DELAY: Duration = Duration::from_millis(10);
 
 /// Gives steps of work a duration, without accumulating the timer's rounding to milliseconds.
 #[derive(Default)]
-pub(crate) struct Pacer {
+struct Pacer {
     timer_delay: Duration,
 }
 
 impl Pacer {
     /// Returns `duration` after `start_time`, less the previous call's timer delay.
-    pub(crate) async fn finish_step(&mut self, start_time: Instant, duration: Duration) {
+    async fn finish_step(&mut self, start_time: Instant, duration: Duration) {
         if duration <= self.timer_delay {
             self.timer_delay -= duration;
             return;
@@ -44,19 +44,37 @@ pub fn throttle_model(mut model: Model, prefill_tokens_per_s: f64) -> Model {
         StateReuse::Aligned { tokens, .. } => info.prefill_step_tokens.max(tokens),
         StateReuse::Unsupported { .. } => usize::MAX,
     };
-    model.engine = Box::new(ThrottledEngine {
-        inner: model.engine,
+    let pace = Pace {
         prefill_tokens_per_s,
         step_tokens,
-        pacer: Pacer::default(),
-    });
+        is_step_interruptible: true,
+        decode_time: Duration::ZERO,
+    };
+    model.engine = throttle_engine(model.engine, pace);
     model
+}
+
+pub(crate) struct Pace {
+    /// Positive, and infinite for no delay.
+    pub prefill_tokens_per_s: f64,
+    pub step_tokens: usize,
+    /// Whether an interrupt ends a step's delay, which makes the rest of that step free.
+    pub is_step_interruptible: bool,
+    /// Per generated token.
+    pub decode_time: Duration,
+}
+
+pub(crate) fn throttle_engine(inner: Box<dyn Engine>, pace: Pace) -> Box<dyn Engine> {
+    Box::new(ThrottledEngine {
+        inner,
+        pace,
+        pacer: Pacer::default(),
+    })
 }
 
 struct ThrottledEngine {
     inner: Box<dyn Engine>,
-    prefill_tokens_per_s: f64,
-    step_tokens: usize,
+    pace: Pace,
     pacer: Pacer,
 }
 
@@ -75,15 +93,20 @@ impl Engine for ThrottledEngine {
         tokens: &[Token],
         interrupt: &CancellationToken,
     ) -> Result<(), EngineError> {
-        for step in tokens.chunks(self.step_tokens) {
+        for step in tokens.chunks(self.pace.step_tokens) {
             if interrupt.is_cancelled() {
                 break;
             }
             let start_time = Instant::now();
             self.inner.prefill(step, interrupt).await?;
-            let duration = Duration::from_secs_f64(step.len() as f64 / self.prefill_tokens_per_s);
+            let duration =
+                Duration::from_secs_f64(step.len() as f64 / self.pace.prefill_tokens_per_s);
             let delay = self.pacer.finish_step(start_time, duration);
-            interrupt.run_until_cancelled(delay).await;
+            if self.pace.is_step_interruptible {
+                interrupt.run_until_cancelled(delay).await;
+            } else {
+                delay.await;
+            }
         }
         Ok(())
     }
@@ -105,6 +128,13 @@ impl Engine for ThrottledEngine {
     }
 
     async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
-        self.inner.generate_token().await
+        let start_time = Instant::now();
+        let token = self.inner.generate_token().await?;
+        if token.is_some() {
+            self.pacer
+                .finish_step(start_time, self.pace.decode_time)
+                .await;
+        }
+        Ok(token)
     }
 }

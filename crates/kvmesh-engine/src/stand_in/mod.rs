@@ -17,10 +17,9 @@ use kvmesh_core::Token;
 use kvmesh_core::block::VerifiedSlice;
 use kvmesh_core::codec::encode;
 use kvmesh_core::digest::{Digest, Fingerprint};
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::throttle::Pacer;
+use crate::throttle::{Pace, throttle_engine};
 use crate::{
     Engine, EngineError, GeneratedToken, Model, ModelInfo, OutputFormat, Sampling, StateReuse,
 };
@@ -90,6 +89,18 @@ pub fn load_model(config: StandInConfig) -> Model {
     let tokenizer = WordTokenizer {
         version: config.tokenizer_version,
     };
+    let engine = Box::new(StandInEngine {
+        config,
+        tokenizer,
+        seeds: Vec::new(),
+        answer: Answer::default(),
+    });
+    let pace = Pace {
+        prefill_tokens_per_s: config.prefill_tokens_per_s.unwrap_or(f64::INFINITY),
+        step_tokens: PREFILL_STEP_TOKENS,
+        is_step_interruptible: false,
+        decode_time: config.decode_time,
+    };
     Model {
         info: ModelInfo {
             name: MODEL_NAME.to_owned(),
@@ -102,13 +113,7 @@ pub fn load_model(config: StandInConfig) -> Model {
             prefill_tokens_per_s: (config.prefill_tokens_per_s).unwrap_or(UNDELAYED_TOKENS_PER_S),
         },
         tokenizer: Arc::new(tokenizer),
-        engine: Box::new(StandInEngine {
-            config,
-            tokenizer,
-            seeds: Vec::new(),
-            answer: Answer::default(),
-            pacer: Pacer::default(),
-        }),
+        engine: throttle_engine(engine, pace),
     }
 }
 
@@ -138,12 +143,12 @@ struct Answer {
     pending_token: Option<Token>,
 }
 
+/// Computes without delay, one step at a time: `throttle_engine` adds the time and the interrupts.
 struct StandInEngine {
     config: StandInConfig,
     tokenizer: WordTokenizer,
     seeds: Vec<u64>,
     answer: Answer,
-    pacer: Pacer,
 }
 
 impl StandInEngine {
@@ -192,21 +197,12 @@ impl Engine for StandInEngine {
     async fn prefill(
         &mut self,
         tokens: &[Token],
-        interrupt: &CancellationToken,
+        _interrupt: &CancellationToken,
     ) -> Result<(), EngineError> {
         self.check_capacity(tokens.len())?;
         self.answer.pending_token = None;
-        for step in tokens.chunks(PREFILL_STEP_TOKENS) {
-            if interrupt.is_cancelled() {
-                break;
-            }
-            if let Some(tokens_per_s) = self.config.prefill_tokens_per_s {
-                let duration = Duration::from_secs_f64(step.len() as f64 / tokens_per_s);
-                self.pacer.finish_step(Instant::now(), duration).await;
-            }
-            for &token in step {
-                self.seeds.push(self.compute_next_seed(token));
-            }
+        for &token in tokens {
+            self.seeds.push(self.compute_next_seed(token));
         }
         Ok(())
     }
@@ -281,9 +277,6 @@ impl Engine for StandInEngine {
         if self.answer.token_count >= answer_tokens {
             return Ok(None);
         }
-        (self.pacer)
-            .finish_step(Instant::now(), self.config.decode_time)
-            .await;
         let word = self.sample_word();
         let text = match self.answer {
             Answer { is_json: true, .. } => format!(r#"{{"answer":"{word}"}}"#),
