@@ -21,7 +21,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from lab_mesh import MODEL_PATH, Answer, Node, read_url, run_mesh, run_process, send_chat, wait_until
+from lab_mesh import MODEL_PATH, Answer, Node, read_peak_rss_mb, read_url, run_mesh, run_process, send_chat, wait_until
 
 BINARY_DIRECTORY = Path(__file__).parent.parent / "target/release"
 CATALOG_DELAY_S = 30
@@ -54,10 +54,6 @@ def create_request(system_text: str, question: str) -> dict[str, Any]:
 def pin_process(pid: int, core: int) -> None:
     for thread in Path(f"/proc/{pid}/task").iterdir():
         os.sched_setaffinity(int(thread.name), {core})
-
-
-def read_peak_rss_mb(pid: int) -> float:
-    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) * 1024 / 1e6
 
 
 def read_last_compute_start(node: Node) -> float:

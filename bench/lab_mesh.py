@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -37,6 +38,10 @@ def read_url(url: str) -> str | None:
     with suppress(OSError), urllib.request.urlopen(url, timeout=TIMEOUT_S) as response:
         return str(response.read().decode())
     return None
+
+
+def read_peak_rss_mb(pid: int) -> float:
+    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) * 1024 / 1e6
 
 
 def send_chat(url: str, request: dict[str, Any], is_marked: bool = False) -> Answer:

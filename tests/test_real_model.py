@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 from conftest import BINARY_DIRECTORY
-from lab_mesh import MODEL_PATH, Answer, Node, run_mesh, send_chat
+from lab_mesh import MODEL_PATH, Answer, Node, read_peak_rss_mb, run_mesh, send_chat, wait_until
 
 NODE_COUNT = 3
 PROMPT_COUNT = 50
@@ -17,6 +17,8 @@ PROMPT_COUNT = 50
 CATALOG_DELAY_S = 30
 # The tokens of "<|im_start|>system\n" and of the number that starts each system message.
 COMMON_PREFIX_TOKENS = 5
+# Leaves the operating system a fifth of a 512 MB box.
+MAX_RSS_MB = 400
 
 TEXTS = [
     ("The laundry room closes at ten, and the boiler is serviced in May. ", "When does the laundry room close?"),
@@ -122,3 +124,19 @@ def test_later_turns_equal_a_cold_computation(nodes: list[Node]) -> None:
     assert warm.usage_chunk["kvmesh"]["local_tokens"] > 40
     assert cold.usage_chunk["usage"]["prompt_tokens_details"]["cached_tokens"] <= COMMON_PREFIX_TOKENS
     assert warm.text == cold.text
+
+
+def test_full_context_is_saved_within_the_memory_limit(tmp_path: Path) -> None:
+    system_text = " ".join(f"Room {index} is open." for index in range(100, 600))
+    messages = [{"role": "system", "content": system_text}, {"role": "user", "content": "Which room is open?"}]
+    request = {"messages": messages, "max_tokens": 8}
+    with run_mesh(BINARY_DIRECTORY, tmp_path, "--nodes", "1") as [node]:
+        cold = send_chat(node.url, request)
+        assert cold.usage_chunk["usage"]["prompt_tokens"] > 4000
+        wait_until(lambda: any(node.data_directory.glob("blocks/*-private-15-*.block")), "the last block is saved")
+        assert read_peak_rss_mb(node.pid) < MAX_RSS_MB
+        node.restart()
+        restarted = send_chat(node.url, request)
+        assert restarted.usage_chunk["kvmesh"]["local_tokens"] > 4000
+        assert restarted.text == cold.text
+        assert read_peak_rss_mb(node.pid) < MAX_RSS_MB

@@ -155,17 +155,20 @@ pub async fn run_background_job(
         Purpose::Published => {
             let ids = layout.list_shared_blocks();
             if shared.owes_digest_list(&ids) {
-                let mut blocks = Vec::new();
+                let mut headers = Vec::new();
                 for id in ids {
-                    blocks.push(context.export_block(shared, id).await?);
+                    headers.push(context.export_block(shared, id).await?.header().clone());
                 }
-                shared.publish_digest_list(&blocks);
+                shared.publish_digest_list(&headers);
                 // The other boxes can fetch only what this one holds.
                 shared.cache.history.lock().usage.start_prompt();
                 shared.cache.history.lock().usage.record_blocks(layout);
             }
         }
-        Purpose::Trending => return Ok(true),
+        Purpose::Trending => {
+            context.discard_deferred_blocks();
+            return Ok(true);
+        }
         Purpose::Audit {
             headers,
             template_use,

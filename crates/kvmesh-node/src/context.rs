@@ -12,7 +12,7 @@ use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, StateReuse};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::cache::CachedBlock;
+use crate::cache::{CachedBlock, MEMORY_TIER_BYTES, Offer};
 use crate::shared::Shared;
 
 /// The measured prefill rate averages over about this many tokens.
@@ -31,6 +31,11 @@ pub struct Context {
     unaudited_start: usize,
     /// Sampled, but not yet appended by the engine.
     pending_token: Option<Token>,
+    /// Of the current job.
+    is_background: bool,
+    fetched_headers: Vec<VerifiedHeader>,
+    /// Blocks that are not exported yet, because a copy of a whole context would double its memory.
+    deferred_blocks: Vec<BlockId>,
 }
 
 impl Context {
@@ -42,6 +47,9 @@ impl Context {
             unaudited_headers: Vec::new(),
             unaudited_start: usize::MAX,
             pending_token: None,
+            is_background: false,
+            fetched_headers: Vec::new(),
+            deferred_blocks: Vec::new(),
         }
     }
 
@@ -69,6 +77,8 @@ impl Context {
             token_count = token_count.min(self.shared_token_count);
         }
         self.shared_token_count = layout.boundaries().count_shared_tokens();
+        self.is_background = is_background;
+        self.fetched_headers.clear();
         self.unaudited_headers.clear();
         self.unaudited_start = usize::MAX;
         self.truncate(shared.key_space.align_down(token_count))
@@ -78,6 +88,7 @@ impl Context {
     pub async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
         self.tokens.truncate(token_count);
         self.pending_token = None;
+        self.discard_deferred_blocks();
         self.engine.truncate(token_count).await
     }
 
@@ -144,6 +155,7 @@ impl Context {
         &mut self,
         shared: &Shared,
     ) -> Result<Option<GeneratedToken>, EngineError> {
+        self.offer_deferred_blocks(shared).await?;
         let generated = self.engine.generate_token().await?;
         let appended_token = std::mem::replace(
             &mut self.pending_token,
@@ -172,49 +184,112 @@ impl Context {
     }
 
     /// Puts the blocks of `layout` that the engine holds and the store lacks into the memory tier.
-    /// Returns those that may be saved. `fetched_headers` name the producers of fetched blocks.
+    /// Returns those that may be offered now, and defers the others until flash has caught up.
+    /// `fetched_headers` name the producers of fetched blocks.
     pub async fn cache_blocks(
         &mut self,
         shared: &Shared,
         layout: &Layout,
         fetched_headers: &[VerifiedHeader],
     ) -> Result<Vec<VerifiedBlock>, EngineError> {
-        let mut audited_blocks = Vec::new();
-        // The front is inserted last, so that it stays longest in the memory tier.
-        for id in layout.list_blocks().into_iter().rev() {
-            let end = id.token_range().end;
-            if end > self.tokens.len() || shared.store.get(&id.key).is_some() {
-                continue;
-            }
-            let unaudited_headers = if end > self.unaudited_start {
-                self.unaudited_headers.clone()
-            } else {
-                Vec::new()
-            };
-            let existing_entry = shared
-                .cache
-                .memory
-                .lock()
-                .get(&id.key, !unaudited_headers.is_empty());
-            let entry = match existing_entry {
-                Some(entry) => entry,
-                None => {
-                    let mut block = self.export_block(shared, id).await?;
-                    fetched_headers
-                        .iter()
-                        .for_each(|header| block.adopt_header(header));
-                    CachedBlock {
-                        block,
-                        unaudited_headers,
-                    }
-                }
-            };
-            if entry.unaudited_headers.is_empty() {
-                audited_blocks.push(entry.block.clone());
-            }
-            shared.cache.memory.lock().insert(entry);
+        self.fetched_headers.extend_from_slice(fetched_headers);
+        let mut ids = layout.list_blocks();
+        ids.retain(|id| {
+            id.token_range().end <= self.tokens.len() && shared.store.get(&id.key).is_none()
+        });
+        let mut entries = Vec::new();
+        for id in &ids[..count_leading_blocks(shared, &ids, MEMORY_TIER_BYTES)] {
+            entries.push(self.load_entry(shared, *id).await?);
         }
-        audited_blocks.reverse();
-        Ok(audited_blocks)
+        // The front is inserted last, so that it stays longest in the memory tier.
+        for entry in entries.iter().rev() {
+            shared.cache.memory.lock().insert(entry.clone());
+        }
+        ids.retain(|id| {
+            id.token_range().end <= self.unaudited_start || has_audited_copy(shared, id)
+        });
+        self.deferred_blocks = ids;
+        self.take_deferred_blocks(shared).await
     }
+
+    pub fn has_deferred_blocks(&self) -> bool {
+        !self.deferred_blocks.is_empty()
+    }
+
+    pub fn discard_deferred_blocks(&mut self) {
+        self.deferred_blocks.clear();
+    }
+
+    /// Offers the next deferred blocks, unless earlier ones still wait for flash.
+    pub async fn offer_deferred_blocks(&mut self, shared: &Shared) -> Result<(), EngineError> {
+        if self.has_deferred_blocks() && !shared.cache.has_offered_blocks() {
+            self.deferred_blocks
+                .retain(|id| shared.store.get(&id.key).is_none());
+            shared.cache.offer_blocks(Offer {
+                blocks: self.take_deferred_blocks(shared).await?,
+                is_background: self.is_background,
+                template_use: None,
+            });
+        }
+        Ok(())
+    }
+
+    async fn take_deferred_blocks(
+        &mut self,
+        shared: &Shared,
+    ) -> Result<Vec<VerifiedBlock>, EngineError> {
+        let free_bytes = shared.cache.count_free_offer_bytes();
+        let block_count = count_leading_blocks(shared, &self.deferred_blocks, free_bytes);
+        let ids: Vec<_> = self.deferred_blocks.drain(..block_count).collect();
+        let mut blocks = Vec::new();
+        for id in ids {
+            let entry = self.load_entry(shared, id).await?;
+            if entry.unaudited_headers.is_empty() {
+                blocks.push(entry.block);
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// Returns the block from the memory tier, or else from the engine.
+    async fn load_entry(
+        &mut self,
+        shared: &Shared,
+        id: BlockId,
+    ) -> Result<CachedBlock, EngineError> {
+        let unaudited_headers = if id.token_range().end > self.unaudited_start {
+            self.unaudited_headers.clone()
+        } else {
+            Vec::new()
+        };
+        let allows_unaudited = !unaudited_headers.is_empty();
+        if let Some(entry) = shared.cache.memory.lock().get(&id.key, allows_unaudited) {
+            return Ok(entry);
+        }
+        let mut block = self.export_block(shared, id).await?;
+        for header in &self.fetched_headers {
+            block.adopt_header(header);
+        }
+        Ok(CachedBlock {
+            block,
+            unaudited_headers,
+        })
+    }
+}
+
+fn has_audited_copy(shared: &Shared, id: &BlockId) -> bool {
+    shared.cache.memory.lock().get(&id.key, false).is_some()
+}
+
+/// The number of leading `ids` whose payload starts within the first `limit_bytes`.
+fn count_leading_blocks(shared: &Shared, ids: &[BlockId], limit_bytes: usize) -> usize {
+    let info = &shared.model_info;
+    let bytes_per_token = info.state_bytes_per_token - info.padding_bytes_per_token;
+    let mut offset_bytes = 0;
+    let starts_within_limit = |id: &&BlockId| {
+        let start_bytes = offset_bytes;
+        offset_bytes += usize::from(id.token_count) * bytes_per_token;
+        start_bytes < limit_bytes
+    };
+    ids.iter().take_while(starts_within_limit).count()
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvmesh_engine::EngineError;
 use parking_lot::Mutex;
@@ -16,6 +17,10 @@ use crate::shared::Shared;
 
 /// The least urgent job is dropped beyond this.
 const MAX_BACKGROUND_JOB_COUNT: usize = 64;
+/// How long a prompt waits for the previous job's deferred blocks, which are then not saved.
+const DEFERRED_BLOCK_GRACE_PERIOD: Duration = Duration::from_millis(200);
+/// Keeps flash that hangs from stopping background work.
+const DEFERRED_BLOCK_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct WorkQueue {
     prompt_capacity: usize,
@@ -102,6 +107,12 @@ impl WorkQueue {
         state.background_jobs.insert(index, job);
     }
 
+    async fn wait_for_prompt(&self) {
+        while self.count_prompts() == 0 {
+            self.work_added.notified().await;
+        }
+    }
+
     fn pop_work(&self) -> Option<Work> {
         let mut state = self.state.lock();
         state.running_job = None;
@@ -135,12 +146,34 @@ pub async fn run_scheduler(shared: Arc<Shared>, mut context: Context) {
                 false
             }
         };
+        let has_failed = has_failed
+            || (save_deferred_blocks(&shared, &mut context).await)
+                .is_err_and(|error| log_engine_error(&error));
         if has_failed && let Err(error) = context.truncate(0).await {
             log_engine_error(&error);
         }
         // An engine without delay never suspends, and would starve the node's other tasks.
         tokio::task::yield_now().await;
     }
+}
+
+/// Keeps the engine's state until flash has taken the blocks that did not fit the offer queue.
+async fn save_deferred_blocks(shared: &Shared, context: &mut Context) -> Result<(), EngineError> {
+    let mut interrupt = std::pin::pin!(async {
+        let prompt = shared.work.wait_for_prompt();
+        let _ = tokio::time::timeout(DEFERRED_BLOCK_TIMEOUT, prompt).await;
+        tokio::time::sleep(DEFERRED_BLOCK_GRACE_PERIOD).await;
+    });
+    while context.has_deferred_blocks() {
+        tokio::select! {
+            biased;
+            () = &mut interrupt => context.discard_deferred_blocks(),
+            () = shared.cache.wait_for_offered_blocks() => {
+                context.offer_deferred_blocks(shared).await?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn log_engine_error(error: &EngineError) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvmesh_core::block::{BlockHeader, VerifiedBlock, VerifiedHeader};
+use kvmesh_core::block::{BlockHeader, VerifiedHeader};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
@@ -109,7 +109,7 @@ impl Shared {
     }
 
     /// Signs the digests of a published template's `blocks`, in a slot that no current text uses.
-    pub fn publish_digest_list(&self, blocks: &[VerifiedBlock]) {
+    pub fn publish_digest_list(&self, headers: &[VerifiedHeader]) {
         let Some(mesh) = &self.mesh else { return };
         let published = self.get_published_texts();
         let is_current = |list: &DigestList| {
@@ -128,9 +128,9 @@ impl Shared {
         let slot = (0..u16::MAX)
             .find(|slot| !used_slots.contains(slot))
             .unwrap_or(0);
-        let list: DigestList = blocks
+        let list: DigestList = headers
             .iter()
-            .map(|block| (block.id().key, block.header().compute_payload_digest()))
+            .map(|header| (header.id.key, header.compute_payload_digest()))
             .collect();
         self.publish_record(
             MemberTopic::DigestList,

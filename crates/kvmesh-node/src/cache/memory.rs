@@ -5,8 +5,12 @@ use std::collections::VecDeque;
 use kvmesh_core::block::{VerifiedBlock, VerifiedHeader};
 use kvmesh_core::key::{BlockId, BlockKey};
 
+use super::count_payload_bytes;
+
 /// 12 MB of stand-in state: a trending template and a fetched one, with their conversations.
 const CAPACITY_TOKENS: usize = 3072;
+/// The limit for a real model, whose state is larger: 1,456 tokens of SmolLM2-135M.
+pub const MEMORY_TIER_BYTES: usize = 32 << 20;
 
 #[derive(Clone)]
 pub struct CachedBlock {
@@ -36,15 +40,18 @@ impl MemoryTier {
     pub fn insert(&mut self, entry: CachedBlock) {
         self.remove(&entry.block.id().key);
         self.0.push_back(entry);
-        while self
-            .0
-            .iter()
-            .map(|entry| usize::from(entry.block.id().token_count))
-            .sum::<usize>()
-            > CAPACITY_TOKENS
-        {
+        while self.is_over_capacity() {
             self.0.pop_front();
         }
+    }
+
+    fn is_over_capacity(&self) -> bool {
+        let blocks = self.0.iter().map(|entry| &entry.block);
+        let token_counts = blocks
+            .clone()
+            .map(|block| usize::from(block.id().token_count));
+        token_counts.sum::<usize>() > CAPACITY_TOKENS
+            || count_payload_bytes(blocks) > MEMORY_TIER_BYTES
     }
 
     pub fn remove(&mut self, key: &BlockKey) {

@@ -20,9 +20,9 @@ use kvmesh_core::template::TemplateId;
 use kvmesh_core::trace::LookupId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
-pub use memory::CachedBlock;
+pub use memory::{CachedBlock, MEMORY_TIER_BYTES};
 pub use usage::UsageTable;
 
 use crate::shared::Shared;
@@ -30,6 +30,8 @@ use memory::MemoryTier;
 
 /// Offers that may wait for slow flash. Further ones are dropped, because each pins its blocks.
 const OFFER_QUEUE_CAPACITY: usize = 4;
+/// The state that may wait for flash, exceeded by at most one block. The rest stays in the engine.
+const MAX_OFFERED_BYTES: usize = 24 << 20;
 /// Background work writes at most 1 GB a day.
 pub const BACKGROUND_WRITE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 300e6,
@@ -59,6 +61,8 @@ pub struct Cache {
     /// The value per token of the block that would be evicted next, and when that was computed.
     eviction_price: Mutex<Option<(f64, f64)>>,
     offers: mpsc::Sender<Offer>,
+    /// The payload of the offers that the saver has not finished.
+    offered_bytes: watch::Sender<usize>,
 }
 
 impl Cache {
@@ -72,16 +76,46 @@ impl Cache {
                 history,
                 eviction_price: Mutex::default(),
                 offers,
+                offered_bytes: watch::Sender::new(0),
             },
             receiver,
         )
     }
 
     pub fn offer_blocks(&self, offer: Offer) {
-        if self.offers.try_send(offer).is_err() {
+        let Ok(permit) = self.offers.try_reserve() else {
             tracing::debug!("flash is too slow; blocks stay unsaved");
-        }
+            return;
+        };
+        let payload_bytes = count_payload_bytes(&offer.blocks);
+        self.offered_bytes
+            .send_modify(|bytes| *bytes += payload_bytes);
+        permit.send(offer);
     }
+
+    pub fn count_free_offer_bytes(&self) -> usize {
+        MAX_OFFERED_BYTES.saturating_sub(*self.offered_bytes.borrow())
+    }
+
+    pub fn has_offered_blocks(&self) -> bool {
+        *self.offered_bytes.borrow() > 0
+    }
+
+    pub async fn wait_for_offered_blocks(&self) {
+        // The sender is a field, so the channel cannot close.
+        let _ = self
+            .offered_bytes
+            .subscribe()
+            .wait_for(|bytes| *bytes == 0)
+            .await;
+    }
+}
+
+fn count_payload_bytes<'a>(blocks: impl IntoIterator<Item = &'a VerifiedBlock>) -> usize {
+    (blocks
+        .into_iter()
+        .map(|block| block.header().count_payload_bytes()))
+    .sum()
 }
 
 impl Shared {
@@ -137,6 +171,7 @@ impl Shared {
 /// Saves offered blocks, off the path of any prompt.
 pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
     while let Some(mut offer) = offers.recv().await {
+        let payload_bytes = count_payload_bytes(&offer.blocks);
         offer
             .blocks
             .retain(|block| shared.store.get(&block.id().key).is_none());
@@ -166,6 +201,7 @@ pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
                 );
             }
         }
+        (shared.cache.offered_bytes).send_modify(|bytes| *bytes -= payload_bytes);
         if let Some((template_id, lookup_id)) = offer.template_use {
             shared.report_use(template_id, lookup_id);
         }

@@ -1,7 +1,9 @@
 //! The local cache and the request queue.
 
+use std::time::Duration;
+
 use kvmesh_node::SubmitError;
-use kvmesh_sim::run_simulation;
+use kvmesh_sim::{DiskFaults, run_simulation};
 
 use crate::harness::*;
 
@@ -14,6 +16,45 @@ fn private_preamble_survives_a_power_cut() {
         sleep_seconds(5).await;
         mesh.restart_node(0).await;
         assert!(mesh.ask(0, request).await.sources.local_tokens >= 700);
+    });
+}
+
+/// Answers a prompt with 33 MB of state, which exceeds what may wait for flash.
+async fn answer_long_prompt(disk_latency: Duration) -> TestMesh {
+    let settings = Settings {
+        is_compact: false,
+        cache_budget_bytes: 1_000_000_000,
+        ..Settings::default()
+    };
+    let mesh = TestMesh::start(1, settings).await;
+    mesh.network.get_disk(0).set_faults(DiskFaults {
+        latency: disk_latency,
+        ..DiskFaults::default()
+    });
+    mesh.ask(0, create_request(&create_text("long", 8000), 0))
+        .await;
+    mesh
+}
+
+#[test]
+fn deferred_blocks_reach_slow_flash() {
+    run_simulation(async {
+        let mut mesh = answer_long_prompt(Duration::from_millis(200)).await;
+        sleep_seconds(60).await;
+        mesh.restart_node(0).await;
+        let answer = mesh
+            .ask(0, create_request(&create_text("long", 8000), 0))
+            .await;
+        assert!(answer.sources.local_tokens >= 8000, "{answer:?}");
+    });
+}
+
+#[test]
+fn deferred_blocks_do_not_delay_a_prompt_while_flash_hangs() {
+    run_simulation(async {
+        let mesh = answer_long_prompt(Duration::from_secs(3600)).await;
+        let answer = mesh.ask(0, create_request("short", 0)).await;
+        assert!(answer.ttft_s < 0.6, "{answer:?}");
     });
 }
 

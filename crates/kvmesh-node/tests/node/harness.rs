@@ -64,6 +64,7 @@ pub struct Settings {
     pub policy: Policy,
     pub cache_budget_bytes: u64,
     pub neighbor_count: usize,
+    pub is_compact: bool,
     /// This box signs and serves slices that went through `corrupt_slice`.
     pub dishonest_index: Option<usize>,
     pub corrupt_slice: fn(Bytes) -> Bytes,
@@ -77,6 +78,7 @@ impl Default for Settings {
             policy: Policy::DEFAULT,
             cache_budget_bytes: 48_000_000,
             neighbor_count: 24,
+            is_compact: true,
             dishonest_index: None,
             failing_index: None,
             corrupt_slice: |slice| [&[!slice[0]], &slice[1..]].concat().into(),
@@ -113,7 +115,7 @@ impl TestMesh {
         let platform = self.network.start_node(index);
         let key_pair = KeyPair::from_seed([index as u8; 32]);
         let mut model = load_model(StandInConfig {
-            is_compact: true,
+            is_compact: self.settings.is_compact,
             ..StandInConfig::default()
         });
         model.engine = Box::new(FaultyEngine {
