@@ -77,6 +77,8 @@ pub enum LoadError {
         min: usize,
         max: usize,
     },
+    #[error("this build needs a CPU with {0}; use the amd64-sse4 package (see install.md)")]
+    UnsupportedCpu(&'static str),
     #[error("cannot read the model file {path}: {error}")]
     Read { path: PathBuf, error: io::Error },
     #[error("cannot use the model file {path}: {reason}")]
@@ -105,6 +107,9 @@ pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
 }
 
 fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Session), LoadError> {
+    if let Some(feature) = ffi::find_missing_cpu_feature() {
+        return Err(LoadError::UnsupportedCpu(feature));
+    }
     check_range("thread_count", config.thread_count, 1, MAX_THREAD_COUNT)?;
     check_range("context_tokens", config.context_tokens, 1, 1 << 24)?;
     let path = &config.model_path;

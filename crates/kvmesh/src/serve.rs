@@ -121,6 +121,9 @@ pub async fn run_server(options: ServeOptions, customization: Customization) -> 
         );
     }
     tracing::info!("serving {} at {}", node.model_info().name, endpoint.url);
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!("cannot notify the service manager at NOTIFY_SOCKET: {error}");
+    }
     tokio::select! {
         biased;
         _ = terminate_signal.recv() => tracing::info!("stopping after SIGTERM"),

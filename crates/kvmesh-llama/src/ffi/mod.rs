@@ -19,6 +19,29 @@ thread_local! {
     static LOGGED_ERROR: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
+/// Returns an instruction set that llama.cpp was compiled for and this CPU lacks.
+pub fn find_missing_cpu_feature() -> Option<&'static str> {
+    #[cfg(target_arch = "x86_64")]
+    {
+        use std::arch::is_x86_feature_detected as is_detected;
+        // SAFETY: these functions only return compile-time constants.
+        let features = unsafe {
+            [
+                ("AVX2", sys::ggml_cpu_has_avx2(), is_detected!("avx2")),
+                ("AVX", sys::ggml_cpu_has_avx(), is_detected!("avx")),
+                ("BMI2", sys::ggml_cpu_has_bmi2(), is_detected!("bmi2")),
+                ("F16C", sys::ggml_cpu_has_f16c(), is_detected!("f16c")),
+                ("FMA", sys::ggml_cpu_has_fma(), is_detected!("fma")),
+            ]
+        };
+        (features.into_iter())
+            .find(|(_, is_compiled, is_present)| *is_compiled != 0 && !is_present)
+            .map(|(name, ..)| name)
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    None
+}
+
 /// Initializes llama.cpp once, and returns the CPU features that it was compiled for.
 pub fn describe_cpu_features() -> &'static str {
     static CPU_FEATURES: OnceLock<String> = OnceLock::new();
