@@ -1,37 +1,76 @@
 #!/usr/bin/env bash
-# Builds target/debian/kvmesh_VERSION_ARCHITECTURE.deb for this machine's architecture, and prints its path.
-# Usage: scripts/build-deb.sh [BINARY]. Without BINARY, it builds the release binary. Needs dpkg-dev.
+# Builds target/debian/kvmesh_VERSION_PLATFORM.deb, and prints its path.
+# Usage: scripts/build-deb.sh [PLATFORM] [BINARY]
+#   PLATFORM  amd64 (needs AVX2), amd64-sse4 or arm64; the default is this machine's architecture
+#   BINARY    a kvmesh binary for PLATFORM; without it, the script builds one
 set -euo pipefail
 umask 022
-binary=${1:+$(realpath "$1")}
+# Version 0.1.0 took only BINARY.
+[ ! -f "${1:-}" ] || set -- "" "$1"
+platform=${1:-$(dpkg --print-architecture)}
+binary=${2:+$(realpath "$2")}
+architecture=${platform%-*}
 cd "$(dirname "$0")/.."
-if [ -z "$binary" ]; then
-    cargo build --release --locked -p kvmesh >&2
-    binary=${CARGO_TARGET_DIR:-target}/release/kvmesh
-fi
+target_directory=${CARGO_TARGET_DIR:-target}
+
+case $platform in
+amd64 | amd64-sse4) cpu=x86_64 ;;
+arm64) cpu=aarch64 ;;
+*)
+    echo "error: the platform is $platform, but must be amd64, amd64-sse4 or arm64" >&2
+    exit 2
+    ;;
+esac
+
+build_binary() {
+    local options=(--target-dir "$target_directory")
+    binary=$target_directory/release/kvmesh
+    if [ "$platform" = amd64-sse4 ]; then
+        export GGML_AVX=OFF GGML_AVX2=OFF GGML_BMI2=OFF GGML_F16C=OFF GGML_FMA=OFF
+        # CMake caches these options, so they must not reach the default build.
+        options=(--target-dir "$target_directory/sse4")
+        binary=$target_directory/sse4/release/kvmesh
+    fi
+    if [ "$cpu" != "$(uname -m)" ]; then
+        local rust_target=$cpu-unknown-linux-gnu
+        [ -d "$(rustc --print target-libdir --target "$rust_target")" ] || rustup target add "$rust_target"
+        options+=(--target "$rust_target" --config "target.$rust_target.linker='$cpu-linux-gnu-gcc'")
+        binary=${binary%/release/kvmesh}/$rust_target/release/kvmesh
+    fi
+    # A `target-cpu` in the user's settings would tie the package to this machine's CPU.
+    CARGO_ENCODED_RUSTFLAGS='' cargo build --release --locked -p kvmesh "${options[@]}"
+}
+
+scripts/install-prerequisites.sh --package "$cpu" >&2
+[ -n "$binary" ] || build_binary >&2
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 root=$work_directory/debian/kvmesh
-install -D --strip "$binary" "$root/usr/bin/kvmesh"
+install -D --strip --strip-program "$cpu-linux-gnu-strip" "$binary" "$root/usr/bin/kvmesh"
+install -D -t "$root/usr/libexec/kvmesh" packaging/debian/prepare-data-directory
 install -D -m 644 -t "$root/lib/systemd/system" packaging/debian/kvmesh.service
 install -D -m 644 -t "$root/etc/kvmesh" packaging/debian/kvmesh.toml
-install -D -m 644 -t "$root/usr/share/doc/kvmesh" docs/*.md
+install -D -m 644 -t "$root/usr/share/doc/kvmesh" docs/*.md packaging/debian/copyright
+cat LICENSE-MIT >>"$root/usr/share/doc/kvmesh/copyright"
+gzip -9n <CHANGELOG.md >"$root/usr/share/doc/kvmesh/changelog.gz"
 install -D -t "$root/DEBIAN" packaging/debian/{postinst,prerm,postrm}
 echo /etc/kvmesh/kvmesh.toml >"$root/DEBIAN/conffiles"
+(cd "$root" && find lib usr -type f -exec md5sum {} + >DEBIAN/md5sums)
 
-version=$("$binary" --version | cut -d' ' -f2)
-architecture=$(dpkg --print-architecture)
+package_id=$(cargo pkgid -p kvmesh)
+version=${package_id##*[#@]}
 # dpkg-shlibdeps requires a source package's control file, but reads nothing from it.
 touch "$work_directory/debian/control"
-libraries=$(cd "$work_directory" && dpkg-shlibdeps -O debian/kvmesh/usr/bin/kvmesh)
+libraries=$(cd "$work_directory" && DEB_HOST_ARCH=$architecture dpkg-shlibdeps -O debian/kvmesh/usr/bin/kvmesh)
+libraries=${libraries#shlibs:Depends=}
 cat >"$root/DEBIAN/control" <<CONTROL
 Package: kvmesh
 Version: $version
 Architecture: $architecture
 Maintainer: The kvmesh authors <kvmesh@example.invalid>
 Installed-Size: $(du -sk "$root" | cut -f1)
-Depends: ${libraries#shlibs:Depends=}, adduser, init-system-helpers
+Depends: ${libraries//:$architecture/}, adduser
 Section: net
 Priority: optional
 Description: language model server with a cooperative prompt-state cache
@@ -39,7 +78,7 @@ Description: language model server with a cooperative prompt-state cache
  state of common prompts with the other boxes of a building.
 CONTROL
 
-package_path=target/debian/kvmesh_${version}_$architecture.deb
-mkdir -p target/debian
+package_path=$target_directory/debian/kvmesh_${version}_$platform.deb
+mkdir -p "$target_directory/debian"
 dpkg-deb --root-owner-group --build "$root" "$package_path" >&2
 realpath "$package_path"

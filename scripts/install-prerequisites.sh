@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Installs the Debian packages that are missing for a build, or with --tests for the tests too.
+# Installs the Debian packages that are missing for a build.
+# --tests adds those of the tests, and --package CPU those of a Debian package for x86_64 or aarch64.
 set -euo pipefail
 
 missing_packages=()
@@ -21,10 +22,19 @@ require_command make make
 require_command cmake cmake
 require_command clang clang
 has_libclang || missing_packages+=(libclang-dev)
-if [ "${1:-}" = --tests ]; then
-    python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
+# scripts/get-model.sh needs it.
+python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
+case ${1:-} in
+--tests)
     require_command chromium chromium
-fi
+    require_command jq jq
+    require_command shellcheck shellcheck
+    ;;
+--package)
+    require_command dpkg-shlibdeps dpkg-dev
+    [ "$2" = "$(uname -m)" ] || require_command "$2-linux-gnu-g++" "g++-${2/_/-}-linux-gnu"
+    ;;
+esac
 [ ${#missing_packages[@]} -gt 0 ] || exit 0
 
 if ! command -v apt-get >/dev/null; then

@@ -1,0 +1,113 @@
+#!/usr/bin/env bash
+# Runs one stage of test-systemd.sh as root inside the virtual machine. It follows docs/install.md.
+set -euo pipefail
+exec >/dev/console 2>&1
+cd /test
+# shellcheck source=packaging/tests/main-job.sh
+source main-job.sh
+export HOME=/root DEBIAN_FRONTEND=noninteractive
+trap '[ $? = 0 ] || journalctl --boot --unit kvmesh --no-pager --lines 30' EXIT
+
+packaged_box() { kvmesh "$@"; }
+peer_box() { KVMESH_CONFIG=/dev/null KVMESH_DATA_DIRECTORY=/test/peer /test/kvmesh "$@"; }
+
+install_package() {
+    apt-get install --yes -qq -o Dpkg::Use-Pty=0 -o Dpkg::Options::=--force-confold "$1"
+}
+
+get_unit_property() {
+    systemctl show kvmesh --value --property "$1"
+}
+
+get_box_id() {
+    kvmesh status --json | jq .membership.id
+}
+
+prepare_image() {
+    install_package ./kvmesh.deb
+    systemctl start kvmesh && fail_test "the unit started without a model"
+    systemctl stop kvmesh
+    install --mode 600 model.gguf /var/lib/kvmesh/model.gguf
+    systemctl start kvmesh
+    assert_json "an answer right after the start" "$(ask_box packaged_box "Room 1 is open.")" '.answer != ""'
+    systemctl stop kvmesh
+    assert_equal "the result of a stop" success "$(get_unit_property Result)"
+    kvmesh reset --yes
+
+    kvmesh init
+    kvmesh invite invitation --join-address 127.0.0.1:21436
+    install -D invitation /boot/firmware/kvmesh-invitation
+    printf '\xef\xbb\xbf4C\r\n' >/boot/firmware/kvmesh-label.txt
+}
+
+check_first_boot() {
+    wait_until systemctl is-active kvmesh
+    assert_equal "the label" 4C "$(kvmesh members --json | jq --raw-output '.[].label')"
+    assert_equal "copies of the invitation" "" "$(find /boot /var/lib/kvmesh -name '*invitation')"
+
+    # The whole machine has 512 MB and no swap.
+    for noun in Room Door Gate; do
+        assert_json "a full context" "$(ask_box packaged_box "$(print_text $noun 500)")" \
+            '.answer != "" and ([.kvmesh[]] | add) > 4000'
+    done
+    grep -E 'VmHWM|MemTotal' "/proc/$(get_unit_property MainPID)/status" /proc/meminfo
+    assert_equal "restarts with 512 MB" 0 "$(get_unit_property NRestarts)"
+
+    assert_equal "the data directory" "kvmesh 700" "$(stat --format '%U %a' /var/lib/kvmesh)"
+    assert_equal "files that others can access" "" "$(find /var/lib/kvmesh -perm /077 -o ! -user kvmesh)"
+    runuser --user nobody -- cat /etc/kvmesh/kvmesh.toml && fail_test "any user can read the API key"
+    assert_equal "prompt text in the log" "" "$(journalctl --unit kvmesh | grep 'is open')"
+    systemd-analyze security --no-pager --threshold 15 kvmesh | grep -v '^[✓+]'
+}
+
+check_mesh() {
+    cp /usr/bin/kvmesh kvmesh
+    peer_box join invitation --label office --keep-invitation
+    peer_box serve --model model.gguf --http-address 127.0.0.1:0 --mesh-address 127.0.0.1:21436 --log-level warn &
+    check_fetch peer_box packaged_box Hall
+    check_fetch packaged_box peer_box Shed
+
+    local box_id
+    box_id=$(get_box_id)
+    systemctl restart kvmesh
+    check_cache_hit packaged_box Shed
+    systemctl kill --signal KILL kvmesh
+    sleep 1
+    wait_until systemctl is-active kvmesh
+    check_cache_hit packaged_box Shed
+
+    apt-get remove --yes -qq -o Dpkg::Use-Pty=0 kvmesh
+    assert_equal "the unit after a removal" inactive "$(get_unit_property ActiveState)"
+    install_package ./kvmesh.deb
+    systemctl start kvmesh
+    assert_equal "the identity after a removal" "$box_id" "$(get_box_id)"
+    check_purge
+    check_upgrade
+    check_purge
+}
+
+check_purge() {
+    apt-get purge --yes -qq -o Dpkg::Use-Pty=0 kvmesh
+    assert_equal "files after a purge" "" "$(find /etc /usr /var/lib -name 'kvmesh*')"
+}
+
+check_upgrade() {
+    install_package ./previous.deb
+    cp model.gguf /var/lib/kvmesh/model.gguf
+    sed -i 's/^name = .*/name = "edited"/' /etc/kvmesh/kvmesh.toml
+    kvmesh join invitation --label 5D --keep-invitation
+    systemctl start kvmesh
+    check_fetch packaged_box peer_box Yard
+    local box_id
+    box_id=$(get_box_id)
+
+    install_package ./kvmesh.deb
+    cmp kvmesh "/proc/$(get_unit_property MainPID)/exe" || fail_test "the previous version is still running"
+    assert_equal "the identity after an upgrade" "$box_id" "$(get_box_id)"
+    kvmesh status | grep edited || fail_test "the upgrade lost the configuration"
+    check_cache_hit packaged_box Yard
+    check_fetch peer_box packaged_box Lift
+}
+
+"$1"
+echo "PASSED: $1"

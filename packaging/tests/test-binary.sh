@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Runs two boxes of an installed program outside the checkout: one computes a prompt with a real
+# model, the other fetches its state, and both answer identically, also after a restart.
+# Usage: packaging/tests/test-binary.sh MODEL COMMAND... (absolute paths). Needs jq.
+set -euo pipefail
+# shellcheck source=packaging/tests/main-job.sh
+source "$(dirname "$0")/main-job.sh"
+model_path=$1
+program=("${@:2}")
+HOME=$(mktemp -d)
+cd "$HOME"
+trap 'stop_boxes; rm -rf "$HOME"' EXIT
+printf '[model]\nthread_count = %s\n' "${KVMESH_TEST_THREAD_COUNT:-1}" >kvmesh.toml
+export KVMESH_CONFIG=$HOME/kvmesh.toml
+process_ids=()
+
+first_box() { KVMESH_DATA_DIRECTORY=first_box "${program[@]}" "$@"; }
+second_box() { KVMESH_DATA_DIRECTORY=second_box "${program[@]}" "$@"; }
+
+start_box() {
+    "${program[@]}" serve --data-directory "$1" --model "$model_path" --log-level warn \
+        --http-address 127.0.0.1:0 --mesh-address "$2" &
+    process_ids+=($!)
+}
+
+stop_boxes() {
+    [ ${#process_ids[@]} = 0 ] || kill "${process_ids[@]}" || true
+    wait
+    process_ids=()
+}
+
+# The process ID makes the loopback addresses unique on this machine.
+network=127.$((100 + $$ / 65536)).$(($$ / 256 % 256))
+port=$((20000 + $$ % 256))
+first_box init >/dev/null
+first_box invite invitation --join-address "$network.1:$port" >/dev/null
+first_box join invitation --label 1A --keep-invitation
+second_box join invitation --label 1B
+start_box first_box "$network.1:$port"
+start_box second_box "$network.2:$port"
+check_fetch first_box second_box Room
+stop_boxes
+start_box first_box "$network.1:$port"
+wait_until first_box status
+check_cache_hit first_box Room

@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Boots a minimal Debian in a virtual machine without a network, and runs systemd-guest.sh in it.
+# Usage: sudo packaging/tests/test-systemd.sh PACKAGE PREVIOUS_PACKAGE (both amd64)
+# Needs debootstrap, qemu-system-x86 and 3 GB in $TMPDIR. Without KVM, it takes hours.
+set -euo pipefail
+test_directory=$(dirname "$0")
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+root=$work_directory/root
+
+debootstrap --variant=minbase --include=adduser,dbus,jq,linux-image-cloud-amd64,systemd-sysv,udev \
+    bookworm "$root" >/dev/null
+install -D -t "$root/test" "$test_directory"/{main-job,systemd-guest}.sh
+cp "$1" "$root/test/kvmesh.deb"
+cp "$2" "$root/test/previous.deb"
+cp "$("$test_directory/../../scripts/get-model.sh")" "$root/test/model.gguf"
+mkfs.ext4 -q -d "$root" "$work_directory/disk.img" 2G
+
+# Usage: run_stage FUNCTION MEMORY_MB
+run_stage() {
+    local options="systemd.run=\"/test/systemd-guest.sh $1\" systemd.wants=multi-user.target"
+    options+=" systemd.run_success_action=poweroff systemd.run_failure_action=poweroff"
+    qemu-system-x86_64 -accel kvm -accel tcg -cpu max -smp 2 -m "$2" -nic none -no-reboot \
+        -display none -monitor none -serial stdio -kernel "$root/vmlinuz" -initrd "$root/initrd.img" \
+        -drive "file=$work_directory/disk.img,format=raw,if=virtio" \
+        -append "root=/dev/vda rw console=ttyS0 quiet systemd.show_status=0 $options" </dev/null |
+        tee "$work_directory/console.log"
+    grep -q "PASSED: $1" "$work_directory/console.log"
+}
+
+run_stage prepare_image 512
+run_stage check_first_boot 512
+run_stage check_mesh 1536
