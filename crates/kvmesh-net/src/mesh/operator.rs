@@ -14,7 +14,8 @@ use super::record::{
     derive_slot,
 };
 use super::{
-    Invitation, Mesh, MeshError, MeshView, PublishedTemplate, TemplateRevision, Urgency, ViewScope,
+    Invitation, Member, Mesh, MeshError, MeshView, PublishedTemplate, TemplateRevision, Urgency,
+    ViewScope,
 };
 
 pub const MAX_TEMPLATE_NAME_BYTES: usize = 64;
@@ -167,6 +168,16 @@ impl Operator {
         view: &MeshView,
         invitation: PublicKey,
     ) -> Result<SignedChange, MeshError> {
+        self.sign_selective_closure(view, invitation, |_| true)
+    }
+
+    /// Also expels the boxes of `invitation` that fail `is_kept`, after it was misused.
+    pub fn sign_selective_closure(
+        &self,
+        view: &MeshView,
+        invitation: PublicKey,
+        is_kept: impl Fn(&Member) -> bool,
+    ) -> Result<SignedChange, MeshError> {
         let slot = derive_slot(&invitation);
         // Repeating a closure confirms the first one, whose list stays fixed.
         if let Some(record) = view
@@ -180,7 +191,7 @@ impl Operator {
         }
         let members = view.records.members().values();
         let admitted_boxes = members
-            .filter(|member| member.invitation == invitation)
+            .filter(|member| member.invitation == invitation && is_kept(member))
             .map(|member| member.id)
             .collect();
         let encoded = self.sign_record(

@@ -31,7 +31,7 @@ impl Socket for WildcardSocket {
 }
 
 /// Starts the box `box_index` at the address and on the disk of the node `node_index`.
-async fn start_wildcard_box(cluster: &Cluster, box_index: usize, node_index: usize) -> Mesh {
+pub async fn start_wildcard_box(cluster: &Cluster, box_index: usize, node_index: usize) -> Mesh {
     let mut platform = cluster.network.start_node(node_index);
     platform.socket = Arc::new(WildcardSocket(platform.socket));
     let config = MeshConfig {

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod cluster;
+mod dishonest_member;
 mod scale;
 
 use bytes::Bytes;

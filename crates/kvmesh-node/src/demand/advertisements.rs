@@ -12,14 +12,17 @@ use kvmesh_net::mesh::MemberRecord;
 
 use crate::shared::Shared;
 
-/// A rendezvous box's count cannot be checked, so one template's weight is limited.
+/// A rendezvous box's count cannot be checked, so the weight of one template is limited, and so is
+/// what all templates of one box add to the total.
 const MAX_USE_COUNT: f32 = 4096.0;
 
 #[derive(Default)]
 pub struct Advertisements {
     by_slot: BTreeMap<(NodeId, u16), TemplateId>,
-    /// If several boxes advertise a template, as during a partition, the latest counts.
+    /// If several boxes advertise a template, as during a partition, the latest of its rendezvous
+    /// boxes counts.
     by_template: BTreeMap<TemplateId, ((NodeId, u16), Arc<Advertisement>)>,
+    /// The sum over `by_template`, with each signer limited to [`MAX_USE_COUNT`].
     pub total_use_count: f64,
     review_cursor: TemplateId,
 }
@@ -30,6 +33,26 @@ impl Advertisements {
         self.by_template
             .get(template_id)
             .map(|((signer, _), advertisement)| (*signer, advertisement.clone()))
+    }
+
+    pub fn list_key_hashes(&self, signer: &NodeId) -> BTreeSet<KeyHash> {
+        self.iter_signed_by(*signer)
+            .flat_map(|advertisement| advertisement.key_hashes.iter().copied())
+            .collect()
+    }
+
+    fn iter_signed_by(&self, signer: NodeId) -> impl Iterator<Item = &Advertisement> {
+        let slots = self.by_slot.range((signer, 0)..=(signer, u16::MAX));
+        slots.filter_map(|(slot, template_id)| {
+            let (owner, advertisement) = self.by_template.get(template_id)?;
+            (owner == slot).then_some(&**advertisement)
+        })
+    }
+
+    fn sum_use_counts(&self, signer: NodeId) -> f64 {
+        let use_counts =
+            (self.iter_signed_by(signer)).map(|template| f64::from(template.use_count));
+        use_counts.sum::<f64>().min(MAX_USE_COUNT.into())
     }
 
     pub fn list_with_blocks(&self, key_hashes: &BTreeSet<KeyHash>) -> Vec<Arc<Advertisement>> {
@@ -64,31 +87,40 @@ impl Advertisements {
     }
 
     fn set_slot(&mut self, slot: (NodeId, u16), advertisement: Option<Advertisement>) {
-        let old_id = self.by_slot.remove(&slot).filter(|old_id| {
-            self.by_template
-                .get(old_id)
-                .is_some_and(|(owner, _)| *owner == slot)
-        });
-        let mut replaced: Vec<_> = old_id
-            .and_then(|old_id| self.by_template.remove(&old_id))
-            .into_iter()
-            .collect();
-        if let Some(advertisement) = advertisement {
-            self.total_use_count += f64::from(advertisement.use_count);
-            self.by_slot.insert(slot, advertisement.template_id);
-            replaced.extend(
-                self.by_template
-                    .insert(advertisement.template_id, (slot, Arc::new(advertisement))),
-            );
+        let previous_signer = (advertisement.as_ref())
+            .and_then(|advertisement| self.get(&advertisement.template_id))
+            .map(|(signer, _)| signer);
+        let signers: BTreeSet<_> = previous_signer.into_iter().chain([slot.0]).collect();
+        let sum_signers = |this: &Self| -> f64 {
+            signers
+                .iter()
+                .map(|signer| this.sum_use_counts(*signer))
+                .sum()
+        };
+        self.total_use_count -= sum_signers(self);
+        if let Some(old_id) = self.by_slot.remove(&slot)
+            && (self.by_template.get(&old_id)).is_some_and(|(owner, _)| *owner == slot)
+        {
+            self.by_template.remove(&old_id);
         }
-        self.total_use_count -= replaced
-            .iter()
-            .map(|(_, old)| f64::from(old.use_count))
-            .sum::<f64>();
+        if let Some(advertisement) = advertisement {
+            self.by_slot.insert(slot, advertisement.template_id);
+            self.by_template
+                .insert(advertisement.template_id, (slot, Arc::new(advertisement)));
+        }
+        self.total_use_count += sum_signers(self);
     }
 }
 
 impl Shared {
+    /// Any box may be a rendezvous box under an older member list, but must not replace another's
+    /// advertisement: it could withdraw the most popular templates that way.
+    fn may_advertise(&self, signer: NodeId, template_id: &TemplateId) -> bool {
+        let current = self.demand.advertisements.lock().get(template_id);
+        current.is_none_or(|(current_signer, _)| current_signer == signer)
+            || self.select_rendezvous_boxes(template_id).contains(&signer)
+    }
+
     /// Returns the advertised template, and its text if it is trending.
     pub fn load_advertisement(
         &self,
@@ -99,7 +131,8 @@ impl Shared {
             signer.is_none_or(|signer| signer.fingerprint == self.key_space.fingerprint);
         let mut advertisement = decode::<Advertisement>(&record.body)
             .ok()
-            .filter(|advertisement| is_compatible && advertisement.is_well_formed());
+            .filter(|advertisement| is_compatible && advertisement.is_well_formed())
+            .filter(|advertisement| self.may_advertise(record.signer, &advertisement.template_id));
         let result = advertisement.as_mut().map(|advertisement| {
             advertisement.use_count = advertisement.use_count.min(MAX_USE_COUNT);
             (

@@ -1,6 +1,7 @@
 //! Marked templates across the mesh: who holds them, how popular they are, and where copies go.
 
 mod advertisements;
+mod advertiser_share;
 mod rendezvous;
 mod rendezvous_table;
 mod replication;
@@ -14,12 +15,14 @@ pub use replication::run_replication;
 pub use texts::run_text_server;
 
 use advertisements::Advertisements;
+use advertiser_share::AdvertiserBudgets;
 use replication::ReviewSchedule;
 use texts::RecentTexts;
 
 pub struct Demand {
     pub advertisements: Mutex<Advertisements>,
     pub rendezvous_table: Mutex<RendezvousTable>,
+    advertiser_budgets: AdvertiserBudgets,
     recent_texts: Mutex<RecentTexts>,
     reviews: ReviewSchedule,
 }
@@ -29,6 +32,7 @@ impl Demand {
         Self {
             advertisements: Mutex::default(),
             rendezvous_table: Mutex::new(rendezvous_table),
+            advertiser_budgets: AdvertiserBudgets::default(),
             recent_texts: Mutex::default(),
             reviews: ReviewSchedule::default(),
         }

@@ -106,7 +106,14 @@ impl RendezvousTable {
                 .recent_uses
                 .iter()
                 .any(|(other_user, ..)| *other_user != user);
-            (entry.use_count, entry.updated_at_s) = (entry.get_use_count(now_s) + 1.0, now_s);
+            // One member's uses stop counting until another box uses the template, so that it cannot
+            // make a rare template popular.
+            let own_uses = entry
+                .recent_uses
+                .iter()
+                .filter(|(other, ..)| *other == user);
+            let increment = f64::from(own_uses.count() < RECENT_USE_COUNT);
+            (entry.use_count, entry.updated_at_s) = (entry.get_use_count(now_s) + increment, now_s);
             if entry.recent_uses.len() == RECENT_USE_COUNT {
                 entry.recent_uses.pop_front();
             }
@@ -319,6 +326,19 @@ mod tests {
         }
         assert_eq!(table.0.len(), MAX_UNCONFIRMED_PER_MEMBER + 1);
         assert_eq!(record_use(&mut table, 2, 2, 100.0), Some(Urgency::Normal));
+    }
+
+    #[test]
+    fn one_member_cannot_make_a_template_popular() {
+        let mut table = RendezvousTable::default();
+        record_use(&mut table, 1, 0, 0.0);
+        for lookup_id in 0..5000 {
+            record_use(&mut table, 9, lookup_id, 0.0);
+        }
+        assert_eq!(
+            table.0[&TEMPLATE_ID].use_count,
+            1.0 + RECENT_USE_COUNT as f64
+        );
     }
 
     #[test]

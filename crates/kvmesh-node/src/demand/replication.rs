@@ -50,7 +50,10 @@ impl Shared {
         }
         let text =
             trending_text.filter(|text| text.derive_id(&self.key_space.fingerprint) == template_id);
-        if let Some(layout) = text.and_then(|text| self.resolve_marked_text(&text)) {
+        if let Some(layout) = text.and_then(|text| self.resolve_marked_text(&text))
+            && let Some((advertiser, _)) = { self.demand.advertisements.lock().get(&template_id) }
+            && self.admit_advertised_job(advertiser, layout.tokens().len())
+        {
             self.work.push_background_job(BackgroundJob {
                 layout,
                 purpose: Purpose::Trending,
@@ -112,6 +115,8 @@ impl Shared {
     async fn queue_replica(&self, template_id: TemplateId) -> Option<()> {
         let (source, template) = self.demand.advertisements.lock().get(&template_id)?;
         (self.has_replica_budget() && self.is_replica_useful(&template_id)).then_some(())?;
+        self.admit_advertised_copy(source, &template)
+            .then_some(())?;
         self.demand
             .reviews
             .job_budget

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::block::{SLICE_TOKENS, get_slice_range};
-use kvmesh_core::budget::{Budget, BudgetLimit};
+use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockKey, Scope};
 use kvmesh_core::template::MAX_TEMPLATE_BLOCKS;
 use kvmesh_core::trace::Event;
+use kvmesh_net::rate_limiter::RateLimiter;
 use kvmesh_net::transport::{Stream, TransportError};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
@@ -24,6 +25,9 @@ use crate::shared::Shared;
 const MAX_UPLOAD_COUNT: usize = 3;
 /// Streams that are open for any reason, including refusals.
 const MAX_STREAM_COUNT: usize = 64;
+const MAX_MEMBER_STREAM_COUNT: usize = 8;
+/// Leaves an upload for the others. A requester's cancelled stream may overlap its next one.
+const MAX_MEMBER_UPLOAD_COUNT: usize = MAX_UPLOAD_COUNT - 1;
 const MAX_REQUEST_BYTES: usize = 64 + 36 * MAX_TEMPLATE_BLOCKS;
 /// A requester that takes longer than this for one slice loses its upload.
 const SLICE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,27 +36,42 @@ const MEMBER_LIMIT: BudgetLimit = BudgetLimit {
     burst: 65_536.0,
     refill_per_s: 4.0,
 };
+/// A block is read and verified whole, even for an empty range.
+const BLOCK_READ_COST_TOKENS: f64 = 16.0;
 
 struct UploadServer {
     shared: Arc<Shared>,
     upload_slots: Semaphore,
-    member_budgets: Mutex<BTreeMap<NodeId, Budget>>,
+    member_budgets: Mutex<RateLimiter<NodeId>>,
 }
 
 pub async fn run_upload_server(shared: Arc<Shared>, mut streams: mpsc::Receiver<Stream>) {
     let server = Arc::new(UploadServer {
         shared,
         upload_slots: Semaphore::new(MAX_UPLOAD_COUNT),
-        member_budgets: Mutex::default(),
+        member_budgets: Mutex::new(RateLimiter::new(MEMBER_LIMIT)),
     });
     let stream_slots = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
+    let mut members = BTreeMap::<NodeId, Arc<Semaphore>>::new();
     while let Some(mut stream) = streams.recv().await {
+        // Each of a member's streams holds a reference to the semaphore of its uploads.
+        members.retain(|_, upload_slots| Arc::strong_count(upload_slots) > 1);
+        let member_slots = (members.entry(stream.peer()))
+            .or_insert_with(|| Arc::new(Semaphore::new(MAX_MEMBER_UPLOAD_COUNT)));
+        if Arc::strong_count(member_slots) > MAX_MEMBER_STREAM_COUNT {
+            continue;
+        }
+        let member_slots = member_slots.clone();
         let Ok(stream_slot) = stream_slots.clone().try_acquire_owned() else {
             continue;
         };
         let task_server = server.clone();
         server.shared.platform.spawn(async move {
-            if task_server.serve_stream(&mut stream).await.is_some() {
+            if task_server
+                .serve_stream(&mut stream, &member_slots)
+                .await
+                .is_some()
+            {
                 let _ = timeout(SLICE_TIMEOUT, stream.finish()).await;
             }
             drop(stream_slot);
@@ -62,7 +81,7 @@ pub async fn run_upload_server(shared: Arc<Shared>, mut streams: mpsc::Receiver<
 
 impl UploadServer {
     /// Returns `None` if the stream failed or was cancelled.
-    async fn serve_stream(&self, stream: &mut Stream) -> Option<()> {
+    async fn serve_stream(&self, stream: &mut Stream, member_slots: &Semaphore) -> Option<()> {
         let (shared, requester) = (&self.shared, stream.peer());
         let frame = timeout(
             SLICE_TIMEOUT,
@@ -82,11 +101,14 @@ impl UploadServer {
             keys: ranges.iter().map(|range| range.key).collect(),
         });
         let upload_count = MAX_UPLOAD_COUNT - self.upload_slots.available_permits();
-        let is_over_budget = (self.member_budgets.lock().get(&requester))
-            .is_some_and(|budget| budget.is_exhausted(MEMBER_LIMIT, shared.get_uptime_s()));
+        let is_over_budget = self.member_budgets.lock().is_exhausted(&requester);
         let is_admitted = upload_count <= usize::from(max_upload_count) && !is_over_budget;
-        let Some(_upload_slot) = self.upload_slots.try_acquire().ok().filter(|_| is_admitted)
-        else {
+        let slots = self
+            .upload_slots
+            .try_acquire()
+            .ok()
+            .zip(member_slots.try_acquire().ok());
+        let Some(_slots) = slots.filter(|_| is_admitted) else {
             shared.status.lock().refused_upload_count += 1;
             let other_holder = self.find_other_holder(&ranges.first()?.key, requester);
             return write_frame(stream, encode(&Response::Busy { other_holder }).into()).await;
@@ -109,6 +131,7 @@ impl UploadServer {
         {
             return Some(false);
         }
+        (self.member_budgets.lock()).spend(stream.peer(), BLOCK_READ_COST_TOKENS);
         let Some(block) = shared.store.read(&range.key).await else {
             return Some(false);
         };
@@ -128,9 +151,7 @@ impl UploadServer {
             shared.status.lock().uploaded_bytes += (bytes.len() + padding_bytes) as u64;
             self.member_budgets
                 .lock()
-                .entry(stream.peer())
-                .or_default()
-                .spend(MEMBER_LIMIT, token_count as f64, shared.get_uptime_s());
+                .spend(stream.peer(), token_count as f64);
             write_frame(stream, bytes).await?;
             if padding_bytes > 0 {
                 write_frame(stream, padding.slice(..padding_bytes)).await?;

@@ -2,6 +2,7 @@
 //! was computed without a cache.
 
 mod caching;
+mod exhaustion;
 mod fetching;
 mod harness;
 mod replication;

@@ -96,3 +96,6 @@ impl Quota {
         previous_size
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,181 @@
+use std::time::Duration;
+
+use kvmesh_core::codec::encode;
+use kvmesh_core::digest::{Digest, Fingerprint};
+use kvmesh_core::identity::{KeyPair, PublicKey};
+use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::mesh::record::{Header, MembershipBody, Record, RecordKey, Topic};
+use crate::mesh::{Credentials, MemberTopic, Mesh, MeshConfig, Operator, Urgency};
+
+const LIMITS: TopicLimits = TopicLimits {
+    slot_count: 6,
+    body_bytes: 4000,
+    member_bytes: 8000,
+    total_bytes: 30_000,
+};
+
+/// The version and the size of the record in each slot.
+type Records = BTreeMap<(NodeId, u128), (u32, usize)>;
+
+fn offer_record(
+    (quota, records): &mut (Quota, Records),
+    (key, (version, size)): ((NodeId, u128), (u32, usize)),
+) {
+    if records.get(&key).is_none_or(|stored| stored.0 < version)
+        && let Some(evicted) = quota.allocate_slot(key.0, key.1, size)
+    {
+        records.retain(|key, _| !evicted.contains(key));
+        records.insert(key, (version, size));
+    }
+    let costs = records
+        .values()
+        .map(|(_, size)| size + RECORD_OVERHEAD_BYTES);
+    assert_eq!(quota.total_bytes, costs.sum::<usize>());
+    assert!(quota.total_bytes <= LIMITS.total_bytes);
+}
+
+#[test]
+fn boxes_that_received_different_records_converge() {
+    for seed in 0..500 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut boxes = [(); 3].map(|()| (Quota::new(LIMITS), Records::new()));
+        for version in 0..150 {
+            let signer = PublicKey([rng.random_range(0..6); 32]);
+            let key = (signer, rng.random_range(0..LIMITS.slot_count));
+            let size = rng.random_range(0..LIMITS.body_bytes) >> rng.random_range(0..4);
+            offer_record(&mut boxes[rng.random_range(0..3)], (key, (version, size)));
+        }
+        for round in 0..30 {
+            let mut records: Vec<_> = boxes[round % 3].1.clone().into_iter().collect();
+            records.shuffle(&mut rng);
+            for record in records {
+                offer_record(&mut boxes[(round + 1) % 3], record);
+            }
+        }
+        assert!(
+            boxes[0].1 == boxes[1].1 && boxes[1].1 == boxes[2].1,
+            "seed {seed}"
+        );
+    }
+}
+
+fn create_operator() -> Operator {
+    Operator::new(KeyPair::from_seed([1; 32]))
+}
+
+fn create_credentials(index: usize) -> Credentials {
+    let key_pair = KeyPair::from_seed(Digest::compute(&index.to_le_bytes()).0);
+    Credentials::enrol(
+        &create_operator().create_invitation([2; 32]),
+        key_pair,
+        "flat",
+    )
+}
+
+async fn start_box(network: &SimNetwork, index: usize) -> Mesh {
+    let config = MeshConfig {
+        credentials: create_credentials(index),
+        join_addresses: vec![get_node_address(0)],
+        fingerprint: Fingerprint::default(),
+    };
+    Mesh::start(&network.start_node(index), config)
+        .await
+        .unwrap()
+}
+
+/// Gives `mesh` the membership of box `index`, and advertisements and evidence up to its quotas.
+fn receive_full_quota(mesh: &Mesh, index: usize) {
+    let Credentials {
+        key_pair,
+        operator,
+        certificate,
+    } = create_credentials(index);
+    let signer = key_pair.public_key();
+    let receive_record = |topic, slot, body: Vec<u8>| {
+        let header = Header {
+            key: RecordKey {
+                topic,
+                signer,
+                slot,
+            },
+            version: 1,
+            urgency: Urgency::Lazy,
+        };
+        let record = Record::sign(&operator, &key_pair, header, body.into()).unwrap();
+        mesh.lock_state().receive_records(signer, &record.encoded);
+    };
+    let membership = MembershipBody {
+        certificate,
+        address: get_node_address(2),
+        fingerprint: Fingerprint::default(),
+    };
+    receive_record(Topic::Membership, 0, encode(&membership));
+    for topic in [MemberTopic::TemplateAdvertisement, MemberTopic::Evidence] {
+        let limits = topic.get_limits();
+        for slot in 0..limits.slot_count {
+            let body = vec![0; limits.member_bytes / limits.slot_count as usize];
+            receive_record(Topic::Member(topic), slot, body);
+        }
+    }
+}
+
+#[test]
+fn full_quotas_of_1000_members_take_bounded_memory_and_flash() {
+    const MEMBER_COUNT: usize = 1000;
+    let memory = allocation_counter::measure(|| {
+        run_simulation(async {
+            let network = SimNetwork::new(LinkConfig::flat(3));
+            let mesh = start_box(&network, 0).await;
+            (create_operator()
+                .publish_template(&mesh, "house", "text")
+                .await)
+                .unwrap();
+            let topic = MemberTopic::TemplateAdvertisement;
+            for slot in 0..8 {
+                mesh.publish_record(topic, slot, vec![1; 200].into(), Urgency::Lazy)
+                    .unwrap();
+            }
+            let disk = network.get_disk(0);
+            let mut peak_flash_bytes = 0;
+            for index in 2..MEMBER_COUNT {
+                receive_full_quota(&mesh, index);
+                if index % 50 == 49 {
+                    mesh.flush().await;
+                    let paths = disk.list_paths("records/");
+                    let sizes = paths.iter().map(|path| disk.get_file(path).unwrap().len());
+                    peak_flash_bytes = peak_flash_bytes.max(sizes.sum());
+                }
+            }
+            println!(
+                "flash: {peak_flash_bytes} B, {} B written",
+                disk.get_written_bytes()
+            );
+            assert!(peak_flash_bytes < 32 << 20);
+            assert_eq!(mesh.get_published_templates().len(), 1);
+            let records = mesh.get_records(topic);
+            let own_records = records
+                .iter()
+                .filter(|record| record.signer == mesh.local_id());
+            assert_eq!(own_records.count(), 8);
+
+            let joining_mesh = start_box(&network, 1).await;
+            let compute_digest = |mesh: &Mesh| mesh.lock_state().records.compute_digest();
+            while compute_digest(&joining_mesh) != compute_digest(&mesh) {
+                assert!(network.get_elapsed_time() < Duration::from_secs(3600));
+                tokio::time::sleep(Duration::from_secs(10)).await;
+            }
+            println!(
+                "a new box has them after {:.0?}",
+                network.get_elapsed_time()
+            );
+        });
+    });
+    // The two boxes share their records, and the simulated disks are in memory too.
+    println!("heap: {} B", memory.bytes_max);
+    assert!(memory.bytes_max < 48 << 20);
+}

@@ -1,0 +1,338 @@
+//! What one member, or a sender without a key, can cost the others. `--show-output` prints it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::codec::encode;
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_core::identity::NodeId;
+use kvmesh_net::mesh::{
+    Credentials, MAX_BOXES_PER_OPEN_INVITATION, MAX_RECORD_BYTES, MemberTopic, Mesh, MeshConfig,
+    TemplateEdit, Urgency, ViewScope,
+};
+use kvmesh_net::transport::{PeerDirectory, Service, Transport};
+use kvmesh_sim::{LinkConfig, LinkFault, get_node_address, run_simulation};
+use tokio::time::sleep;
+
+use crate::addresses::start_wildcard_box;
+use crate::cluster::{Cluster, create_key_pair, has_template_text, sleep_seconds};
+
+const BOX_COUNT: usize = 6;
+const VICTIM: usize = 1;
+const DISHONEST: usize = BOX_COUNT - 1;
+const SECOND: Duration = Duration::from_secs(1);
+/// For all boxes of a test and their simulated disks.
+const MAX_HEAP_BYTES: u64 = 8 << 20;
+
+// The records protocol's version and request codes.
+const VERSION: u8 = 1;
+const PUSH: u8 = 1;
+const COMPARE: u8 = 3;
+const LIST: u8 = 4;
+
+/// Runs `test` on a mesh with one spare node, and checks the peak of the heap.
+fn run_with_bounded_heap(max_heap_bytes: u64, test: impl AsyncFnOnce(&mut Cluster)) {
+    let memory = allocation_counter::measure(|| {
+        run_simulation(async {
+            let mut cluster = Cluster::start(LinkConfig::flat(BOX_COUNT + 1), BOX_COUNT).await;
+            sleep_seconds(60).await;
+            cluster.network.take_counters();
+            test(&mut cluster).await;
+        });
+    });
+    println!("heap: {} B", memory.bytes_max);
+    assert!(memory.bytes_max < max_heap_bytes);
+}
+
+fn count_sent_bytes(cluster: &Cluster, index: usize) -> u64 {
+    let counters = cluster.network.get_counters();
+    let sent_bytes = counters.nodes[index]
+        .sent
+        .iter()
+        .map(|sent| sent.bytes)
+        .sum();
+    println!("box {index} sent {sent_bytes} B");
+    sent_bytes
+}
+
+struct VictimDirectory;
+
+impl PeerDirectory for VictimDirectory {
+    fn get_credential(&self) -> Bytes {
+        Bytes::new()
+    }
+
+    fn authorize_peer(&self, peer: &NodeId, _: &[u8]) -> bool {
+        *peer == create_key_pair(VICTIM).public_key()
+    }
+
+    fn get_address(&self, _: &NodeId) -> Option<SocketAddr> {
+        Some(get_node_address(VICTIM))
+    }
+}
+
+/// Replaces the dishonest box with a bare transport, whose own rate limits start afresh.
+fn start_bare_transport(cluster: &Cluster) -> Transport {
+    let platform = cluster.network.start_node(DISHONEST);
+    Transport::start(
+        &platform,
+        &create_key_pair(DISHONEST),
+        Arc::new(VictimDirectory),
+    )
+}
+
+/// Becomes a link of the victim, and announces records that do not exist and then `real_ids`. It
+/// answers every request slowly, lists more such records and reports a wrong address.
+async fn start_stalling_link(cluster: &Cluster, real_ids: Vec<[u8; 8]>) {
+    let transport = start_bare_transport(cluster);
+    let announce = |ids: Vec<[u8; 8]>| -> Vec<_> {
+        ids.into_iter()
+            .map(|id| (id, MAX_RECORD_BYTES as u32))
+            .collect()
+    };
+    let announcements = announce((0..100).map(|index| [index; 8]).chain(real_ids).collect());
+    let push = encode(&(VERSION, PUSH, true, Bytes::new(), &announcements));
+    let mut requests = transport.receive_datagrams(Service::Records);
+    tokio::spawn(async move {
+        while let Some(request) = requests.recv().await {
+            let response = match request.payload[1] {
+                COMPARE => encode(&(
+                    VERSION,
+                    Some(get_node_address(BOX_COUNT)),
+                    vec![[9u8; 8]; 128],
+                )),
+                LIST => encode(&(VERSION, &announcements, None::<()>)),
+                _ => encode(&(VERSION, Bytes::new())),
+            };
+            tokio::spawn(async move {
+                sleep(SECOND).await;
+                request
+                    .responder
+                    .into_iter()
+                    .for_each(|responder| responder.respond(&response));
+            });
+        }
+    });
+    let call = transport.call(
+        cluster.get_id(VICTIM),
+        Service::Records,
+        &push,
+        3,
+        3 * SECOND,
+    );
+    call.await.unwrap();
+    cluster.meshes[VICTIM].report_peer_recovered(cluster.get_id(DISHONEST));
+    sleep_seconds(10).await;
+}
+
+#[test]
+fn request_flood_gets_few_responses() {
+    run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
+        // Its response has 1 KB.
+        let request = encode(&(VERSION, COMPARE, false, 0u64));
+        let victim_id = cluster.get_id(VICTIM);
+        for _ in 0..12 {
+            let transport = start_bare_transport(cluster);
+            for _ in 0..5000 {
+                let timeout = Duration::from_millis(10);
+                let call = transport.call(victim_id, Service::Records, &request, 1, timeout);
+                let _ = tokio::join!(call, sleep(timeout));
+            }
+        }
+        // 60,000 requests in 600 s.
+        assert!((6_000_000..14_000_000).contains(&count_sent_bytes(cluster, VICTIM)));
+        cluster.publish_template(VICTIM, "first").await.unwrap();
+    });
+}
+
+#[test]
+fn packets_without_a_key_cost_little_and_let_a_new_box_join() {
+    run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
+        let socket = cluster.network.start_node(DISHONEST).socket;
+        let listed_id = cluster.get_id(VICTIM).0;
+        tokio::spawn(async move {
+            for index in 0u32.. {
+                let id = index.to_le_bytes();
+                let data = [&[0x12], &id[..], &[0; 20]].concat();
+                let initiation = [&[0x13], &id[..], &listed_id, &[9; 64]].concat();
+                let identify_request = [&[0x16], &[0; 40][..]].concat();
+                for packet in [data, initiation, identify_request] {
+                    socket.send(get_node_address(0), packet.into());
+                }
+                sleep(Duration::from_millis(4)).await;
+            }
+        });
+        sleep_seconds(120).await;
+        // 90,000 packets arrived.
+        assert!((10_000..100_000).contains(&count_sent_bytes(cluster, 0)));
+        cluster.start_box(BOX_COUNT).await;
+        let is_listed = |mesh: &Mesh| mesh.get_members().len() == BOX_COUNT + 1;
+        cluster.wait_until([0, BOX_COUNT], 30, is_listed).await;
+    });
+}
+
+#[test]
+fn rewrites_spread_at_a_low_rate_and_the_last_one_arrives() {
+    run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
+        let topic = MemberTopic::TemplateAdvertisement;
+        let disk = cluster.network.get_disk(VICTIM);
+        let mut changes = cluster.meshes[VICTIM].subscribe();
+        let mut body = Bytes::new();
+        for index in 0..7200u32 {
+            body = index.to_le_bytes().repeat(250).into();
+            let slot = (index % 32) as u16;
+            (cluster.meshes[DISHONEST].publish_record(
+                topic,
+                slot,
+                body.clone(),
+                Urgency::Immediate,
+            ))
+            .unwrap();
+            sleep_seconds(1).await;
+        }
+        let accepted_count = std::iter::from_fn(|| changes.try_recv().ok()).count();
+        println!(
+            "{accepted_count} of 7200 accepted, {} B written",
+            disk.get_written_bytes()
+        );
+        assert!((800..1200).contains(&accepted_count));
+        assert!(disk.get_written_bytes() < 1_000_000);
+        assert!(count_sent_bytes(cluster, VICTIM) < 8_000_000);
+        let has_last = |mesh: &Mesh| {
+            mesh.get_records(topic)
+                .iter()
+                .any(|record| record.body == body)
+        };
+        cluster.wait_until(0..BOX_COUNT, 3600, has_last).await;
+    });
+}
+
+#[test]
+fn holder_that_announces_first_cannot_withhold_a_template() {
+    run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
+        let (operator, text) = (&cluster.operator, "rule ".repeat(2000));
+        let view = operator
+            .get_view(&cluster.meshes[0], &ViewScope::Templates)
+            .await
+            .unwrap();
+        let edit = TemplateEdit::Publish(text.as_str().into());
+        let change = operator
+            .sign_template_edit(&view, "house", edit, 0)
+            .unwrap();
+        let hash = blake3::keyed_hash(&operator.public_key().0, &change.encoded);
+        cluster.meshes[VICTIM].set_nearby_peers(vec![cluster.get_id(DISHONEST)]);
+        start_stalling_link(cluster, vec![*hash.as_bytes().first_chunk().unwrap()]).await;
+        cluster.meshes[0]
+            .submit_change(&change.encoded)
+            .await
+            .unwrap();
+        assert!(!has_template_text(&cluster.meshes[VICTIM], &text));
+        cluster
+            .wait_until([VICTIM], 30, |mesh| has_template_text(mesh, &text))
+            .await;
+    });
+}
+
+#[test]
+fn link_that_stalls_a_sync_does_not_prevent_others() {
+    run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
+        start_stalling_link(cluster, Vec::new()).await;
+        assert!(cluster.meshes[VICTIM].is_catching_up());
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![VICTIM, DISHONEST]));
+        cluster.publish_template(0, "first").await.unwrap();
+        sleep_seconds(40).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        cluster.meshes[VICTIM].catch_up().await.unwrap();
+        assert!(has_template_text(&cluster.meshes[VICTIM], "first"));
+    });
+}
+
+#[test]
+fn one_link_cannot_change_the_listed_address() {
+    run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
+        cluster.meshes[VICTIM] = start_wildcard_box(cluster, VICTIM, VICTIM).await;
+        sleep_seconds(60).await;
+        let mut changes = cluster.meshes[VICTIM].subscribe();
+        start_stalling_link(cluster, Vec::new()).await;
+        assert!(cluster.meshes[VICTIM].is_catching_up());
+        assert!(changes.try_recv().is_err());
+    });
+}
+
+#[test]
+fn open_invitation_enrols_a_bounded_number_and_a_closure_expels_them() {
+    run_with_bounded_heap(24 << 20, async |cluster| {
+        let invitation = cluster.operator.create_invitation([4; 32]);
+        for index in 0..MAX_BOXES_PER_OPEN_INVITATION + 100 {
+            let config = MeshConfig {
+                credentials: Credentials::enrol(&invitation, create_key_pair(100 + index), "false"),
+                join_addresses: vec![get_node_address(0)],
+                fingerprint: Fingerprint::default(),
+            };
+            Mesh::start(&cluster.network.start_node(BOX_COUNT), config)
+                .await
+                .unwrap();
+            sleep(SECOND / 4).await;
+            cluster.network.kill_node(BOX_COUNT);
+        }
+        let count_members = |cluster: &Cluster| cluster.meshes[0].get_members().len();
+        let member_count = count_members(cluster);
+        assert!((1400..=BOX_COUNT + MAX_BOXES_PER_OPEN_INVITATION).contains(&member_count));
+        cluster.network.get_disk(BOX_COUNT).delete_files("records/");
+        cluster.start_box(BOX_COUNT).await;
+        let new_id = cluster.get_id(BOX_COUNT);
+        cluster
+            .wait_until([0], 30, |mesh| mesh.get_member(&new_id).is_some())
+            .await;
+
+        let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
+        let view = operator.get_view(mesh, &ViewScope::Members).await.unwrap();
+        let change = operator.sign_selective_closure(&view, invitation.id(), |_| false);
+        mesh.submit_change(&change.unwrap().encoded).await.unwrap();
+        cluster
+            .wait_until(0..BOX_COUNT, 60, |mesh| {
+                mesh.get_members().len() == BOX_COUNT + 1
+            })
+            .await;
+    });
+}
+
+#[test]
+fn revocation_ends_open_streams_and_sessions() {
+    run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
+        let [victim, revoked] = [VICTIM, DISHONEST].map(|index| cluster.meshes[index].transport());
+        let (victim_id, revoked_id) = (cluster.get_id(VICTIM), cluster.get_id(DISHONEST));
+        let mut requests = victim.receive_datagrams(Service::Status);
+        let mut accepted_streams = victim.accept_streams(Service::Blocks);
+        let open_stream = async || {
+            let mut stream = revoked
+                .open_stream(victim_id, Service::Blocks, SECOND)
+                .await?;
+            stream.write_frame(Bytes::new()).await.map(|()| stream)
+        };
+        let mut download = open_stream().await.unwrap();
+        let mut upload = accepted_streams.recv().await.unwrap();
+        revoked.send(victim_id, Service::Status, b"before");
+        requests.recv().await.unwrap();
+
+        let change = cluster.operator.sign_revocation(revoked_id).unwrap();
+        cluster.meshes[0]
+            .submit_change(&change.encoded)
+            .await
+            .unwrap();
+        sleep_seconds(5).await;
+        assert!(upload.write_frame("state".into()).await.is_err());
+        assert!(download.read_frame(100, SECOND).await.is_err());
+        let _stream = open_stream().await;
+        assert!(
+            revoked
+                .call(victim_id, Service::Status, b"after", 5, 5 * SECOND)
+                .await
+                .is_err()
+        );
+        assert!(accepted_streams.is_empty() && requests.is_empty());
+        assert!(!victim.has_session(&revoked_id));
+    });
+}

@@ -1,0 +1,162 @@
+//! What one member's advertisements and block requests can cost the others.
+
+use std::time::Duration;
+
+use kvmesh_core::codec::encode;
+use kvmesh_core::identity::PublicKey;
+use kvmesh_core::key::BlockKey;
+use kvmesh_core::layout::{Boundaries, KeySpace, Layout};
+use kvmesh_core::template::{Advertisement, TemplateText};
+use kvmesh_net::mesh::{MemberTopic, Urgency};
+use kvmesh_net::transport::{Service, Stream};
+use kvmesh_sim::run_simulation;
+
+use crate::harness::*;
+
+const DISHONEST: usize = 0;
+
+/// Has the dishonest box advertise `text`, which no other box used, with the highest count.
+fn advertise_text(mesh: &TestMesh, slot: u16, text: &str, is_trending: bool) {
+    let node = &mesh.nodes[DISHONEST];
+    let fingerprint = node.model_info().fingerprint;
+    let key_space = KeySpace {
+        fingerprint,
+        salt: kvmesh_core::key::PrivateSalt([0; 32]),
+        alignment_tokens: 1,
+    };
+    let tokens = node.tokenizer().encode_template(text).unwrap();
+    let boundaries = Boundaries {
+        marked: tokens.len(),
+        ..Boundaries::default()
+    };
+    let blocks = Layout::new(&key_space, tokens, boundaries).list_marked_blocks();
+    let text = TemplateText {
+        base_name: None,
+        suffix: text.into(),
+    };
+    let advertisement = Advertisement {
+        template_id: text.derive_id(&fingerprint),
+        use_count: 1e9,
+        published_token_count: 0,
+        token_count: boundaries.marked as u32,
+        key_hashes: blocks.iter().map(|id| id.key.to_key_hash()).collect(),
+        trending_text: is_trending.then_some(text),
+    };
+    let (topic, body) = (MemberTopic::TemplateAdvertisement, encode(&advertisement));
+    (node
+        .mesh()
+        .unwrap()
+        .publish_record(topic, slot, body.into(), Urgency::Immediate))
+    .unwrap();
+}
+
+#[test]
+fn false_trending_templates_take_a_tenth_of_the_background_budget() {
+    run_simulation(async {
+        let mesh = TestMesh::start(16, Settings::default()).await;
+        for index in 0..100 {
+            advertise_text(&mesh, 0, &format!("{index} {}", "a ".repeat(2000)), true);
+            sleep_seconds(120).await;
+        }
+        // Without a share it would be 2,340 s.
+        let compute_s = mesh.nodes[1].get_status().background_compute_s;
+        println!("background compute: {compute_s:.0} s");
+        assert!((100.0..440.0).contains(&compute_s));
+
+        let request = create_marked_request(&create_text("word", 1200));
+        futures::future::join_all((1..6).map(|index| mesh.ask(index, request.clone()))).await;
+        sleep_seconds(30).await;
+        assert!(mesh.ask(9, request).await.sources.local_tokens >= 1200);
+    });
+}
+
+#[test]
+fn false_advertisements_take_at_most_half_of_the_flash() {
+    run_simulation(async {
+        let settings = Settings::default();
+        let budget_bytes = settings.cache_budget_bytes;
+        let mesh = TestMesh::start(4, settings).await;
+        for slot in 0..16 {
+            let text = create_text(&format!("false{slot}x"), 1500);
+            // The dishonest box can then serve the text.
+            mesh.ask(DISHONEST, create_marked_request(&text)).await;
+            advertise_text(&mesh, slot, &text, false);
+            sleep_seconds(3600).await;
+        }
+        for node in &mesh.nodes[1..] {
+            let status = node.get_status();
+            println!(
+                "{} B stored, {} B written",
+                status.shared_bytes, status.flash_written_bytes
+            );
+            assert!((1..=budget_bytes / 2).contains(&status.shared_bytes));
+        }
+    });
+}
+
+/// Starts 3 boxes, of which box 1 holds `text`. Returns its ID and the keys of its shared blocks.
+async fn start_with_holder(text: &str) -> (TestMesh, PublicKey, Vec<BlockKey>) {
+    let mesh = TestMesh::start(3, Settings::default()).await;
+    mesh.ask(1, create_marked_request(text)).await;
+    sleep_seconds(60).await;
+    let holder = &mesh.nodes[1];
+    let keys = (holder.store().list_blocks().iter())
+        .filter(|block| block.id.token_count == 256)
+        .map(|block| block.id.key)
+        .collect();
+    let holder_id = holder.mesh().unwrap().local_id();
+    (mesh, holder_id, keys)
+}
+
+/// Has the dishonest box request the first `slice_count` slices of each of `keys`.
+async fn request_slices(
+    mesh: &TestMesh,
+    holder: PublicKey,
+    keys: &[BlockKey],
+    slice_count: u8,
+) -> Stream {
+    let transport = mesh.nodes[DISHONEST].mesh().unwrap().transport();
+    let open = transport.open_stream(holder, Service::Blocks, Duration::from_secs(5));
+    let mut stream = open.await.unwrap();
+    let ranges: Vec<_> = keys.iter().map(|key| (key, 0u8, slice_count)).collect();
+    let (version_index, lookup_id, max_upload_count) = (0u8, 0u64, u8::MAX);
+    let request = encode(&(version_index, lookup_id, max_upload_count, ranges));
+    stream.write_frame(request.into()).await.unwrap();
+    stream
+}
+
+#[test]
+fn requester_that_does_not_read_leaves_an_upload_for_others() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (mesh, holder, keys) = start_with_holder(&text).await;
+        let mut streams = Vec::new();
+        for _ in 0..20 {
+            streams.push(request_slices(&mesh, holder, &keys, 16).await);
+        }
+        sleep_seconds(2).await;
+        assert!(mesh.nodes[1].get_status().uploaded_bytes > 0);
+        let answer = mesh.ask(2, create_marked_request(&text)).await;
+        assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
+    });
+}
+
+#[test]
+fn requests_for_empty_ranges_cause_a_bounded_number_of_block_reads() {
+    run_simulation(async {
+        let (mesh, holder, keys) = start_with_holder(&create_text("word", 300)).await;
+        let mut header_count = 0;
+        for _ in 0..200 {
+            let mut stream = request_slices(&mesh, holder, &[keys[0]; 100], 0).await;
+            while let Some(frame) = stream
+                .read_frame(1024, Duration::from_secs(5))
+                .await
+                .unwrap()
+            {
+                header_count += usize::from(frame.len() > 100);
+            }
+        }
+        println!("{header_count} of 20000 blocks read");
+        assert!((4000..4300).contains(&header_count));
+    });
+}
