@@ -22,6 +22,8 @@ pub struct Evidence {
     pub publications: Vec<Timed<Publication>>,
     /// Each with the time at which it began.
     pub faults: Vec<Timed<Fault>>,
+    /// The revoked nodes, each with the time of signing.
+    pub revocations: Vec<Timed<usize>>,
     /// By node index, in order of time, history included.
     pub traces: Vec<Vec<Timed<Event>>>,
     /// One right after each kill or power-off, and one per node at the end, after it was killed.
@@ -120,6 +122,13 @@ impl ViolationKind {
         Self::CatalogDelay,
         Self::Privacy,
     ];
+
+    pub fn get_name(self) -> String {
+        let name = serde_json::to_value(self).expect("a unit variant is serializable");
+        name.as_str()
+            .expect("a unit variant is a string")
+            .to_owned()
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]

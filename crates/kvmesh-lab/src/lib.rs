@@ -14,4 +14,5 @@ pub mod replay;
 pub mod report;
 mod resources;
 pub mod simulation;
+pub mod soak;
 pub mod workload;

@@ -48,7 +48,6 @@ pub(crate) fn convert_fault(fault: LinkFault, nodes: &[usize]) -> kvmesh_sim::Li
 }
 
 pub(crate) fn convert_counters(counters: &Counters) -> TrafficCounters {
-    let airtimes = counters.timeline.iter().flat_map(|second| second.airtime);
     let nodes = counters.nodes.iter().map(|node| NodeTraffic {
         sent_bytes: node.sent.iter().map(|volume| volume.bytes).sum(),
         control_airtime_s: node.airtime_around[CONTROL_CLASS].as_secs_f64(),
@@ -59,7 +58,11 @@ pub(crate) fn convert_counters(counters: &Counters) -> TrafficCounters {
         block_packets: counters.sent[BLOCK_CLASS].packets,
         block_bytes: counters.sent[BLOCK_CLASS].bytes,
         broadcast_packets: counters.broadcast_packets + counters.unknown_destination_packets,
-        airtime_s: airtimes.sum::<std::time::Duration>().as_secs_f64(),
+        airtime_s: counters
+            .airtime
+            .iter()
+            .sum::<std::time::Duration>()
+            .as_secs_f64(),
         nodes: nodes.collect(),
     }
 }

@@ -1,53 +1,103 @@
 //! Whole meshes in virtual time under random faults.
 
-use kvmesh_lab::cluster::ClusterSettings;
-use kvmesh_lab::evidence::PromptOutcome;
-use kvmesh_lab::fuzz::{FuzzOutcome, generate_workload, run_with_faults};
-use kvmesh_lab::policy::LabPolicy;
-use kvmesh_lab::workload::parse_workload;
+use std::collections::BTreeSet;
+use std::path::Path;
 
-fn run_seed(seed: u64, ignores_sync: bool) -> FuzzOutcome {
-    let workload = parse_workload(generate_workload(seed, None).as_bytes()).unwrap();
+use kvmesh_lab::cluster::ClusterSettings;
+use kvmesh_lab::fuzz::{Case, FuzzOutcome, generate_case, run_case};
+use kvmesh_lab::policy::LabPolicy;
+use kvmesh_lab::soak::{generate_soak_case, run_soak};
+
+#[global_allocator]
+static ALLOCATOR: kvmesh_sim::CountingAllocator = kvmesh_sim::CountingAllocator;
+
+fn create_settings(case: &Case) -> ClusterSettings {
     let policy = LabPolicy::Default;
-    let settings = ClusterSettings {
-        scenario: workload.scenario.clone(),
+    ClusterSettings {
+        scenario: case.workload.scenario.clone(),
         policy,
         node_policy: policy.to_node_policy(),
-        neighbor_count: 24,
-        node_port: 7400,
-    };
-    run_with_faults(&workload, &settings, ignores_sync).unwrap()
+        neighbor_count: kvmesh_net::neighbors::NeighborConfig::default().neighbor_count,
+        node_port: kvmesh::config::DEFAULT_MESH_PORT,
+    }
+}
+
+fn run_content(content: &str) -> FuzzOutcome {
+    let case = Case::parse(content).unwrap();
+    run_case(&case, &create_settings(&case)).unwrap()
 }
 
 #[test]
-fn fixed_seeds_keep_every_promise() {
-    let mut fetched_tokens = 0;
+fn fixed_seeds_keep_every_promise_and_exercise_every_check() {
+    let mut exercised_checks = BTreeSet::new();
     for seed in 0..12 {
-        let outcome = run_seed(seed, false);
+        let outcome = run_content(&generate_case(seed, None));
         assert!(
             outcome.failures.is_empty(),
             "seed {seed}: {:#?}",
             outcome.failures
         );
-        for prompt in outcome.evidence.prompts {
-            if let PromptOutcome::Answered { sources, .. } = prompt.outcome {
-                fetched_tokens += sources.fetched_tokens;
-            }
-        }
+        let counts = outcome.case_counts.into_iter();
+        exercised_checks.extend(counts.filter(|(_, count)| *count > 0).map(|(name, _)| name));
     }
-    assert!(fetched_tokens > 0);
+    let expected_checks = [
+        "broadcast",
+        "catalog_delay",
+        "confirmed_change",
+        "durability",
+        "fetch_delay",
+        "has_neighbors",
+        "member_list",
+        "peer_limit",
+        "privacy_of_files",
+        "privacy_of_requested_keys",
+        "revocation_delay",
+        "revoked_contact",
+        "revoked_fetch",
+        "slow_fallback",
+        "summary_bits",
+        "surviving_change",
+        "unanswered",
+        "wrong_answer",
+        "wrong_answer_with_fetched_state",
+    ];
+    assert_eq!(exercised_checks, expected_checks.into());
+}
+
+/// Each file is a case that once failed, named after its cause.
+#[test]
+fn regression_cases_keep_every_promise() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions");
+    let mut failures = Vec::new();
+    let paths = std::fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| !path.ends_with("README.md")) {
+        let outcome = run_content(&std::fs::read_to_string(&path).unwrap());
+        failures.extend(
+            outcome
+                .failures
+                .first()
+                .map(|failure| format!("{}: {failure}", path.display())),
+        );
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
 fn a_seed_reproduces_every_event_and_packet_count() {
     for seed in 0..3 {
-        let [first, second] = [(); 2].map(|()| format!("{:?}", run_seed(seed, false).evidence));
+        let [first, second] =
+            [(); 2].map(|()| format!("{:?}", run_content(&generate_case(seed, None)).evidence));
         assert!(first == second, "two runs of seed {seed} differ");
     }
 }
 
 #[test]
-fn a_skipped_fsync_is_reported() {
-    let mut failures = (0..12).flat_map(|seed| run_seed(seed, true).failures);
-    assert!(failures.any(|failure| failure.starts_with("Durability")));
+fn short_soak_keeps_every_limit_without_drift() {
+    let case = Case::parse(&generate_soak_case(1, 8, 2)).unwrap();
+    let (days, outcome) = run_soak(&case, &create_settings(&case)).unwrap();
+    assert!(outcome.failures.is_empty(), "{:#?}", outcome.failures);
+    assert_eq!(days.len(), 2);
+    assert!(outcome.case_counts["store_drift"] > 0 && outcome.case_counts["summary_drift"] > 0);
 }

@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use crate::heap::allocate_for;
+
 const MIN_POOLED_PART_BYTES: usize = 4096;
 const MIN_POOL_SWEEP_SIZE: usize = 1024;
 
@@ -25,8 +27,6 @@ pub struct DiskFaults {
     pub write_error_share: f64,
     /// A `write` beyond this total size fails with `StorageFull`.
     pub capacity_bytes: Option<u64>,
-    /// `write` syncs nothing. This plants the bug of a skipped fsync.
-    pub ignores_sync: bool,
 }
 
 /// Keeps one copy of equal parts for all disks that share it.
@@ -41,12 +41,12 @@ struct PoolState {
 }
 
 impl PartPool {
-    fn intern_part(&self, part: Bytes) -> Bytes {
+    fn intern_part(&self, part: &[u8]) -> Bytes {
         let Some(&suffix) = part
             .last_chunk()
             .filter(|_| part.len() >= MIN_POOLED_PART_BYTES)
         else {
-            return part;
+            return Bytes::copy_from_slice(part);
         };
         let mut state = self.0.lock();
         if state.parts.len() >= state.next_sweep_size {
@@ -55,11 +55,11 @@ impl PartPool {
         }
         // A copy, because a slice would keep its whole buffer alive and never become unique.
         let entry = state.parts.entry((part.len(), suffix));
-        let pooled = entry.or_insert_with(|| Bytes::copy_from_slice(&part));
+        let pooled = entry.or_insert_with(|| Bytes::copy_from_slice(part));
         if *pooled == part {
             pooled.clone()
         } else {
-            part
+            Bytes::copy_from_slice(part)
         }
     }
 }
@@ -100,6 +100,7 @@ struct State {
     /// For each directory entry that changed since its directory's last sync, the durable one.
     durable_entries: BTreeMap<String, Option<File>>,
     faults: DiskFaults,
+    are_read_errors_enabled: bool,
     pool: Option<PartPool>,
     written_bytes: u64,
     rng: Xoshiro256PlusPlus,
@@ -111,6 +112,13 @@ impl State {
             return Err(io::Error::other(format!("injected I/O error on {path}")));
         }
         Ok(())
+    }
+
+    fn inject_read_error(&mut self, path: &str) -> io::Result<()> {
+        if !self.are_read_errors_enabled {
+            return Ok(());
+        }
+        self.inject_error(self.faults.read_error_share, path)
     }
 
     fn inject_write_error(&mut self, path: &str) -> io::Result<()> {
@@ -135,10 +143,12 @@ impl State {
     }
 
     fn set_unsynced_entry(&mut self, path: &str, file: Option<File>) {
-        let previous = self.set_entry(path, file);
-        self.durable_entries
-            .entry(path.to_owned())
-            .or_insert(previous);
+        allocate_for(None, || {
+            let previous = self.set_entry(path, file);
+            self.durable_entries
+                .entry(path.to_owned())
+                .or_insert(previous);
+        });
     }
 
     fn list_files(&self, directory: &str) -> Vec<FileEntry> {
@@ -169,6 +179,7 @@ impl SimDisk {
             files: BTreeMap::new(),
             durable_entries: BTreeMap::new(),
             faults: DiskFaults::default(),
+            are_read_errors_enabled: true,
             pool: None,
             written_bytes: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -177,6 +188,11 @@ impl SimDisk {
 
     pub fn set_faults(&self, faults: DiskFaults) {
         self.0.lock().faults = faults;
+    }
+
+    /// Suspends or resumes [`DiskFaults::read_error_share`].
+    pub fn set_read_errors_enabled(&self, is_enabled: bool) {
+        self.0.lock().are_read_errors_enabled = is_enabled;
     }
 
     pub fn set_pool(&self, pool: PartPool) {
@@ -205,6 +221,19 @@ impl SimDisk {
             .keys()
             .filter(|path| path.starts_with(prefix))
             .cloned()
+            .collect()
+    }
+
+    /// The intact files under `prefix` after a power loss that reverts every unsynced entry.
+    pub fn list_durable_files(&self, prefix: &str) -> Vec<Bytes> {
+        let state = self.0.lock();
+        let unchanged =
+            (state.files.iter()).filter(|(path, _)| !state.durable_entries.contains_key(*path));
+        let reverted =
+            (state.durable_entries.iter()).filter_map(|(path, file)| Some((path, file.as_ref()?)));
+        (unchanged.chain(reverted))
+            .filter(|(path, file)| path.starts_with(prefix) && file.is_synced)
+            .map(|(_, file)| file.join_parts())
             .collect()
     }
 
@@ -256,27 +285,27 @@ impl Disk for SimDisk {
     async fn read(&self, path: &str) -> io::Result<Bytes> {
         self.wait_for_latency().await;
         let state = &mut *self.0.lock();
-        state.inject_error(state.faults.read_error_share, path)?;
+        state.inject_read_error(path)?;
         state.get_file(path).map(File::join_parts)
     }
 
-    async fn write(&self, path: &str, mut parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
+    async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
         self.wait_for_latency().await;
         let state = &mut *self.0.lock();
-        if let Some(pool) = &state.pool {
-            parts = parts
-                .into_iter()
-                .map(|part| pool.intern_part(part))
-                .collect();
-        }
+        // The copies belong to the disk, and not to the node's heap.
+        let copy_part = |part: &Bytes| match &state.pool {
+            Some(pool) => pool.intern_part(part),
+            None => Bytes::copy_from_slice(part),
+        };
+        let parts = allocate_for(None, || parts.iter().map(copy_part).collect());
         let mut file = File {
             parts,
-            is_synced: sync && !state.faults.ignores_sync,
+            is_synced: sync,
         };
         state.check_capacity(file.count_bytes())?;
         let result = state.inject_write_error(path);
         if result.is_err() {
-            file.tear(&mut state.rng);
+            allocate_for(None, || file.tear(&mut state.rng));
         }
         state.written_bytes += file.count_bytes();
         match state.files.get_mut(path) {
@@ -291,7 +320,7 @@ impl Disk for SimDisk {
         self.wait_for_latency().await;
         let mut state = self.0.lock();
         state.inject_write_error(source)?;
-        let file = state.get_file(source)?.clone();
+        let file = allocate_for(None, || state.get_file(source).cloned())?;
         state.set_unsynced_entry(source, None);
         state.set_unsynced_entry(destination, Some(file));
         Ok(())
@@ -319,7 +348,7 @@ impl Disk for SimDisk {
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
         self.wait_for_latency().await;
         let state = &mut *self.0.lock();
-        state.inject_error(state.faults.read_error_share, directory)?;
+        state.inject_read_error(directory)?;
         Ok(state.list_files(directory))
     }
 }

@@ -15,12 +15,14 @@
 
 mod address;
 mod disk;
+mod heap;
 pub mod link;
 mod network;
 mod process;
 
 pub use address::{Destination, get_node_address, get_node_ip, resolve_destination};
 pub use disk::{DiskFaults, ExternalDisk, PartPool, SimDisk};
+pub use heap::{CountingAllocator, get_heap_bytes};
 pub use link::{Counters, LinkConfig, LinkFault, LinkModel, Topology};
 pub use network::{DeliveryFaults, SimNetwork, TracedEvent};
 

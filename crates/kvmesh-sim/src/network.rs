@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::address::{DEFAULT_PORT, get_node_ip};
 use crate::disk::SimDisk;
+use crate::heap::allocate_for;
 use crate::link::{Counters, LinkConfig, LinkFault, LinkModel, Packet};
 use crate::process::Process;
 
@@ -49,6 +50,8 @@ struct Host {
     process: Option<Process>,
     /// In a process that was killed since.
     has_panicked: bool,
+    /// The wall clock's last setting, and when it was made.
+    clock_setting: (SystemTime, Instant),
     inbox: VecDeque<(SocketAddr, Bytes)>,
     receive_waker: Option<Waker>,
 }
@@ -156,6 +159,7 @@ impl SimNetwork {
             disk: SimDisk::new(rng.random()),
             process: None,
             has_panicked: false,
+            clock_setting: (SystemTime::UNIX_EPOCH + START_UNIX_TIME, Instant::now()),
             inbox: VecDeque::new(),
             receive_waker: None,
         });
@@ -188,7 +192,7 @@ impl SimNetwork {
     pub fn start_node(&self, node: usize) -> Platform {
         self.kill_node(node);
         self.apply_fault(&LinkFault::PowerOn(vec![node]));
-        let process = Process::default();
+        let process = Process::new(node);
         let mut state = self.state.lock();
         state.hosts[node].process = Some(process.clone());
         let handle = Arc::new(NodeHandle {
@@ -253,6 +257,11 @@ impl SimNetwork {
     pub fn resume_node(&self, node: usize) {
         self.get_process(node)
             .inspect(|process| process.set_paused(false));
+    }
+
+    /// Makes the wall clock of `node` jump to `time`. It keeps running from there, across restarts.
+    pub fn set_wall_clock(&self, node: usize, time: SystemTime) {
+        self.state.lock().hosts[node].clock_setting = (time, Instant::now());
     }
 
     /// Whether any task of `node` has panicked, across restarts.
@@ -351,12 +360,14 @@ impl Socket for NodeHandle {
         let now = self.network.get_elapsed_time();
         let mut state = self.network.state.lock();
         let class = (state.classify_packet)(&payload);
-        state.model.advance_to(now);
-        state
-            .model
-            .send_packet(self.node, destination.ip(), class, payload);
-        // Delivers a packet that the node sent to itself, and those that have just arrived.
-        state.advance_to(now);
+        allocate_for(None, || {
+            state.model.advance_to(now);
+            state
+                .model
+                .send_packet(self.node, destination.ip(), class, payload);
+            // Delivers a packet that the node sent to itself, and those that have just arrived.
+            state.advance_to(now);
+        });
         state.wake_driver_if_needed();
     }
 
@@ -375,7 +386,8 @@ impl Socket for NodeHandle {
 
 impl WallClock for NodeHandle {
     fn now(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + START_UNIX_TIME + self.network.get_elapsed_time()
+        let (time, set_at) = self.network.state.lock().hosts[self.node].clock_setting;
+        time + set_at.elapsed()
     }
 }
 
@@ -383,11 +395,11 @@ impl Observer for NodeHandle {
     fn record_event(&self, event: Event) {
         if !self.process.is_killed() {
             let (time, node) = (self.network.get_elapsed_time(), self.node);
-            self.network
-                .state
-                .lock()
-                .events
-                .push(TracedEvent { time, node, event });
+            // The copy belongs to the trace, and not to the node's heap.
+            allocate_for(None, || {
+                let event = event.clone();
+                (self.network.state.lock().events).push(TracedEvent { time, node, event });
+            });
         }
     }
 }

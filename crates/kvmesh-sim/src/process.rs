@@ -11,8 +11,11 @@ use kvmesh_platform::Spawner;
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 
+use crate::heap::allocate_for;
+
 #[derive(Default)]
 struct State {
+    node: usize,
     is_killed: bool,
     has_panicked: bool,
     is_paused: bool,
@@ -22,10 +25,17 @@ struct State {
     next_task_id: u64,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Process(Arc<Mutex<State>>);
 
 impl Process {
+    pub fn new(node: usize) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            node,
+            ..State::default()
+        })))
+    }
+
     pub fn is_killed(&self) -> bool {
         self.0.lock().is_killed
     }
@@ -68,8 +78,9 @@ impl Spawner for Process {
                 state.deferred_wakers.push(context.waker().clone());
                 return Poll::Pending;
             }
+            let node = state.node;
             drop(state);
-            task.poll_unpin(context).map(|result| {
+            allocate_for(Some(node), || task.poll_unpin(context)).map(|result| {
                 let mut state = process.0.lock();
                 state.tasks.remove(&task_id);
                 state.has_panicked |= result.is_err();

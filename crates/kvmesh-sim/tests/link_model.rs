@@ -240,8 +240,5 @@ fn undeliverable_packets_are_counted_by_cause() {
         ),
         (1, 1)
     );
-    assert_eq!(
-        counters.timeline[0].sent.map(|volume| volume.packets),
-        [1, 3]
-    );
+    assert_eq!(counters.sent.map(|volume| volume.packets), [1, 3]);
 }

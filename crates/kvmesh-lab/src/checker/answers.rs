@@ -1,16 +1,42 @@
 //! Promises 1 and 2: every prompt gets the right answer, and a failed fetch delays it little.
 
+use std::ops::Range;
+
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::stand_in::{CALIBRATED_DECODE_TIME, CALIBRATED_PREFILL_TOKENS_PER_S};
+use kvmesh_node::TokenSources;
 
 use super::Run;
-use crate::evidence::{PromptEvidence, PromptOutcome, Timed};
+use crate::evidence::{Evidence, PromptEvidence, PromptOutcome, Timed};
 
 const MAX_FALLBACK_DELAY_S: f64 = 2.0;
 /// A `start` fault is recorded when it begins, and the process accepts prompts only later.
 const MAX_START_DURATION_S: f64 = 30.0;
 
+/// A failed fetch may delay a prompt by this much against computing locally.
+pub const MAX_FETCH_DELAY_S: f64 = 0.5;
+
+/// How much later a prompt's first token came than if the node had computed all that it lacked.
+#[derive(Clone, Debug)]
+pub struct FetchDelay {
+    pub line: usize,
+    pub node: usize,
+    /// From the end of the wait behind earlier prompts to the first token.
+    pub period: Range<f64>,
+    pub prompt_tokens: usize,
+    pub delay_s: f64,
+}
+
 pub(super) fn find_wrong_answers(run: &Run) -> Vec<String> {
+    for prompt in &run.evidence.prompts {
+        if let PromptOutcome::Answered { sources, .. } = prompt.outcome {
+            run.count_cases("wrong_answer", 1);
+            run.count_cases(
+                "wrong_answer_with_fetched_state",
+                (sources.fetched_tokens > 0).into(),
+            );
+        }
+    }
     let check_prompt = |prompt: &PromptEvidence| match &prompt.outcome {
         PromptOutcome::Answered {
             is_identical: false,
@@ -32,6 +58,10 @@ pub(super) fn find_wrong_answers(run: &Run) -> Vec<String> {
 pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {
     let check_prompt = |prompt: &PromptEvidence| {
         let period = prompt.at_s - MAX_START_DURATION_S..prompt.finished_s;
+        run.count_cases(
+            "unanswered",
+            (!matches!(prompt.outcome, PromptOutcome::NodeDown)).into(),
+        );
         let cause = match &prompt.outcome {
             PromptOutcome::Failed { cause } => cause,
             PromptOutcome::NodeDown if !run.timeline.was_down(prompt.node, &period) => {
@@ -57,10 +87,7 @@ fn describe_prompt(prompt: &PromptEvidence) -> String {
 
 pub(super) fn find_slow_fallbacks(run: &Run) -> Vec<String> {
     let evidence = run.evidence;
-    let mut prompts_by_node = vec![Vec::new(); evidence.traces.len()];
-    for prompt in &evidence.prompts {
-        prompts_by_node[prompt.node].push(prompt);
-    }
+    let prompts_by_node = group_prompts_by_node(evidence);
     let mut descriptions = Vec::new();
     for (node, trace) in evidence.traces.iter().enumerate() {
         for event in trace {
@@ -68,6 +95,7 @@ pub(super) fn find_slow_fallbacks(run: &Run) -> Vec<String> {
                 continue;
             };
             let abandon_s = event.time_s;
+            run.count_cases("slow_fallback", 1);
             let delay_s = measure_traced_delay_s(trace, lookup_id, abandon_s, evidence.end_s)
                 .max(measure_client_delay_s(&prompts_by_node[node], abandon_s));
             let period = abandon_s..abandon_s + MAX_FALLBACK_DELAY_S;
@@ -113,7 +141,62 @@ fn measure_client_delay_s(prompts: &[&PromptEvidence], abandon_s: f64) -> f64 {
     else {
         return 0.0;
     };
+    at_s + ttft_s - abandon_s - compute_local_ttft_s(sources)
+}
+
+fn compute_local_ttft_s(sources: &TokenSources) -> f64 {
     let missing_tokens = sources.fetched_tokens + sources.computed_tokens;
-    let compute_s = missing_tokens as f64 / CALIBRATED_PREFILL_TOKENS_PER_S;
-    at_s + ttft_s - abandon_s - compute_s - CALIBRATED_DECODE_TIME.as_secs_f64()
+    missing_tokens as f64 / CALIBRATED_PREFILL_TOKENS_PER_S + CALIBRATED_DECODE_TIME.as_secs_f64()
+}
+
+/// Each node's prompts are in the order in which they finished.
+fn group_prompts_by_node(evidence: &Evidence) -> Vec<Vec<&PromptEvidence>> {
+    let mut prompts_by_node = vec![Vec::new(); evidence.traces.len()];
+    for prompt in &evidence.prompts {
+        prompts_by_node[prompt.node].push(prompt);
+    }
+    for prompts in &mut prompts_by_node {
+        prompts.sort_by(|left, right| left.finished_s.total_cmp(&right.finished_s));
+    }
+    prompts_by_node
+}
+
+/// Measures, on the client's clock, each prompt that abandoned a fetch on a node that was up.
+pub(super) fn measure_fetch_delays(run: &Run) -> Vec<FetchDelay> {
+    let mut delays = Vec::new();
+    for (node, prompts) in group_prompts_by_node(run.evidence).into_iter().enumerate() {
+        let abandon_times_s: Vec<f64> = (run.evidence.traces[node].iter())
+            .filter(|event| matches!(event.value, Event::FetchAbandoned { .. }))
+            .map(|event| event.time_s)
+            .collect();
+        let mut previous_end_s = f64::NEG_INFINITY;
+        for prompt in prompts {
+            let start_s = prompt
+                .at_s
+                .max(std::mem::replace(&mut previous_end_s, prompt.finished_s));
+            let PromptOutcome::Answered {
+                ttft_s, sources, ..
+            } = &prompt.outcome
+            else {
+                continue;
+            };
+            let period = start_s..prompt.at_s + ttft_s;
+            if abandon_times_s.iter().any(|time_s| period.contains(time_s))
+                && !run
+                    .timeline
+                    .was_down(node, &(start_s - MAX_START_DURATION_S..period.end))
+            {
+                delays.push(FetchDelay {
+                    line: prompt.line,
+                    node,
+                    prompt_tokens: sources.local_tokens
+                        + sources.fetched_tokens
+                        + sources.computed_tokens,
+                    delay_s: period.end - period.start - compute_local_ttft_s(sources),
+                    period,
+                });
+            }
+        }
+    }
+    delays
 }

@@ -100,15 +100,7 @@ fn list_connected_periods(
             periods.push(first.start.max(second.start)..end_s);
         }
     }
-    for outage in run.timeline.list_outages(holder, receiver) {
-        let subtract_outage = |period: Range<f64>| {
-            let before = period.start..period.end.min(outage.start);
-            [before, period.start.max(outage.end)..period.end]
-        };
-        periods = periods.into_iter().flat_map(subtract_outage).collect();
-        periods.retain(|period| !period.is_empty());
-    }
-    periods
+    run.timeline.subtract_outages([holder, receiver], periods)
 }
 
 fn compute_deadline_s(run: &Run, saved_s: f64, connected_s: f64) -> f64 {
@@ -137,7 +129,9 @@ pub(super) fn find_late_summaries(run: &Run) -> Vec<String> {
             for period in list_connected_periods(run, [holder, receiver], pair_views) {
                 descriptions.extend(owed_holdings.iter().find_map(|holding| {
                     let deadline_s = compute_deadline_s(run, holding.period.start, period.start);
-                    let is_late = deadline_s < holding.period.end.min(period.end)
+                    let is_due = deadline_s < holding.period.end.min(period.end);
+                    run.count_cases("catalog_delay", is_due.into());
+                    let is_late = is_due
                         && !(receiver_view.get_summary(deadline_s))
                             .is_some_and(|summary| summary.contains(holding.id.key.to_key_hash()));
                     is_late.then(|| {

@@ -31,10 +31,13 @@ pub(super) fn find_lost_blocks(run: &Run) -> Vec<String> {
         for holding in &run.holdings[node] {
             if holding.is_claimed
                 && holding.period.contains(&time_s)
-                && !listed_keys.contains(&holding.id.key)
                 && !holding.may_be_damaged
                 && !is_after_reset
             {
+                run.count_cases("durability", 1);
+                if listed_keys.contains(&holding.id.key) {
+                    continue;
+                }
                 descriptions.push(format!(
                     "node {node} reported block {:?} saved at {:.1} s, but had no file of it at \
                      {time_s:.1} s",

@@ -72,6 +72,7 @@ pub(super) fn find_excess_contacts(run: &Run) -> Vec<String> {
         })
     };
     let groups = group_lookups(run.evidence).into_values();
+    run.count_cases("peer_limit", groups.len());
     groups.filter_map(check_group).collect()
 }
 
@@ -90,6 +91,7 @@ pub(super) fn find_broadcasts(run: &Run) -> Vec<String> {
 
     let groups = group_lookups(evidence);
     for request in groups.values().flatten() {
+        run.count_cases("broadcast", 1);
         let forwarded_key = (request.lookup_id, evidence.node_ids[request.receiver]);
         let mut forwarded_requests = groups.get(&forwarded_key).into_iter().flatten();
         if forwarded_requests

@@ -15,13 +15,29 @@ mod summary_bits;
 mod tests;
 mod timeline;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use kvmesh_core::identity::NodeId;
 
 use crate::cluster::ClusterSettings;
 use crate::evidence::{Evidence, Violation, ViolationKind};
 use crate::policy::LabPolicy;
+pub use answers::{FetchDelay, MAX_FETCH_DELAY_S};
 use holdings::Holding;
-use timeline::Timeline;
+pub(crate) use summary_bits::MAX_PACKET_DELAY_S;
+pub(crate) use timeline::Timeline;
+
+/// How many cases each check examined, by its name. A check without cases cannot fail.
+pub type CaseCounts = BTreeMap<&'static str, usize>;
+
+pub struct Verdict {
+    /// In the order of their kinds.
+    pub violations: Vec<Violation>,
+    pub case_counts: CaseCounts,
+    /// Of the prompts that abandoned a fetch.
+    pub fetch_delays: Vec<FetchDelay>,
+}
 
 /// The evidence, with the indexes that several checks share.
 struct Run<'a> {
@@ -29,10 +45,15 @@ struct Run<'a> {
     timeline: Timeline,
     /// By node index.
     holdings: Vec<Vec<Holding>>,
-    node_indexes: std::collections::BTreeMap<NodeId, usize>,
+    node_indexes: BTreeMap<NodeId, usize>,
+    case_counts: RefCell<CaseCounts>,
 }
 
 impl Run<'_> {
+    fn count_cases(&self, check_name: &'static str, count: usize) {
+        *self.case_counts.borrow_mut().entry(check_name).or_default() += count;
+    }
+
     fn describe_node(&self, id: &NodeId) -> String {
         match self.node_indexes.get(id) {
             Some(node) => format!("node {node}"),
@@ -41,14 +62,14 @@ impl Run<'_> {
     }
 }
 
-/// Returns the violations in the order of their kinds.
-pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> Vec<Violation> {
-    let timeline = Timeline::new(&settings.scenario, &evidence.faults);
+pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> Verdict {
+    let timeline = Timeline::new(&settings.scenario, evidence);
     let run = &Run {
         evidence,
         holdings: holdings::list_holdings(evidence, &timeline),
         timeline,
         node_indexes: evidence.node_ids.iter().copied().zip(0..).collect(),
+        case_counts: RefCell::default(),
     };
     let check_kind = |kind| {
         let descriptions = match kind {
@@ -69,5 +90,9 @@ pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> Vec<Vi
         .chain(summary_bits::find_unexplained_bits(run))
         .collect();
     violations.sort_by_key(|violation| violation.kind);
-    violations
+    Verdict {
+        violations,
+        fetch_delays: answers::measure_fetch_delays(run),
+        case_counts: run.case_counts.take(),
+    }
 }

@@ -18,6 +18,7 @@ pub(super) fn find_private_keys(run: &Run) -> Vec<String> {
     let public_blocks = derive_public_blocks(run.evidence);
     let mut suspects = BTreeMap::new();
     for lookup in list_received_lookups(run.evidence) {
+        run.count_cases("privacy_of_requested_keys", lookup.keys.len());
         for key in (lookup.keys.iter()).filter(|key| !public_blocks.contains_key(key)) {
             suspects.entry(*key).or_insert_with(|| {
                 let requester = run.describe_node(&lookup.requester);
@@ -28,6 +29,10 @@ pub(super) fn find_private_keys(run: &Run) -> Vec<String> {
     }
     for (node, holdings) in run.holdings.iter().enumerate() {
         for holding in holdings {
+            run.count_cases(
+                "privacy_of_files",
+                (holding.id.scope == Scope::Shared).into(),
+            );
             if holding.id.scope == Scope::Shared && !public_blocks.contains_key(&holding.id.key) {
                 let time_s = holding.period.start;
                 (suspects.entry(holding.id.key))

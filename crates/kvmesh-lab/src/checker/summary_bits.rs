@@ -18,7 +18,7 @@ use crate::evidence::{Violation, ViolationKind};
 /// including them in the first comparison would fill the rebuilt filter.
 const USUAL_STALENESS_S: f64 = 60.0;
 /// A summary can arrive this long after its sender was killed.
-const MAX_PACKET_DELAY_S: f64 = 10.0;
+pub(crate) const MAX_PACKET_DELAY_S: f64 = 10.0;
 
 struct ReceivedSummary<'a> {
     time_s: f64,
@@ -49,6 +49,7 @@ pub(super) fn find_unexplained_bits(run: &Run) -> Vec<Violation> {
         summaries.dedup_by(|later, earlier| {
             later.summary == earlier.summary && later.time_s - earlier.time_s < MAX_PACKET_DELAY_S
         });
+        run.count_cases("summary_bits", summaries.len());
         let mut reported_kinds = BTreeSet::new();
         violations.extend(
             (summaries.iter())

@@ -178,7 +178,7 @@ impl Fixture {
 
     #[track_caller]
     fn assert_violations(&self, expected: &[ViolationKind]) {
-        let violations = check_promises(&self.settings, &self.evidence);
+        let violations = check_promises(&self.settings, &self.evidence).violations;
         let kinds: Vec<_> = violations.iter().map(|violation| violation.kind).collect();
         assert_eq!(kinds, expected, "{violations:#?}");
     }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use kvmesh_sim::LinkModel;
 
-use crate::evidence::Timed;
+use crate::evidence::{Evidence, Timed};
 use crate::links::create_link_config;
-use crate::workload::{Fault, FaultAction, LinkFault, Scenario, TopologyKind};
+use crate::workload::{FaultAction, LinkFault, Scenario, TopologyKind};
 
 /// Links that lose or corrupt this share of frames count as disconnected.
 const MAX_CONNECTED_LOSS: f64 = 0.5;
@@ -44,6 +44,7 @@ struct NodeTimeline {
     stopped: Intervals,
     paused: Intervals,
     disconnected: Intervals,
+    revoked: Intervals,
     is_powered_off: bool,
     /// When a wipe or another model invalidated the node's blocks.
     reset_times_s: Vec<f64>,
@@ -71,7 +72,7 @@ impl Partitions {
     }
 }
 
-pub(super) struct Timeline {
+pub(crate) struct Timeline {
     nodes: Vec<NodeTimeline>,
     injected_partitions: Partitions,
     /// Caused by relays that were powered off or unusable.
@@ -81,13 +82,13 @@ pub(super) struct Timeline {
 }
 
 impl Timeline {
-    pub fn new(scenario: &Scenario, faults: &[Timed<Fault>]) -> Self {
+    pub fn new(scenario: &Scenario, evidence: &Evidence) -> Self {
         let mut nodes = vec![NodeTimeline::default(); scenario.node_count];
         let mut injected_partitions = Partitions::default();
         let mut routing_partitions = Partitions::default();
         let mut failed_relays = Vec::new();
         let mut power_cuts = Intervals::default();
-        for Timed { time_s, value } in faults {
+        for Timed { time_s, value } in &evidence.faults {
             match value.action {
                 FaultAction::Link(LinkFault::Partition) => {
                     let mut components = vec![0; nodes.len()];
@@ -107,6 +108,11 @@ impl Timeline {
                 failed_relays = new_failed_relays;
                 routing_partitions.replace(*time_s, find_components(scenario, &failed_relays));
             }
+        }
+        for revocation in &evidence.revocations {
+            nodes[revocation.value]
+                .revoked
+                .set_active(revocation.time_s, true);
         }
         Self {
             nodes,
@@ -140,11 +146,32 @@ impl Timeline {
         &self.nodes[node].reset_times_s
     }
 
-    /// Returns the periods in which either node was down or they could not reach each other.
-    pub fn list_outages(&self, first: usize, second: usize) -> Vec<Range<f64>> {
+    /// Returns the parts of `periods` in which both nodes were up and could reach each other.
+    pub fn subtract_outages(
+        &self,
+        [first, second]: [usize; 2],
+        mut periods: Vec<Range<f64>>,
+    ) -> Vec<Range<f64>> {
+        for outage in self.list_outages(first, second) {
+            let subtract_outage = |period: Range<f64>| {
+                let before = period.start..period.end.min(outage.start);
+                [before, period.start.max(outage.end)..period.end]
+            };
+            periods = periods.into_iter().flat_map(subtract_outage).collect();
+            periods.retain(|period| !period.is_empty());
+        }
+        periods
+    }
+
+    fn list_outages(&self, first: usize, second: usize) -> Vec<Range<f64>> {
         let node_outages = [first, second].into_iter().flat_map(|node| {
             let node = &self.nodes[node];
-            [&node.stopped.0, &node.paused.0, &node.disconnected.0]
+            [
+                &node.stopped.0,
+                &node.paused.0,
+                &node.disconnected.0,
+                &node.revoked.0,
+            ]
         });
         let partitions = (self
             .injected_partitions

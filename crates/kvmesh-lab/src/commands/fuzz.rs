@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -10,10 +10,9 @@ use clap::Args;
 use parking_lot::Mutex;
 
 use super::{PolicyOptions, VIOLATION_EXIT_CODE};
-use crate::evidence::PromptOutcome;
-use crate::fuzz::{FuzzOutcome, generate_workload, run_with_faults};
+use crate::checker::CaseCounts;
+use crate::fuzz::{Case, FuzzOutcome, generate_case, run_case};
 use crate::report::{write_file, write_trace};
-use crate::workload::parse_workload;
 
 /// Per seed. A limit across kinds could hide a rare kind behind a frequent one.
 const MAX_PRINTED_FAILURES_PER_KIND: usize = 3;
@@ -22,14 +21,18 @@ const MAX_PRINTED_FAILURES_PER_KIND: usize = 3;
 pub struct FuzzOptions {
     /// The seeds to run, END excluded
     #[arg(long, value_name = "START..END", value_parser = parse_seed_range)]
-    seeds: Range<u64>,
+    #[arg(required_unless_present = "case_paths")]
+    seeds: Option<Range<u64>>,
+    /// Saved cases to run instead of seeds
+    #[arg(long = "case", value_name = "FILE", num_args = 1.., conflicts_with_all = ["seeds", "node_count"])]
+    case_paths: Vec<PathBuf>,
     /// The number of nodes [default: 3 to 48, by seed]
     #[arg(long = "nodes", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(3..))]
     node_count: Option<u16>,
     /// The number of seeds to run at once
     #[arg(long = "jobs", value_name = "COUNT", default_value = "1")]
     job_count: NonZero<usize>,
-    /// Receives SEED.workload.jsonl and SEED.trace.jsonl of each seed with a violation
+    /// Receives SEED.case.jsonl and SEED.trace.jsonl of each seed with a violation
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
     #[command(flatten)]
@@ -38,34 +41,45 @@ pub struct FuzzOptions {
 
 #[derive(Default)]
 struct Totals {
-    failed_seeds: Vec<u64>,
+    run_count: usize,
+    failed_names: Vec<String>,
     fault_count: usize,
-    answer_count: usize,
-    fetched_answer_count: usize,
+    case_counts: CaseCounts,
 }
 
 pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
     if let Some(directory) = &options.output_directory {
         super::run::create_directory(directory)?;
     }
-    let remaining_seeds = Mutex::new(options.seeds.clone());
+    let mut saved_cases = Vec::new();
+    for path in &options.case_paths {
+        let content = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        Case::parse(&content).with_context(|| format!("invalid case {}", path.display()))?;
+        let name = path.file_prefix().unwrap_or_default().display().to_string();
+        saved_cases.push((name, content));
+    }
+    let generated_cases = (options.seeds.clone().into_iter().flatten()).map(|seed| {
+        (
+            seed.to_string(),
+            generate_case(seed, options.node_count.map(usize::from)),
+        )
+    });
+    let remaining_cases = Mutex::new(generated_cases.chain(saved_cases));
     let totals = Mutex::new(Totals::default());
     let run_job = || {
-        for seed in std::iter::from_fn(|| remaining_seeds.lock().next()) {
-            let failures = match run_seed(&options, seed) {
+        for (name, content) in std::iter::from_fn(|| remaining_cases.lock().next()) {
+            totals.lock().run_count += 1;
+            let failures = match run_named_case(&options, &name, &content) {
                 Ok(outcome) => {
                     totals.lock().add_outcome(&outcome);
                     outcome.failures
                 }
-                Err(error) => vec![format!("Error: {error:#}")],
+                Err(error) => vec![format!("error: {error:#}")],
             };
-            let kinds =
-                failures.chunk_by(|left, right| left.split(':').next() == right.split(':').next());
-            for failure in kinds.flat_map(|kind| kind.iter().take(MAX_PRINTED_FAILURES_PER_KIND)) {
-                println!("seed {seed}: {failure}");
-            }
+            print_failures(&format!("seed {name}: "), &failures);
             if !failures.is_empty() {
-                totals.lock().failed_seeds.push(seed);
+                totals.lock().failed_names.push(name);
             }
         }
     };
@@ -75,51 +89,71 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
         }
     });
     let mut totals = totals.into_inner();
-    totals.failed_seeds.sort_unstable();
+    (totals.failed_names).sort_by_key(|name| (name.len(), name.clone()));
+    print_case_counts(&totals.case_counts);
     println!(
-        "{} seeds, {} faults, {} answers ({} with fetched state), {} failed seeds: {:?}",
-        options.seeds.count(),
+        "{} seeds, {} faults, {} failed seeds: [{}]",
+        totals.run_count,
         totals.fault_count,
-        totals.answer_count,
-        totals.fetched_answer_count,
-        totals.failed_seeds.len(),
-        totals.failed_seeds,
+        totals.failed_names.len(),
+        totals.failed_names.join(", "),
     );
-    Ok(ExitCode::from(if totals.failed_seeds.is_empty() {
+    Ok(ExitCode::from(if totals.failed_names.is_empty() {
         0
     } else {
         VIOLATION_EXIT_CODE
     }))
 }
 
-fn run_seed(options: &FuzzOptions, seed: u64) -> Result<FuzzOutcome> {
-    let content = generate_workload(seed, options.node_count.map(usize::from));
-    let workload = parse_workload(content.as_bytes())?;
-    let settings = (options.policy_options)
-        .create_settings(workload.scenario.clone(), kvmesh::config::DEFAULT_MESH_PORT)?;
-    let outcome = run_with_faults(&workload, &settings, false)?;
-    if let Some(directory) = options
-        .output_directory
-        .as_ref()
-        .filter(|_| !outcome.failures.is_empty())
-    {
-        write_file(&directory.join(format!("{seed}.workload.jsonl")), content)?;
-        write_trace(
-            &outcome.evidence,
-            &directory.join(format!("{seed}.trace.jsonl")),
-        )?;
+pub(super) fn print_failures(prefix: &str, failures: &[String]) {
+    let kinds = failures.chunk_by(|left, right| left.split(':').next() == right.split(':').next());
+    for failure in kinds.flat_map(|kind| kind.iter().take(MAX_PRINTED_FAILURES_PER_KIND)) {
+        println!("{prefix}{failure}");
     }
-    Ok(outcome)
+}
+
+pub(super) fn print_case_counts(case_counts: &CaseCounts) {
+    let counts: Vec<_> = (case_counts.iter())
+        .map(|(name, count)| format!("{name} {count}"))
+        .collect();
+    println!("checked cases: {}", counts.join(", "));
+}
+
+fn run_named_case(options: &FuzzOptions, name: &str, content: &str) -> Result<FuzzOutcome> {
+    let case = Case::parse(content)?;
+    let settings = (options.policy_options).create_settings(
+        case.workload.scenario.clone(),
+        kvmesh::config::DEFAULT_MESH_PORT,
+    )?;
+    let result = run_case(&case, &settings);
+    if let Some(directory) = &options.output_directory
+        && !result
+            .as_ref()
+            .is_ok_and(|outcome| outcome.failures.is_empty())
+    {
+        write_failed_case(directory, name, content, result.as_ref().ok())?;
+    }
+    result
+}
+
+pub(super) fn write_failed_case(
+    directory: &Path,
+    name: &str,
+    content: &str,
+    outcome: Option<&FuzzOutcome>,
+) -> Result<()> {
+    write_file(&directory.join(format!("{name}.case.jsonl")), content)?;
+    let trace_path = directory.join(format!("{name}.trace.jsonl"));
+    outcome.map_or(Ok(()), |outcome| {
+        write_trace(&outcome.evidence, &trace_path)
+    })
 }
 
 impl Totals {
     fn add_outcome(&mut self, outcome: &FuzzOutcome) {
         self.fault_count += outcome.evidence.faults.len();
-        for prompt in &outcome.evidence.prompts {
-            if let PromptOutcome::Answered { sources, .. } = &prompt.outcome {
-                self.answer_count += 1;
-                self.fetched_answer_count += usize::from(sources.fetched_tokens > 0);
-            }
+        for (name, count) in &outcome.case_counts {
+            *self.case_counts.entry(name).or_default() += count;
         }
     }
 }

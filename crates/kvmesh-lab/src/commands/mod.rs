@@ -3,6 +3,7 @@
 mod demo;
 mod fuzz;
 mod run;
+mod soak;
 mod up;
 
 use std::process::ExitCode;
@@ -48,6 +49,8 @@ enum Command {
     Simulate(run::ReplayOptions),
     /// Simulate random workloads with random faults, and check every promise
     Fuzz(fuzz::FuzzOptions),
+    /// Simulate days of use with faults, and check memory, flash writes, airtime and summaries
+    Soak(soak::SoakOptions),
     #[command(hide = true)]
     Launch(child::LaunchOptions),
     #[command(hide = true)]
@@ -88,6 +91,7 @@ pub fn run_main() -> ExitCode {
         Command::Run(options) => run::run_workload(options),
         Command::Simulate(options) => run::simulate_workload(options),
         Command::Fuzz(options) => fuzz::fuzz_seeds(options),
+        Command::Soak(options) => soak::soak_mesh(options),
         Command::Launch(options) => child::launch_command(options),
         Command::Serve(options) => child::serve_node(options),
     };

@@ -1,149 +1,325 @@
-//! A simulated cluster with the faults that the workload format cannot express.
+//! A simulated cluster that also carries out a case's injections.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
 use kvmesh_core::trace::Event;
 use kvmesh_platform::Disk;
 use kvmesh_sim::{DeliveryFaults, DiskFaults};
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::publications::PublicationLog;
+use super::Findings;
+use super::case::{Action, Case, Edit, Injection};
+use super::changes::{ChangeLog, Request, Subject};
+use super::revocation::Revocation;
+use crate::checker::Timeline;
 use crate::cluster::{
     Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, TrafficCounters,
 };
+use crate::evidence::{Evidence, Timed};
 use crate::simulation::SimulatedCluster;
 use crate::workload::{LinkFault, Publication};
 
-const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
-/// The directories that are emptied, or return to an earlier state, on the node with an old disk.
-const RESTORED_PREFIXES: [&str; 2] = ["records/", "state/"];
+const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const RESTORED_PREFIXES: [&str; 3] = ["blocks/", "records/", "state/"];
+/// Timers round up to 1 ms.
+const TIMER_TOLERANCE_S: f64 = 0.0015;
 
-pub struct FaultyCluster {
-    inner: SimulatedCluster,
-    node_count: usize,
-    ignores_sync: bool,
-    rng: RefCell<StdRng>,
-    /// One node only: a publication is confirmed by three disks, which must not all be lost.
-    old_disk_node: usize,
-    old_disk_files: Vec<(String, Bytes)>,
-    publications: RefCell<PublicationLog>,
-    record_failures: RefCell<Vec<String>>,
+pub struct FaultyCluster<'a> {
+    pub inner: SimulatedCluster,
+    pub(super) findings: Findings,
+    case: &'a Case,
+    settings: &'a ClusterSettings,
+    /// The case's time 0.
+    origin: Instant,
+    disk_copies: RefCell<BTreeMap<usize, Vec<(String, Bytes)>>>,
+    stopped_nodes: RefCell<BTreeSet<usize>>,
+    change_log: ChangeLog,
+    revocation: OnceCell<Revocation>,
 }
 
-impl FaultyCluster {
-    pub async fn start(settings: &ClusterSettings, ignores_sync: bool) -> Result<Self> {
-        let inner = SimulatedCluster::start(settings, true).await?;
-        let node_count = settings.scenario.node_count;
-        let mut rng = StdRng::from_seed(settings.derive_seed("fuzz"));
-        if rng.random() {
-            inner.network().set_delivery_faults(DeliveryFaults {
-                duplicate_share: rng.random_range(0.0..0.1),
-                reorder_share: rng.random_range(0.0..0.05),
-                max_delay: Duration::from_secs_f64(10f64.powf(rng.random_range(-2.0..0.7))),
-            });
+impl<'a> FaultyCluster<'a> {
+    /// The replay must begin when this resolves.
+    pub async fn start(case: &'a Case, settings: &'a ClusterSettings) -> Result<Self> {
+        Ok(Self {
+            inner: SimulatedCluster::start_without(settings, true, &case.list_late_nodes()).await?,
+            findings: Findings::default(),
+            case,
+            settings,
+            origin: Instant::now(),
+            disk_copies: RefCell::default(),
+            stopped_nodes: RefCell::default(),
+            change_log: ChangeLog::default(),
+            revocation: OnceCell::new(),
+        })
+    }
+
+    pub fn get_time_s(&self) -> f64 {
+        self.origin.elapsed().as_secs_f64()
+    }
+
+    /// Runs beside the replay.
+    pub async fn run_injections(&self) -> Infallible {
+        let tasks = self.case.injections.iter().map(|injection| async move {
+            sleep_until(self.origin + Duration::from_secs_f64(injection.at_s)).await;
+            self.inject(&injection.action).await;
+        });
+        futures::join!(join_all(tasks), self.observe_revocation()).1
+    }
+
+    async fn inject(&self, action: &Action) {
+        let network = self.inner.network();
+        match action.clone() {
+            Action::LateJoin { .. } | Action::OneWay { .. } => {}
+            Action::DiskFaults {
+                node,
+                latency_ms,
+                read_error_share,
+                write_error_share,
+                capacity_bytes,
+            } => {
+                network.get_disk(node).set_faults(DiskFaults {
+                    latency: Duration::from_millis(latency_ms),
+                    read_error_share,
+                    write_error_share,
+                    capacity_bytes,
+                });
+            }
+            Action::CopyDisk { node } => {
+                let disk = network.get_disk(node);
+                let paths = RESTORED_PREFIXES
+                    .iter()
+                    .flat_map(|prefix| disk.list_paths(prefix));
+                let files = paths.filter_map(|path| Some((path.clone(), disk.get_file(&path)?)));
+                self.disk_copies.borrow_mut().insert(node, files.collect());
+            }
+            Action::RestoreDisk { node, is_empty } => self.restore_disk(node, is_empty),
+            Action::DeliveryFaults {
+                duplicate_share,
+                reorder_share,
+                max_delay_s,
+            } => {
+                network.set_delivery_faults(DeliveryFaults {
+                    duplicate_share,
+                    reorder_share,
+                    max_delay: Duration::try_from_secs_f64(max_delay_s).unwrap_or_default(),
+                });
+            }
+            Action::SetClock { node, unix_time_s } => {
+                network.set_wall_clock(
+                    node,
+                    SystemTime::UNIX_EPOCH + Duration::from_secs(unix_time_s.into()),
+                );
+            }
+            Action::Edit {
+                node,
+                name,
+                edit: Edit::Stage(text_id),
+            } => {
+                let text = self.case.workload.texts[&text_id].as_str().into();
+                self.submit_change(node, Request::Stage { name, text })
+                    .await;
+            }
+            Action::Edit { node, name, edit } => {
+                self.submit_change(node, Request::Edit { name, edit }).await
+            }
+            Action::Revoke { node, revoked_node } => {
+                let id = self.settings.derive_node_key(revoked_node).public_key();
+                self.submit_change(
+                    node,
+                    Request::Revoke {
+                        node: revoked_node,
+                        id,
+                    },
+                )
+                .await;
+            }
+            Action::CloseInvitation { node } => {
+                self.submit_change(node, Request::CloseInvitation).await
+            }
+            Action::ProbeRevoked => {
+                if let Some(revocation) = self.revocation.get() {
+                    revocation.probe_members(&self.inner, &self.findings).await;
+                }
+            }
         }
-        let old_disk_node = rng.random_range(0..node_count);
-        let disk = inner.network().get_disk(old_disk_node);
-        let paths = RESTORED_PREFIXES
+    }
+
+    async fn submit_change(&self, node: usize, request: Request) {
+        (self.change_log)
+            .submit_change(&self.inner, node, request, &self.findings)
+            .await;
+    }
+
+    fn restore_disk(&self, node: usize, is_empty: bool) {
+        // On slow flash, the stop may still be waiting for a start to finish.
+        if !self.stopped_nodes.borrow().contains(&node) {
+            return;
+        }
+        let disk = self.inner.network().get_disk(node);
+        RESTORED_PREFIXES
             .iter()
-            .flat_map(|prefix| disk.list_paths(prefix));
-        let cluster = Self {
-            old_disk_files: paths
-                .filter_map(|path| Some((path.clone(), disk.get_file(&path)?)))
-                .collect(),
-            inner,
-            node_count,
-            ignores_sync,
-            rng: RefCell::new(rng),
-            old_disk_node,
-            publications: RefCell::default(),
-            record_failures: RefCell::default(),
+            .for_each(|prefix| disk.delete_files(prefix));
+        let copies = self.disk_copies.borrow();
+        for (path, content) in copies
+            .get(&node)
+            .filter(|_| !is_empty)
+            .into_iter()
+            .flatten()
+        {
+            disk.set_file(path, content.clone());
+        }
+        self.change_log
+            .restoration_times
+            .borrow_mut()
+            .push(Instant::now());
+    }
+
+    async fn observe_revocation(&self) -> Infallible {
+        let is_revocation =
+            |injection: &Injection| matches!(injection.action, Action::Revoke { .. });
+        if !self.case.injections.iter().any(is_revocation) {
+            return std::future::pending().await;
+        }
+        loop {
+            sleep(REVOCATION_POLL_INTERVAL).await;
+            for change in self.change_log.changes.borrow().iter() {
+                if let Subject::Revocation(node) = change.subject {
+                    let revocation = self.revocation.get_or_init(|| {
+                        let id = self.settings.derive_node_key(node).public_key();
+                        Revocation::new(node, id, change.record.clone(), self.inner.count_nodes())
+                    });
+                    revocation.poll_nodes(&self.inner, self.get_time_s());
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Adds the injected publications and revocations, which the promise checker must know.
+    pub fn complete_evidence(&self, evidence: &mut Evidence) {
+        for change in self.change_log.changes.borrow().iter() {
+            let time_s = (change.signing_time - self.origin).as_secs_f64();
+            match (&change.subject, &change.texts) {
+                (Subject::Template(name), [_, Some(staged_text)]) => {
+                    let value = Publication {
+                        node: change.node,
+                        name: name.clone(),
+                        text: staged_text.clone(),
+                    };
+                    evidence.publications.push(Timed { time_s, value });
+                }
+                (&Subject::Revocation(value), _) => {
+                    evidence.revocations.push(Timed { time_s, value })
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn check_revocation(&self, evidence: &Evidence) {
+        let Some(revocation) = self.revocation.get() else {
+            return;
         };
-        for node in 0..node_count {
-            cluster
+        let timeline = Timeline::new(&self.settings.scenario, evidence);
+        let select_node = |injection: &Injection| match injection.action {
+            Action::LateJoin { node } | Action::RestoreDisk { node, .. } => Some(node),
+            _ => None,
+        };
+        let rejoining_nodes: Vec<_> = self
+            .case
+            .injections
+            .iter()
+            .filter_map(select_node)
+            .collect();
+        revocation.check_delays(&timeline, evidence.end_s, &rejoining_nodes, &self.findings);
+        revocation.check_isolation(evidence, &timeline, &self.findings);
+    }
+
+    /// Every member has the confirmed changes, lists every other member, and has a neighbor.
+    fn check_final_state(&self) {
+        let revoked_node = self.revocation.get().map(|revocation| revocation.node);
+        let members: Vec<_> = (0..self.inner.count_nodes())
+            .filter(|node| Some(*node) != revoked_node)
+            .filter_map(|node| Some((node, self.inner.get_mesh(node).ok()?)))
+            .collect();
+        for (node, mesh) in &members {
+            self.change_log
+                .check_final_records(*node, mesh, &self.findings);
+            let missing_nodes: Vec<usize> = (members.iter())
+                .filter(|(_, other)| mesh.get_member(&other.local_id()).is_none())
+                .map(|(other_node, _)| *other_node)
+                .collect();
+            self.findings
+                .check("member_list", missing_nodes.is_empty(), || {
+                    format!("node {node} does not list the members {missing_nodes:?} at the end")
+                });
+            // Otherwise the node owes no summary, and `catalog_delay` cannot fail.
+            if let Some(neighbors) = self
                 .inner
-                .network()
-                .get_disk(node)
-                .set_faults(cluster.draw_disk_faults());
+                .get_node(*node)
+                .ok()
+                .and_then(|node| node.neighbors().cloned())
+            {
+                self.findings.check(
+                    "has_neighbors",
+                    !neighbors.get_neighbors().is_empty(),
+                    || format!("node {node} has no neighbor at the end"),
+                );
+            }
         }
-        Ok(cluster)
     }
 
-    /// Describes the confirmed publications that a node lacked when the measurement ended.
-    pub fn take_record_failures(&self) -> Vec<String> {
-        self.record_failures.take()
-    }
-
-    fn draw_disk_faults(&self) -> DiskFaults {
-        let mut rng = self.rng.borrow_mut();
-        // Slow flash widens the window in which a power loss finds unsynced writes.
-        let max_latency_ms = if rng.random_bool(0.25) { 200 } else { 10 };
-        let mut faults = DiskFaults {
-            latency: Duration::from_millis(rng.random_range(0..max_latency_ms)),
-            ignores_sync: self.ignores_sync,
-            ..DiskFaults::default()
-        };
-        match rng.random_range(0..20) {
-            0 => faults.write_error_share = 1.0,
-            1 | 2 => faults.write_error_share = rng.random_range(0.0..0.3),
-            3 | 4 => faults.read_error_share = rng.random_range(0.0..0.3),
-            5 => faults.capacity_bytes = Some(rng.random_range(0..100_000)),
-            _ => {}
-        }
-        faults
+    fn find_one_way_direction(&self) -> Option<bool> {
+        self.case
+            .injections
+            .iter()
+            .find_map(|injection| match injection.action {
+                Action::OneWay { is_outbound }
+                    if (self.get_time_s() - injection.at_s).abs() < TIMER_TOLERANCE_S =>
+                {
+                    Some(is_outbound)
+                }
+                _ => None,
+            })
     }
 }
 
 #[async_trait(?Send)]
-impl Cluster for FaultyCluster {
+impl Cluster for FaultyCluster<'_> {
     async fn send_prompt(&self, node: usize, request: &ChatRequest) -> Result<Answer> {
         self.inner.send_prompt(node, request).await
     }
 
-    /// A publication may fail under faults. It may then take effect or not.
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
-        let index = self.publications.borrow_mut().record_start(publication);
-        let result = timeout(
-            PUBLICATION_TIMEOUT,
-            self.inner.publish_template(publication),
-        )
-        .await;
-        if let Ok(Ok(())) = result {
-            self.publications.borrow_mut().record_confirmation(index);
-        }
+        let Publication { node, name, text } = publication.clone();
+        self.submit_change(node, Request::Publish { name, text })
+            .await;
         Ok(())
     }
 
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {
+        self.stopped_nodes.borrow_mut().insert(node);
+        if let Some(revocation) = self.revocation.get() {
+            revocation.record_stop(node, self.get_time_s());
+        }
         self.inner.stop_node(node, is_power_off).await
     }
 
     async fn start_node(&self, node: usize, variant: ModelVariant) -> Result<()> {
-        let disk = self.inner.network().get_disk(node);
-        if node == self.old_disk_node && self.rng.borrow_mut().random() {
-            RESTORED_PREFIXES
-                .iter()
-                .for_each(|prefix| disk.delete_files(prefix));
-            let is_empty = self.rng.borrow_mut().random_bool(0.25);
-            for (path, content) in self.old_disk_files.iter().filter(|_| !is_empty) {
-                disk.set_file(path, content.clone());
-            }
-        }
+        self.stopped_nodes.borrow_mut().remove(&node);
         // A box that cannot read its identity rightly refuses to start.
-        let faults = self.draw_disk_faults();
-        disk.set_faults(DiskFaults {
-            read_error_share: 0.0,
-            ..faults
-        });
+        let disk = self.inner.network().get_disk(node);
+        disk.set_read_errors_enabled(false);
         self.inner.start_node(node, variant).await?;
-        disk.set_faults(faults);
+        disk.set_read_errors_enabled(true);
         Ok(())
     }
 
@@ -152,14 +328,14 @@ impl Cluster for FaultyCluster {
     }
 
     fn apply_link_fault(&self, fault: LinkFault, nodes: &[usize]) {
-        if fault == LinkFault::Partition && self.rng.borrow_mut().random() {
-            let inverts_sides: bool = self.rng.borrow_mut().random();
-            let senders = (0..self.node_count).filter(|node| nodes.contains(node) != inverts_sides);
-            self.inner
-                .network()
-                .apply_fault(&kvmesh_sim::LinkFault::OneWayPartition(senders.collect()));
-        } else {
-            self.inner.apply_link_fault(fault, nodes);
+        match self.find_one_way_direction() {
+            Some(is_outbound) if fault == LinkFault::Partition => {
+                let senders = (0..self.inner.count_nodes())
+                    .filter(|node| nodes.contains(node) == is_outbound);
+                let fault = kvmesh_sim::LinkFault::OneWayPartition(senders.collect());
+                self.inner.network().apply_fault(&fault);
+            }
+            _ => self.inner.apply_link_fault(fault, nodes),
         }
     }
 
@@ -180,21 +356,6 @@ impl Cluster for FaultyCluster {
     }
 
     fn end_measurement(&self) {
-        let list_templates = |node| {
-            Some((
-                node,
-                self.inner
-                    .get_node(node)
-                    .ok()?
-                    .mesh()?
-                    .get_published_templates(),
-            ))
-        };
-        let templates: Vec<_> = (0..self.node_count).filter_map(list_templates).collect();
-        self.record_failures.replace(
-            self.publications
-                .borrow()
-                .find_lost_publications(&templates),
-        );
+        self.check_final_state();
     }
 }

@@ -1,4 +1,4 @@
-//! Random workloads that are dense in faults.
+//! Random cases that are dense in faults.
 
 use std::collections::BTreeSet;
 
@@ -7,53 +7,74 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
+use super::case::{Action, CaseWriter, Edit};
+
 const TEMPLATE_COUNT: usize = 5;
+const TEMPLATE_NAMES: [&str; 2] = ["house", "kitchen"];
 const FAULT_PERIOD_S: f64 = 400.0;
 /// After all faults have ended.
 const RECOVERY_PERIOD_S: f64 = 200.0;
+/// Longer than the checker allows for a `wipe` to take effect.
+const RESTORE_DELAY_S: f64 = 6.0;
 
-/// Returns the JSON Lines of a valid workload in which every fault has ended before the end.
-pub fn generate_workload(seed: u64, node_count: Option<usize>) -> String {
+/// Returns a case in which all faults but those of disks and deliveries have ended before the end.
+pub fn generate_case(seed: u64, node_count: Option<usize>) -> String {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let max_node_count = *[6, 12, 48].choose(&mut rng).expect("not empty");
     let node_count = node_count.unwrap_or(rng.random_range(3..=max_node_count));
     let is_building = node_count >= 20 && rng.random_bool(0.75);
-    let scenario = json!({
-        "type": "scenario",
+    let mut scenario = json!({
         "name": format!("fuzz-{seed}"),
         "nodes": node_count,
         "topology": if is_building { "building" } else { "flat" },
         "link_mbps": [2, 8],
         "loss": ([0.0, 0.02, 0.05].choose(&mut rng)),
         "flash_mb": ([3, 10, 48].choose(&mut rng)),
-        "duration_s": FAULT_PERIOD_S + RECOVERY_PERIOD_S,
         "seed": seed,
     });
     let mut generator = Generator {
         rng,
         node_count,
         time_s: 0.0,
-        records: vec![scenario],
+        writer: CaseWriter::default(),
         stopped_nodes: BTreeSet::new(),
         recent_nodes: vec![0],
+        roles: Roles::default(),
+        flapping: None,
     };
     generator.add_texts();
-    generator.add_events();
-    generator
-        .records
-        .iter()
-        .map(|record| format!("{record}\n"))
-        .collect()
+    generator.add_initial_state();
+    generator.add_fault_period();
+    scenario["duration_s"] = generator.add_recovery_period().into();
+    generator.writer.finish(scenario)
+}
+
+/// A change is confirmed by three disks, so at most two nodes lose their records or are revoked.
+#[derive(Default)]
+struct Roles {
+    old_disk_nodes: Vec<usize>,
+    revoked_node: Option<usize>,
+    late_nodes: Vec<usize>,
+}
+
+/// A partition that begins and ends repeatedly.
+struct Flapping {
+    nodes: Vec<usize>,
+    interval_s: f64,
+    next_change_s: f64,
+    remaining_change_count: u32,
 }
 
 struct Generator {
     rng: Xoshiro256PlusPlus,
     node_count: usize,
     time_s: f64,
-    records: Vec<Value>,
+    writer: CaseWriter,
     stopped_nodes: BTreeSet<usize>,
     /// The nodes of the latest prompts and publications, which probably save or serve blocks.
     recent_nodes: Vec<usize>,
+    roles: Roles,
+    flapping: Option<Flapping>,
 }
 
 impl Generator {
@@ -65,7 +86,7 @@ impl Generator {
                 true => 256 * self.rng.random_range(1..4) + self.rng.random_range(0..6) - 4,
                 false => self.rng.random_range(20..900),
             };
-            let mut text = json!({"type": "text", "id": format!("t{index}"), "tokens": tokens});
+            let mut text = json!({"id": format!("t{index}"), "tokens": tokens});
             if index > 0 && self.rng.random_bool(0.4) {
                 text["base"] = format!("t{}", index - 1).into();
                 text["base_tokens"] = self
@@ -73,56 +94,134 @@ impl Generator {
                     .random_range(1..=previous_tokens.min(tokens))
                     .into();
             }
-            self.records.push(text);
+            self.writer.add_text(text);
             previous_tokens = tokens;
         }
     }
 
-    fn add_events(&mut self) {
+    fn add_initial_state(&mut self) {
+        // Node 0 has the join address, and three nodes stay members throughout.
+        let mut spare_nodes: Vec<usize> = (1..self.node_count).collect();
+        spare_nodes.shuffle(&mut self.rng);
+        spare_nodes.truncate(self.node_count - 3);
+        if self.rng.random() {
+            self.roles.revoked_node = spare_nodes.pop();
+        }
+        if self.rng.random_bool(0.4) {
+            spare_nodes.truncate(self.rng.random_range(1..=self.node_count.div_ceil(10)));
+            self.roles.late_nodes = spare_nodes;
+        }
+        for _ in 0..2 - self.roles.revoked_node.iter().len() {
+            let node = self.rng.random_range(0..self.node_count);
+            self.roles.old_disk_nodes.push(node);
+            self.inject(Action::CopyDisk { node });
+        }
+        for node in self.roles.late_nodes.clone() {
+            self.inject(Action::LateJoin { node });
+        }
+        self.add_fault("kill", self.roles.late_nodes.clone());
+        (0..self.node_count).for_each(|node| self.add_disk_faults(node));
+        if self.rng.random() {
+            let faults = Action::DeliveryFaults {
+                duplicate_share: self.rng.random_range(0.0..0.1),
+                reorder_share: self.rng.random_range(0.0..0.05),
+                max_delay_s: self.draw_log_uniform(0.01, 5.0),
+            };
+            self.inject(faults);
+        }
+    }
+
+    fn add_fault_period(&mut self) {
         let fault_share = self.rng.random_range(0.1..0.5);
         let density = (self.node_count as f64 / 48.0).max(1.0);
-        while self.time_s < FAULT_PERIOD_S {
+        let mut end_s = FAULT_PERIOD_S;
+        while self.time_s < end_s {
             // Short gaps put faults inside transfers and saves.
             let max_gap_s = if self.rng.random() { 2.0 } else { 12.0 };
-            self.time_s += self.rng.random_range(0.0..max_gap_s) / density;
-            if self.rng.random_bool(0.04 / density) {
-                self.add_publication();
+            let gap_s = self.rng.random_range(0.0..max_gap_s) / density;
+            self.advance_time(gap_s);
+            if self.rng.random_bool(0.1 / density) {
+                self.add_operator_change();
             } else if self.rng.random_bool(fault_share / density) {
                 self.add_random_fault();
+            } else if self.rng.random_bool(0.02 / density) {
+                self.add_stampede();
+            } else if self.rng.random_bool(0.002 / density) {
+                // For the paused nodes, the monotonic clock jumps. The other faults last as long.
+                let nodes = self.choose_fault_nodes();
+                self.add_fault("pause", nodes);
+                let duration_s = self.draw_log_uniform(300.0, 14_400.0) / density;
+                self.advance_time(duration_s);
+                end_s += duration_s;
             } else {
                 self.add_prompt();
             }
         }
-        let all_nodes: Vec<usize> = (0..self.node_count).collect();
+    }
+
+    /// Returns the time of the end.
+    fn add_recovery_period(&mut self) -> f64 {
+        let end_s = self.time_s + RECOVERY_PERIOD_S;
         self.add_event("fault", json!({"action": "heal"}));
+        let nodes = self.list_all_nodes();
         self.add_event(
             "fault",
-            json!({"action": "degrade", "nodes": all_nodes, "mbps": 5, "loss": 0.01}),
+            json!({"action": "degrade", "nodes": nodes, "mbps": 5, "loss": 0.01}),
         );
-        self.add_fault("start", all_nodes.clone());
-        self.add_fault("resume", all_nodes);
+        self.add_fault("start", self.list_all_nodes());
+        self.add_fault("resume", self.list_all_nodes());
         for _ in 0..8 {
             self.time_s += self.rng.random_range(0.0..15.0);
             self.add_prompt();
         }
+        self.writer
+            .add_injection(end_s - 70.0, Action::ProbeRevoked);
+        end_s
     }
 
-    fn add_event(&mut self, kind: &str, mut record: Value) {
-        record["type"] = kind.into();
-        record["at_s"] = ((self.time_s * 1e3).round() / 1e3).into();
-        self.records.push(record);
+    fn advance_time(&mut self, duration_s: f64) {
+        let end_s = self.time_s + duration_s;
+        while let Some(mut flapping) = self.flapping.take_if(|state| state.next_change_s <= end_s) {
+            self.time_s = flapping.next_change_s;
+            flapping.remaining_change_count -= 1;
+            if flapping.remaining_change_count % 2 == 1 {
+                self.add_partition(flapping.nodes.clone());
+            } else {
+                self.add_event("fault", json!({"action": "heal"}));
+            }
+            flapping.next_change_s += flapping.interval_s * self.rng.random_range(0.5..1.5);
+            self.flapping = Some(flapping).filter(|state| state.remaining_change_count > 0);
+        }
+        self.time_s = end_s;
+    }
+
+    fn add_event(&mut self, kind: &str, record: Value) {
+        self.writer.add_event(self.time_s, kind, record);
+    }
+
+    fn inject(&mut self, action: Action) {
+        self.writer.add_injection(self.time_s, action);
+    }
+
+    fn draw_log_uniform(&mut self, minimum: f64, maximum: f64) -> f64 {
+        minimum * (maximum / minimum).powf(self.rng.random())
+    }
+
+    fn list_all_nodes(&self) -> Vec<usize> {
+        (0..self.node_count).collect()
+    }
+
+    fn choose_text(&mut self) -> String {
+        // The smaller of two draws makes the first templates the most popular.
+        let mut draw_index = || self.rng.random_range(0..TEMPLATE_COUNT);
+        format!("t{}", draw_index().min(draw_index()))
     }
 
     fn choose_instructions(&mut self, min_count: usize) -> Vec<String> {
-        let count = [min_count, 1, 1, 1, 1, 2]
+        let count = *[min_count, 1, 1, 1, 1, 2]
             .choose(&mut self.rng)
-            .expect("not empty")
-            .to_owned();
-        // The smaller of two draws makes the first templates the most popular.
-        let mut draw_index = || self.rng.random_range(0..TEMPLATE_COUNT);
-        (0..count)
-            .map(|_| format!("t{}", draw_index().min(draw_index())))
-            .collect()
+            .expect("not empty");
+        (0..count).map(|_| self.choose_text()).collect()
     }
 
     fn choose_active_node(&mut self) -> usize {
@@ -132,23 +231,55 @@ impl Generator {
         node
     }
 
-    fn add_publication(&mut self) {
+    fn add_operator_change(&mut self) {
         let node = self.choose_active_node();
-        if !self.stopped_nodes.contains(&node) {
-            let name = ["house", "kitchen"].choose(&mut self.rng);
-            let instructions = self.choose_instructions(1);
-            self.add_event(
-                "publish",
-                json!({"node": node, "name": name, "instructions": instructions}),
-            );
+        if self.stopped_nodes.contains(&node) {
+            return;
+        }
+        let name = TEMPLATE_NAMES[usize::from(self.rng.random_bool(0.3))].to_owned();
+        let create_edit = |edit| Action::Edit {
+            node,
+            name: name.clone(),
+            edit,
+        };
+        match (self.rng.random_range(0..20), self.roles.revoked_node) {
+            (0..4, Some(revoked_node)) => self.inject(Action::Revoke { node, revoked_node }),
+            // A closed invitation rightly refuses a later join.
+            (4, _) if self.roles.late_nodes.is_empty() => {
+                self.inject(Action::CloseInvitation { node })
+            }
+            (5..8, _) => {
+                let text_id = self.choose_text();
+                self.inject(create_edit(Edit::Stage(text_id)));
+            }
+            (8..10, _) => self.inject(create_edit(Edit::Activate)),
+            (10..12, _) => self.inject(create_edit(Edit::Rollback)),
+            (12, _) => self.inject(create_edit(Edit::Remove)),
+            _ => {
+                let instructions = self.choose_instructions(1);
+                self.add_event(
+                    "publish",
+                    json!({"node": node, "name": name, "instructions": instructions}),
+                );
+            }
+        }
+        if self.rng.random_bool(0.03) {
+            let delay_s = self.draw_log_uniform(0.05, 3.0);
+            self.advance_time(delay_s);
+            self.add_power_cut();
         }
     }
 
     fn add_prompt(&mut self) {
+        let instructions = self.choose_instructions(0);
+        self.add_prompt_with(instructions);
+    }
+
+    fn add_prompt_with(&mut self, instructions: Vec<String>) {
         let node = self.choose_active_node();
         let mut prompt = json!({
             "node": node,
-            "instructions": self.choose_instructions(0),
+            "instructions": instructions,
             "user_tokens": self.rng.random_range(1..60),
             "max_tokens": self.rng.random_range(1..12),
         });
@@ -161,11 +292,21 @@ impl Generator {
         self.add_event("prompt", prompt);
     }
 
+    /// Makes a template trending, and holders busy.
+    fn add_stampede(&mut self) {
+        let instructions = self.choose_instructions(1);
+        for _ in 0..self.rng.random_range(3..=self.node_count.min(12)) {
+            let gap_s = self.rng.random_range(0.0..1.0);
+            self.advance_time(gap_s);
+            self.add_prompt_with(instructions.clone());
+        }
+    }
+
     fn choose_fault_nodes(&mut self) -> Vec<usize> {
         if self.rng.random() {
             return vec![*self.recent_nodes.choose(&mut self.rng).expect("not empty")];
         }
-        let mut nodes: Vec<usize> = (0..self.node_count).collect();
+        let mut nodes = self.list_all_nodes();
         nodes.shuffle(&mut self.rng);
         nodes.truncate(self.rng.random_range(1..=self.node_count.div_ceil(3)));
         nodes
@@ -173,42 +314,119 @@ impl Generator {
 
     fn add_random_fault(&mut self) {
         let nodes = self.choose_fault_nodes();
-        let all_nodes: Vec<usize> = (0..self.node_count).collect();
         let stopped_nodes: Vec<usize> = self.stopped_nodes.iter().copied().collect();
         let stopped_node = stopped_nodes
             .choose(&mut self.rng)
             .into_iter()
             .copied()
             .collect();
-        match self.rng.random_range(0..40) {
+        match self.rng.random_range(0..47) {
             0..4 => self.add_fault("kill", nodes),
             4..9 => self.add_fault("power_off", nodes),
             9..17 => self.add_fault("start", stopped_nodes),
             17..20 => self.add_fault("pause", nodes),
-            20..24 => self.add_fault("resume", all_nodes),
+            20..24 => self.add_fault("resume", self.list_all_nodes()),
             24..26 => self.add_fault("wipe", stopped_node),
             26 => self.add_fault("change_model", stopped_node),
             27 => self.add_fault("change_tokenizer", stopped_node),
             28..31 => self.add_fault("corrupt", nodes),
-            31..34 => self.add_fault("partition", nodes),
+            31..34 => self.add_partition(nodes),
             34..37 => self.add_event("fault", json!({"action": "heal"})),
             37..39 => {
-                let loss = *[0.0, 0.05, 0.2].choose(&mut self.rng).expect("not empty");
                 let fault = json!({
                     "action": "degrade",
                     "nodes": nodes,
                     "mbps": ([0.5, 2.0, 8.0].choose(&mut self.rng)),
-                    "loss": loss,
+                    "loss": ([0.0, 0.05, 0.2].choose(&mut self.rng)),
                     "corruption": ([0.0, 0.05].choose(&mut self.rng)),
                 });
                 self.add_event("fault", fault);
             }
-            _ => {
-                self.add_fault("power_off", all_nodes.clone());
-                self.time_s += self.rng.random_range(1.0..20.0);
-                self.add_fault("start", all_nodes);
+            39 => self.add_power_cut(),
+            40 => {
+                self.flapping = Some(Flapping {
+                    nodes,
+                    interval_s: self.draw_log_uniform(0.3, 40.0),
+                    next_change_s: self.time_s,
+                    remaining_change_count: 2 * self.rng.random_range(2..8),
+                });
+            }
+            41 => nodes.into_iter().for_each(|node| self.add_clock_jump(node)),
+            42..44 => nodes
+                .into_iter()
+                .for_each(|node| self.add_disk_faults(node)),
+            kind => {
+                let node = *self
+                    .roles
+                    .old_disk_nodes
+                    .choose(&mut self.rng)
+                    .expect("not empty");
+                if kind == 44 {
+                    self.inject(Action::CopyDisk { node });
+                } else {
+                    self.add_disk_restoration(node);
+                }
             }
         }
+    }
+
+    fn add_partition(&mut self, nodes: Vec<usize>) {
+        if self.rng.random() {
+            let is_outbound = self.rng.random();
+            self.inject(Action::OneWay { is_outbound });
+        }
+        self.add_fault("partition", nodes);
+    }
+
+    fn add_power_cut(&mut self) {
+        self.add_fault("power_off", self.list_all_nodes());
+        let duration_s = self.rng.random_range(1.0..20.0);
+        self.advance_time(duration_s);
+        self.add_fault("start", self.list_all_nodes());
+    }
+
+    /// To a time between 1970 and 2106.
+    fn add_clock_jump(&mut self, node: usize) {
+        let unix_time_s = if self.rng.random() {
+            0
+        } else {
+            self.rng.random()
+        };
+        self.inject(Action::SetClock { node, unix_time_s });
+    }
+
+    fn add_disk_faults(&mut self, node: usize) {
+        // Slow flash widens the window in which a power loss finds unsynced writes.
+        let max_latency_ms = if self.rng.random_bool(0.25) { 200 } else { 10 };
+        let (kind, share) = (
+            self.rng.random_range(0..20),
+            self.rng.random_range(0.0..0.3),
+        );
+        let faults = Action::DiskFaults {
+            node,
+            latency_ms: self.rng.random_range(0..max_latency_ms),
+            write_error_share: match kind {
+                0 => 1.0,
+                1 | 2 => share,
+                _ => 0.0,
+            },
+            read_error_share: if let 3 | 4 = kind { share } else { 0.0 },
+            capacity_bytes: (kind == 5).then(|| self.rng.random_range(0..100_000)),
+        };
+        self.inject(faults);
+    }
+
+    fn add_disk_restoration(&mut self, node: usize) {
+        self.add_fault("power_off", vec![node]);
+        self.add_fault("wipe", vec![node]);
+        self.advance_time(RESTORE_DELAY_S);
+        let is_empty = self.rng.random_bool(0.25);
+        self.inject(Action::RestoreDisk { node, is_empty });
+        self.advance_time(0.01);
+        // The replay lists the files after each power-off, which shows the checker the old blocks.
+        self.add_fault("power_off", vec![node]);
+        self.advance_time(0.01);
+        self.add_fault("start", vec![node]);
     }
 
     fn add_fault(&mut self, action: &str, nodes: Vec<usize>) {
@@ -216,7 +434,11 @@ impl Generator {
             self.stopped_nodes.extend(&nodes);
         }
         if action == "start" {
-            self.stopped_nodes.retain(|node| !nodes.contains(node));
+            for &node in &nodes {
+                if self.stopped_nodes.remove(&node) {
+                    self.add_disk_faults(node);
+                }
+            }
         }
         if !nodes.is_empty() {
             self.add_event("fault", json!({"action": action, "nodes": nodes}));

@@ -1,47 +1,139 @@
 //! Seeded simulation of random workloads with random faults, with every promise checked.
 
+mod case;
+mod changes;
 mod cluster;
 mod generator;
-mod publications;
+mod revocation;
 
-use anyhow::Result;
+use std::cell::RefCell;
+use std::convert::Infallible;
+
+use anyhow::{Result, ensure};
+use kvmesh_core::key::BLOCK_TOKENS;
+use kvmesh_node::FetchMode;
 use kvmesh_sim::run_simulation;
 use tokio::time::Instant;
 
-pub use generator::generate_workload;
+pub use case::Case;
+pub(crate) use case::{Action, CaseWriter, Edit};
+pub(crate) use cluster::FaultyCluster;
+pub use generator::generate_case;
 
-use crate::checker::check_promises;
+use crate::checker::{CaseCounts, FetchDelay, MAX_FETCH_DELAY_S, check_promises};
 use crate::cluster::ClusterSettings;
 use crate::evidence::Evidence;
 use crate::replay::Replay;
-use crate::workload::Workload;
-use cluster::FaultyCluster;
 
 pub struct FuzzOutcome {
     pub evidence: Evidence,
-    /// One line per violation, beginning with its kind.
+    /// One line per violation, beginning with its kind and a colon, in order of kind.
     pub failures: Vec<String>,
+    pub case_counts: CaseCounts,
 }
 
-/// Replays `workload` with further faults drawn from its seed: disk latency and errors, an old disk,
-/// duplication, reordering and one-way partitions. `ignores_sync` plants a skipped fsync.
-pub fn run_with_faults(
-    workload: &Workload,
+impl FuzzOutcome {
+    pub(crate) fn add_findings(&mut self, findings: Findings) {
+        self.failures.extend(findings.failures.into_inner());
+        (self.failures).sort_by(|left, right| left.split(':').next().cmp(&right.split(':').next()));
+        self.case_counts.extend(findings.case_counts.into_inner());
+    }
+}
+
+/// The results of the checks that the promise checker does not make.
+#[derive(Default)]
+pub(crate) struct Findings {
+    failures: RefCell<Vec<String>>,
+    case_counts: RefCell<CaseCounts>,
+}
+
+impl Findings {
+    pub fn check(
+        &self,
+        kind: &'static str,
+        is_valid: bool,
+        describe_failure: impl FnOnce() -> String,
+    ) {
+        *self.case_counts.borrow_mut().entry(kind).or_default() += 1;
+        if !is_valid {
+            self.failures
+                .borrow_mut()
+                .push(format!("{kind}: {}", describe_failure()));
+        }
+    }
+}
+
+pub fn run_case(case: &Case, settings: &ClusterSettings) -> Result<FuzzOutcome> {
+    run_observed_case(case, settings, async |_| std::future::pending().await)
+}
+
+/// `observe_cluster` runs beside the replay, from time 0.
+pub(crate) fn run_observed_case(
+    case: &Case,
     settings: &ClusterSettings,
-    ignores_sync: bool,
+    observe_cluster: impl AsyncFnOnce(&FaultyCluster) -> Infallible,
 ) -> Result<FuzzOutcome> {
+    ensure!(
+        case.workload.split_history().0.is_empty(),
+        "a case must have no negative at_s"
+    );
     run_simulation(async {
-        let replay = Replay::new(workload, settings);
-        let cluster = FaultyCluster::start(settings, ignores_sync).await?;
-        replay.replay_history(&cluster).await?;
-        replay.replay_measured(&cluster, Instant::now()).await?;
-        let evidence = replay.finish().await?;
-        let violations = check_promises(settings, &evidence).into_iter();
-        let lost_records = cluster.take_record_failures().into_iter();
-        let failures = violations
-            .map(|violation| format!("{:?}: {}", violation.kind, violation.description))
-            .chain(lost_records.map(|description| format!("LostPublication: {description}")))
-            .collect();
-        Ok(FuzzOutcome { evidence, failures })
+        let replay = Replay::new(&case.workload, settings);
+        let cluster = FaultyCluster::start(case, settings).await?;
+        tokio::select! {
+            biased;
+            never = cluster.run_injections() => match never {},
+            never = observe_cluster(&cluster) => match never {},
+            result = replay.replay_measured(&cluster, Instant::now()) => result?,
+        }
+        let mut evidence = replay.finish().await?;
+        cluster.complete_evidence(&mut evidence);
+        cluster.check_revocation(&evidence);
+        let verdict = check_promises(settings, &evidence);
+        if settings.node_policy.fetch_mode != FetchMode::Sequential {
+            check_fetch_delays(case, &verdict.fetch_delays, &cluster.findings);
+        }
+        let failures = (verdict.violations.iter())
+            .map(|violation| format!("{}: {}", violation.kind.get_name(), violation.description));
+        let mut outcome = FuzzOutcome {
+            evidence,
+            failures: failures.collect(),
+            case_counts: verdict.case_counts,
+        };
+        outcome.add_findings(cluster.findings);
+        Ok(outcome)
     })
+}
+
+/// A prompt without a fetch would also wait for a read of each block from slow flash.
+fn check_fetch_delays(case: &Case, delays: &[FetchDelay], findings: &Findings) {
+    for delay in delays {
+        let mut latency_ms = 0;
+        for injection in &case.injections {
+            match injection.action {
+                Action::DiskFaults {
+                    node,
+                    latency_ms: new_ms,
+                    ..
+                } if node == delay.node => {
+                    if injection.at_s <= delay.period.start {
+                        latency_ms = new_ms;
+                    } else if injection.at_s <= delay.period.end {
+                        latency_ms = latency_ms.max(new_ms);
+                    }
+                }
+                _ => {}
+            }
+        }
+        let read_s = delay.prompt_tokens.div_ceil(BLOCK_TOKENS) as f64 * latency_ms as f64 / 1e3;
+        findings.check(
+            "fetch_delay",
+            delay.delay_s - read_s <= MAX_FETCH_DELAY_S,
+            || {
+                format!(
+                    "{delay:.2?} exceeds {MAX_FETCH_DELAY_S} s and {read_s:.2} s of flash reads"
+                )
+            },
+        );
+    }
 }

@@ -28,7 +28,9 @@ const SETTLING_DURATION: Duration = Duration::from_secs(60);
 /// Far above the longest queue of any reference workload: only a hung node reaches it.
 const PROMPT_TIMEOUT: Duration = Duration::from_secs(1800);
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
-const TRAFFIC_SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_TRAFFIC_SAMPLE_INTERVAL_S: f64 = 5.0;
+/// A longer run is sampled less often.
+const MAX_TRAFFIC_SAMPLE_COUNT: f64 = 20_000.0;
 
 type Task<'a> = LocalBoxFuture<'a, Result<()>>;
 
@@ -120,10 +122,12 @@ impl<'a> Replay<'a> {
             phase.convert_time(history_end),
         );
         cluster.begin_measurement();
+        let sample_interval_s = (self.workload.scenario.duration_s / MAX_TRAFFIC_SAMPLE_COUNT)
+            .max(MIN_TRAFFIC_SAMPLE_INTERVAL_S);
         let sample_periodically = async {
             loop {
                 phase.sample_traffic();
-                sleep(TRAFFIC_SAMPLE_INTERVAL).await;
+                sleep(Duration::from_secs_f64(sample_interval_s)).await;
             }
         };
         tokio::select! {

@@ -14,6 +14,7 @@ use kvmesh_node::{Policy, TokenSources};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use crate::checker::{CaseCounts, Verdict};
 use crate::cluster::{ClusterSettings, TrafficCounters};
 use crate::evidence::{Evidence, PromptEvidence, PromptOutcome, Violation, ViolationKind};
 use crate::policy::LabPolicy;
@@ -21,9 +22,9 @@ use crate::workload::{Scenario, Workload};
 
 /// The files that only a finished run has.
 pub const RESULT_FILE_NAMES: [&str; 3] = ["prompts.jsonl", "report.json", "report.html"];
-const DAY_S: f64 = 86_400.0;
+pub(crate) const DAY_S: f64 = 86_400.0;
 /// Of airtime and of compute, for the history's background work.
-const MAX_BACKGROUND_SHARE: f64 = 0.1;
+pub(crate) const MAX_BACKGROUND_SHARE: f64 = 0.1;
 const MAX_EXAMPLES_PER_KIND: usize = 10;
 
 /// The content of `report.json`.
@@ -37,6 +38,12 @@ pub struct Report {
     /// Whether the policy breaks promises by design, so that violations do not fail the run.
     pub violations_are_expected: bool,
     pub violation_examples: Vec<Violation>,
+    /// How many cases each check examined.
+    pub checked_cases: CaseCounts,
+    /// The prompts that abandoned a fetch, history included.
+    pub abandoning_prompt_count: usize,
+    /// Their largest delay against computing locally. It is negative if all of them gained time.
+    pub max_abandoned_fetch_delay_s: Option<f64>,
     /// Why the measurements must not be used, if so.
     pub invalid_reason: Option<String>,
     pub measured_duration_s: f64,
@@ -102,8 +109,9 @@ impl Report {
         workload: &Workload,
         settings: &ClusterSettings,
         evidence: &Evidence,
-        violations: &[Violation],
+        verdict: &Verdict,
     ) -> Result<Self> {
+        let violations = &verdict.violations;
         let [first, .., last] = &evidence.traffic_samples[..] else {
             anyhow::bail!("the evidence has fewer than 2 traffic samples");
         };
@@ -125,6 +133,11 @@ impl Report {
             violation_examples: (ViolationKind::ALL.into_iter())
                 .flat_map(|kind| select_kind(kind).take(MAX_EXAMPLES_PER_KIND).cloned())
                 .collect(),
+            checked_cases: verdict.case_counts.clone(),
+            abandoning_prompt_count: verdict.fetch_delays.len(),
+            max_abandoned_fetch_delay_s: (verdict.fetch_delays.iter())
+                .map(|delay| delay.delay_s)
+                .reduce(f64::max),
             invalid_reason: history.check_budgets().err().map(|error| error.to_string()),
             measured_duration_s: evidence.end_s,
             prompts: sum_prompts_by_tag(evidence),

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::Sampling;
 use kvmesh_engine::stand_in::{self, StandInConfig};
-use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
+use kvmesh_net::mesh::{Credentials, Invitation, Mesh, MeshConfig, Operator};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, TokenSources};
 use kvmesh_platform::Disk;
@@ -35,6 +35,8 @@ const COMMISSIONING_PERIOD: Duration = Duration::from_secs(1200);
 pub struct SimulatedCluster {
     settings: ClusterSettings,
     is_compact: bool,
+    /// The nodes that form the mesh before the first event.
+    founding_nodes: Vec<usize>,
     operator: Operator,
     network: SimNetwork,
     epoch: Instant,
@@ -51,8 +53,21 @@ impl SimulatedCluster {
     /// runtime with a paused clock. With `is_compact`, blocks are small in memory and on the
     /// simulated disks, but keep their full size on the links and in the budgets.
     pub async fn start(settings: &ClusterSettings, is_compact: bool) -> Result<Self> {
-        let Some(directory) = std::env::var_os(mesh_cache::DIRECTORY_VARIABLE) else {
-            let cluster = Self::new(settings, is_compact);
+        Self::start_without(settings, is_compact, &[]).await
+    }
+
+    /// Like `start`, but `late_nodes` are only enrolled.
+    pub async fn start_without(
+        settings: &ClusterSettings,
+        is_compact: bool,
+        late_nodes: &[usize],
+    ) -> Result<Self> {
+        let directory = std::env::var_os(mesh_cache::DIRECTORY_VARIABLE);
+        let Some(directory) = directory.filter(|_| late_nodes.is_empty()) else {
+            let mut cluster = Self::new(settings, is_compact);
+            cluster
+                .founding_nodes
+                .retain(|node| !late_nodes.contains(node));
             cluster.enrol_nodes().await?;
             cluster.commission_nodes(INSTALLATION_INTERVAL).await?;
             return Ok(cluster);
@@ -83,6 +98,7 @@ impl SimulatedCluster {
         Self {
             settings: settings.clone(),
             is_compact,
+            founding_nodes: (0..node_count).collect(),
             operator: Operator::new(settings.derive_operator_key()),
             network,
             epoch: Instant::now(),
@@ -93,9 +109,7 @@ impl SimulatedCluster {
     }
 
     async fn enrol_nodes(&self) -> Result<()> {
-        let invitation = self
-            .operator
-            .create_invitation(self.settings.derive_seed("invitation"));
+        let invitation = self.create_invitation();
         for node in 0..self.settings.scenario.node_count {
             let key_pair = self.settings.derive_node_key(node);
             let credentials = Credentials::enrol(&invitation, key_pair, format!("flat {node}"));
@@ -106,7 +120,7 @@ impl SimulatedCluster {
 
     /// Starts all nodes, and waits until they know each other and have chosen their neighbors.
     async fn commission_nodes(&self, start_interval: Duration) -> Result<()> {
-        for node in 0..self.settings.scenario.node_count {
+        for &node in &self.founding_nodes {
             self.start_node(node, ModelVariant::default()).await?;
             tokio::time::sleep(start_interval).await;
         }
@@ -117,6 +131,24 @@ impl SimulatedCluster {
 
     pub fn network(&self) -> &SimNetwork {
         &self.network
+    }
+
+    pub fn operator(&self) -> &Operator {
+        &self.operator
+    }
+
+    /// Returns the invitation that enrols all nodes.
+    pub fn create_invitation(&self) -> Invitation {
+        (self.operator).create_invitation(self.settings.derive_seed("invitation"))
+    }
+
+    pub fn count_nodes(&self) -> usize {
+        self.settings.scenario.node_count
+    }
+
+    pub fn get_mesh(&self, node: usize) -> Result<Mesh> {
+        let mesh = self.get_node(node)?.mesh().cloned();
+        mesh.with_context(|| format!("node {node} is not enrolled"))
     }
 
     pub fn get_node(&self, node: usize) -> Result<Node> {
@@ -132,9 +164,9 @@ impl SimulatedCluster {
     }
 
     async fn wait_until_joined(&self) -> Result<()> {
-        let node_count = self.settings.scenario.node_count;
+        let node_count = self.founding_nodes.len();
         let deadline = Instant::now() + JOIN_TIMEOUT;
-        for index in 0..node_count {
+        for &index in &self.founding_nodes {
             let node = self.get_node(index)?;
             let count_members = || node.mesh().map_or(0, |mesh| mesh.get_members().len());
             while count_members() < node_count {
@@ -150,7 +182,7 @@ impl SimulatedCluster {
         Ok(())
     }
 
-    async fn run_on_node<T: Send + 'static>(
+    pub async fn run_on_node<T: Send + 'static>(
         &self,
         node: usize,
         future: impl Future<Output = Result<T>> + Send + 'static,
@@ -196,11 +228,7 @@ impl Cluster for SimulatedCluster {
 
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
         let Publication { node, name, text } = publication.clone();
-        let mesh = self
-            .get_node(node)?
-            .mesh()
-            .cloned()
-            .context("the node is not enrolled")?;
+        let mesh = self.get_mesh(node)?;
         let operator = self.operator.clone();
         self.run_on_node(node, async move {
             Ok(operator.publish_template(&mesh, &name, &text).await?)

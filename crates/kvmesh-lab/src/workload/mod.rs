@@ -5,6 +5,7 @@ mod parser;
 mod tests;
 mod text;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ pub struct Workload {
     pub scenario: Scenario,
     /// In order of `at_s`.
     pub events: Vec<WorkloadEvent>,
+    /// By ID.
+    pub texts: BTreeMap<String, String>,
 }
 
 impl Workload {

@@ -97,7 +97,6 @@ fn parse_record(text: &[u8]) -> Result<Record> {
 
 struct Parser {
     workload: Workload,
-    texts: BTreeMap<String, String>,
     published_texts: BTreeMap<String, Arc<str>>,
     /// Thousands of prompts share one allocation per distinct system message.
     interned_texts: BTreeSet<Arc<str>>,
@@ -116,8 +115,8 @@ impl Parser {
             workload: Workload {
                 scenario,
                 events: Vec::new(),
+                texts: BTreeMap::new(),
             },
-            texts: BTreeMap::new(),
             published_texts: BTreeMap::new(),
             interned_texts: BTreeSet::new(),
             stopped_nodes: BTreeSet::new(),
@@ -141,7 +140,10 @@ impl Parser {
 
     fn add_text(&mut self, record: TextRecord) -> Result<()> {
         let TextRecord { id, tokens, .. } = &record;
-        ensure!(!self.texts.contains_key(id), "duplicate text id `{id}`");
+        ensure!(
+            !self.workload.texts.contains_key(id),
+            "duplicate text id `{id}`"
+        );
         check_range("tokens", *tokens, 0, CONTEXT_TOKENS)?;
         let mut text = self.generate_text(&format!("text:{id}"), *tokens);
         match (&record.base, record.base_tokens) {
@@ -159,7 +161,7 @@ impl Parser {
             }
             _ => bail!("`base` and `base_tokens` must be given together"),
         }
-        self.texts.insert(record.id, text);
+        self.workload.texts.insert(record.id, text);
         Ok(())
     }
 
@@ -278,7 +280,7 @@ impl Parser {
     }
 
     fn get_text(&self, id: &str) -> Result<&str> {
-        let text = self.texts.get(id).map(String::as_str);
+        let text = self.workload.texts.get(id).map(String::as_str);
         text.with_context(|| format!("unknown text id `{id}`"))
     }
 

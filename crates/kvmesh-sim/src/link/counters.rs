@@ -28,21 +28,14 @@ pub struct NodeCounters {
     pub airtime_around: [Duration; CLASS_COUNT],
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct SecondCounters {
-    pub sent: [Volume; CLASS_COUNT],
-    /// Summed over all links, so it can exceed one second.
-    pub airtime: [Duration; CLASS_COUNT],
-}
-
 /// Counts since the last reset. Arrays are indexed by class.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Counters {
     pub span: Duration,
     pub sent: [Volume; CLASS_COUNT],
     pub nodes: Vec<NodeCounters>,
-    /// One entry per second, up to the last second with traffic.
-    pub timeline: Vec<SecondCounters>,
+    /// Summed over all links, so it can exceed `span`.
+    pub airtime: [Duration; CLASS_COUNT],
     pub frames: u64,
     pub lost_frames: u64,
     pub corrupted_frames: u64,
@@ -61,14 +54,6 @@ impl Counters {
             nodes: vec![NodeCounters::default(); node_count],
             ..Self::default()
         }
-    }
-
-    pub(super) fn get_second(&mut self, elapsed_ns: u64) -> &mut SecondCounters {
-        let index = (elapsed_ns / 1_000_000_000) as usize;
-        if self.timeline.len() <= index {
-            self.timeline.resize_with(index + 1, Default::default);
-        }
-        &mut self.timeline[index]
     }
 
     /// The packets of all classes.

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-pub use counters::{CLASS_COUNT, Counters, NodeCounters, SecondCounters, Volume};
+pub use counters::{CLASS_COUNT, Counters, NodeCounters, Volume};
 pub use topology::{LinkConfig, Topology};
 
 use crate::address::{Destination, resolve_destination};
@@ -160,10 +160,6 @@ impl LinkModel {
         let counters = &mut self.counters;
         counters.sent[class].add_packet(size_bytes);
         counters.nodes[source].sent[class].add_packet(size_bytes);
-        counters
-            .get_second(self.now_ns - self.counters_reset_ns)
-            .sent[class]
-            .add_packet(size_bytes);
         match resolve_destination(destination, self.graph.node_count) {
             Destination::Broadcast => counters.broadcast_packets += 1,
             Destination::Unknown => counters.unknown_destination_packets += 1,
@@ -384,10 +380,7 @@ impl LinkModel {
         let airtime_ns = link.compute_airtime_ns(size_bytes);
         link.airtime_ns[class] = link.airtime_ns[class].saturating_add(airtime_ns);
         self.counters.frames += 1;
-        let second = self
-            .counters
-            .get_second(self.now_ns - self.counters_reset_ns);
-        second.airtime[class] += Duration::from_nanos(airtime_ns);
+        self.counters.airtime[class] += Duration::from_nanos(airtime_ns);
         self.frame_ends
             .push(Reverse((start_ns.saturating_add(airtime_ns), sender)));
     }

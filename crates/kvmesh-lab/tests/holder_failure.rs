@@ -1,0 +1,158 @@
+//! A holder that fails during a transfer delays a prompt by at most 0.5 s against computing locally.
+
+use std::time::Duration;
+
+use kvmesh_core::trace::Event;
+use kvmesh_lab::checker::MAX_FETCH_DELAY_S;
+use kvmesh_lab::cluster::{Answer, ChatRequest, Cluster, ClusterSettings};
+use kvmesh_lab::policy::LabPolicy;
+use kvmesh_lab::simulation::SimulatedCluster;
+use kvmesh_lab::workload::{Scenario, TopologyKind, generate_text};
+use kvmesh_sim::{DiskFaults, LinkFault, SimNetwork, run_simulation};
+use tokio::time::{Instant, sleep};
+
+const HOLDER: usize = 0;
+const REQUESTER: usize = 1;
+
+type ApplyFault = fn(&SimNetwork);
+
+fn degrade_holder(network: &SimNetwork, mbps: f64, loss: f64, corruption: f64) {
+    network.apply_fault(&LinkFault::Degrade {
+        nodes: vec![HOLDER],
+        mbps,
+        loss,
+        corruption,
+    });
+}
+
+const FAULTS: [(&str, ApplyFault); 10] = [
+    ("kill", |network| network.kill_node(HOLDER)),
+    ("power-off", |network| network.power_off_node(HOLDER)),
+    ("pause", |network| network.pause_node(HOLDER)),
+    ("partition", |network| {
+        network.apply_fault(&LinkFault::Partition(vec![HOLDER]))
+    }),
+    ("lost responses", |network| {
+        network.apply_fault(&LinkFault::OneWayPartition(vec![HOLDER]))
+    }),
+    ("lost requests", |network| {
+        network.apply_fault(&LinkFault::OneWayPartition(vec![REQUESTER]))
+    }),
+    ("slow link", |network| {
+        degrade_holder(network, 0.05, 0.0, 0.0)
+    }),
+    ("lossy link", |network| {
+        degrade_holder(network, 5.0, 0.6, 0.0)
+    }),
+    ("corruption", |network| {
+        degrade_holder(network, 5.0, 0.0, 1.0)
+    }),
+    ("stalled flash", |network| {
+        let latency = Duration::from_secs(100);
+        network.get_disk(HOLDER).set_faults(DiskFaults {
+            latency,
+            ..DiskFaults::default()
+        });
+    }),
+];
+
+struct Trial {
+    answer: Answer,
+    ttft_s: f64,
+    has_abandoned_fetch: bool,
+}
+
+/// The holder computes a template, and fails `fault_delay` after the requester's prompt for it.
+fn run_trial(
+    policy: LabPolicy,
+    template_tokens: usize,
+    fault_delay: Duration,
+    apply_fault: ApplyFault,
+) -> Trial {
+    let settings = ClusterSettings {
+        scenario: Scenario {
+            name: "holder-failure".into(),
+            node_count: 3,
+            topology: TopologyKind::Flat,
+            link_mbps: [2.0, 8.0],
+            loss: 0.02,
+            flash_mb: 48.0,
+            duration_s: 1.0,
+            seed: fault_delay.as_millis() as u64,
+        },
+        policy,
+        node_policy: policy.to_node_policy(),
+        neighbor_count: 24,
+        node_port: 7400,
+    };
+    let system_text = generate_text(0, "template", template_tokens);
+    let request = ChatRequest {
+        shared_prefix_bytes: system_text.len(),
+        system_text: system_text.into(),
+        turns: vec![generate_text(0, "question", 10)],
+        max_tokens: 4,
+    };
+    run_simulation(async {
+        let cluster = SimulatedCluster::start(&settings, true).await.unwrap();
+        cluster.send_prompt(HOLDER, &request).await.unwrap();
+        sleep(Duration::from_secs(40)).await;
+        let start_time = Instant::now();
+        let (answer, ()) = futures::join!(cluster.send_prompt(REQUESTER, &request), async {
+            sleep(fault_delay).await;
+            apply_fault(cluster.network());
+        });
+        let answer = answer.unwrap();
+        let events = cluster.take_trace_events(REQUESTER).unwrap();
+        Trial {
+            ttft_s: (answer.first_token_time - start_time).as_secs_f64(),
+            answer,
+            has_abandoned_fetch: events
+                .iter()
+                .any(|(_, event)| matches!(event, Event::FetchAbandoned { .. })),
+        }
+    })
+}
+
+#[test]
+fn failing_holder_delays_a_prompt_by_at_most_half_a_second() {
+    let (mut trial_count, mut interrupted_count, mut max_delay_s) = (0, 0, f64::MIN);
+    for template_tokens in [100, 300, 1200] {
+        let local = run_trial(
+            LabPolicy::LocalOnly,
+            template_tokens,
+            Duration::ZERO,
+            |_| {},
+        );
+        assert_eq!(local.answer.sources.fetched_tokens, 0);
+        let fetch_s = run_trial(LabPolicy::Default, template_tokens, Duration::ZERO, |_| {}).ttft_s;
+        assert!(fetch_s < local.ttft_s);
+        // Fault times are dense during the handshake, and then cover the whole transfer.
+        for share in (0..12).map(|step| (f64::from(step) / 12.0).powi(2)) {
+            let fault_delay = Duration::from_secs_f64(share * fetch_s);
+            for (name, apply_fault) in FAULTS {
+                let trial = run_trial(
+                    LabPolicy::Default,
+                    template_tokens,
+                    fault_delay,
+                    apply_fault,
+                );
+                let delay_s = trial.ttft_s - local.ttft_s;
+                let description = format!("{name} after {fault_delay:?}, {template_tokens} tokens");
+                assert_eq!(trial.answer.text, local.answer.text, "{description}");
+                assert!(delay_s <= MAX_FETCH_DELAY_S, "{description}: {delay_s} s");
+                trial_count += 1;
+                interrupted_count += usize::from(
+                    trial.has_abandoned_fetch && trial.answer.sources.fetched_tokens > 0,
+                );
+                max_delay_s = max_delay_s.max(delay_s);
+            }
+        }
+    }
+    println!(
+        "{trial_count} trials, {interrupted_count} abandoned in mid-transfer, largest delay {max_delay_s:.3} s"
+    );
+    assert!(
+        interrupted_count > trial_count / 5,
+        "{interrupted_count} of {trial_count}"
+    );
+}
