@@ -14,10 +14,17 @@ use crate::store::Shared;
 
 /// A pause of the process counts as verification time, and must not delay the next block as well.
 const MAX_VERIFICATION_GAP: Duration = Duration::from_millis(250);
+/// Leaves a failing disk time to recover.
+const SWEEP_DELAY: Duration = Duration::from_secs(600);
 
 /// Fills the index, and spawns the task that deletes and verifies files.
 pub(crate) async fn start_recovery(store: &Arc<Shared>) {
-    let (mut blocks, mut stale_paths) = classify_files(store, list_files(store).await);
+    let files = list_files(store).await;
+    // Without a listing, the index lacks saved blocks, which a sweep would delete.
+    if files.is_some() {
+        store.platform.spawn(sweep_on_request(store.clone()));
+    }
+    let (mut blocks, mut stale_paths) = classify_files(store, files.unwrap_or_default());
     // Peers wait for shared blocks to be advertised, and a lowered budget keeps prefixes usable.
     blocks.sort_by_key(|block| (block.id.index, block.id.scope));
     let mut kept_keys = Vec::new();
@@ -48,19 +55,39 @@ pub(crate) async fn start_recovery(store: &Arc<Shared>) {
     });
 }
 
-async fn list_files(store: &Shared) -> Vec<FileEntry> {
+async fn list_files(store: &Shared) -> Option<Vec<FileEntry>> {
     let disk = &store.platform.disk;
-    let files = disk.list(BLOCK_DIRECTORY).await.unwrap_or_else(|error| {
-        tracing::warn!(%error, "cannot list the block files; starting with an empty store");
-        Vec::new()
-    });
+    let files = disk
+        .list(BLOCK_DIRECTORY)
+        .await
+        .inspect_err(|error| {
+            tracing::warn!(%error, "cannot list the block files; starting with an empty store");
+        })
+        .ok()?;
     // The previous process may have died between a rename and its sync.
     if !files.is_empty()
         && let Err(error) = disk.sync_directory(BLOCK_DIRECTORY).await
     {
         tracing::warn!(%error, "cannot sync the block directory");
     }
-    files
+    Some(files)
+}
+
+/// Deletes the files that failed operations left behind, which no budget accounts for.
+async fn sweep_on_request(store: Arc<Shared>) {
+    loop {
+        store.sweep_request.notified().await;
+        sleep(SWEEP_DELAY).await;
+        let Ok(files) = store.platform.disk.list(BLOCK_DIRECTORY).await else {
+            store.sweep_request.notify_one();
+            continue;
+        };
+        let (blocks, stale_paths) = classify_files(&store, files);
+        let block_paths = blocks.iter().map(|block| store.get_path(block.id));
+        for path in block_paths.chain(stale_paths) {
+            remove_stale_file(&store, &path).await;
+        }
+    }
 }
 
 /// Returns the blocks of the store's fingerprint, and the paths of incomplete writes and of other

@@ -8,7 +8,7 @@ use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_core::trace::Event;
 use kvmesh_platform::{Platform, commit_file};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as AsyncMutex, MutexGuard, mpsc, oneshot};
+use tokio::sync::{Mutex as AsyncMutex, MutexGuard, Notify, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::format::{FileName, decode_block_file, encode_block_file};
@@ -28,6 +28,8 @@ pub(crate) struct Shared {
     file_locks: [AsyncMutex<()>; FILE_LOCK_COUNT],
     /// Cancelled once recovery has finished.
     pub recovery_finished: CancellationToken,
+    /// Notified when a failed operation may have left a file that the index lacks.
+    pub sweep_request: Notify,
 }
 
 impl Store {
@@ -40,6 +42,7 @@ impl Store {
             index: Mutex::default(),
             file_locks: Default::default(),
             recovery_finished: CancellationToken::new(),
+            sweep_request: Notify::new(),
         });
         recovery::start_recovery(&shared).await;
         Self(shared)
@@ -144,6 +147,8 @@ impl Shared {
         if result.is_err() {
             // The rename may have succeeded, and no budget accounts for that file.
             self.remove_file(&path).await;
+            // So may a temporary file.
+            self.sweep_request.notify_one();
         }
         let mut index = self.index.lock();
         index.reserved_bytes -= size_bytes;
@@ -210,6 +215,7 @@ impl Shared {
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(%error, "cannot remove a block file");
+            self.sweep_request.notify_one();
         }
     }
 }
