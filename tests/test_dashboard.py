@@ -94,11 +94,12 @@ def test_usage_in_the_building_view_needs_the_operator_key(mesh_directory: Path,
     page.goto(run_command(mesh_directory, "dashboard"))
     page.get_by_role("link", name="Building").click()
     expect(page.locator("#building-note")).to_have_text(
-        "Every box has been polled. Usage figures need the operator's key."
+        "Every box has been checked. Usage figures need the operator's key."
     )
+    expect(page.locator("#boxes")).not_to_contain_text("Free flash")
 
     page.goto(run_command(mesh_directory, "dashboard", "--operator-key=operator.key"))
-    expect(page.locator("#building-note")).to_contain_text("Every box has been polled. Totals")
+    expect(page.locator("#building-note")).to_contain_text("Every box has been checked. Totals cover 3 boxes")
     assert "token" not in page.url
     expect(page.locator("#boxes td:first-child")).to_have_text(["2B", "1A", MARKUP_LABEL])
     expect(page.locator("#boxes tr").nth(1)).to_contain_text("fingerprint")
@@ -107,11 +108,21 @@ def test_usage_in_the_building_view_needs_the_operator_key(mesh_directory: Path,
     expect(page.locator("img")).to_have_count(0)
 
 
-def test_building_view_filters_a_thousand_boxes(mesh_directory: Path, page: Page) -> None:
-    status = json.loads(run_command(mesh_directory, "status", "--building", "--json"))
-    status["boxes"] = [{**status["boxes"][-1], "label": f"flat {index}"} for index in range(1000)]
-    page.route("**/admin/building", lambda route: route.fulfill(json=status))
-    page.goto(run_command(mesh_directory, "dashboard").replace("#box", "#building"))
-    expect(page.locator("#boxes td:first-child")).to_have_count(1000)
-    page.get_by_label("Find a flat").fill("flat 99")
-    expect(page.locator("#boxes td:first-child")).to_have_count(11)
+def test_building_view_selects_boxes_by_problem_release_and_flat(mesh_directory: Path, page: Page) -> None:
+    page.goto(run_command(mesh_directory, "dashboard", "--operator-key=operator.key"))
+    labels = page.locator("#boxes td:first-child")
+    expect(page.locator("#notices")).to_contain_text("kvmesh invite --close")
+    page.locator(".notice", has_text="Different model: 1 box").get_by_role("button").click()
+    expect(labels).to_have_text(["2B"])
+    page.locator("#releases tr", has_text="2 of 3").get_by_role("button").click()
+    expect(labels).to_have_text(["1A", MARKUP_LABEL])
+    page.get_by_label("Find a flat").fill("1a")
+    expect(labels).to_have_text(["1A"])
+    page.get_by_label("Find a flat").fill("")
+    page.get_by_role("button", name="Only:").click()
+    expect(labels).to_have_count(3)
+
+    page.route("**/admin/building*", lambda route: route.continue_(url=route.request.url.replace("=20&", "=1&")))
+    expect(page.locator("#row-count")).to_have_text("Showing 1 of 3.")
+    page.get_by_role("button", name="Show more").click()
+    expect(labels).to_have_count(3)

@@ -4,22 +4,32 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::bail;
 use clap::{Args, Parser, Subcommand};
 
-use crate::commands::{ask, dashboard, reset, status};
+use crate::client::ClientOptions;
+use crate::commands::{ask, config, dashboard, doctor, reset, status};
 use crate::config::{Config, DEFAULT_CONFIG_PATH};
 use crate::operator;
 use crate::serve::{Customization, ServeOptions, run_server};
+use crate::terminal::Output;
 
 /// File I/O is the only blocking work, and an SD card gains nothing from more parallelism.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 
+const GETTING_STARTED: &str = "\
+One box:     kvmesh serve --model FILE.gguf, and then kvmesh ask QUESTION
+A building:  kvmesh init and kvmesh invite on your computer, and then kvmesh join on each box
+The operator's guide, operator-guide.md, has every step.";
+
 /// Serves a language model, and shares the state of common prompts with neighboring boxes.
 #[derive(Parser)]
-#[command(name = "kvmesh", version)]
+#[command(name = "kvmesh", version, after_help = GETTING_STARTED)]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    output: Output,
 }
 
 #[derive(Subcommand)]
@@ -31,11 +41,14 @@ enum Command {
     /// Show what this box has cached and saved, or the state of the building
     Status(status::StatusOptions),
     /// Check neighbors, link rates, fingerprints and flash; exits with 1 if it finds a problem
-    Doctor(status::DoctorOptions),
+    Doctor(ClientOptions),
     /// Print a link to the dashboard; with the operator's key, the building view includes usage
-    Dashboard(dashboard::DashboardOptions),
+    Dashboard(dashboard::ViewerOptions),
     /// Erase the cache and all other traces of use from a stopped box, as at a move-out
     Reset(reset::ResetOptions),
+    /// Show or change the configuration of this box
+    #[command(subcommand)]
+    Config(config::Command),
     #[command(flatten)]
     Operator(operator::Command),
 }
@@ -53,7 +66,15 @@ pub struct ConfigOptions {
 
 impl ConfigOptions {
     pub fn load_config(&self) -> anyhow::Result<Config> {
-        let default_path = Some(Path::new(DEFAULT_CONFIG_PATH)).filter(|path| path.exists());
+        let default_path = match Path::new(DEFAULT_CONFIG_PATH).try_exists() {
+            // Otherwise a forgotten sudo would enrol or reset a second box in the home directory.
+            Err(error) if self.config.is_none() && self.data_directory.is_none() => bail!(
+                "cannot read {DEFAULT_CONFIG_PATH}: {error}; use sudo, or pass --config or --data-directory"
+            ),
+            result => result
+                .unwrap_or(false)
+                .then_some(Path::new(DEFAULT_CONFIG_PATH)),
+        };
         let mut config = match self.config.as_deref().or(default_path) {
             Some(path) => Config::load(path)?,
             None => Config::default(),
@@ -75,30 +96,71 @@ pub fn run_main_from(
     arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
     customization: Customization,
 ) -> ExitCode {
-    let command = CommandLine::parse_from(arguments).command;
+    let CommandLine { command, output } = CommandLine::parse_from(arguments);
     let result = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .build()
         .map_err(anyhow::Error::from)
-        .and_then(|runtime| runtime.block_on(run_command(command, customization)));
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+        .and_then(|runtime| runtime.block_on(run_command(command, output, customization)));
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        if output.is_json {
+            let _ = output.print_result(serde_json::json!({"error": format!("{error:#}")}), "");
         }
-    }
+        ExitCode::FAILURE
+    })
 }
 
-async fn run_command(command: Command, customization: Customization) -> anyhow::Result<()> {
+async fn run_command(
+    command: Command,
+    output: Output,
+    customization: Customization,
+) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Serve(options) => run_server(options, customization).await,
-        Command::Ask(options) => ask::ask_question(options),
-        Command::Status(options) => status::print_status(options),
-        Command::Doctor(options) => status::diagnose_box(options),
-        Command::Dashboard(options) => dashboard::print_link(options),
-        Command::Reset(options) => reset::reset_box(options),
-        Command::Operator(command) => operator::run_command(command).await,
+        Command::Serve(options) => run_server(options, output, customization).await?,
+        Command::Ask(options) => ask::ask_question(options, output)?,
+        Command::Status(options) => status::print_status(options, output)?,
+        Command::Doctor(options) => return doctor::diagnose_box(&options, output),
+        Command::Dashboard(options) => dashboard::print_link(&options, output)?,
+        Command::Reset(options) => reset::reset_box(options, output)?,
+        Command::Config(command) => config::run_command(command, output)?,
+        Command::Operator(command) => operator::run_command(command, output).await?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn every_command_has_json_and_describes_itself_and_its_arguments() {
+        let mut root = CommandLine::command();
+        root.build();
+        let mut commands = vec![&root];
+        while let Some(command) = commands.pop() {
+            let name = command.get_name();
+            assert!(command.get_about().is_some(), "{name}");
+            assert!(
+                command
+                    .get_arguments()
+                    .all(|argument| argument.get_help().is_some()),
+                "{name}"
+            );
+            assert!(
+                command
+                    .get_arguments()
+                    .any(|argument| argument.get_long() == Some("json")),
+                "{name}"
+            );
+            commands.extend(
+                command
+                    .get_subcommands()
+                    .filter(|command| command.get_name() != "help"),
+            );
+        }
     }
 }

@@ -7,22 +7,26 @@ use clap::Args;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use ureq::http::Response;
+use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body};
 
 use crate::cli::ConfigOptions;
+use crate::config::DEFAULT_HTTP_PORT;
 use crate::data_directory::{DirectoryLock, Endpoint};
+use crate::terminal::sanitize_text;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Until the response's header. A streamed answer may take longer.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Fits several hundred templates of the largest size.
+const MAX_RESPONSE_BYTES: u64 = 256 << 20;
 
 #[derive(Args, Clone, Debug)]
 pub struct ClientOptions {
     #[command(flatten)]
     pub config_options: ConfigOptions,
     /// The box's URL, such as http://192.0.2.7:11435 [default: that of the box on this machine]
-    #[arg(long, env = "KVMESH_URL")]
+    #[arg(long, env = "KVMESH_URL", value_parser = parse_url)]
     pub url: Option<String>,
     /// The API key of the box at --url
     #[arg(
@@ -41,16 +45,25 @@ pub struct Client {
     agent: Agent,
 }
 
+/// Accepts a host without a scheme, and then also without a port.
+fn parse_url(text: &str) -> anyhow::Result<String> {
+    let url: Uri = text.parse()?;
+    match (url.scheme_str(), url.port()) {
+        (Some("http"), _) => Ok(text.to_owned()),
+        (Some(scheme), _) => bail!("a box speaks http, not {scheme}"),
+        (None, Some(_)) => Ok(format!("http://{text}")),
+        (None, None) => Ok(format!("http://{text}:{DEFAULT_HTTP_PORT}")),
+    }
+}
+
 impl ClientOptions {
     pub fn connect(&self) -> anyhow::Result<Client> {
         if let Some(url) = &self.url {
             return Ok(Client::new(url, self.api_key.clone()));
         }
         let data_directory = self.config_options.load_config()?.data_directory;
-        let advice =
-            "start `kvmesh serve`, run this command as its user, or pass --data-directory or --url";
-        let endpoint =
-            Endpoint::load(&data_directory).map_err(|error| anyhow!("{error:#}; {advice}"))?;
+        let advice = "on a box, start `kvmesh serve` and run this command with sudo or with its --data-directory; \
+            from another computer, pass --url and --api-key, or set KVMESH_URL and KVMESH_API_KEY";
         // After the server has stopped, another program may own its port.
         if !DirectoryLock::is_held(&data_directory) {
             bail!(
@@ -58,6 +71,8 @@ impl ClientOptions {
                 data_directory.display()
             );
         }
+        let endpoint =
+            Endpoint::load(&data_directory).context("the box is still starting; try again")?;
         Ok(Client::new(&endpoint.url, Some(endpoint.owner_token)))
     }
 }
@@ -82,9 +97,24 @@ impl Client {
         let result = self
             .authorize(self.agent.get(format!("{}{path}", self.url)))
             .call();
-        self.check_response(result)?
-            .read_json()
-            .with_context(|| format!("{}{path} sent an unexpected response", self.url))
+        self.parse_body(self.check_response(result)?, path)
+    }
+
+    pub fn exchange_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        self.parse_body(self.post_json(path, body)?, path)
+    }
+
+    fn parse_body<T: DeserializeOwned>(&self, body: Body, path: &str) -> anyhow::Result<T> {
+        let bytes = body
+            .into_with_config()
+            .limit(MAX_RESPONSE_BYTES)
+            .read_to_vec()?;
+        serde_json::from_slice(&bytes)
+            .with_context(|| format!("{}{path} sent an unexpected response (if the box runs an older kvmesh, upgrade it)", self.url))
     }
 
     pub fn post_json(&self, path: &str, body: &impl Serialize) -> anyhow::Result<Body> {
@@ -103,14 +133,20 @@ impl Client {
 
     fn check_response(&self, result: Result<Response<Body>, ureq::Error>) -> anyhow::Result<Body> {
         let (parts, mut body) = result
-            .with_context(|| format!("cannot reach the box at {}", self.url))?
+            .map_err(|error| anyhow!("cannot reach the box at {}: {error}; check that it is running, and that its http.listen_address accepts this computer", self.url))?
             .into_parts();
         if parts.status.is_success() {
             return Ok(body);
         }
         let error = body.read_json::<Value>().unwrap_or_default()["error"].clone();
+        if parts.status == StatusCode::UNAUTHORIZED {
+            bail!(
+                "{} refused the API key; pass the box's http.api_key as --api-key or in KVMESH_API_KEY",
+                self.url
+            );
+        }
         match error.as_str().or(error["message"].as_str()) {
-            Some(message) => bail!("{message}"),
+            Some(message) => bail!("{}", sanitize_text(message)),
             None => bail!("{} answered with status {}", self.url, parts.status),
         }
     }

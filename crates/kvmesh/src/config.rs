@@ -1,6 +1,5 @@
 //! The configuration file. Every key is optional, and an unknown key is an error.
 
-use std::io::Read;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -8,11 +7,13 @@ use anyhow::{Context, ensure};
 use kvmesh_node::Policy;
 use serde::{Deserialize, Serialize};
 
+use crate::text_file::read_text_file;
+
 /// Read if it exists and no other file is named.
 pub const DEFAULT_CONFIG_PATH: &str = "/etc/kvmesh/kvmesh.toml";
 pub const DEFAULT_HTTP_PORT: u16 = 11435;
 pub const DEFAULT_MESH_PORT: u16 = 11436;
-const MAX_CONFIG_BYTES: u64 = 1 << 20;
+pub(crate) const MAX_CONFIG_BYTES: u64 = 1 << 20;
 const MIN_API_KEY_BYTES: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -237,20 +238,6 @@ impl Config {
         }
         Ok(())
     }
-}
-
-/// Reads a UTF-8 file of at most `max_bytes`.
-pub fn read_text_file(path: &Path, max_bytes: u64) -> anyhow::Result<String> {
-    let mut bytes = Vec::new();
-    std::fs::File::open(path)
-        .and_then(|file| file.take(max_bytes + 1).read_to_end(&mut bytes))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    ensure!(
-        bytes.len() as u64 <= max_bytes,
-        "{} exceeds the limit of {max_bytes} bytes",
-        path.display()
-    );
-    String::from_utf8(bytes).with_context(|| format!("{} is not UTF-8 text", path.display()))
 }
 
 fn get_default_data_directory() -> PathBuf {

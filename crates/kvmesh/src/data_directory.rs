@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 
-use crate::config::read_text_file;
+use crate::text_file::read_text_file;
 
 const LOCK_FILE_NAME: &str = "kvmesh.lock";
 const ENDPOINT_FILE_NAME: &str = "endpoint.json";
@@ -51,7 +51,7 @@ impl DirectoryLock {
         match file.try_lock() {
             Ok(()) => Ok(Self { _file: file }),
             Err(TryLockError::WouldBlock) => bail!(
-                "another kvmesh process is using the data directory {}; stop it first",
+                "another kvmesh process is using the data directory {}; stop it first, as with `sudo systemctl stop kvmesh`",
                 data_directory.display()
             ),
             Err(TryLockError::Error(error)) => Err(error).with_context(|| {

@@ -8,10 +8,13 @@ mod commands;
 pub mod config;
 pub mod data_directory;
 mod http_server;
+mod label;
 pub mod operator;
 mod serve;
 mod shared_texts;
 mod status;
+mod terminal;
+mod text_file;
 
 pub use api::create_router;
 pub use cli::{run_main, run_main_from};

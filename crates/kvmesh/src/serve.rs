@@ -24,6 +24,7 @@ use crate::config::{Config, StandInSettings};
 use crate::data_directory::{DirectoryLock, Endpoint};
 use crate::http_server::serve_connections;
 use crate::operator::{enrol_from_image, load_join_addresses};
+use crate::terminal::Output;
 
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
 const LOCAL_KEY_PATH: &str = "state/local-key.v1";
@@ -84,7 +85,11 @@ impl ServeOptions {
     }
 }
 
-pub async fn run_server(options: ServeOptions, customization: Customization) -> anyhow::Result<()> {
+pub async fn run_server(
+    options: ServeOptions,
+    output: Output,
+    customization: Customization,
+) -> anyhow::Result<()> {
     // The embedding program may have installed a subscriber already.
     let _ = tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
@@ -123,6 +128,12 @@ pub async fn run_server(options: ServeOptions, customization: Customization) -> 
     tracing::info!("serving {} at {}", node.model_info().name, endpoint.url);
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!("cannot notify the service manager at NOTIFY_SOCKET: {error}");
+    }
+    if output.is_json {
+        output.print_result(
+            serde_json::json!({"url": endpoint.url, "pid": endpoint.pid}),
+            "",
+        )?;
     }
     tokio::select! {
         biased;
@@ -271,7 +282,7 @@ async fn bind_http_listener(config: &Config) -> anyhow::Result<TcpListener> {
     }
     TcpListener::bind(address)
         .await
-        .with_context(|| format!("cannot listen on http.listen_address {address}"))
+        .with_context(|| format!("cannot listen on http.listen_address {address} (if another program uses it, pass --http-address)"))
 }
 
 fn create_endpoint(mut address: SocketAddr) -> Endpoint {

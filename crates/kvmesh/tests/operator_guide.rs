@@ -1,7 +1,11 @@
 //! Follows the operator's guide command by command, on real processes.
+//!
+//! Only the machines are substituted: a directory and loopback ports for each, signals for
+//! `systemctl`, and a version of the stand-in engine for a model file.
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -10,6 +14,8 @@ use std::time::{Duration, Instant};
 
 use kvmesh::config::{Config, StandInSettings};
 use kvmesh::data_directory::Endpoint;
+use rustix::process::{Pid, Signal, kill_process};
+use rustix::pty::{self, OpenptFlags};
 use tempfile::TempDir;
 
 const GUIDE: &str = include_str!("../../../docs/operator-guide.md");
@@ -17,7 +23,13 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_kvmesh");
 const TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// They are repeated until a change has spread.
-const READ_ONLY_COMMANDS: [&str; 4] = ["members", "template list", "template show", "status"];
+const READ_ONLY_COMMANDS: [&str; 5] = [
+    "members",
+    "template list",
+    "template show",
+    "status",
+    "doctor",
+];
 
 struct Machine {
     home_directory: PathBuf,
@@ -28,16 +40,16 @@ struct Machine {
 }
 
 impl Machine {
-    fn new(home_directory: PathBuf, api_key: String) -> Self {
+    fn new(home_directory: PathBuf) -> Self {
         let mut config = Config {
             data_directory: home_directory.join("data"),
             ..Config::default()
         };
         config.http.listen_address = (Ipv4Addr::LOCALHOST, 0).into();
-        config.http.api_key = Some(api_key);
         config.mesh.listen_address = find_free_udp_address();
         config.lab.stand_in = Some(StandInSettings {
             prefill_tokens_per_s: Some(0.0),
+            decode_time_s: Some(0.0),
             ..StandInSettings::default()
         });
         fs::create_dir_all(&config.data_directory).unwrap();
@@ -72,6 +84,18 @@ impl Machine {
     }
 
     fn start_server(&mut self) {
+        assert!(self.server.is_none(), "the box is already running");
+        if Config::load(&self.home_directory.join("kvmesh.toml"))
+            .unwrap()
+            .model
+            .path
+            .is_some()
+        {
+            let output = self
+                .create_shell("kvmesh config set lab.stand_in.model_version=1")
+                .output();
+            assert!(output.unwrap().status.success());
+        }
         let server = self
             .create_shell("exec kvmesh serve --log-level warn")
             .spawn()
@@ -85,9 +109,9 @@ impl Machine {
         }
     }
 
-    fn stop_server(&mut self) {
+    fn stop_server(&mut self, signal: Signal) {
         if let Some(mut server) = self.server.take() {
-            let _ = server.kill();
+            kill_process(Pid::from_child(&server), signal).unwrap();
             server.wait().unwrap();
         }
     }
@@ -95,7 +119,7 @@ impl Machine {
 
 impl Drop for Machine {
     fn drop(&mut self) {
-        self.stop_server();
+        self.stop_server(Signal::KILL);
     }
 }
 
@@ -114,17 +138,8 @@ struct Building {
 impl Building {
     fn new() -> Self {
         let directory = TempDir::new().unwrap();
-        let create_machine = |name| {
-            (
-                name,
-                Machine::new(
-                    directory.path().join(name),
-                    format!("the-api-key-of-{name}"),
-                ),
-            )
-        };
-        let machines = ["laptop", "new-laptop", "box1", "box2", "box3"]
-            .map(create_machine)
+        let machines = ["laptop", "new-laptop", "box1", "box2", "box3", "box4"]
+            .map(|name| (name, Machine::new(directory.path().join(name))))
             .into();
         Self {
             machines,
@@ -132,37 +147,57 @@ impl Building {
         }
     }
 
-    /// Runs `script` with the guide's paths and addresses replaced by the test's. Returns its
-    /// output, as an error if it failed.
+    /// Replaces the guide's addresses with the test's.
+    fn map_addresses(&self, text: &str) -> String {
+        let mut text = text.replace("0.0.0.0:11435", "127.0.0.1:0");
+        for index in 1..=4 {
+            let config = &self.machines[&*format!("box{index}")].config;
+            let url = Endpoint::load(&config.data_directory).map(|endpoint| endpoint.url);
+            text = text
+                .replace(
+                    &format!("http://192.0.2.{index}:11435"),
+                    &url.unwrap_or_default(),
+                )
+                .replace(
+                    &format!("192.0.2.{index}"),
+                    &config.mesh.listen_address.to_string(),
+                );
+        }
+        assert!(!text.contains("192.0.2."), "unmapped address in {text:?}");
+        text
+    }
+
     fn run_script(&mut self, machine_name: &str, script: &str) -> Result<String, String> {
-        let first_box = &self.machines["box1"].config;
-        let url = Endpoint::load(&first_box.data_directory)
-            .map(|endpoint| endpoint.url)
-            .unwrap_or_default();
-        let mesh_address = first_box.mesh.listen_address.to_string();
+        self.run_script_with_input(machine_name, script, Stdio::null())
+    }
+
+    /// Returns the output of `script`, as an error if it failed.
+    fn run_script_with_input(
+        &mut self,
+        machine_name: &str,
+        script: &str,
+        input: Stdio,
+    ) -> Result<String, String> {
+        let script = self.map_addresses(script);
         let machine = self.machines.get_mut(machine_name).unwrap();
         let script = script
             .replace("sudo ", "")
-            .replace("http://192.0.2.1:11435", &url)
-            .replace("192.0.2.1", &mesh_address)
             .replace("/media/", &format!("{}/", self.directory.path().display()))
             .replace(
                 "/var/lib/kvmesh",
                 machine.config.data_directory.to_str().unwrap(),
             );
-        assert!(
-            !script.contains("192.0.2."),
-            "unmapped address in {script:?}"
-        );
         match script.as_str() {
             "systemctl start kvmesh" => machine.start_server(),
-            "systemctl stop kvmesh" => machine.stop_server(),
+            "systemctl stop kvmesh" => machine.stop_server(Signal::TERM),
+            "systemctl restart kvmesh" => {
+                machine.stop_server(Signal::TERM);
+                machine.start_server();
+            }
             _ if script.starts_with("export ") => machine.shell_prefix += &format!("{script}; "),
             _ => {
-                let output = machine
-                    .create_shell(&format!("{{ {script}; }} 2>&1"))
-                    .output()
-                    .unwrap();
+                let mut shell = machine.create_shell(&format!("{{ {script}; }} 2>&1"));
+                let output = shell.stdin(input).output().unwrap();
                 let text = String::from_utf8(output.stdout).unwrap();
                 return if output.status.success() {
                     Ok(text)
@@ -175,20 +210,27 @@ impl Building {
     }
 
     fn follow_step(&mut self, machine_name: &str, script: &str, expected_lines: &[&str]) {
-        // Without a terminal, a command takes `--yes` and prints no question.
-        let (questions, expected_lines): (Vec<&str>, Vec<&str>) = expected_lines
-            .iter()
-            .partition(|line| line.ends_with("[y/N] y"));
-        let script = format!(
-            "{script}{}",
-            if questions.is_empty() { "" } else { " --yes" }
-        );
+        let terminal =
+            pty::openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC).unwrap();
+        pty::unlockpt(&terminal).unwrap();
+        let flags =
+            rustix::fs::OFlags::RDWR | rustix::fs::OFlags::NOCTTY | rustix::fs::OFlags::CLOEXEC;
+        let input_path = pty::ptsname(&terminal, Vec::new()).unwrap();
+        let input = rustix::fs::open(input_path, flags, rustix::fs::Mode::empty()).unwrap();
+        let mut terminal = fs::File::from(terminal);
+        // A question that the guide does not show is declined, which fails the step.
+        let has_question = expected_lines.iter().any(|line| line.ends_with("[y/N] y"));
+        writeln!(terminal, "{}", if has_question { "y" } else { "n" }).unwrap();
+        let expected_lines: Vec<_> = (expected_lines.iter())
+            .map(|line| self.map_addresses(&line.replace("[y/N] y", "[y/N]")))
+            .collect();
         let is_read_only = READ_ONLY_COMMANDS
             .iter()
             .any(|command| script.contains(command));
         let deadline = Instant::now() + TIMEOUT;
         loop {
-            let result = self.run_script(machine_name, &script);
+            let result =
+                self.run_script_with_input(machine_name, script, input.try_clone().unwrap().into());
             if result.as_ref().is_ok_and(|output| {
                 expected_lines
                     .iter()
@@ -233,12 +275,19 @@ fn guide_works_on_real_processes() {
             }
         }
     }
-    assert!(steps.len() > 30);
+    assert!(steps.len() > 70);
+    fs::create_dir(building.directory.path().join("usb")).unwrap();
+    fs::write(building.directory.path().join("usb/new-model.gguf"), "").unwrap();
     for (machine_name, script, expected_lines) in steps {
+        let start_time = Instant::now();
         building.follow_step(machine_name, script, &expected_lines);
+        println!(
+            "{:5.1} s  {machine_name}$ {script}",
+            start_time.elapsed().as_secs_f64()
+        );
     }
 
-    let data_directory = &building.machines["box3"].config.data_directory;
+    let data_directory = &building.machines["box2"].config.data_directory;
     assert!(!data_directory.join("invitation").exists());
     let key_path = building.machines["laptop"]
         .home_directory
@@ -253,7 +302,7 @@ fn guide_works_on_real_processes() {
         serde_json::from_str::<Vec<serde_json::Value>>(&members)
             .unwrap()
             .len(),
-        3
+        2
     );
 
     for (script, expected_message) in [
@@ -268,7 +317,7 @@ fn guide_works_on_real_processes() {
         ),
         ("kvmesh template activate house --yes", "no staged text"),
         (
-            "kvmesh template rollback house --to 99 --yes",
+            "kvmesh template remove house --yes; kvmesh template rollback house --to 99 --yes",
             "stored versions",
         ),
         (
@@ -279,8 +328,19 @@ fn guide_works_on_real_processes() {
             r#"echo '{"house":7}' > .config/kvmesh/operator.key.versions; kvmesh template publish house.txt --stage --yes"#,
             "signed version 7",
         ),
+        (
+            "seq 9000 > long.txt; kvmesh template publish long.txt --yes",
+            "model.context_tokens",
+        ),
+        (
+            "kvmesh template publish house.txt --name stand-in --yes",
+            "name of the model",
+        ),
+        ("kvmesh invite --close 0123abcd --yes", "0 invitations"),
+        ("kvmesh members --api-key wrong", "KVMESH_API_KEY"),
+        ("kvmesh revoke 9Z --json", r#"{"error":"no box"#),
         ("kvmesh revoke 9Z --yes", "no box has the label"),
-        ("kvmesh revoke office --yes", "another box"),
+        ("kvmesh revoke new-office --yes", "another box"),
         (
             "kvmesh init --operator-key other.key; kvmesh revoke 1A --yes --operator-key other.key",
             "belongs to the operator",
@@ -297,12 +357,14 @@ fn offline_commands_refuse_bad_input() {
     building
         .run_script(
             "box1",
-            "kvmesh init && kvmesh invite first && kvmesh invite second",
+            "kvmesh init && kvmesh init --backup copy && cmp copy .config/kvmesh/operator.key && kvmesh invite first && kvmesh invite second",
         )
         .unwrap();
     for (script, expected_message) in [
         ("kvmesh init", "never overwritten"),
-        ("kvmesh invite first", "cannot create first"),
+        ("kvmesh init --backup first", "never overwritten"),
+        ("kvmesh invite first", "first exists"),
+        ("kvmesh doctor", "No box is running"),
         ("head -c 100 first > short; kvmesh join short", "is damaged"),
         (
             "kvmesh join .config/kvmesh/operator.key",
@@ -310,7 +372,7 @@ fn offline_commands_refuse_bad_input() {
         ),
         ("kvmesh join first --label ''", "the label"),
         (
-            "kvmesh join first && kvmesh join second",
+            "kvmesh join first && test ! -e first && kvmesh join second",
             "already enrolled",
         ),
         ("kvmesh members", "kvmesh serve"),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::record::{Content, Record, RecordError, Topic, derive_slot};
 use super::record_set::RecordSet;
-use super::{Member, MeshError, PublishedTemplate, TemplateRevision};
+use super::{Member, Mesh, MeshError, PublishedTemplate, TemplateRevision};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -45,6 +45,12 @@ pub fn encode_view(box_id: NodeId, records: &RecordSet, scope: &ViewScope) -> By
         encoded.extend_from_slice(&record.encoded);
     }
     encoded.into()
+}
+
+impl Mesh {
+    pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
+        self.lock_state().records.is_invitation_closed(invitation)
+    }
 }
 
 pub struct MeshView {

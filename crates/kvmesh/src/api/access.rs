@@ -12,7 +12,7 @@ use kvmesh_core::digest::Digest;
 use kvmesh_net::mesh::Mesh;
 
 use super::ApiError;
-use super::management::{BUILDING_PATH, DASHBOARD_FILES};
+use super::management::{BUILDING_PATH, DASHBOARD_FILES, GRANT_PATH};
 use crate::config::HttpConfig;
 use crate::status::grant::Grant;
 
@@ -120,7 +120,7 @@ impl AccessPolicy {
         match self.identify_caller(request.headers()) {
             Caller::Client | Caller::Owner => return Ok(()),
             // The operator may not send prompts: their timing would reveal the private cache.
-            Caller::Operator(_) if path == BUILDING_PATH => return Ok(()),
+            Caller::Operator(_) if [BUILDING_PATH, GRANT_PATH].contains(&path) => return Ok(()),
             Caller::Operator(_) | Caller::Anonymous => {}
         }
         let message = "the API key is missing or wrong; send the value of http.api_key as `Authorization: Bearer KEY`";

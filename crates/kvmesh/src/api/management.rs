@@ -2,38 +2,35 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::access::Caller;
 use super::request::JsonBody;
 use super::{ApiError, Server};
 use crate::shared_texts::SharedTextChange;
-use crate::status::building::BuildingStatus;
-use crate::status::local::LocalStatus;
+use crate::status::building::{BoxFilter, BuildingStatus};
+use crate::status::grant::PollGrant;
+use crate::status::local::{LocalStatus, ProbeResult};
 
 pub const BUILDING_PATH: &str = "/admin/building";
+pub const GRANT_PATH: &str = "/admin/grant";
 /// Path, content type and content.
-pub const DASHBOARD_FILES: [(&str, &str, &str); 3] = [
-    (
-        "/",
-        "text/html; charset=utf-8",
-        include_str!("dashboard/index.html"),
-    ),
-    (
-        "/dashboard.css",
-        "text/css; charset=utf-8",
-        include_str!("dashboard/dashboard.css"),
-    ),
-    (
-        "/dashboard.js",
-        "text/javascript; charset=utf-8",
-        include_str!("dashboard/dashboard.js"),
-    ),
+#[rustfmt::skip]
+pub const DASHBOARD_FILES: [(&str, &str, &str); 6] = [
+    ("/", "text/html; charset=utf-8", include_str!("dashboard/index.html")),
+    ("/dashboard.css", "text/css; charset=utf-8", include_str!("dashboard/dashboard.css")),
+    ("/dashboard.js", JAVASCRIPT_TYPE, include_str!("dashboard/dashboard.js")),
+    ("/page.js", JAVASCRIPT_TYPE, include_str!("dashboard/page.js")),
+    ("/box.js", JAVASCRIPT_TYPE, include_str!("dashboard/box.js")),
+    ("/building.js", JAVASCRIPT_TYPE, include_str!("dashboard/building.js")),
 ];
+const JAVASCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'";
 
@@ -41,6 +38,7 @@ pub fn create_router() -> Router<Arc<Server>> {
     let router = Router::new()
         .route("/status", get(get_local_status))
         .route(BUILDING_PATH, get(get_building_status))
+        .route(GRANT_PATH, post(activate_grant))
         .route("/admin/shared-texts", post(change_shared_text));
     DASHBOARD_FILES
         .into_iter()
@@ -54,27 +52,74 @@ pub fn create_router() -> Router<Arc<Server>> {
         })
 }
 
-async fn get_local_status(State(server): State<Arc<Server>>) -> Json<LocalStatus> {
+#[derive(Deserialize)]
+struct StatusQuery {
+    /// Contact every neighbor and write to flash.
+    #[serde(default)]
+    probe: bool,
+}
+
+fn parse_query<T>(query: Result<Query<T>, QueryRejection>) -> Result<T, ApiError> {
+    query
+        .map(|query| query.0)
+        .map_err(|error| ApiError::bad_request(error.body_text()))
+}
+
+async fn get_local_status(
+    State(server): State<Arc<Server>>,
+    query: Result<Query<StatusQuery>, QueryRejection>,
+) -> Result<Json<LocalStatus>, ApiError> {
+    let probe = match parse_query(query)?.probe {
+        true => Some(ProbeResult::measure(&server.node, &*server.disk).await),
+        false => None,
+    };
     let shared_texts = server.shared_texts.list_names().await;
-    Json(LocalStatus::collect(
+    Ok(Json(LocalStatus::collect(
         &server.reporter,
         shared_texts,
         server.expects_peers,
-    ))
+        probe,
+    )))
+}
+
+/// Returns the operator's grant, or `None` for the box's owner.
+async fn authorize_viewer(
+    server: &Server,
+    headers: &HeaderMap,
+) -> Result<Option<PollGrant>, ApiError> {
+    let message = match server.access_policy.identify_caller(headers) {
+        Caller::Owner => return Ok(None),
+        Caller::Operator(grant) => match server.grant_ledger.admit_grant(&grant.poll_grant).await {
+            Ok(true) => return Ok(Some(grant.poll_grant)),
+            Ok(false) => "this link has expired; run `kvmesh dashboard` for a new one",
+            Err(error) => {
+                let message = format!("this box cannot write to flash; use another: {error}");
+                return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message));
+            }
+        },
+        Caller::Client | Caller::Anonymous => {
+            "the building view needs the operator's key or the box's owner; open the link that `kvmesh dashboard` prints"
+        }
+    };
+    Err(ApiError::new(StatusCode::FORBIDDEN, message))
+}
+
+/// Starts the lifetime of the caller's grant, without polling.
+async fn activate_grant(
+    State(server): State<Arc<Server>>,
+    headers: HeaderMap,
+    _: JsonBody<Value>,
+) -> Result<Json<Value>, ApiError> {
+    authorize_viewer(&server, &headers).await?;
+    Ok(Json(json!({"status": "ok"})))
 }
 
 async fn get_building_status(
     State(server): State<Arc<Server>>,
     headers: HeaderMap,
+    query: Result<Query<BoxFilter>, QueryRejection>,
 ) -> Result<Json<BuildingStatus>, ApiError> {
-    let grant = match server.access_policy.identify_caller(&headers) {
-        Caller::Operator(grant) => Some(grant),
-        Caller::Owner => None,
-        Caller::Client | Caller::Anonymous => {
-            let message = "the building view needs the operator's key or the box's owner; open the link that `kvmesh dashboard` prints";
-            return Err(ApiError::new(StatusCode::FORBIDDEN, message));
-        }
-    };
+    let grant = authorize_viewer(&server, &headers).await?;
     let Some((mesh, poller)) = server.node.mesh().zip(server.poller.as_ref()) else {
         return Err(ApiError::new(
             StatusCode::CONFLICT,
@@ -85,7 +130,8 @@ async fn get_building_status(
         mesh,
         &server.reporter,
         poller,
-        grant.as_ref(),
+        grant,
+        &parse_query(query)?,
     )))
 }
 

@@ -18,19 +18,23 @@ use axum::http::{Method, StatusCode, Uri};
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use kvmesh_node::Node;
-use kvmesh_platform::Platform;
+use kvmesh_platform::{Disk, Platform};
 use serde_json::json;
 
 use crate::config::Config;
 use crate::shared_texts::SharedTexts;
+use crate::status::grant::GrantLedger;
 use crate::status::{Poller, Reporter, answer_status_requests};
 use access::AccessPolicy;
 use error::ApiError;
+pub(crate) use management::{BUILDING_PATH, GRANT_PATH};
 
 struct Server {
     node: Node,
     access_policy: Arc<AccessPolicy>,
+    disk: Arc<dyn Disk>,
     reporter: Reporter,
+    grant_ledger: Arc<GrantLedger>,
     /// `None` on a box that is not enrolled.
     poller: Option<Poller>,
     shared_texts: SharedTexts,
@@ -51,12 +55,19 @@ pub async fn create_router(
 ) -> Router {
     let access_policy = Arc::new(AccessPolicy::new(&config.http, owner_token, node.mesh()));
     let reporter = Reporter::new(node.clone(), config.data_directory.clone());
+    let grant_ledger = Arc::new(GrantLedger::load(platform.disk.clone()).await);
     if let Some(mesh) = node.mesh() {
-        platform.spawn(answer_status_requests(mesh.clone(), reporter.clone()));
+        platform.spawn(answer_status_requests(
+            mesh.clone(),
+            reporter.clone(),
+            grant_ledger.clone(),
+        ));
     }
     let server = Arc::new(Server {
         access_policy: access_policy.clone(),
+        disk: platform.disk.clone(),
         reporter,
+        grant_ledger,
         poller: node.mesh().cloned().map(Poller::new),
         shared_texts: SharedTexts::load(node.clone(), platform.disk).await,
         expects_peers: !config.mesh.join_addresses.is_empty(),

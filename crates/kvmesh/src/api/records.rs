@@ -79,6 +79,21 @@ async fn preview_edit(
         })
     };
     let tokens = encode_text(&request.new_text)?;
+    let model = server.node.model_info();
+    // Boxes would skip such a template.
+    if tokens.len() >= model.context_tokens {
+        return Err(ApiError::bad_request(format!(
+            "the text has {} tokens, which leaves no room for a question in model.context_tokens ({}); shorten it",
+            tokens.len(),
+            model.context_tokens
+        )));
+    }
+    if request.name.as_ref() == Some(&model.name) {
+        return Err(ApiError::bad_request(format!(
+            "{:?} is the name of the model; pass another --name",
+            model.name
+        )));
+    }
     let old_tokens = request
         .old_text
         .as_deref()
@@ -88,7 +103,7 @@ async fn preview_edit(
     let block_pairs = tokens
         .chunks(BLOCK_TOKENS)
         .zip(old_tokens.chunks(BLOCK_TOKENS));
-    let reused_token_count = block_pairs
+    let reused_token_count: usize = block_pairs
         .take_while(|(new, old)| new == old)
         .map(|(new, _)| new.len())
         .sum();
@@ -96,5 +111,9 @@ async fn preview_edit(
         token_count: tokens.len(),
         reused_token_count,
         invalidated_token_count: old_tokens.len() - reused_token_count,
+        compute_time_s: Some(
+            (tokens.len() - reused_token_count) as f64
+                / server.node.get_status().prefill_tokens_per_s,
+        ),
     }))
 }

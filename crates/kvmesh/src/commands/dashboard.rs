@@ -1,12 +1,15 @@
 //! `kvmesh dashboard`: prints a link that signs the browser in.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::Args;
+use serde_json::json;
 
+use crate::api::GRANT_PATH;
 use crate::client::{Client, ClientOptions};
 use crate::operator::KeyOptions;
-use crate::status::grant::Grant;
+use crate::status::grant::{GRANT_LIFETIME, Grant};
 use crate::status::local::LocalStatus;
+use crate::terminal::Output;
 
 #[derive(Args)]
 pub struct ViewerOptions {
@@ -16,58 +19,60 @@ pub struct ViewerOptions {
     pub client_options: ClientOptions,
 }
 
-#[derive(Args)]
-pub struct DashboardOptions {
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    viewer_options: ViewerOptions,
-}
-
 impl ViewerOptions {
-    /// Returns a client for the building view, if this machine has the key of the box's operator.
-    pub fn connect_as_operator(&self) -> anyhow::Result<Option<Client>> {
+    /// Returns a client for the building view, and whether it has the operator's grant.
+    pub fn connect(&self) -> anyhow::Result<(Client, bool)> {
         let client = self.client_options.connect()?;
         let status: LocalStatus = client.get_json("/status")?;
-        let create_client = || {
+        let create_token = || {
             let operator = self.key_options.load_operator()?;
             let membership = status
                 .membership
-                .filter(|membership| membership.operator == operator.public_key());
-            let membership =
-                membership.context("the box is not enrolled by the operator of --operator-key")?;
-            anyhow::Ok(Client::new(
-                &client.url,
-                Some(Grant::create_token(operator.key_pair(), &membership.id)),
+                .context("the box is not enrolled; run `kvmesh join` on it")?;
+            ensure!(
+                membership.operator == operator.public_key(),
+                "the box belongs to the operator {:?}; pass that --operator-key",
+                membership.operator
+            );
+            let serial_number = jiff::Timestamp::now().as_microsecond();
+            Ok(Grant::create_token(
+                operator.key_pair(),
+                &membership.id,
+                serial_number,
             ))
         };
-        match self.key_options.operator_key {
-            Some(_) => create_client().map(Some),
+        let token = match create_token() {
             // Residents have no key at the default path.
-            None => Ok(create_client().ok()),
-        }
+            Err(_) if self.key_options.operator_key.is_none() => return Ok((client, false)),
+            result => result?,
+        };
+        let client = Client::new(&client.url, Some(token));
+        // The grant's lifetime starts now, even if nobody opens the link.
+        client.post_json(GRANT_PATH, &json!({})).with_context(|| {
+            format!(
+                "the box, which runs kvmesh {}, refused the operator's grant (upgrade it if it is older than {})",
+                status.report.version,
+                env!("CARGO_PKG_VERSION")
+            )
+        })?;
+        Ok((client, true))
     }
 }
 
-pub fn print_link(options: DashboardOptions) -> anyhow::Result<()> {
-    let DashboardOptions {
-        json,
-        viewer_options: options,
-    } = options;
-    let (view, client) = match options.connect_as_operator()? {
-        Some(client) => ("building", client),
-        None => ("box", options.client_options.connect()?),
-    };
+pub fn print_link(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
+    let (client, has_grant) = options.connect()?;
+    let view = if has_grant { "building" } else { "box" };
     let token = client
         .token
         .map(|token| format!("&token={token}"))
         .unwrap_or_default();
     let link = format!("{}/#{view}{token}", client.url);
-    if json {
-        println!("{}", serde_json::json!({"url": link}));
-    } else {
-        println!("{link}");
+    output.print_result(json!({"url": link}), &link)?;
+    if has_grant && !output.is_json {
+        eprintln!(
+            "Open this link in a browser, and keep it to yourself. It works for {} hours, or until that box restarts.",
+            GRANT_LIFETIME.as_secs() / 3600
+        );
     }
     Ok(())
 }

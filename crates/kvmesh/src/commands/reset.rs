@@ -6,28 +6,25 @@ use std::io::ErrorKind;
 use anyhow::{Context, ensure};
 use clap::Args;
 
-use super::require_confirmation;
 use crate::cli::ConfigOptions;
 use crate::data_directory::DirectoryLock;
 use crate::shared_texts::RESIDENT_DIRECTORY;
+use crate::terminal::{Confirmation, Output, run_with_progress};
 
 /// Shared blocks and statistics are included, because they reveal which templates were used.
 const ERASED_DIRECTORIES: [&str; 3] = [kvmesh_store::BLOCK_DIRECTORY, "state", RESIDENT_DIRECTORY];
 
 #[derive(Args)]
 pub struct ResetOptions {
-    /// Do not ask for confirmation
-    #[arg(long)]
-    yes: bool,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    confirmation: Confirmation,
     #[command(flatten)]
     config_options: ConfigOptions,
 }
 
-pub fn reset_box(options: ResetOptions) -> anyhow::Result<()> {
-    let data_directory = options.config_options.load_config()?.data_directory;
+pub fn reset_box(options: ResetOptions, output: Output) -> anyhow::Result<()> {
+    let config = options.config_options.load_config()?;
+    let data_directory = config.data_directory;
     // A mistyped path must not cost another program its `state` directory.
     ensure!(
         DirectoryLock::is_present(&data_directory),
@@ -39,22 +36,22 @@ pub fn reset_box(options: ResetOptions) -> anyhow::Result<()> {
         "Erase the cache, statistics and shared texts in {}?",
         data_directory.display()
     );
-    require_confirmation(&question, options.yes)?;
+    options.confirmation.require_answer(&question)?;
     for name in ERASED_DIRECTORIES {
         let path = data_directory.join(name);
-        match std::fs::remove_dir_all(&path) {
+        match run_with_progress("Erasing", || std::fs::remove_dir_all(&path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             result => result.with_context(|| format!("cannot delete {}", path.display()))?,
         }
     }
     File::open(&data_directory)?.sync_all()?;
-    if options.json {
-        println!(
-            "{}",
-            serde_json::json!({"erased_directories": ERASED_DIRECTORIES})
+    if config.http.api_key.is_some() {
+        eprintln!(
+            "warning: the former resident may know the API key; replace it with `kvmesh config set http.api_key=NEW_KEY`"
         );
-    } else {
-        println!("Erased the cache, statistics and shared texts. The box keeps its enrolment.");
     }
-    Ok(())
+    output.print_result(
+        serde_json::json!({"erased_directories": ERASED_DIRECTORIES}),
+        "Erased the cache, statistics and shared texts. The box keeps its enrolment.",
+    )
 }

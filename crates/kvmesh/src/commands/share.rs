@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use clap::Args;
 use serde_json::json;
 
-use super::require_confirmation;
 use crate::client::ClientOptions;
-use crate::operator::read_template_file;
 use crate::shared_texts::SharedTextChange;
+use crate::terminal::{Confirmation, Output, sanitize_text};
+use crate::text_file::{choose_template_name, read_template_file};
 
 const ROUTE: &str = "/admin/shared-texts";
 
@@ -19,12 +19,8 @@ pub struct ShareOptions {
     /// The name in `kvmesh status`; an earlier text of this name is replaced [default: the file's name]
     #[arg(long)]
     name: Option<String>,
-    /// Do not ask for confirmation
-    #[arg(long)]
-    yes: bool,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    confirmation: Confirmation,
     #[command(flatten)]
     client_options: ClientOptions,
 }
@@ -33,63 +29,50 @@ pub struct ShareOptions {
 pub struct UnshareOptions {
     /// The text's name in `kvmesh status`
     name: String,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
     #[command(flatten)]
     client_options: ClientOptions,
 }
 
-pub fn share_text(options: ShareOptions) -> anyhow::Result<()> {
+pub fn share_text(options: ShareOptions, output: Output) -> anyhow::Result<()> {
     let text = read_template_file(&options.file)?;
-    let name = options.name.unwrap_or_else(|| {
-        options
-            .file
-            .file_stem()
-            .unwrap_or_default()
-            .to_string_lossy()
-            .into_owned()
-    });
+    let name = choose_template_name(options.name, &options.file);
     let client = options.client_options.connect()?;
-    if !options.yes {
+    if !options.confirmation.is_given {
+        // A control character could hide part of the text from the preview.
+        for line in text.lines() {
+            eprintln!("{}", sanitize_text(&line.replace('\t', " ")));
+        }
         eprintln!(
-            "{text}\n\nEvery member of the building will be able to read these {} bytes, and to keep a copy.",
+            "\nEvery member of the building will be able to read these {} bytes, and to keep a copy.",
             text.len()
         );
     }
-    require_confirmation("Share this text?", options.yes)?;
-    client.post_json(
-        ROUTE,
-        &SharedTextChange {
-            name: name.clone(),
-            text: Some(text),
-        },
-    )?;
-    if options.json {
-        println!("{}", json!({"name": name, "is_shared": true}));
-    } else {
-        println!(
-            "Shared {name:?}. Prompts whose system message starts with it may use the neighbors' state."
-        );
-    }
-    Ok(())
+    options.confirmation.require_answer("Share this text?")?;
+    let change = SharedTextChange {
+        name: name.clone(),
+        text: Some(text),
+    };
+    client.post_json(ROUTE, &change)?;
+    output.print_result(
+        json!({"name": name, "is_shared": true}),
+        &format!("Shared {name:?}. Prompts whose system message starts with it may use the neighbors' state."),
+    )
 }
 
-pub fn unshare_text(options: UnshareOptions) -> anyhow::Result<()> {
+pub fn unshare_text(options: UnshareOptions, output: Output) -> anyhow::Result<()> {
     let name = options.name;
-    options.client_options.connect()?.post_json(
-        ROUTE,
-        &SharedTextChange {
-            name: name.clone(),
-            text: None,
-        },
-    )?;
-    if options.json {
-        println!("{}", json!({"name": name, "is_shared": false}));
-    } else {
-        println!(
+    let change = SharedTextChange {
+        name: name.clone(),
+        text: None,
+    };
+    options
+        .client_options
+        .connect()?
+        .post_json(ROUTE, &change)?;
+    output.print_result(
+        json!({"name": name, "is_shared": false}),
+        &format!(
             "Later prompts treat {name:?} as private. What was already shared cannot be recalled."
-        );
-    }
-    Ok(())
+        ),
+    )
 }

@@ -1,98 +1,67 @@
-//! `kvmesh status` and `kvmesh doctor`.
+//! `kvmesh status`.
 
-use std::io::Write;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::ensure;
 use clap::Args;
-use serde_json::json;
 
-use super::sanitize_text;
-use crate::client::{Client, ClientOptions};
+use super::dashboard::ViewerOptions;
+use crate::api::BUILDING_PATH;
 use crate::status::building::BuildingStatus;
 use crate::status::local::LocalStatus;
+use crate::terminal::{Output, PROGRESS_INTERVAL, format_table};
 
-const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct StatusOptions {
     /// Poll every box, and print the building's problems, versions and template adoption
     #[arg(long)]
     building: bool,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
     #[command(flatten)]
-    viewer_options: super::dashboard::ViewerOptions,
+    viewer_options: ViewerOptions,
 }
 
-#[derive(Args)]
-pub struct DoctorOptions {
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    client_options: ClientOptions,
+/// Pairs of a heading and a value.
+#[derive(Default)]
+pub struct Rows(Vec<[String; 2]>);
+
+impl Rows {
+    pub fn push(&mut self, heading: &str, value: impl Into<String>) {
+        self.0.push([heading.to_owned(), value.into()]);
+    }
+
+    pub fn format_text(&self) -> String {
+        format_table(&self.0)
+    }
 }
 
-pub fn print_status(options: StatusOptions) -> anyhow::Result<()> {
+pub fn print_status(options: StatusOptions, output: Output) -> anyhow::Result<()> {
+    if options.building {
+        let status = poll_building(&options.viewer_options)?;
+        return output.print_result(&status, &format_building(&status));
+    }
     let client = options.viewer_options.client_options.connect()?;
-    let text = if options.building {
-        let status = poll_building(
-            &options
-                .viewer_options
-                .connect_as_operator()?
-                .unwrap_or(client),
-        )?;
-        if options.json {
-            serde_json::to_string(&status)?
-        } else {
-            format_building(&status)
-        }
-    } else {
-        let status: LocalStatus = client.get_json("/status")?;
-        if options.json {
-            serde_json::to_string(&status)?
-        } else {
-            format_status(&status)
-        }
-    };
-    Ok(writeln!(std::io::stdout(), "{text}")?)
+    let status: LocalStatus = client.get_json("/status")?;
+    output.print_result(&status, &format_status(&status))
 }
 
-/// Fails if the box has a problem.
-pub fn diagnose_box(options: DoctorOptions) -> anyhow::Result<()> {
-    let status: LocalStatus = options.client_options.connect()?.get_json("/status")?;
-    let text = if options.json {
-        let flash_free_bytes = status.report.flash_free_bytes;
-        json!({"problems": status.problems, "neighbors": status.neighbors, "flash_free_bytes": flash_free_bytes}).to_string()
-    } else {
-        format_diagnosis(&status)
-    };
-    writeln!(std::io::stdout(), "{text}")?;
-    ensure!(
-        status.problems.is_empty(),
-        "problems found: {}",
-        status.problems.len()
-    );
-    Ok(())
-}
-
-fn poll_building(client: &Client) -> anyhow::Result<BuildingStatus> {
-    let mut reported_count = 0;
+/// Returns the building's status once every box has answered or timed out.
+pub fn poll_building(options: &ViewerOptions) -> anyhow::Result<BuildingStatus> {
+    let (client, _) = options.connect()?;
+    let mut progress_time = Instant::now();
     loop {
-        let status: BuildingStatus = client.get_json("/admin/building")?;
+        let status: BuildingStatus = client.get_json(&format!("{BUILDING_PATH}?limit=0"))?;
         if status.pending_count == 0 {
-            return Ok(status);
+            return client.get_json(BUILDING_PATH);
         }
-        if std::mem::replace(&mut reported_count, status.pending_count) != status.pending_count {
+        if progress_time.elapsed() >= PROGRESS_INTERVAL {
+            progress_time = Instant::now();
             eprintln!(
                 "Waiting for {} of {} boxes",
-                status.pending_count,
-                status.boxes.len()
+                status.pending_count, status.totals.box_count
             );
         }
-        std::thread::sleep(REFRESH_INTERVAL);
+        std::thread::sleep(REFRESH_INTERVAL * (1 + status.pending_count as u32 / 100));
     }
 }
 
@@ -100,108 +69,51 @@ fn format_status(status: &LocalStatus) -> String {
     let LocalStatus { report, node, .. } = status;
     let sources = node.token_sources;
     let mut rows = list_identity_rows(status);
-    rows.extend([
-        (
-            "Prompts",
-            format!(
-                "{} since the start, {} queued",
-                node.prompt_count, node.queued_prompt_count
-            ),
+    rows.push(
+        "Prompts",
+        format!(
+            "{} since the start, {} queued",
+            node.prompt_count, node.queued_prompt_count
         ),
-        (
-            "Tokens",
-            format!(
-                "{} from this box, {} from neighbors, {} computed",
-                sources.local_tokens, sources.fetched_tokens, sources.computed_tokens
-            ),
+    );
+    rows.push(
+        "Tokens",
+        format!(
+            "{} from this box, {} from neighbors, {} computed",
+            sources.local_tokens, sources.fetched_tokens, sources.computed_tokens
         ),
-        ("Time saved", format!("{:.0} s", node.saved_time_s)),
-        (
-            "Cache",
-            format!(
-                "{} shared and {} private, of {}",
-                format_bytes(node.shared_bytes),
-                format_bytes(node.private_bytes),
-                format_bytes(report.cache_budget_bytes)
-            ),
-        ),
-    ]);
+    );
+    rows.push("Time saved", format!("{:.0} s", node.saved_time_s));
+    let [shared_size, private_size, budget] = [
+        node.shared_bytes,
+        node.private_bytes,
+        report.cache_budget_bytes,
+    ]
+    .map(format_bytes);
+    rows.push(
+        "Cache",
+        format!("{shared_size} shared and {private_size} private, of {budget}"),
+    );
     for template in &node.published_templates {
         let name = format_template_name(&template.name, template.version, template.is_staged);
-        rows.push((
+        rows.push(
             "Template",
             format!(
                 "{name}: {} of {} tokens cached",
                 template.saved_token_count, template.token_count
             ),
-        ));
-    }
-    rows.extend(
-        status
-            .shared_texts
-            .iter()
-            .map(|name| ("Shared text", name.clone())),
-    );
-    rows.extend(
-        status
-            .problems
-            .iter()
-            .map(|problem| ("Problem", problem.message.clone())),
-    );
-    format_rows(rows)
-}
-
-fn format_diagnosis(status: &LocalStatus) -> String {
-    let mut rows = list_identity_rows(status);
-    rows.push((
-        "Prefill",
-        format!("{:.0} tokens/s", status.node.prefill_tokens_per_s),
-    ));
-    rows.extend(
-        status
-            .report
-            .flash_free_bytes
-            .map(|bytes| ("Flash", format!("{} free", format_bytes(bytes)))),
-    );
-    for neighbor in &status.neighbors {
-        let reachability = if neighbor.is_reachable {
-            "reachable"
-        } else {
-            "UNREACHABLE"
-        };
-        let mismatch = if neighbor.has_same_fingerprint {
-            ""
-        } else {
-            ", different fingerprint"
-        };
-        let (rate_mbps, round_trip_ms) = (
-            neighbor.bytes_per_s * 8e-6,
-            neighbor.round_trip_time_s * 1e3,
         );
-        rows.push((
-            "Neighbor",
-            format!(
-                "{}: {reachability}, {rate_mbps:.1} Mbps, {round_trip_ms:.0} ms{mismatch}",
-                neighbor.label
-            ),
-        ));
     }
-    rows.extend(
-        status
-            .problems
-            .iter()
-            .map(|problem| ("Problem", problem.message.clone())),
-    );
-    rows.extend(
-        status
-            .problems
-            .is_empty()
-            .then(|| ("Result", "no problems found".to_owned())),
-    );
-    format_rows(rows)
+    for name in &status.shared_texts {
+        rows.push("Shared text", name);
+    }
+    for problem in &status.problems {
+        rows.push("Problem", &problem.message);
+    }
+    rows.format_text()
 }
 
-fn list_identity_rows(status: &LocalStatus) -> Vec<(&'static str, String)> {
+pub fn list_identity_rows(status: &LocalStatus) -> Rows {
     let report = &status.report;
     let membership = status
         .membership
@@ -220,71 +132,75 @@ fn list_identity_rows(status: &LocalStatus) -> Vec<(&'static str, String)> {
         ),
         false => "off".to_owned(),
     };
-    let mut rows = vec![
-        ("Box", membership),
-        ("Version", report.version.clone()),
-        (
-            "Model",
-            format!(
-                "{}, fingerprint {:.8}",
-                report.model_name, report.fingerprint
-            ),
+    let mut rows = Rows::default();
+    rows.push("Box", membership);
+    rows.push("Version", &report.version);
+    rows.push(
+        "Model",
+        format!(
+            "{}, fingerprint {:.8}",
+            report.model_name, report.fingerprint
         ),
-        ("Sharing", sharing),
-    ];
-    rows.extend(
-        status
-            .reuse_limitation
-            .clone()
-            .map(|reason| ("Limitation", reason)),
     );
+    rows.push("Sharing", sharing);
+    if let Some(reason) = &status.reuse_limitation {
+        rows.push("Limitation", reason);
+    }
     rows
 }
 
 fn format_building(status: &BuildingStatus) -> String {
-    let box_count = status.boxes.len();
-    let healthy_count = status
-        .boxes
-        .iter()
-        .filter(|status| status.problems.is_empty())
-        .count();
-    let mut rows = vec![(
+    let box_count = status.totals.box_count;
+    let healthy_count = box_count.saturating_sub(status.totals.problem_box_count);
+    let mut rows = Rows::default();
+    rows.push(
         "Boxes",
         format!("{healthy_count} of {box_count} without problems"),
-    )];
-    for box_status in &status.boxes {
-        rows.extend(box_status.problems.iter().map(|problem| {
-            (
-                "Problem",
-                format!("{}: {}", box_status.label, problem.message),
-            )
-        }));
+    );
+    for group in &status.problem_groups {
+        rows.push(
+            "Problem",
+            format!(
+                "{} ({} of {box_count} boxes). {}",
+                group.title, group.box_count, group.remedy
+            ),
+        );
+        for box_status in &status.boxes {
+            for problem in box_status
+                .problems
+                .iter()
+                .filter(|problem| problem.code == group.code)
+            {
+                rows.push(
+                    "",
+                    format!(
+                        "{} ({:?}): {}",
+                        box_status.label, box_status.id, problem.summary
+                    ),
+                );
+            }
+        }
     }
-    rows.extend(status.releases.iter().map(|(release, count)| {
-        (
+    for warning in &status.warnings {
+        rows.push("Warning", warning);
+    }
+    for (release, count) in &status.releases {
+        rows.push(
             "Release",
             format!("{release}: {count} of {box_count} boxes"),
-        )
-    }));
+        );
+    }
     for template in &status.templates {
         let name = format_template_name(&template.name, template.version, template.is_staged);
-        rows.push((
+        rows.push(
             "Template",
-            format!(
-                "{name}: received by {}, cached by {} of {box_count} boxes",
-                template.received_count, template.cached_count
-            ),
-        ));
+            format!("{name}: {}", template.describe_counts(box_count)),
+        );
     }
     if status.includes_usage {
-        let saved_time_s: f64 = status
-            .boxes
-            .iter()
-            .filter_map(|status| Some(status.report.as_ref()?.usage.as_ref()?.saved_time_s))
-            .sum();
-        rows.push(("Time saved", format!("{saved_time_s:.0} s")));
+        rows.push("Time saved", format!("{:.0} s", status.totals.saved_time_s));
     }
-    format_rows(rows)
+    rows.format_text()
 }
 
 fn format_template_name(name: &str, version: u64, is_staged: bool) -> String {
@@ -294,13 +210,9 @@ fn format_template_name(name: &str, version: u64, is_staged: bool) -> String {
     )
 }
 
-fn format_bytes(bytes: u64) -> String {
-    format!("{:.1} MB", bytes as f64 / 1e6)
-}
-
-fn format_rows(rows: Vec<(&str, String)>) -> String {
-    rows.iter()
-        .map(|(name, value)| format!("{name:<12} {}", sanitize_text(value)))
-        .collect::<Vec<_>>()
-        .join("\n")
+pub fn format_bytes(bytes: u64) -> String {
+    match bytes {
+        ..1_000_000_000 => format!("{:.1} MB", bytes as f64 / 1e6),
+        _ => format!("{:.1} GB", bytes as f64 / 1e9),
+    }
 }

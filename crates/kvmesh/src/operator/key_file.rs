@@ -1,6 +1,5 @@
 //! The operator's key file, and `kvmesh init`.
 
-use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -16,12 +15,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use super::print_result;
-use crate::config::read_text_file;
+use super::edit_log::EditLog;
+use crate::terminal::Output;
+use crate::text_file::read_text_file;
 
 const KEY_HEADER: &str = "kvmesh-operator-key-1";
 const MAX_SECRET_FILE_BYTES: u64 = 16 << 10;
-const MAX_VERSIONS_FILE_BYTES: u64 = 4 << 20;
 const CHECKSUM_BYTES: usize = 4;
 
 #[derive(Args, Clone)]
@@ -35,19 +34,16 @@ pub struct KeyOptions {
 pub struct InitOptions {
     #[command(flatten)]
     key_options: KeyOptions,
-    /// Also write a copy of the key to FILE, such as one on a USB drive
+    /// Write a copy of the new or existing key to FILE, such as one on a USB drive
     #[arg(long, value_name = "FILE")]
     backup: Option<PathBuf>,
     /// Restore the key from a copy instead of creating one
     #[arg(long, value_name = "FILE")]
     restore: Option<PathBuf>,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
 }
 
 impl KeyOptions {
-    fn get_path(&self) -> anyhow::Result<PathBuf> {
+    pub fn get_path(&self) -> anyhow::Result<PathBuf> {
         let get_default = || Some(std::env::home_dir()?.join(".config/kvmesh/operator.key"));
         self.operator_key
             .clone()
@@ -61,71 +57,59 @@ impl KeyOptions {
         })?;
         Ok(Operator::new(KeyPair::from_seed(seed)))
     }
-
-    /// The last version that this machine signed of `name`, or 0. The file is a second source
-    /// besides the box, so its absence is not an error.
-    pub fn load_signed_version(&self, name: &str) -> u64 {
-        self.load_signed_versions().get(name).copied().unwrap_or(0)
-    }
-
-    fn load_signed_versions(&self) -> BTreeMap<String, u64> {
-        let load = || {
-            anyhow::Ok(serde_json::from_str(&read_text_file(
-                &self.get_versions_path()?,
-                MAX_VERSIONS_FILE_BYTES,
-            )?)?)
-        };
-        load().unwrap_or_default()
-    }
-
-    pub fn save_signed_version(&self, name: &str, version: u64) -> anyhow::Result<()> {
-        let mut versions = self.load_signed_versions();
-        versions.insert(name.to_owned(), version);
-        let path = self.get_versions_path()?;
-        let temporary_path = path.with_added_extension("tmp");
-        std::fs::write(&temporary_path, serde_json::to_vec(&versions)?)
-            .and_then(|()| std::fs::rename(temporary_path, &path))
-            .with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    fn get_versions_path(&self) -> anyhow::Result<PathBuf> {
-        Ok(self.get_path()?.with_added_extension("versions"))
-    }
 }
 
-pub fn create_key(options: InitOptions) -> anyhow::Result<()> {
-    let seed: [u8; 32] = match &options.restore {
-        Some(path) => read_secret_file(path, KEY_HEADER)?,
+pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
+    let InitOptions {
+        key_options,
+        backup,
+        restore,
+    } = options;
+    let path = key_options.get_path()?;
+    let seed: [u8; 32] = match &restore {
+        Some(source) => read_secret_file(source, KEY_HEADER)?,
+        None if path.exists() && backup.is_some() => read_secret_file(&path, KEY_HEADER)?,
         None => rand::random(),
     };
-    let path = options.key_options.get_path()?;
-    let paths: Vec<_> = [Some(&path), options.backup.as_ref()]
-        .into_iter()
-        .flatten()
-        .collect();
+    // The backup comes first, so that the command can be repeated if its path is wrong.
+    let paths: Vec<_> = backup.iter().chain([&path]).collect();
     for path in &paths {
         ensure!(
-            !path.exists(),
-            "{} exists, and a key is never overwritten; use it, or name another file",
+            !path.exists() || read_secret_file(path, KEY_HEADER).ok() == Some(seed),
+            "{} exists, and a key is never overwritten; use it, or move it away first",
             path.display()
         );
     }
-    // The backup comes first, so that the command can be repeated if its path is wrong.
-    for path in paths.into_iter().rev() {
-        write_key_file(path, &seed)?;
+    if !path.exists() && restore.is_none() {
+        // The versions that an earlier key signed would block edits in the new mesh.
+        EditLog::new(&path).delete_files();
     }
     let operator = KeyPair::from_seed(seed).public_key();
-    let text = format!(
-        "Wrote the key of the operator {operator:?} to {}.\n\
-         Keep a copy offline: without it, nobody can invite, revoke or publish. Never put it on an SD image.",
-        path.display()
-    );
-    print_result(
-        options.json,
-        json!({"operator": operator, "key_file": path, "backup_file": options.backup}),
+    let mut text = String::new();
+    for path in paths {
+        if path.exists() {
+            text += &format!(
+                "The key of the operator {operator:?} is in {}.\n",
+                path.display()
+            );
+        } else {
+            write_key_file(path, &seed)?;
+            text += &format!(
+                "Wrote the key of the operator {operator:?} to {}.\n",
+                path.display()
+            );
+        }
+    }
+    text += match backup.is_some() || restore.is_some() {
+        true => "Keep the copy offline. Never put the key on a box or an SD image.",
+        false => {
+            "Make a copy with `kvmesh init --backup FILE`: without the key, nobody can invite, revoke or publish."
+        }
+    };
+    output.print_result(
+        json!({"operator": operator, "key_file": path, "backup_file": backup}),
         &text,
-    );
-    Ok(())
+    )
 }
 
 /// Creates the file that `--operator-key` names. Fails if `path` exists.
@@ -158,14 +142,16 @@ pub fn write_secret_file(path: &Path, header: &str, value: &impl Serialize) -> a
 
 pub fn read_secret_file<T: DeserializeOwned>(path: &Path, header: &str) -> anyhow::Result<T> {
     let text = read_text_file(path, MAX_SECRET_FILE_BYTES)?;
-    let digits = text
-        .trim_start_matches('\u{feff}')
-        .trim()
-        .strip_prefix(header);
-    let digits =
-        digits.with_context(|| format!("{} does not start with {header:?}", path.display()))?;
+    let digits = text.trim().strip_prefix(header).with_context(|| {
+        format!(
+            "{} does not start with {header:?}; check that it is the right file",
+            path.display()
+        )
+    })?;
+    // Mail programs wrap long lines.
+    let digits: String = digits.split_whitespace().collect();
     let parse = || {
-        let bytes = hex::decode(digits.trim()).ok()?;
+        let bytes = hex::decode(&digits).ok()?;
         let (content, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
         Digest::compute(content)
             .0

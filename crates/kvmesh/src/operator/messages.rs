@@ -28,6 +28,7 @@ pub struct ChangeRequest {
 
 #[derive(Serialize, Deserialize)]
 pub struct PreviewRequest {
+    pub name: Option<String>,
     pub old_text: Option<String>,
     pub new_text: String,
 }
@@ -39,4 +40,6 @@ pub struct Preview {
     pub reused_token_count: usize,
     /// Those of the old text whose state becomes useless.
     pub invalidated_token_count: usize,
+    /// For the tokens that are not reused, at the box's measured rate.
+    pub compute_time_s: Option<f64>,
 }

@@ -1,22 +1,23 @@
 //! The operator's commands. They sign changes on the operator's machine, and hand them to any box.
 
+mod edit_log;
 mod enrolment;
 mod key_file;
 mod membership;
 pub(crate) mod messages;
 mod template;
+mod template_edit;
 
 use anyhow::ensure;
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use kvmesh_net::mesh::{MeshView, Operator, SignedChange, TemplateEdit, ViewScope};
-use serde_json::Value;
 
-use crate::client::Client;
+use crate::client::{Client, ClientOptions};
+use crate::terminal::{Confirmation, Output, run_with_progress};
 pub(crate) use enrolment::{enrol_from_image, load_join_addresses};
 pub(crate) use key_file::KeyOptions;
 pub use key_file::write_key_file;
 use messages::{CHANGE_PATH, ChangeRequest, VIEW_PATH, ViewRequest, ViewResponse};
-pub(crate) use template::read_template_file;
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
@@ -27,7 +28,7 @@ pub(crate) enum Command {
     /// Enrol this box with an invitation; works offline
     Join(enrolment::JoinOptions),
     /// List the enrolled boxes
-    Members(membership::MembersOptions),
+    Members(ClientOptions),
     /// Exclude a box from the mesh, permanently
     Revoke(membership::RevokeOptions),
     /// Publish and manage the texts whose state boxes share
@@ -35,14 +36,34 @@ pub(crate) enum Command {
     Template(template::Command),
 }
 
-pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
+/// The options of every command that changes the building.
+#[derive(Args)]
+pub(crate) struct ChangeOptions {
+    #[command(flatten)]
+    confirmation: Confirmation,
+    #[command(flatten)]
+    key_options: KeyOptions,
+    #[command(flatten)]
+    client_options: ClientOptions,
+}
+
+impl ChangeOptions {
+    fn connect(&self) -> anyhow::Result<(Operator, Client)> {
+        Ok((
+            self.key_options.load_operator()?,
+            self.client_options.connect()?,
+        ))
+    }
+}
+
+pub(crate) async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
-        Command::Init(options) => key_file::create_key(options),
-        Command::Invite(options) => enrolment::run_invite(options),
-        Command::Join(options) => enrolment::join_mesh(options).await,
-        Command::Members(options) => membership::list_members(options),
-        Command::Revoke(options) => membership::revoke_box(options),
-        Command::Template(command) => template::run_command(command),
+        Command::Init(options) => key_file::create_key(options, output),
+        Command::Invite(options) => enrolment::run_invite(options, output),
+        Command::Join(options) => enrolment::join_mesh(options, output).await,
+        Command::Members(options) => membership::list_members(&options, output),
+        Command::Revoke(options) => membership::revoke_box(options, output),
+        Command::Template(command) => template::run_command(command, output),
     }
 }
 
@@ -82,19 +103,20 @@ fn fetch_current_view(
     operator: &Operator,
     scope: ViewScope,
 ) -> anyhow::Result<MeshView> {
-    let view = request_view(
-        client,
-        &ViewRequest {
-            scope,
-            requires_catch_up: true,
-        },
+    let request = ViewRequest {
+        scope,
+        requires_catch_up: true,
+    };
+    let view = run_with_progress(
+        "Waiting until the box has compared its records with two others",
+        || request_view(client, &request),
     )?;
     check_operator(&view, operator)?;
     Ok(view)
 }
 
 fn request_view(client: &Client, request: &ViewRequest) -> anyhow::Result<MeshView> {
-    let response: ViewResponse = client.post_json(VIEW_PATH, request)?.read_json()?;
+    let response: ViewResponse = client.exchange_json(VIEW_PATH, request)?;
     Ok(MeshView::decode(
         response.operator,
         &hex::decode(response.view_hex)?,
@@ -115,22 +137,11 @@ fn submit_change(client: &Client, change: &SignedChange) -> anyhow::Result<()> {
     let request = ChangeRequest {
         records_hex: hex::encode(&change.encoded),
     };
-    let result = client.post_json(CHANGE_PATH, &request);
+    let result = run_with_progress(
+        "Waiting until three boxes (or all, if fewer) have saved the change",
+        || client.post_json(CHANGE_PATH, &request),
+    );
     result
         .map(drop)
         .map_err(|error| error.context("the change is not confirmed, but may still take effect"))
-}
-
-/// Like [`submit_change`], with a progress message.
-fn submit_interactively(client: &Client, change: &SignedChange) -> anyhow::Result<()> {
-    eprintln!("Waiting until three boxes (or all, if fewer) have saved the change...");
-    submit_change(client, change)
-}
-
-fn print_result(is_json: bool, json: Value, text: &str) {
-    if is_json {
-        println!("{json}");
-    } else {
-        println!("{text}");
-    }
 }

@@ -1,28 +1,71 @@
 //! The building at a glance, for its operator: every box, problems first.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use kvmesh_core::codec::decode;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::mesh::{Member, MemberTopic, Mesh};
-use kvmesh_node::{Evidence, TemplateStatus};
+use kvmesh_net::mesh::{Member, Mesh};
+use kvmesh_node::TemplateStatus;
 use serde::{Deserialize, Serialize};
 
-use super::grant::Grant;
+use super::evidence::find_accusers;
+use super::grant::PollGrant;
 use super::poller::{PollOutcome, PollResult};
 use super::problems::{MeshSummary, find_problems};
 use super::report::{BoxReport, TemplateTag};
-use super::{Poller, Problem, Reporter};
+use super::{Poller, Problem, ProblemKind, Reporter};
+use crate::label::{create_sort_key, find_duplicates};
+
+const MAX_GROUP_LABEL_COUNT: usize = 12;
+
+/// Selects [`BuildingStatus::boxes`]. The browser shares the radio with the mesh, so it asks for
+/// only the rows that it shows.
+#[derive(Deserialize)]
+pub struct BoxFilter {
+    /// Part of a label, in any case, or an ID as `kvmesh members` prints it.
+    flat: Option<String>,
+    problem: Option<ProblemKind>,
+    release: Option<String>,
+    limit: Option<usize>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct BuildingStatus {
     /// Boxes whose poll has not completed.
     pub pending_count: usize,
     pub includes_usage: bool,
+    pub totals: Totals,
+    /// The most serious first.
+    pub problem_groups: Vec<ProblemGroup>,
+    /// What the operator should do that concerns no single box.
+    pub warnings: Vec<String>,
     pub templates: Vec<TemplateAdoption>,
     /// The number of boxes with each combination of version, model and fingerprint.
     pub releases: BTreeMap<String, usize>,
+    /// The boxes that match the filter, before its limit.
+    pub matching_count: usize,
     pub boxes: Vec<BoxStatus>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub box_count: usize,
+    pub problem_box_count: usize,
+    /// The boxes that the following sums cover.
+    pub usage_box_count: usize,
+    pub prompt_count: u64,
+    pub saved_time_s: f64,
+    pub sent_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ProblemGroup {
+    pub code: ProblemKind,
+    pub title: String,
+    pub remedy: String,
+    pub box_count: usize,
+    /// Those of the first few boxes.
+    pub labels: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +76,8 @@ pub struct BoxStatus {
     /// The age of `report`.
     pub last_seen_s: Option<u64>,
     pub problems: Vec<Problem>,
+    /// Of the texts in [`BuildingStatus::templates`], those whose state the box has saved.
+    pub cached_template_count: usize,
     pub report: Option<BoxReport>,
 }
 
@@ -47,138 +92,264 @@ pub struct TemplateAdoption {
     pub cached_count: usize,
 }
 
+impl TemplateAdoption {
+    pub fn describe_counts(&self, box_count: usize) -> String {
+        format!(
+            "received by {}, computed by {} of {box_count} boxes",
+            self.received_count, self.cached_count
+        )
+    }
+}
+
 impl BuildingStatus {
     pub fn collect(
         mesh: &Mesh,
         reporter: &Reporter,
         poller: &Poller,
-        grant: Option<&Grant>,
+        grant: Option<PollGrant>,
+        filter: &BoxFilter,
     ) -> Self {
-        let mut results = poller.view_results(grant);
+        let templates = reporter.node.get_status().published_templates;
+        let tags: Vec<_> = templates.iter().map(TemplateTag::from).collect();
+        let mut results = poller.view_results(grant, &tags);
         let local_result = results.entry(mesh.local_id()).or_default();
         local_result.outcome = PollOutcome::Answered;
-        local_result.report = Some((reporter.create_report(true), tokio::time::Instant::now()));
+        local_result.report = Some((reporter.create_report(), tokio::time::Instant::now()));
+        if grant.is_none() {
+            let reports = results
+                .values_mut()
+                .filter_map(|result| result.report.as_mut());
+            reports.for_each(|(report, _)| report.redact_usage());
+        }
 
         let members = mesh.get_members();
-        let summary = MeshSummary::new(&members);
-        let mut boxes: Vec<BoxStatus> = members
-            .iter()
-            .map(|member| {
-                describe_box(
-                    member,
-                    results.remove(&member.id).unwrap_or_default(),
-                    &summary,
-                )
-            })
-            .collect();
-        let mut accusers = find_accusers(mesh);
-        for status in &mut boxes {
-            if let Some(labels) = accusers.remove(&status.id) {
-                let labels = labels.into_iter().collect::<Vec<_>>().join(", ");
-                let message = format!(
-                    "State that this box signed differs from its recomputation by: {labels}. One report can be false; if several boxes agree, run `kvmesh revoke`."
-                );
-                status
-                    .problems
-                    .insert(0, Problem::new("wrong_state", message));
-            }
-        }
-        boxes.sort_by_cached_key(|status| {
-            (
-                status.problems.is_empty(),
-                status.label.len(),
-                status.label.clone(),
-            )
-        });
-
-        let list_reports = || boxes.iter().filter_map(|status| status.report.as_ref());
-        let count_adoption = |template: TemplateStatus| {
-            let tag = TemplateTag::new(&template.name, template.version, template.is_staged);
-            let holders: Vec<_> = list_reports()
-                .filter_map(|report| report.templates.iter().find(|entry| entry.tag == tag))
-                .collect();
-            TemplateAdoption {
-                name: template.name,
-                version: template.version,
-                is_staged: template.is_staged,
-                received_count: holders.len(),
-                cached_count: holders.iter().filter(|entry| entry.is_cached).count(),
-            }
-        };
-        let templates = reporter
-            .node
-            .get_status()
-            .published_templates
-            .into_iter()
-            .map(count_adoption)
-            .collect();
+        let mut boxes = describe_boxes(mesh, &members, results);
+        let templates = count_adoption(templates, &mut boxes);
         let mut releases = BTreeMap::new();
-        for report in boxes.iter_mut().filter_map(|status| status.report.as_mut()) {
-            let release = format!(
-                "kvmesh {}, {} ({:.8})",
-                report.version, report.model_name, report.fingerprint
-            );
-            *releases.entry(release).or_default() += 1;
-            // The adoption counts summarize these, which would be most of the response.
-            report.templates.clear();
-            report.usage.take_if(|_| grant.is_none());
+        for report in boxes.iter().filter_map(|status| status.report.as_ref()) {
+            *releases.entry(describe_release(report)).or_default() += 1;
         }
-        Self {
+        let mut status = Self {
             pending_count: boxes.iter().filter(|status| status.is_pending).count(),
             includes_usage: grant.is_some(),
+            totals: sum_totals(&boxes),
+            problem_groups: group_problems(&boxes),
+            warnings: list_warnings(mesh, &members),
             templates,
             releases,
+            matching_count: 0,
             boxes,
+        };
+        status.boxes.retain(|status| filter.matches_box(status));
+        status.matching_count = status.boxes.len();
+        if let Some(limit) = filter.limit {
+            status.boxes.truncate(limit);
+            poller.set_visible_boxes(status.boxes.iter().map(|status| status.id).collect());
         }
+        status
     }
 }
 
-/// Returns, for each box that signed disputed state, the labels of the members that dispute it.
-fn find_accusers(mesh: &Mesh) -> BTreeMap<NodeId, BTreeSet<String>> {
-    let mut accusers = BTreeMap::<_, BTreeSet<_>>::new();
-    for record in mesh.get_records(MemberTopic::Evidence) {
-        if let Ok(Evidence {
-            header,
-            expected_digest,
-        }) = decode(&record.body)
-            && let Some(accuser) = mesh.get_member(&record.signer)
-            && header.compute_payload_digest() != expected_digest
-            && header
-                .clone()
-                .verify(&header.fingerprint, &header.id)
-                .is_ok()
-        {
-            accusers
-                .entry(header.producer)
-                .or_default()
-                .insert(accuser.label.clone());
-        }
+impl BoxFilter {
+    fn matches_box(&self, status: &BoxStatus) -> bool {
+        let matches_flat = |text: &String| {
+            let text = text.trim().to_lowercase();
+            status.label.to_lowercase().contains(&text) || format!("{:?}", status.id) == text
+        };
+        let release = status.report.as_ref().map(describe_release);
+        self.flat.as_ref().is_none_or(matches_flat)
+            && (self.problem)
+                .is_none_or(|kind| status.problems.iter().any(|problem| problem.code == kind))
+            && (self.release.is_none() || self.release == release)
     }
-    accusers
 }
 
-fn describe_box(member: &Member, result: PollResult, summary: &MeshSummary) -> BoxStatus {
-    let problems = match (result.outcome, &result.report) {
-        (PollOutcome::Unreachable, _) => vec![Problem::new(
-            "unreachable",
-            "The box does not answer. Check its power and its network.",
-        )],
-        (PollOutcome::Incompatible, _) => vec![Problem::new(
-            "incompatible",
-            "The box runs an incompatible version. Upgrade it or this box.",
-        )],
-        (_, Some((report, _))) => find_problems(report, summary),
-        (_, None) => Vec::new(),
+fn describe_release(report: &BoxReport) -> String {
+    format!(
+        "kvmesh {}, {} ({:.8})",
+        report.version, report.model_name, report.fingerprint
+    )
+}
+
+/// Returns the boxes, those with the most serious problems first.
+fn describe_boxes(
+    mesh: &Mesh,
+    members: &[Arc<Member>],
+    mut results: BTreeMap<NodeId, PollResult>,
+) -> Vec<BoxStatus> {
+    let summary = MeshSummary::new(members);
+    let mut accusers = find_accusers(mesh);
+    let duplicate_labels = find_duplicates(members.iter().map(|member| &*member.label));
+    let describe_box = |member: &Arc<Member>| {
+        let PollResult {
+            outcome, report, ..
+        } = results.remove(&member.id).unwrap_or_default();
+        let mut problems = match (outcome, &report) {
+            (PollOutcome::Unreachable, _) => vec![Problem::new(
+                ProblemKind::Unreachable,
+                "The box does not answer",
+            )],
+            (PollOutcome::Incompatible, _) => vec![Problem::new(
+                ProblemKind::Incompatible,
+                "The box runs an incompatible version",
+            )],
+            (_, Some((report, _))) => find_problems(report, &summary),
+            (_, None) => Vec::new(),
+        };
+        if let Some(labels) = accusers.remove(&member.id) {
+            let labels = Vec::from_iter(labels).join(", ");
+            let summary =
+                format!("State that this box signed differs from its recomputation by: {labels}");
+            problems.push(Problem::new(ProblemKind::WrongState, summary));
+        }
+        if duplicate_labels.binary_search(&&*member.label).is_ok() {
+            let summary = format!(
+                "Another box has the same label; this one's ID is {:?}",
+                member.id
+            );
+            problems.push(Problem::new(ProblemKind::DuplicateLabel, summary));
+        }
+        problems.sort_by_key(|problem| problem.code);
+        BoxStatus {
+            id: member.id,
+            label: member.label.clone(),
+            is_pending: outcome == PollOutcome::Pending,
+            last_seen_s: report.as_ref().map(|(_, time)| time.elapsed().as_secs()),
+            problems,
+            cached_template_count: 0,
+            report: report.map(|(report, _)| report),
+        }
     };
-    BoxStatus {
-        id: member.id,
-        label: member.label.clone(),
-        is_pending: result.outcome == PollOutcome::Pending,
-        last_seen_s: result
+    let mut boxes: Vec<_> = members.iter().map(describe_box).collect();
+    boxes.sort_by_cached_key(|status| {
+        let worst_kind = status.problems.first().map(|problem| problem.code);
+        (
+            worst_kind.is_none(),
+            worst_kind,
+            create_sort_key(&status.label),
+        )
+    });
+    boxes
+}
+
+/// Replaces the reports' lists of templates, which would be most of the response, with counts.
+fn count_adoption(
+    templates: Vec<TemplateStatus>,
+    boxes: &mut [BoxStatus],
+) -> Vec<TemplateAdoption> {
+    let indices: BTreeMap<_, _> = templates.iter().map(TemplateTag::from).zip(0..).collect();
+    let mut adoptions: Vec<_> = (templates.into_iter())
+        .map(
+            |TemplateStatus {
+                 name,
+                 version,
+                 is_staged,
+                 ..
+             }| TemplateAdoption {
+                name,
+                version,
+                is_staged,
+                received_count: 0,
+                cached_count: 0,
+            },
+        )
+        .collect();
+    for status in boxes {
+        let entries = status
+            .report
+            .iter_mut()
+            .flat_map(|report| report.templates.drain(..));
+        // The map counts a tag once, however often a box lists it.
+        let entries: BTreeMap<usize, _> = entries
+            .filter_map(|entry| Some((*indices.get(&entry.tag)?, entry.is_cached)))
+            .collect();
+        for (index, is_cached) in entries {
+            adoptions[index].received_count += 1;
+            adoptions[index].cached_count += usize::from(is_cached);
+            status.cached_template_count += usize::from(is_cached);
+        }
+    }
+    adoptions
+}
+
+fn sum_totals(boxes: &[BoxStatus]) -> Totals {
+    let mut totals = Totals::default();
+    for status in boxes {
+        totals.box_count += 1;
+        totals.problem_box_count += usize::from(!status.problems.is_empty());
+        if let Some(usage) = status
             .report
             .as_ref()
-            .map(|(_, time)| time.elapsed().as_secs()),
-        problems,
-        report: result.report.map(|(report, _)| report),
+            .and_then(|report| report.usage.as_ref())
+        {
+            totals.usage_box_count += 1;
+            totals.prompt_count = totals.prompt_count.saturating_add(usage.prompt_count);
+            totals.saved_time_s += usage.saved_time_s;
+            totals.sent_bytes = totals.sent_bytes.saturating_add(usage.sent_bytes);
+        }
     }
+    totals
+}
+
+fn group_problems(boxes: &[BoxStatus]) -> Vec<ProblemGroup> {
+    let mut labels_by_kind = BTreeMap::<_, Vec<_>>::new();
+    for status in boxes {
+        for problem in &status.problems {
+            labels_by_kind
+                .entry(problem.code)
+                .or_default()
+                .push(&status.label);
+        }
+    }
+    let create_group = |(code, labels): (ProblemKind, Vec<&String>)| {
+        let (title, remedy) = code.get_title_and_remedy();
+        ProblemGroup {
+            code,
+            title: title.to_owned(),
+            remedy: remedy.to_owned(),
+            box_count: labels.len(),
+            labels: labels
+                .into_iter()
+                .take(MAX_GROUP_LABEL_COUNT)
+                .cloned()
+                .collect(),
+        }
+    };
+    labels_by_kind.into_iter().map(create_group).collect()
+}
+
+fn list_warnings(mesh: &Mesh, members: &[Arc<Member>]) -> Vec<String> {
+    let invitations: BTreeSet<_> = members.iter().map(|member| member.invitation).collect();
+    let mut warnings: Vec<_> = (invitations.iter())
+        .filter(|id| !mesh.is_invitation_closed(id))
+        .map(|id| format!("Anyone with the invitation {id:?} can still enrol a box. When all have joined, run `kvmesh invite --close {id:?}`."))
+        .collect();
+    // A digest list holds only for the fingerprint of the box that signed it.
+    let mut names_by_count = BTreeMap::<_, Vec<_>>::new();
+    for template in mesh.get_published_templates() {
+        let trusted_members = template
+            .trusted_boxes
+            .iter()
+            .filter_map(|id| mesh.get_member(id));
+        let fingerprints: Vec<_> = trusted_members.map(|member| member.fingerprint).collect();
+        let box_count = members
+            .iter()
+            .filter(|member| !fingerprints.contains(&member.fingerprint))
+            .count();
+        // A box that is alone with its fingerprint has nobody to fetch from.
+        if box_count > 1 {
+            names_by_count
+                .entry(box_count)
+                .or_default()
+                .push(template.name);
+        }
+    }
+    warnings.extend(names_by_count.into_iter().map(|(box_count, names)| {
+        format!(
+            "{box_count} boxes cannot fetch the state of {}, and compute it themselves: no box with their model vouches for it. \
+             Run `kvmesh template republish` through one that you trust.",
+            names.join(", ")
+        )
+    }));
+    warnings
 }

@@ -6,24 +6,88 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::report::BoxReport;
+use super::report::{BoxReport, MIN_FLASH_FREE_BYTES};
 
-/// Room for a few blocks of a real model and for the operator's records.
-const MIN_FLASH_FREE_BYTES: u64 = 50_000_000;
 /// Neighbor discovery is paced, so having no neighbor is normal just after a start.
 const DISCOVERY_TIME_S: u64 = 60;
 
+/// The most serious first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    NotRunning,
+    NotEnrolled,
+    NotAdmitted,
+    NotJoined,
+    WrongState,
+    Unreachable,
+    Incompatible,
+    DuplicateLabel,
+    FailedAudits,
+    FailedSaves,
+    LowFlash,
+    NoStateReuse,
+    UnreachableNeighbors,
+    FingerprintMismatch,
+    /// Reported by a newer version.
+    #[serde(other)]
+    Unknown,
+}
+
+impl ProblemKind {
+    #[rustfmt::skip]
+    pub fn get_title_and_remedy(self) -> (&'static str, &'static str) {
+        match self {
+            Self::NotRunning => ("Not running",
+                "Start it with `sudo systemctl start kvmesh` or `kvmesh serve`; `sudo journalctl -u kvmesh` shows why it stopped. To check another box, pass --data-directory or --url."),
+            Self::NotEnrolled => ("Not enrolled",
+                "Stop it, and run `kvmesh join` with the operator's invitation."),
+            Self::NotAdmitted => ("Not admitted",
+                "Ask the operator for a new invitation, and run `kvmesh join --replace`."),
+            Self::NotJoined => ("Not joined",
+                "That is normal for the first box. Otherwise check the network, mesh.join_addresses, and that its invitation is still open."),
+            Self::WrongState => ("Sent wrong state",
+                "One report can be false; if several boxes agree, run `kvmesh revoke`."),
+            Self::Unreachable => ("Does not answer",
+                "Check the box's power and Wi-Fi. If it is gone for good, run `kvmesh revoke`."),
+            Self::Incompatible => ("Incompatible version",
+                "Install the same kvmesh version on it and on the box that shows this view."),
+            Self::DuplicateLabel => ("Duplicate label",
+                "`kvmesh status` on the flat's box shows its ID. Run `kvmesh revoke` with the other ID."),
+            Self::FailedAudits => ("Received wrong state",
+                "The box has blocked the sender, which the operator can revoke."),
+            Self::FailedSaves => ("Cannot write to flash",
+                "Check whether the SD card is full, read-only or failing."),
+            Self::LowFlash => ("Flash nearly full",
+                "Lower cache.budget_bytes, or delete other files."),
+            Self::NoStateReuse => ("Unsuitable model",
+                "Every prompt is computed in full. Choose another model."),
+            Self::UnreachableNeighbors => ("Few neighbors reachable",
+                "Check the network, that the UDP port of mesh.listen_address is open, and that the operator has not revoked the box."),
+            Self::FingerprintMismatch => ("Different model",
+                "State is shared only within one fingerprint. That is expected during a roll-out; otherwise use the others' model file, kvmesh version and CPU type."),
+            Self::Unknown => ("Unknown problem", "Upgrade kvmesh on this computer."),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Problem {
-    pub code: String,
+    pub code: ProblemKind,
+    #[serde(default)]
+    pub summary: String,
+    /// The summary and the remedy.
     pub message: String,
 }
 
 impl Problem {
-    pub fn new(code: &str, message: impl Into<String>) -> Self {
+    pub fn new(code: ProblemKind, summary: impl Into<String>) -> Self {
+        let summary = summary.into();
+        let message = format!("{summary}. {}", code.get_title_and_remedy().1);
         Self {
-            code: code.to_owned(),
-            message: message.into(),
+            code,
+            summary,
+            message,
         }
     }
 }
@@ -50,52 +114,38 @@ impl MeshSummary {
 
 pub fn find_problems(report: &BoxReport, mesh: &MeshSummary) -> Vec<Problem> {
     let mut problems = Vec::new();
-    let mut add_problem = |code, message: String| problems.push(Problem::new(code, message));
+    let mut add_problem = |code, summary: &str| problems.push(Problem::new(code, summary));
     if report.failed_audit_count > 0 {
-        let count = report.failed_audit_count;
         add_problem(
-            "failed_audits",
-            format!(
-                "{count} fetched blocks differed from their recomputation. Tell the operator, who can revoke the box that produced them."
-            ),
+            ProblemKind::FailedAudits,
+            "Fetched state differed from its recomputation",
         );
     }
     if report.failed_save_count > 0 {
-        let count = report.failed_save_count;
-        add_problem(
-            "failed_saves",
-            format!(
-                "{count} blocks could not be saved. Check whether the SD card is full, read-only or failing."
-            ),
-        );
+        add_problem(ProblemKind::FailedSaves, "A write to flash failed");
     }
-    if let Some(free_bytes) = report
-        .flash_free_bytes
-        .filter(|bytes| *bytes < MIN_FLASH_FREE_BYTES)
-    {
-        add_problem(
-            "low_flash",
-            format!(
-                "Only {} MB of flash are free. Lower cache.budget_bytes, or delete other files.",
-                free_bytes / 1_000_000
-            ),
+    if report.is_low_on_flash() {
+        let summary = format!(
+            "Less than {} MB of flash are free",
+            MIN_FLASH_FREE_BYTES / 1_000_000
         );
+        add_problem(ProblemKind::LowFlash, &summary);
     }
     if !report.can_reuse_state {
-        add_problem("no_state_reuse", "The model's state cannot be reused, so every prompt is computed in full. Choose another model.".into());
+        add_problem(
+            ProblemKind::NoStateReuse,
+            "The model's state cannot be reused",
+        );
     }
     if report.is_sharing && mesh.member_count > 1 {
         let (reachable_count, neighbor_count) =
             (report.reachable_neighbor_count, report.neighbor_count);
-        if reachable_count * 2 < neighbor_count
+        if reachable_count.saturating_mul(2) < neighbor_count
             || (neighbor_count == 0 && report.uptime_s > DISCOVERY_TIME_S)
         {
-            add_problem(
-                "unreachable_neighbors",
-                format!(
-                    "Only {reachable_count} of {neighbor_count} neighbors are reachable. Check the network, that the UDP port of mesh.listen_address is open, and that the operator has not revoked this box."
-                ),
-            );
+            let summary =
+                format!("Only {reachable_count} of {neighbor_count} neighbors are reachable");
+            add_problem(ProblemKind::UnreachableNeighbors, &summary);
         }
         let compatible_count = mesh
             .fingerprint_counts
@@ -104,13 +154,11 @@ pub fn find_problems(report: &BoxReport, mesh: &MeshSummary) -> Vec<Problem> {
             .unwrap_or(1);
         let largest_count = mesh.fingerprint_counts.values().copied().max().unwrap_or(1);
         if compatible_count == 1 || compatible_count < largest_count {
-            add_problem(
-                "fingerprint_mismatch",
-                format!(
-                    "Only {compatible_count} of {} boxes have the fingerprint {:.8}, and state is shared only among those. Use the same model file, kvmesh version and CPU type as the others.",
-                    mesh.member_count, report.fingerprint
-                ),
+            let summary = format!(
+                "Only {compatible_count} of {} boxes have the fingerprint {:.8}",
+                mesh.member_count, report.fingerprint
             );
+            add_problem(ProblemKind::FingerprintMismatch, &summary);
         }
     }
     problems
@@ -179,9 +227,9 @@ mod tests {
                 "fingerprint_mismatch",
             ),
         ] {
-            let codes: Vec<String> = find_problems(&report, &mesh)
+            let codes: Vec<_> = find_problems(&report, &mesh)
                 .into_iter()
-                .map(|problem| problem.code)
+                .map(|problem| serde_json::json!(problem.code))
                 .collect();
             assert_eq!(codes, [expected_code]);
         }

@@ -5,10 +5,12 @@ use std::path::PathBuf;
 use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_engine::StateReuse;
 use kvmesh_net::mesh::Mesh;
-use kvmesh_node::{Node, NodeStatus};
+use kvmesh_node::{Node, NodeStatus, TemplateStatus};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+/// Room for a few blocks of a real model and for the operator's records.
+pub const MIN_FLASH_FREE_BYTES: u64 = 50_000_000;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_TEMPLATE_COUNT: usize = 128;
 
@@ -29,6 +31,29 @@ pub struct BoxReport {
     pub templates: Vec<TemplateReport>,
     /// It reveals when a household uses its box, so only the operator and the box's own clients get it.
     pub usage: Option<Usage>,
+}
+
+impl BoxReport {
+    pub fn is_low_on_flash(&self) -> bool {
+        self.flash_free_bytes
+            .is_some_and(|bytes| bytes < MIN_FLASH_FREE_BYTES)
+    }
+
+    /// Keeps the problems, and removes every figure that a prompt changes. Free flash, for one,
+    /// would reveal the time and the length of each private prompt.
+    pub fn redact_usage(&mut self) {
+        self.usage = None;
+        self.flash_free_bytes = self.is_low_on_flash().then_some(0);
+        self.failed_save_count = self.failed_save_count.min(1);
+        self.failed_audit_count = self.failed_audit_count.min(1);
+    }
+
+    /// Whether the report of another box is fit to be summed and shown.
+    pub fn is_well_formed(&self) -> bool {
+        self.version.len().max(self.model_name.len()) <= MAX_NAME_BYTES
+            && (self.usage.as_ref())
+                .is_none_or(|usage| usage.saved_time_s.abs() < f64::from(f32::MAX))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,12 +77,13 @@ pub struct TemplateReport {
 }
 
 /// Identifies one text of a published template in a few bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TemplateTag([u8; 6]);
 
-impl TemplateTag {
-    pub fn new(name: &str, version: u64, is_staged: bool) -> Self {
-        let digest = Digest::compute(&kvmesh_core::codec::encode(&(name, version, is_staged)));
+impl From<&TemplateStatus> for TemplateTag {
+    fn from(template: &TemplateStatus) -> Self {
+        let identity = (&template.name, template.version, template.is_staged);
+        let digest = Digest::compute(&kvmesh_core::codec::encode(&identity));
         Self(std::array::from_fn(|index| digest.0[index]))
     }
 }
@@ -78,7 +104,7 @@ impl Reporter {
         }
     }
 
-    pub fn create_report(&self, includes_usage: bool) -> BoxReport {
+    pub fn create_report(&self) -> BoxReport {
         let status = self.node.get_status();
         let info = self.node.model_info();
         let neighbors = self
@@ -92,7 +118,7 @@ impl Reporter {
             .iter()
             .take(MAX_TEMPLATE_COUNT)
             .map(|template| TemplateReport {
-                tag: TemplateTag::new(&template.name, template.version, template.is_staged),
+                tag: template.into(),
                 is_cached: template.saved_token_count >= template.token_count,
             });
         BoxReport {
@@ -112,7 +138,7 @@ impl Reporter {
                 .filter(|neighbor| neighbor.is_reachable)
                 .count(),
             templates: templates.collect(),
-            usage: includes_usage.then(|| summarize_usage(&status, self.node.mesh())),
+            usage: Some(summarize_usage(&status, self.node.mesh())),
         }
     }
 }
@@ -148,7 +174,7 @@ mod tests {
     #[test]
     fn largest_report_fits_one_datagram() {
         let template = TemplateReport {
-            tag: TemplateTag::new("house", 1, false),
+            tag: TemplateTag([u8::MAX; 6]),
             is_cached: true,
         };
         let report = BoxReport {

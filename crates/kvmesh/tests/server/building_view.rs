@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_core::codec::{encode, encode_versioned};
+use kvmesh_core::codec::{decode_versioned, encode, encode_versioned};
 use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::identity::{NodeId, Signature};
 use kvmesh_core::key::{BlockId, BlockKey, Scope};
@@ -12,6 +12,7 @@ use kvmesh_net::mesh::{MemberTopic, Mesh, MeshConfig, Urgency};
 use kvmesh_net::transport::Service;
 use kvmesh_node::Evidence;
 use kvmesh_platform::os::{OsConfig, create_platform};
+use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
 use crate::harness::{TestBox, create_credentials, create_operator, wait_until};
@@ -65,28 +66,38 @@ fn members_are_polled_only_while_someone_views() {
         request_count
     });
     let status = test_box.run_json_command(&["status", "--building"]);
-    assert_eq!(status["boxes"][1]["problems"][0]["code"], "incompatible");
+    assert_eq!(status["boxes"][0]["problems"][0]["code"], "incompatible");
     wait_until("polling stops", || responder.is_finished().then_some(()));
     assert!(runtime.block_on(responder).unwrap() >= 1);
 }
 
+/// The fields of a report, in their order on the wire. The box under test has no template.
+#[derive(Debug, serde::Deserialize)]
+struct WireReport {
+    _identity: (String, String, Fingerprint),
+    _uptime_s: u64,
+    _settings: (bool, bool, u64),
+    flash_free_bytes: Option<u64>,
+    _counts: [u64; 5],
+    usage: Option<WireUsage>,
+}
+
+type WireUsage = (u64, [Option<f32>; 2], f64, [u64; 4]);
+
 #[test]
-fn usage_is_released_only_against_the_operators_signature_for_the_requester() {
-    let (_test_box, mesh, runtime) = start_box_and_member();
-    let sign_grant = |viewer| {
-        Some(
+fn usage_and_free_flash_need_an_unexpired_grant_for_the_requester() {
+    let (mut test_box, mesh, runtime) = start_box_and_member();
+    let sign_grant = |viewer: NodeId, serial_number: i64| {
+        let message = (viewer, serial_number);
+        Some((
+            serial_number,
             create_operator()
                 .key_pair()
-                .sign("building view polling", &viewer),
-        )
+                .sign("building view polling 2", &message),
+        ))
     };
-    let cases: [(Option<Signature>, bool); 3] = [
-        (None, false),
-        (sign_grant(get_box_id()), false),
-        (sign_grant(mesh.local_id()), true),
-    ];
-    let response_sizes = cases.map(|(signature, _)| {
-        let request = encode_versioned(1, &signature);
+    let is_usage_released = |grant: Option<(i64, Signature)>| {
+        let request = encode_versioned(2, &grant);
         let response = mesh.transport().call(
             get_box_id(),
             Service::Status,
@@ -94,13 +105,39 @@ fn usage_is_released_only_against_the_operators_signature_for_the_requester() {
             30,
             Duration::from_secs(45),
         );
-        runtime.block_on(response).unwrap().len()
-    });
-    // The usage figures take at least 15 bytes. Other fields vary by a byte or two.
-    assert_eq!(
-        response_sizes.map(|size| size >= response_sizes[0] + 10),
-        cases.map(|(_, has_usage)| has_usage)
-    );
+        let report: WireReport = decode_versioned(1, &runtime.block_on(response).unwrap()).unwrap();
+        assert_eq!(report.flash_free_bytes > Some(0), report.usage.is_some());
+        report.usage.is_some()
+    };
+    assert!(!is_usage_released(None));
+    assert!(!is_usage_released(sign_grant(get_box_id(), 1)));
+    assert!(is_usage_released(sign_grant(mesh.local_id(), 1)));
+    test_box.stop_process(Signal::KILL);
+    test_box.start_process();
+    assert!(!is_usage_released(sign_grant(mesh.local_id(), 1)));
+    assert!(is_usage_released(sign_grant(mesh.local_id(), 2)));
+}
+
+#[test]
+fn dashboard_link_expires_when_its_box_restarts() {
+    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let link = test_box.run_json_command(&["dashboard", &test_box.write_operator_key()]);
+    let token = link["url"]
+        .as_str()
+        .unwrap()
+        .split_once("&token=")
+        .unwrap()
+        .1;
+    let headers = [("Authorization", &*format!("Bearer {token}"))];
+    let request_view =
+        |test_box: &TestBox| test_box.send_request("GET", "/admin/building", &headers, "");
+    assert_eq!(request_view(&test_box).parse_json()["includes_usage"], true);
+    test_box.stop_process(Signal::TERM);
+    test_box.run_json_command(&["reset", "--yes"]);
+    test_box.start_process();
+    let response = request_view(&test_box);
+    assert_eq!(response.status, 403);
+    assert!(response.text.contains("expired"));
 }
 
 #[test]

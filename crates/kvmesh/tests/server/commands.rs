@@ -1,9 +1,11 @@
 //! The commands of residents, and the building view.
 
+use std::os::unix::fs::PermissionsExt;
+
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{TestBox, create_text, wait_until};
+use crate::harness::{TestBox, create_text, find_free_udp_address, wait_until};
 
 #[test]
 fn ask_prints_the_answer_and_its_sources() {
@@ -119,9 +121,7 @@ fn building_view_lists_problems_first_and_hides_usage_from_residents() {
     let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
     let [second_box, third_box] = ["1B", "1C"]
         .map(|label| TestBox::start_with(|test_box| test_box.enrol_box(label, Some(&first_box))));
-    wait_until("all have joined", || {
-        (first_box.get_json("/status")["membership"]["member_count"] == 3).then_some(())
-    });
+    first_box.wait_for_members(3);
     second_box.check_answer("Be brief.", "Hello", false);
     third_box.send_signal(Signal::STOP);
 
@@ -142,4 +142,153 @@ fn building_view_lists_problems_first_and_hides_usage_from_residents() {
         ),
         (&json!("stand-in"), &json!(null))
     );
+}
+
+#[test]
+fn doctor_notices_a_dead_neighbor_and_its_return_at_another_address() {
+    let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let mut second_box = TestBox::start_with(|test_box| test_box.enrol_box("1B", Some(&first_box)));
+    let check_neighbor = || {
+        let output = first_box.run_command(&["doctor", "--json"]);
+        let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        (
+            result["neighbors"][0]["is_reachable"] == true,
+            output.status.success(),
+        )
+    };
+    wait_until("1B is reachable", || {
+        (check_neighbor() == (true, true)).then_some(())
+    });
+    second_box.stop_process(Signal::KILL);
+    assert_eq!(check_neighbor(), (false, false));
+
+    second_box.config.mesh.listen_address = find_free_udp_address();
+    second_box.start_process();
+    wait_until("1B is reachable", || {
+        (check_neighbor() == (true, true)).then_some(())
+    });
+    let address = second_box.config.mesh.listen_address.to_string();
+    wait_until("the address is listed", || {
+        (first_box.run_json_command(&["members"])[1]["address"] == address).then_some(())
+    });
+}
+
+#[test]
+fn repeating_an_unconfirmed_rollback_does_not_undo_it() {
+    let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let second_box = TestBox::start_with(|test_box| test_box.enrol_box("1B", Some(&first_box)));
+    first_box.wait_for_members(2);
+    let key_option = first_box.write_operator_key();
+    for text in ["good", "bad"] {
+        let path = first_box.write_file("house.txt", text);
+        first_box.run_json_command(&["template", "publish", &path, "--yes", &key_option]);
+    }
+    let get_text = || first_box.run_json_command(&["template", "show", "house"])["text"].clone();
+    // With a file in place of its directory, the second box cannot save records.
+    let records_path = second_box.config.data_directory.join("records");
+    let moved_path = records_path.with_extension("moved");
+    std::fs::rename(&records_path, &moved_path).unwrap();
+    std::fs::write(&records_path, "").unwrap();
+    let rollback = ["template", "rollback", "house", "--yes", &key_option];
+    let mut process = first_box.create_command(&rollback).spawn().unwrap();
+    wait_until("the first box has the change", || {
+        (get_text() == "good").then_some(())
+    });
+    process.kill().unwrap();
+    assert!(!process.wait().unwrap().success());
+    std::fs::remove_file(&records_path).unwrap();
+    std::fs::rename(moved_path, records_path).unwrap();
+
+    first_box.run_json_command(&rollback);
+    assert_eq!(get_text(), "good");
+    first_box.run_json_command(&rollback);
+    assert_eq!(get_text(), "bad");
+}
+
+#[test]
+fn box_with_sharing_off_serves_nothing_but_receives_templates() {
+    let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let second_box = TestBox::start_with(|test_box| {
+        test_box.enrol_box("1B", Some(&first_box));
+        test_box.config.mesh.sharing = false;
+    });
+    first_box.wait_for_members(2);
+    let text = create_text("rule", 600);
+    second_box.check_answer(&text, "question", true);
+    assert_eq!(
+        first_box
+            .check_answer(&text, "question", true)
+            .fetched_tokens,
+        0
+    );
+    let path = first_box.write_file("house.txt", "Be brief.");
+    first_box.run_json_command(&[
+        "template",
+        "publish",
+        &path,
+        "--yes",
+        &first_box.write_operator_key(),
+    ]);
+    assert_eq!(
+        second_box.run_json_command(&["template", "show", "house"])["text"],
+        "Be brief."
+    );
+    let status = second_box.get_json("/status");
+    assert_eq!(
+        (&status["neighbors"], &status["node"]["uploaded_bytes"]),
+        (&json!([]), &json!(0))
+    );
+}
+
+#[test]
+fn logs_metrics_and_files_hold_no_prompt_text_and_files_are_private() {
+    let mut test_box = TestBox::new();
+    test_box.enrol_box("1A", None);
+    let log_path = test_box.write_file("log", "");
+    let mut command = test_box.create_command(&["serve", "--log-level", "trace"]);
+    command.stderr(std::fs::File::create(&log_path).unwrap());
+    test_box.start_command(command);
+    test_box.check_answer(&create_text("canary", 600), "canary question", false);
+    test_box.wait_until_saved(512);
+    assert_eq!(
+        test_box
+            .post_json("/api/chat", &json!({"messages": "canary"}))
+            .status,
+        400
+    );
+    for path in ["/metrics", "/status"] {
+        assert!(
+            !test_box
+                .send_request("GET", path, &[], "")
+                .text
+                .contains("canary")
+        );
+    }
+    test_box.stop_process(Signal::TERM);
+    let log = std::fs::read_to_string(log_path).unwrap();
+    assert!(log.contains("serving") && !log.contains("canary"));
+
+    let mut directories = vec![test_box.config.data_directory.clone()];
+    while let Some(directory) = directories.pop() {
+        for path in directory
+            .read_dir()
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+        {
+            assert_eq!(
+                path.metadata().unwrap().permissions().mode() & 0o077,
+                0,
+                "{path:?}"
+            );
+            if path.is_dir() {
+                directories.push(path);
+            } else {
+                let content = std::fs::read(&path).unwrap();
+                assert!(
+                    !String::from_utf8_lossy(&content).contains("canary"),
+                    "{path:?}"
+                );
+            }
+        }
+    }
 }

@@ -107,7 +107,10 @@ impl TestBox {
 
     pub fn start_process(&mut self) {
         assert!(self.process.is_none());
-        let mut command = self.create_command(&["serve", "--log-level", "warn"]);
+        self.start_command(self.create_command(&["serve", "--log-level", "warn"]));
+    }
+
+    pub fn start_command(&mut self, mut command: Command) {
         let process = self.process.insert(command.spawn().unwrap());
         self.url = wait_until("the server listens", || {
             assert_eq!(process.try_wait().unwrap(), None, "the server exited");
@@ -149,7 +152,20 @@ impl TestBox {
         path.into_os_string().into_string().unwrap()
     }
 
-    fn create_command(&self, arguments: &[&str]) -> Command {
+    /// Returns the option that names the key file.
+    pub fn write_operator_key(&self) -> String {
+        let path = self.directory.path().join("operator.key");
+        kvmesh::operator::write_key_file(&path, &create_operator().key_pair().seed()).unwrap();
+        format!("--operator-key={}", path.display())
+    }
+
+    pub fn wait_for_members(&self, member_count: usize) {
+        wait_until("all have joined", || {
+            (self.get_json("/status")["membership"]["member_count"] == member_count).then_some(())
+        });
+    }
+
+    pub fn create_command(&self, arguments: &[&str]) -> Command {
         let config_path = self.write_file("kvmesh.toml", &self.config.to_toml().unwrap());
         let mut command = Command::new(env!("CARGO_BIN_EXE_kvmesh"));
         command
@@ -355,7 +371,7 @@ pub fn run_future<T>(future: impl Future<Output = T>) -> T {
         .block_on(future)
 }
 
-fn find_free_udp_address() -> SocketAddr {
+pub fn find_free_udp_address() -> SocketAddr {
     UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
         .unwrap()
         .local_addr()

@@ -1,0 +1,126 @@
+// The operator's view of the building. The box filters and counts, so a refresh is small at any size.
+
+import {
+  ABSENT, createElement, createMessage, fetchJson, formatBytes, formatDuration, formatTemplateName, getElement,
+  renderChildren, renderTable, renderTotals,
+} from "./page.js";
+
+const PAGE_ROW_COUNT = 20;
+
+let rowLimit = PAGE_ROW_COUNT;
+// The query parameter and the title of the chosen problem or release.
+let selection = null;
+let latestRequestNumber = 0;
+
+function createSelectButton(parameter, value, title) {
+  const button = createElement("button", "link", "Show boxes");
+  button.addEventListener("click", () => {
+    getElement("filter").value = "";
+    changeSelection({ query: { [parameter]: value }, title });
+    getElement("boxes-section").scrollIntoView();
+  });
+  return button;
+}
+
+function createProgress(count, boxCount) {
+  const bar = Object.assign(createElement("progress"), { max: boxCount, value: count });
+  return createElement("span", "", bar, `${count} of ${boxCount}`);
+}
+
+function createProblemGroup({ code, title, remedy, box_count, labels }) {
+  const remainder = box_count > labels.length ? ` and ${box_count - labels.length} more` : "";
+  return createElement(
+    "div",
+    "notice",
+    createElement("strong", "problem", `${title}: ${box_count} ${box_count === 1 ? "box" : "boxes"}`),
+    createSelectButton("problem", code, title),
+    createElement("div", "", labels.join(", ") + remainder),
+    createMessage("muted", remedy),
+  );
+}
+
+function renderSummary({ totals, includes_usage, pending_count, problem_groups, warnings }) {
+  const usageTotals = [
+    ["Prompts", totals.prompt_count],
+    ["Waiting time saved", formatDuration(totals.saved_time_s)],
+    ["Airtime: data sent", formatBytes(totals.sent_bytes)],
+  ];
+  renderTotals("building-totals", [
+    ["Boxes", totals.box_count],
+    ["With problems", totals.problem_box_count],
+    ...(includes_usage ? usageTotals : []),
+  ]);
+  const progress = pending_count
+    ? ["Checking the boxes: ", createProgress(totals.box_count - pending_count, totals.box_count), "."]
+    : ["Every box has been checked."];
+  const usageNote = includes_usage
+    ? ` Totals cover ${totals.usage_box_count} boxes, each since its last start.`
+    : " Usage figures need the operator's key.";
+  getElement("building-note").replaceChildren(...progress, usageNote);
+  const notices = [...problem_groups.map(createProblemGroup), ...warnings.map((text) => createMessage("notice", text))];
+  const placeholder = createMessage("muted", pending_count ? "Nothing so far." : "Nothing.");
+  renderChildren("notices", notices.length ? notices : [placeholder]);
+}
+
+function renderProgress({ totals, templates, releases }) {
+  renderTable("adoption", ["Template", "Boxes with the text", "Boxes that have computed it"], templates.map((template) => [
+    formatTemplateName(template),
+    createProgress(template.received_count, totals.box_count),
+    createProgress(template.cached_count, totals.box_count),
+  ]));
+  renderTable("releases", ["Version, model and fingerprint", "Boxes", ""], Object.entries(releases).map(([release, count]) => [
+    release,
+    createProgress(count, totals.box_count),
+    createSelectButton("release", release, release),
+  ]));
+}
+
+function describeHealth({ problems, is_pending }) {
+  if (!problems.length) return is_pending ? "Checking…" : "OK";
+  return createElement("div", "", ...problems.map((problem) => createElement("div", "problem", problem.summary)));
+}
+
+function renderBoxes({ boxes, templates, includes_usage, matching_count }) {
+  const formatWait = (usage) =>
+    usage?.median_ttft_s == null ? ABSENT : `${formatDuration(usage.median_ttft_s)} / ${formatDuration(usage.p95_ttft_s)}`;
+  const healthColumns = {
+    Flat: (box) => box.label,
+    Health: describeHealth,
+    "Last seen": (box) => (box.last_seen_s == null ? ABSENT : box.last_seen_s < 10 ? "Just now" : `${formatDuration(box.last_seen_s)} ago`),
+    Version: ({ report }) => report?.version ?? ABSENT,
+    Model: ({ report }) => (report ? `${report.model_name} (${report.fingerprint.slice(0, 8)})` : ABSENT),
+    Templates: (box) => (box.report ? `${box.cached_template_count} of ${templates.length}` : ABSENT),
+  };
+  const usageColumns = {
+    "Free flash": ({ report }) => formatBytes(report?.flash_free_bytes),
+    "Wait: typical / slow": ({ report }) => formatWait(report?.usage),
+    "Time saved": ({ report }) => formatDuration(report?.usage?.saved_time_s),
+    "Data sent": ({ report }) => formatBytes(report?.usage?.sent_bytes),
+  };
+  const columns = { ...healthColumns, ...(includes_usage ? usageColumns : {}) };
+  renderTable("boxes", Object.keys(columns), boxes.map((box) => Object.values(columns).map((getCell) => getCell(box))));
+  getElement("row-count").textContent = `Showing ${boxes.length} of ${matching_count}.`;
+  getElement("more-button").hidden = boxes.length === matching_count;
+}
+
+export async function refreshBuilding() {
+  const requestNumber = ++latestRequestNumber;
+  const query = new URLSearchParams({ limit: rowLimit, flat: getElement("filter").value, ...selection?.query });
+  const building = await fetchJson(`admin/building?${query}`);
+  if (requestNumber !== latestRequestNumber) return;
+  renderSummary(building);
+  renderProgress(building);
+  renderBoxes(building);
+}
+
+function changeSelection(newSelection, newRowLimit = PAGE_ROW_COUNT) {
+  selection = newSelection;
+  rowLimit = newRowLimit;
+  getElement("selection-button").hidden = !selection;
+  getElement("selection-button").textContent = `Only: ${selection?.title} ✕`;
+  dispatchEvent(new Event("refresh"));
+}
+
+getElement("filter").addEventListener("input", () => changeSelection(selection));
+getElement("selection-button").addEventListener("click", () => changeSelection(null));
+getElement("more-button").addEventListener("click", () => changeSelection(selection, 3 * rowLimit));

@@ -1,0 +1,140 @@
+//! `kvmesh config`: shows and edits the configuration file.
+
+use anyhow::{Context, bail};
+use clap::Subcommand;
+use serde_json::json;
+use toml_edit::{DocumentMut, Item, Value};
+
+use crate::cli::ConfigOptions;
+use crate::config::{Config, DEFAULT_CONFIG_PATH, MAX_CONFIG_BYTES};
+use crate::terminal::Output;
+use crate::text_file::{read_text_file, replace_text_file};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Check the configuration, and print it with its defaults and without the API key
+    Show(ConfigOptions),
+    /// Change keys of the configuration file; an invalid change leaves the file as it is
+    #[command(after_help = "Example: sudo kvmesh config set mesh.sharing=false")]
+    Set {
+        /// Such as mesh.sharing=false or model.path=/var/lib/kvmesh/new.gguf
+        #[arg(required = true, value_name = "KEY=VALUE")]
+        assignments: Vec<String>,
+        #[command(flatten)]
+        config_options: ConfigOptions,
+    },
+}
+
+pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::Show(config_options) => {
+            let mut config = config_options.load_config()?;
+            config.validate()?;
+            config.http.api_key = config.http.api_key.map(|_| "(hidden)".to_owned());
+            output.print_result(&config, config.to_toml()?.trim_end())
+        }
+        Command::Set {
+            assignments,
+            config_options,
+        } => {
+            let path = config_options.config.unwrap_or(DEFAULT_CONFIG_PATH.into());
+            let text = match path.try_exists() {
+                Ok(false) => String::new(),
+                _ => read_text_file(&path, MAX_CONFIG_BYTES)?,
+            };
+            let text = apply_assignments(&text, &assignments).context("nothing was changed")?;
+            replace_text_file(&path, &text).with_context(|| {
+                format!(
+                    "cannot write {} (use sudo, or pass --config)",
+                    path.display()
+                )
+            })?;
+            let message = format!(
+                "Changed {}. It takes effect when the box restarts: sudo systemctl restart kvmesh",
+                path.display()
+            );
+            output.print_result(json!({"config_file": path}), &message)
+        }
+    }
+}
+
+/// Keeps the comments and the order of `text`.
+fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<String> {
+    let mut document: DocumentMut = text.parse()?;
+    for assignment in assignments {
+        let Some((key, value)) = assignment.split_once('=') else {
+            bail!("expected KEY=VALUE, but {assignment:?} has no '='");
+        };
+        let (key, value) = (key.trim(), value.trim());
+        // The shell removes quotes, so a value is a string unless its key takes another type.
+        let typed_value = (value.parse().ok()).filter(|typed_value: &Value| {
+            toml::from_str::<Config>(&format!("{key} = {typed_value}")).is_ok()
+        });
+        let value = typed_value.unwrap_or_else(|| value.into());
+        toml::from_str::<Config>(&format!("{key} = {value}"))?;
+        let mut item = document.as_item_mut();
+        for name in key.split('.') {
+            if item.is_none() {
+                *item = toml_edit::table();
+            }
+            item = item
+                .get_mut(name)
+                .with_context(|| format!("the parent of {name:?} in {key} is not a table"))?;
+        }
+        *item = Item::Value(value);
+    }
+    let text = document.to_string();
+    let config: Config = toml::from_str(&text)?;
+    config.validate()?;
+    if let Some(path) = config.model.path.filter(|path| !path.is_file())
+        && (assignments.iter()).any(|assignment| assignment.starts_with("model.path"))
+    {
+        bail!(
+            "model.path {} is not a file; copy the model there first",
+            path.display()
+        );
+    }
+    Ok(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TEXT: &str = "# Comment\n[mesh]\nsharing = true\n";
+
+    fn apply_to_text(assignments: &[&str]) -> anyhow::Result<String> {
+        let assignments: Vec<_> = assignments.iter().map(|text| text.to_string()).collect();
+        apply_assignments(TEXT, &assignments)
+    }
+
+    #[test]
+    fn values_take_the_type_of_their_key() {
+        let text = apply_to_text(&[
+            "mesh.sharing=false",
+            "http.listen_address=0.0.0.0:11435",
+            "http.api_key=1234567890123456",
+            "cache.budget_bytes = 2_000",
+        ])
+        .unwrap();
+        assert!(text.starts_with("# Comment\n"));
+        let config: Config = toml::from_str(&text).unwrap();
+        assert!(!config.mesh.sharing);
+        assert_eq!(config.http.api_key.unwrap(), "1234567890123456");
+        assert_eq!(config.cache.budget_bytes, 2000);
+    }
+
+    #[test]
+    fn invalid_changes_are_refused_by_name() {
+        for (assignment, expected_message) in [
+            ("mesh.shareing=false", "unknown field `shareing`"),
+            ("mesh.sharing=off", "expected a boolean"),
+            ("mesh.sharing", "KEY=VALUE"),
+            ("http.listen_address=0.0.0.0:11435", "http.api_key"),
+            ("model.path=absent.gguf", "not a file"),
+        ] {
+            let error = apply_to_text(&[assignment]).unwrap_err().to_string();
+            assert!(error.contains(expected_message), "{error}");
+        }
+    }
+}

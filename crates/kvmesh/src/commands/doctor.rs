@@ -1,0 +1,93 @@
+//! `kvmesh doctor`.
+
+use std::process::ExitCode;
+
+use serde_json::json;
+
+use super::status::{Rows, format_bytes, list_identity_rows};
+use crate::client::ClientOptions;
+use crate::data_directory::DirectoryLock;
+use crate::label::create_sort_key;
+use crate::status::local::{LocalStatus, NeighborStatus};
+use crate::status::{Problem, ProblemKind};
+use crate::terminal::{Output, run_with_progress};
+
+pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<ExitCode> {
+    let (mut rows, mut json) = (
+        Rows::default(),
+        json!({"neighbors": [], "flash_free_bytes": null}),
+    );
+    let problems = match diagnose_stopped_box(options)? {
+        Some(problem) => vec![problem],
+        None => {
+            let client = options.connect()?;
+            let mut status: LocalStatus = run_with_progress("Contacting the neighbors", || {
+                client.get_json("/status?probe=true")
+            })?;
+            status.neighbors.sort_by_cached_key(|neighbor| {
+                (neighbor.is_reachable, create_sort_key(&neighbor.label))
+            });
+            rows = list_identity_rows(&status);
+            rows.push(
+                "Prefill",
+                format!("{:.0} tokens/s", status.node.prefill_tokens_per_s),
+            );
+            if let Some(free_bytes) = status.report.flash_free_bytes {
+                rows.push("Flash", format!("{} free", format_bytes(free_bytes)));
+            }
+            for neighbor in &status.neighbors {
+                rows.push("Neighbor", describe_neighbor(neighbor));
+            }
+            json = json!({"neighbors": status.neighbors, "flash_free_bytes": status.report.flash_free_bytes});
+            status.problems
+        }
+    };
+    for problem in &problems {
+        rows.push("Problem", &problem.message);
+    }
+    json["problems"] = json!(problems);
+    let (result, exit_code) = match problems.len() {
+        0 => ("no problems found".to_owned(), ExitCode::SUCCESS),
+        count => (format!("problems found: {count}"), ExitCode::FAILURE),
+    };
+    rows.push("Result", result);
+    output.print_result(json, &rows.format_text())?;
+    Ok(exit_code)
+}
+
+/// Returns why the box on this machine is not running, as far as its configuration shows it.
+fn diagnose_stopped_box(options: &ClientOptions) -> anyhow::Result<Option<Problem>> {
+    if options.url.is_some() {
+        return Ok(None);
+    }
+    let config = options.config_options.load_config()?;
+    if DirectoryLock::is_held(&config.data_directory) {
+        return Ok(None);
+    }
+    let mut summary = format!("No box is running in {}", config.data_directory.display());
+    if let Err(error) = config.validate() {
+        summary += &format!(", and {error}");
+    } else if let Some(path) = config.model.path.filter(|path| !path.is_file()) {
+        summary += &format!(", and model.path {} is not a file", path.display());
+    }
+    Ok(Some(Problem::new(ProblemKind::NotRunning, summary)))
+}
+
+fn describe_neighbor(neighbor: &NeighborStatus) -> String {
+    format!(
+        "{}: {}, {:.1} Mbps, {:.0} ms{}",
+        neighbor.label,
+        if neighbor.is_reachable {
+            "reachable"
+        } else {
+            "UNREACHABLE"
+        },
+        neighbor.bytes_per_s * 8e-6,
+        neighbor.round_trip_time_s * 1e3,
+        if neighbor.has_same_fingerprint {
+            ""
+        } else {
+            ", different fingerprint"
+        }
+    )
+}

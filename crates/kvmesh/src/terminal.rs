@@ -1,0 +1,123 @@
+//! What all commands have in common: results, progress and confirmation.
+
+use std::io::{ErrorKind, IsTerminal, Write};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use serde::Serialize;
+
+/// Quicker work prints no progress.
+const FIRST_PROGRESS_DELAY: Duration = Duration::from_secs(2);
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Results go to standard output. Previews, progress and warnings go to standard error.
+#[derive(Args, Clone, Copy)]
+pub struct Output {
+    /// Print the result, or the error, as one line of JSON
+    #[arg(long = "json", global = true)]
+    pub is_json: bool,
+}
+
+impl Output {
+    pub fn print_result(self, json: impl Serialize, text: &str) -> anyhow::Result<()> {
+        if self.is_json {
+            print_text(&(serde_json::to_string(&json)? + "\n"))
+        } else {
+            print_text(&format!("{text}\n"))
+        }
+    }
+}
+
+/// Writes to standard output. A reader that has seen enough, such as `head`, is not an error.
+pub fn print_text(text: &str) -> anyhow::Result<()> {
+    let mut output = std::io::stdout().lock();
+    match output.write_all(text.as_bytes()).and(output.flush()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+#[derive(Args, Clone, Copy)]
+pub struct Confirmation {
+    /// Do not ask for confirmation
+    #[arg(long = "yes")]
+    pub is_given: bool,
+}
+
+impl Confirmation {
+    /// Fails unless `--yes` was passed or the user answers `question` with yes.
+    pub fn require_answer(self, question: &str) -> anyhow::Result<()> {
+        if self.is_given {
+            return Ok(());
+        }
+        ensure!(
+            std::io::stdin().is_terminal(),
+            "nothing was changed; pass --yes to confirm without a terminal: {question}"
+        );
+        eprint!("{question} [y/N] ");
+        let mut answer = String::new();
+        std::io::stdin().read_line(&mut answer)?;
+        ensure!(
+            matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"),
+            "nothing was changed"
+        );
+        Ok(())
+    }
+}
+
+/// Runs `operation`, and prints `message` with the elapsed time for as long as it blocks.
+pub fn run_with_progress<T>(message: &str, operation: impl FnOnce() -> T) -> T {
+    std::thread::scope(|scope| {
+        let (_completion_sender, completion) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            let start_time = Instant::now();
+            let mut delay = FIRST_PROGRESS_DELAY;
+            while completion.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+                eprintln!("{message} ({} s)", start_time.elapsed().as_secs());
+                delay = PROGRESS_INTERVAL;
+            }
+        });
+        operation()
+    })
+}
+
+/// Replaces control characters, so that text from another box cannot control the terminal.
+pub fn sanitize_text(text: &str) -> String {
+    text.replace(char::is_control, "\u{fffd}")
+}
+
+/// Aligns the cells of `rows` in columns, and sanitizes them.
+pub fn format_table(rows: &[impl AsRef<[String]>]) -> String {
+    let mut column_widths = Vec::new();
+    for row in rows {
+        column_widths.resize(column_widths.len().max(row.as_ref().len()), 0);
+        for (width, cell) in column_widths.iter_mut().zip(row.as_ref()) {
+            *width = cell.chars().count().max(*width);
+        }
+    }
+    let format_row = |row: &[String]| {
+        let cells = row.iter().zip(&column_widths);
+        let line: String = cells
+            .map(|(cell, width)| {
+                let padding = " ".repeat(width + 2 - cell.chars().count());
+                sanitize_text(cell) + &padding
+            })
+            .collect();
+        line.trim_end().to_owned()
+    };
+    let lines: Vec<_> = rows.iter().map(|row| format_row(row.as_ref())).collect();
+    lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_is_aligned_and_contains_no_escape_sequence() {
+        let rows = [["é", "\x1b[2J"], ["long", "b"]].map(|row| row.map(String::from));
+        assert_eq!(format_table(&rows), "é     \u{fffd}[2J\nlong  b");
+    }
+}

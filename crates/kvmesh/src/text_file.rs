@@ -1,0 +1,92 @@
+//! The text files that people edit: configuration, templates, labels and invitations.
+
+use std::io::{Read, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use kvmesh_net::mesh::MAX_TEMPLATE_BYTES;
+
+/// Reads a file of at most `max_bytes`, in UTF-8 unless its byte order mark says UTF-16.
+pub fn read_text_file(path: &Path, max_bytes: u64) -> anyhow::Result<String> {
+    let mut bytes = Vec::new();
+    std::fs::File::open(path)
+        .and_then(|file| file.take(max_bytes + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(
+        bytes.len() as u64 <= max_bytes,
+        "{} exceeds the limit of {max_bytes} bytes",
+        path.display()
+    );
+    let (text, _, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(
+        !has_errors && !text.contains('\0'),
+        "{} is not UTF-8 text; save it as plain text with the encoding UTF-8",
+        path.display()
+    );
+    Ok(text.into_owned())
+}
+
+/// Replaces the file atomically, with its owner and mode. A new file is private: it may hold a key.
+pub fn replace_text_file(path: &Path, text: &str) -> std::io::Result<()> {
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let directory = path.parent().unwrap_or(&path);
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    if let Ok(metadata) = path.metadata() {
+        fchown(&file, Some(metadata.uid()), Some(metadata.gid()))?;
+        file.as_file().set_permissions(metadata.permissions())?;
+    }
+    file.write_all(text.as_bytes())?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    std::fs::File::open(directory)?.sync_all()
+}
+
+/// Reads a template, which is the same with any line ending and with final newlines.
+pub fn read_template_file(path: &Path) -> anyhow::Result<String> {
+    // CRLF and UTF-16 can each double the size.
+    let text = read_text_file(path, 4 * MAX_TEMPLATE_BYTES as u64)?
+        .replace("\r\n", "\n")
+        .replace('\r', "\n");
+    ensure!(
+        !text.trim().is_empty(),
+        "{} contains no text",
+        path.display()
+    );
+    Ok(text.trim_end_matches('\n').to_owned())
+}
+
+/// Returns `name`, or else the file's name without its extension.
+pub fn choose_template_name(name: Option<String>, path: &Path) -> String {
+    let file_stem = path.file_stem().unwrap_or_default();
+    name.unwrap_or_else(|| file_stem.to_string_lossy().into_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_template_bytes(bytes: &[u8]) -> anyhow::Result<String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, bytes).unwrap();
+        read_template_file(file.path())
+    }
+
+    #[test]
+    fn editors_produce_the_same_template() {
+        let windows_text = "\u{feff}é\r\n\r\nb \r\n\r\n";
+        let utf16: Vec<u8> = (windows_text.encode_utf16().flat_map(u16::to_le_bytes)).collect();
+        let utf8 = ["é\n\nb ", "é\n\nb \n", "é\r\rb \r", windows_text].map(str::as_bytes);
+        for bytes in utf8.into_iter().chain([&utf16[..]]) {
+            assert_eq!(read_template_bytes(bytes).unwrap(), "é\n\nb ");
+        }
+    }
+
+    #[test]
+    fn undeclared_encodings_are_refused() {
+        for bytes in [&b"caf\xe9"[..], b"a\0b\0"] {
+            let error = read_template_bytes(bytes).unwrap_err();
+            assert!(error.to_string().contains("not UTF-8"));
+        }
+    }
+}
