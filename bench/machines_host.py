@@ -67,8 +67,8 @@ def verify_saved_blocks(trace_path: Path, data_directory: Path) -> dict[str, Any
             for key, token_count in token_counts.items()
             if key not in paths or not has_intact_state(paths[key].read_bytes(), token_count)
         ],
-        # Evidence that the box stopped in the middle of a save.
-        "temporary_file_count": len(list(data_directory.glob("blocks/*.tmp"))),
+        # Evidence that the box stopped while it saved a block, records or its state.
+        "temporary_file_count": len(list(data_directory.rglob("*.tmp"))),
     }
 
 
