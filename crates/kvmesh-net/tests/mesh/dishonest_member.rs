@@ -13,7 +13,9 @@ use kvmesh_net::mesh::{
     TemplateEdit, Urgency, ViewScope,
 };
 use kvmesh_net::transport::{PeerDirectory, Service, Transport};
-use kvmesh_sim::{LinkConfig, LinkFault, get_node_address, run_simulation};
+use kvmesh_sim::{
+    CountingAllocator, LinkConfig, LinkFault, get_heap_bytes, get_node_address, run_simulation,
+};
 use tokio::time::sleep;
 
 use crate::addresses::start_wildcard_box;
@@ -23,8 +25,7 @@ const BOX_COUNT: usize = 6;
 const VICTIM: usize = 1;
 const DISHONEST: usize = BOX_COUNT - 1;
 const SECOND: Duration = Duration::from_secs(1);
-/// For all boxes of a test and their simulated disks.
-const MAX_HEAP_BYTES: u64 = 8 << 20;
+const MAX_HEAP_BYTES: u64 = 1 << 20;
 
 // The records protocol's version and request codes.
 const VERSION: u8 = 1;
@@ -32,18 +33,32 @@ const PUSH: u8 = 1;
 const COMPARE: u8 = 3;
 const LIST: u8 = 4;
 
-/// Runs `test` on a mesh with one spare node, and checks the peak of the heap.
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+/// Runs `test` on a mesh with one spare node, and checks the heap of the honest boxes meanwhile.
 fn run_with_bounded_heap(max_heap_bytes: u64, test: impl AsyncFnOnce(&mut Cluster)) {
-    let memory = allocation_counter::measure(|| {
-        run_simulation(async {
-            let mut cluster = Cluster::start(LinkConfig::flat(BOX_COUNT + 1), BOX_COUNT).await;
-            sleep_seconds(60).await;
-            cluster.network.take_counters();
-            test(&mut cluster).await;
-        });
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(BOX_COUNT + 1), BOX_COUNT).await;
+        sleep_seconds(60).await;
+        cluster.network.take_counters();
+        let mut peak_bytes = 0;
+        let sample_heaps = async {
+            loop {
+                peak_bytes = (0..DISHONEST)
+                    .map(get_heap_bytes)
+                    .fold(peak_bytes, u64::max);
+                sleep(SECOND / 10).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = sample_heaps => {}
+            () = test(&mut cluster) => {}
+        }
+        println!("largest heap: {peak_bytes} B");
+        assert!((1..max_heap_bytes).contains(&peak_bytes));
     });
-    println!("heap: {} B", memory.bytes_max);
-    assert!(memory.bytes_max < max_heap_bytes);
 }
 
 fn count_sent_bytes(cluster: &Cluster, index: usize) -> u64 {
@@ -174,6 +189,21 @@ fn packets_without_a_key_cost_little_and_let_a_new_box_join() {
 }
 
 #[test]
+fn unread_block_streams_take_little_memory() {
+    run_with_bounded_heap(MAX_HEAP_BYTES / 2, async |cluster| {
+        let (transport, victim_id) = (start_bare_transport(cluster), cluster.get_id(VICTIM));
+        let mut streams = Vec::new();
+        for _ in 0..8 {
+            let open = transport.open_stream(victim_id, Service::Blocks, 5 * SECOND);
+            let mut stream = open.await.unwrap();
+            let write = stream.write_frame(vec![0; 1 << 20].into());
+            assert!(tokio::time::timeout(5 * SECOND, write).await.is_err());
+            streams.push(stream);
+        }
+    });
+}
+
+#[test]
 fn rewrites_spread_at_a_low_rate_and_the_last_one_arrives() {
     run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
         let topic = MemberTopic::TemplateAdvertisement;
@@ -263,7 +293,7 @@ fn one_link_cannot_change_the_listed_address() {
 
 #[test]
 fn open_invitation_enrols_a_bounded_number_and_a_closure_expels_them() {
-    run_with_bounded_heap(24 << 20, async |cluster| {
+    run_with_bounded_heap(8 << 20, async |cluster| {
         let invitation = cluster.operator.create_invitation([4; 32]);
         for index in 0..MAX_BOXES_PER_OPEN_INVITATION + 100 {
             let config = MeshConfig {

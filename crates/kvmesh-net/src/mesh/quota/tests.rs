@@ -3,7 +3,9 @@ use std::time::Duration;
 use kvmesh_core::codec::encode;
 use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
+use kvmesh_sim::{
+    CountingAllocator, LinkConfig, SimNetwork, get_heap_bytes, get_node_address, run_simulation,
+};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -18,6 +20,9 @@ const LIMITS: TopicLimits = TopicLimits {
     member_bytes: 8000,
     total_bytes: 30_000,
 };
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 /// The version and the size of the record in each slot.
 type Records = BTreeMap<(NodeId, u128), (u32, usize)>;
@@ -127,55 +132,58 @@ fn receive_full_quota(mesh: &Mesh, index: usize) {
 #[test]
 fn full_quotas_of_1000_members_take_bounded_memory_and_flash() {
     const MEMBER_COUNT: usize = 1000;
-    let memory = allocation_counter::measure(|| {
-        run_simulation(async {
-            let network = SimNetwork::new(LinkConfig::flat(3));
-            let mesh = start_box(&network, 0).await;
-            (create_operator()
-                .publish_template(&mesh, "house", "text")
-                .await)
+    run_simulation(async {
+        let network = SimNetwork::new(LinkConfig::flat(3));
+        let mesh = start_box(&network, 0).await;
+        (create_operator()
+            .publish_template(&mesh, "house", "text")
+            .await)
+            .unwrap();
+        let topic = MemberTopic::TemplateAdvertisement;
+        for slot in 0..8 {
+            mesh.publish_record(topic, slot, vec![1; 200].into(), Urgency::Lazy)
                 .unwrap();
-            let topic = MemberTopic::TemplateAdvertisement;
-            for slot in 0..8 {
-                mesh.publish_record(topic, slot, vec![1; 200].into(), Urgency::Lazy)
-                    .unwrap();
+        }
+        let disk = network.get_disk(0);
+        let (mut peak_heap_bytes, mut peak_flash_bytes) = (0, 0);
+        for index in 2..MEMBER_COUNT {
+            let receiver = mesh.clone();
+            network
+                .run_on_node(0, async move { receive_full_quota(&receiver, index) })
+                .await
+                .unwrap();
+            peak_heap_bytes = peak_heap_bytes.max(get_heap_bytes(0));
+            if index % 50 == 49 {
+                mesh.flush().await;
+                let paths = disk.list_paths("records/");
+                let sizes = paths.iter().map(|path| disk.get_file(path).unwrap().len());
+                peak_flash_bytes = peak_flash_bytes.max(sizes.sum());
             }
-            let disk = network.get_disk(0);
-            let mut peak_flash_bytes = 0;
-            for index in 2..MEMBER_COUNT {
-                receive_full_quota(&mesh, index);
-                if index % 50 == 49 {
-                    mesh.flush().await;
-                    let paths = disk.list_paths("records/");
-                    let sizes = paths.iter().map(|path| disk.get_file(path).unwrap().len());
-                    peak_flash_bytes = peak_flash_bytes.max(sizes.sum());
-                }
-            }
-            println!(
-                "flash: {peak_flash_bytes} B, {} B written",
-                disk.get_written_bytes()
-            );
-            assert!(peak_flash_bytes < 32 << 20);
-            assert_eq!(mesh.get_published_templates().len(), 1);
-            let records = mesh.get_records(topic);
-            let own_records = records
-                .iter()
-                .filter(|record| record.signer == mesh.local_id());
-            assert_eq!(own_records.count(), 8);
+        }
+        println!(
+            "flash: {peak_flash_bytes} B, {} B written",
+            disk.get_written_bytes()
+        );
+        assert!(peak_flash_bytes < 32 << 20);
+        // The simulated disk keeps evicted records in this heap until their segment is deleted.
+        println!("heap: {peak_heap_bytes} B");
+        assert!((8 << 20..32 << 20).contains(&peak_heap_bytes));
+        assert_eq!(mesh.get_published_templates().len(), 1);
+        let records = mesh.get_records(topic);
+        let own_records = records
+            .iter()
+            .filter(|record| record.signer == mesh.local_id());
+        assert_eq!(own_records.count(), 8);
 
-            let joining_mesh = start_box(&network, 1).await;
-            let compute_digest = |mesh: &Mesh| mesh.lock_state().records.compute_digest();
-            while compute_digest(&joining_mesh) != compute_digest(&mesh) {
-                assert!(network.get_elapsed_time() < Duration::from_secs(3600));
-                tokio::time::sleep(Duration::from_secs(10)).await;
-            }
-            println!(
-                "a new box has them after {:.0?}",
-                network.get_elapsed_time()
-            );
-        });
+        let joining_mesh = start_box(&network, 1).await;
+        let compute_digest = |mesh: &Mesh| mesh.lock_state().records.compute_digest();
+        while compute_digest(&joining_mesh) != compute_digest(&mesh) {
+            assert!(network.get_elapsed_time() < Duration::from_secs(3600));
+            tokio::time::sleep(Duration::from_secs(10)).await;
+        }
+        println!(
+            "a new box has them after {:.0?}",
+            network.get_elapsed_time()
+        );
     });
-    // The two boxes share their records, and the simulated disks are in memory too.
-    println!("heap: {} B", memory.bytes_max);
-    assert!(memory.bytes_max < 48 << 20);
 }
