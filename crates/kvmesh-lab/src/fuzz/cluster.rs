@@ -261,7 +261,18 @@ impl<'a> FaultyCluster<'a> {
                 .check("member_list", missing_nodes.is_empty(), || {
                     format!("node {node} does not list the members {missing_nodes:?} at the end")
                 });
-            // Otherwise the node owes no summary, and `catalog_delay` cannot fail.
+            // Without neighbors it owes no summary, and `catalog_delay` cannot fail. The only node
+            // with its model needs none.
+            let fingerprint = mesh
+                .get_member(&mesh.local_id())
+                .map(|member| member.fingerprint);
+            let listed_members = mesh.get_members();
+            let same_model = listed_members
+                .iter()
+                .filter(|member| Some(member.fingerprint) == fingerprint);
+            if same_model.count() == 1 {
+                continue;
+            }
             if let Some(neighbors) = self
                 .inner
                 .get_node(*node)

@@ -7,6 +7,7 @@ mod administration;
 mod admission;
 mod credentials;
 mod join;
+mod known_members;
 mod links;
 mod operator;
 mod protocol;
@@ -37,6 +38,7 @@ use tokio::time::Instant;
 use crate::transport::{Service, Transport};
 pub use admission::MAX_BOXES_PER_OPEN_INVITATION;
 pub use credentials::{Credentials, Invitation, MAX_LABEL_BYTES};
+pub use known_members::KnownMembers;
 pub use operator::{HISTORY_LENGTH, Operator, SignedChange, TemplateEdit};
 use record::{Content, Topic};
 pub use record::{MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, RecordError};
@@ -157,6 +159,11 @@ pub enum MeshError {
         reached_count: usize,
         required_count: usize,
     },
+    #[error(
+        "this box does not list the member {0}, so it has lost its records or has yet to sync; \
+         use another box, or repeat the command once `kvmesh members` lists all boxes"
+    )]
+    UnlistedMember(NodeId),
 }
 
 #[derive(Clone)]

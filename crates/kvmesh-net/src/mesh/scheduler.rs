@@ -121,13 +121,20 @@ impl Mesh {
             records.extend(state.unsaved_ids.iter().filter_map(get_current));
             (replaced_indices, records)
         };
-        let result = storage
-            .save(
-                &*self.inner.platform.disk,
-                records.clone(),
-                &replaced_indices,
-            )
-            .await;
+        let disk = &*self.inner.platform.disk;
+        let result = async {
+            storage
+                .save(disk, records.clone(), &replaced_indices)
+                .await?;
+            let seeds =
+                (storage.seed_members).plan_update(&self.lock_state().records, self.local_id());
+            if let Some(seeds) = seeds {
+                seeds.save(disk).await?;
+                storage.seed_members = seeds;
+            }
+            Ok(())
+        }
+        .await;
         let mut state = self.lock_state();
         if result.is_ok() {
             for record in records {

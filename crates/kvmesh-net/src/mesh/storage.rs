@@ -9,10 +9,11 @@ use bytes::Bytes;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_platform::{Disk, TEMPORARY_SUFFIX, commit_file};
 
+use super::known_members::SeedMembers;
 use super::record::{Record, RecordId};
 
 const DIRECTORY: &str = "records";
-const FORMAT_HEADER: &[u8] = b"kvmesh records 1\n";
+pub(super) const FORMAT_HEADER: &[u8] = b"kvmesh records 1\n";
 const SMALL_SEGMENT_BYTES: usize = 64 << 10;
 const MAX_SMALL_SEGMENT_COUNT: usize = 16;
 
@@ -25,6 +26,7 @@ struct Segment {
 pub struct Storage {
     segments: BTreeMap<u64, Segment>,
     next_segment_index: u64,
+    pub(super) seed_members: SeedMembers,
 }
 
 fn format_path(segment_index: u64) -> String {
@@ -67,6 +69,8 @@ impl Storage {
             );
             records.extend(intact);
         }
+        storage.seed_members = SeedMembers::load(disk, operator).await;
+        records.extend(storage.seed_members.0.iter().cloned());
         records.sort_by_key(|record| (record.header.key, std::cmp::Reverse(record.header.version)));
         Ok((storage, records))
     }

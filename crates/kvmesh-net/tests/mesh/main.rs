@@ -3,6 +3,7 @@
 mod addresses;
 mod cluster;
 mod dishonest_member;
+mod lost_records;
 mod scale;
 
 use bytes::Bytes;
