@@ -96,6 +96,12 @@ pub trait Engine: Send {
     /// Discards the state from position `token_count` on.
     async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError>;
 
+    /// Empties the sequence, and overwrites its memory. Wrong state can overflow, and a NaN that
+    /// `truncate` leaves in unused memory can reach later sequences.
+    async fn erase_state(&mut self) -> Result<(), EngineError> {
+        self.truncate(0).await
+    }
+
     /// Appends the state of `tokens`. Once `interrupt` is cancelled it returns within 0.2 s, with a
     /// valid (and aligned) prefix of `tokens` appended; see `token_count`.
     async fn prefill(

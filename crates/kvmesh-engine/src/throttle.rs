@@ -88,6 +88,10 @@ impl Engine for ThrottledEngine {
         self.inner.truncate(token_count).await
     }
 
+    async fn erase_state(&mut self) -> Result<(), EngineError> {
+        self.inner.erase_state().await
+    }
+
     async fn prefill(
         &mut self,
         tokens: &[Token],

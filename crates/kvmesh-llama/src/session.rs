@@ -136,6 +136,11 @@ impl Session {
         Ok(())
     }
 
+    pub fn erase_state(&mut self) -> Result<(), EngineError> {
+        self.context.clear(true);
+        self.truncate(0)
+    }
+
     pub fn prefill(
         &mut self,
         tokens: &[Token],

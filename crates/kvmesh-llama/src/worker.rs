@@ -65,6 +65,10 @@ impl Engine for LlamaEngine {
             .await
     }
 
+    async fn erase_state(&mut self) -> Result<(), EngineError> {
+        self.run_job(Session::erase_state).await
+    }
+
     async fn prefill(
         &mut self,
         tokens: &[Token],

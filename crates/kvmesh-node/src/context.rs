@@ -26,13 +26,14 @@ pub struct Context {
     tokens: Vec<Token>,
     /// The number of leading `tokens` that belong to a template.
     shared_token_count: usize,
+    /// Whether a background job, whose text another box may have chosen, computed `tokens`.
+    is_background: bool,
     /// The fetched blocks that the state from `unaudited_start` on is built on.
     unaudited_headers: Vec<VerifiedHeader>,
     unaudited_start: usize,
     /// Sampled, but not yet appended by the engine.
     pending_token: Option<Token>,
     /// Of the current job.
-    is_background: bool,
     fetched_headers: Vec<VerifiedHeader>,
     /// Blocks that are not exported yet, because a copy of a whole context would double its memory.
     deferred_blocks: Vec<BlockId>,
@@ -44,10 +45,10 @@ impl Context {
             engine,
             tokens: Vec::new(),
             shared_token_count: 0,
+            is_background: false,
             unaudited_headers: Vec::new(),
             unaudited_start: usize::MAX,
             pending_token: None,
-            is_background: false,
             fetched_headers: Vec::new(),
             deferred_blocks: Vec::new(),
         }
@@ -61,23 +62,28 @@ impl Context {
         &self.unaudited_headers
     }
 
-    /// Keeps the audited state that is a prefix of `layout`, and discards the rest.
+    /// Keeps the state that is a prefix of `layout`, unless some of the sequence is unaudited.
     ///
-    /// A background job keeps no private state: other boxes choose its text and see when it ends,
-    /// so its duration would confirm a guess of the last prompt.
+    /// A background job and a prompt reuse only each other's shared tokens: other boxes choose the
+    /// job's text and see when either ends, so a shorter duration would confirm a guess.
     pub async fn keep_prefix(
         &mut self,
         shared: &Shared,
         layout: &Layout,
         is_background: bool,
     ) -> Result<(), EngineError> {
-        let mut token_count =
-            count_common_tokens(&self.tokens, layout.tokens()).min(self.unaudited_start);
-        if is_background {
-            token_count = token_count.min(self.shared_token_count);
+        if !self.unaudited_headers.is_empty() {
+            self.tokens.clear();
+            self.engine.erase_state().await?;
         }
-        self.shared_token_count = layout.boundaries().count_shared_tokens();
-        self.is_background = is_background;
+        let shared_token_count = layout.boundaries().count_shared_tokens();
+        let mut token_count = count_common_tokens(&self.tokens, layout.tokens());
+        if is_background || self.is_background {
+            token_count = token_count
+                .min(self.shared_token_count)
+                .min(shared_token_count);
+        }
+        (self.shared_token_count, self.is_background) = (shared_token_count, is_background);
         self.fetched_headers.clear();
         self.unaudited_headers.clear();
         self.unaudited_start = usize::MAX;

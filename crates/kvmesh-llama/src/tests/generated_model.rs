@@ -10,13 +10,21 @@ const HEAD_COUNT: u32 = 2;
 const LAYER_COUNT: u32 = 2;
 pub const CONTROL_TEXTS: [&str; 4] = ["<unk>", "<s>", "<|im_end|>", "<|im_start|>"];
 
+/// The values are GGUF's type codes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum MatrixType {
+    /// Its kernels depend on the batch size.
+    F32 = 0,
+    /// llama.cpp also rounds the activations to f16, where they can overflow.
+    F16 = 1,
+    Q8 = 8,
+}
+
 #[derive(Clone)]
 pub struct ModelSpec {
     /// `llama`, `gemma3` (sliding window) or `mamba` (recurrent).
     pub architecture: &'static str,
-
-    /// Q8_0 matrices instead of f32, whose kernels depend on the batch size.
-    pub is_quantized: bool,
+    pub matrix_type: MatrixType,
     pub seed: u64,
     pub chat_template: Option<&'static str>,
     pub extra_token: &'static str,
@@ -26,8 +34,7 @@ impl Default for ModelSpec {
     fn default() -> Self {
         Self {
             architecture: "llama",
-
-            is_quantized: true,
+            matrix_type: MatrixType::Q8,
             seed: 1,
             chat_template: None,
             extra_token: "ab",
@@ -71,24 +78,33 @@ impl ModelSpec {
         bytes.extend(metadata.bytes);
         let mut data = Vec::new();
         for (name, shape) in tensors {
-            let is_quantized = self.is_quantized && shape.len() == 2 && shape[0] % 32 == 0;
+            let is_matrix = shape.len() == 2 && shape[0] % 32 == 0;
+            let tensor_type = if is_matrix {
+                self.matrix_type
+            } else {
+                MatrixType::F32
+            };
             put_string(&mut bytes, &name);
             bytes.put_u32_le(shape.len() as u32);
             shape
                 .iter()
                 .for_each(|&length| bytes.put_u64_le(length.into()));
-            bytes.put_u32_le(if is_quantized { 8 } else { 0 });
+            bytes.put_u32_le(tensor_type as u32);
             bytes.put_u64_le(data.len() as u64);
             for index in 0..shape.iter().product() {
-                if is_quantized && index % 32 == 0 {
+                if tensor_type == MatrixType::Q8 && index % 32 == 0 {
                     // The block's scale: an f16 of about 0.003.
                     data.put_u16_le(rng.random_range(0x1800..0x1c00));
                 }
-                match is_quantized {
-                    true => data.put_i8(rng.random_range(-127..=127)),
-                    false if name.contains("norm") => data.put_f32_le(1.0),
-                    false if name.ends_with("ssm_a") => data.put_f32_le(-1.0),
-                    false => data.put_f32_le(rng.random_range(-0.3..0.3)),
+                match tensor_type {
+                    MatrixType::Q8 => data.put_i8(rng.random_range(-127..=127)),
+                    // Either sign, and a magnitude from 0.03 to 0.25.
+                    MatrixType::F16 => data.put_u16_le(
+                        rng.random_range(0x2800..0x3400) | rng.random::<u16>() & 0x8000,
+                    ),
+                    MatrixType::F32 if name.contains("norm") => data.put_f32_le(1.0),
+                    MatrixType::F32 if name.ends_with("ssm_a") => data.put_f32_le(-1.0),
+                    MatrixType::F32 => data.put_f32_le(rng.random_range(-0.3..0.3)),
                 }
             }
             data.resize(data.len().next_multiple_of(32), 0);

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
-use super::generated_model::ModelSpec;
+use super::generated_model::{MatrixType, ModelSpec};
 use super::{
     STATE_FORMATS, create_chat, get_real_model_path, load_test_model, load_with_settings,
     prefill_tokens,
@@ -178,7 +178,7 @@ fn real_model_with_q8_state_is_identical_at_any_split_and_thread_count() {
 #[test]
 fn batch_dependent_model_is_identical_at_aligned_splits() {
     let file = ModelSpec {
-        is_quantized: false,
+        matrix_type: MatrixType::F32,
         ..ModelSpec::default()
     }
     .write_file();
@@ -346,6 +346,36 @@ fn imported_nan_does_not_reach_the_next_prompt() {
             );
         }
     }
+}
+
+/// Finite state passes the import, but the state that is computed on top of it can be NaN.
+#[test]
+fn overflow_from_imported_state_does_not_survive_erase_state() {
+    const MAX_F16: [u8; 2] = 0x7bff_u16.to_le_bytes();
+    // 125 equal attention weights, rounded to f16, add up to more than 1.
+    const IMPORTED_RANGE: Range<usize> = 32..157;
+    let file = ModelSpec {
+        matrix_type: MatrixType::F16,
+        ..ModelSpec::default()
+    }
+    .write_file();
+    let (_, _, mut session) = load_test_model(file.path());
+    let tokens = create_tokens(&session, 192);
+    prefill_tokens(&mut session, &tokens[..40]);
+    let expected_logits = hash_logits(&mut session).unwrap();
+    prefill_tokens(&mut session, &tokens[40..IMPORTED_RANGE.end]);
+    let mut slice = session.export(IMPORTED_RANGE).unwrap().to_vec();
+    slice[12..].as_chunks_mut().0.fill(MAX_F16);
+    session.truncate(IMPORTED_RANGE.start).unwrap();
+    import_bytes(&mut session, IMPORTED_RANGE, &slice).unwrap();
+    prefill_tokens(&mut session, &tokens[IMPORTED_RANGE.end..]);
+
+    session.truncate(0).unwrap();
+    prefill_tokens(&mut session, &tokens[..40]);
+    assert!(session.get_logits().unwrap()[0].is_nan());
+    session.erase_state().unwrap();
+    prefill_tokens(&mut session, &tokens[..40]);
+    assert_eq!(hash_logits(&mut session).unwrap(), expected_logits);
 }
 
 #[test]

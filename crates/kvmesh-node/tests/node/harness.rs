@@ -70,6 +70,8 @@ pub struct Settings {
     pub corrupt_slice: fn(Bytes) -> Bytes,
     /// This box's engine fails at the first token, as a real one does if the logits contain NaN.
     pub failing_index: Option<usize>,
+    /// This box's engine fails in the same way after any import, until its state is erased.
+    pub overflowing_index: Option<usize>,
 }
 
 impl Default for Settings {
@@ -81,6 +83,7 @@ impl Default for Settings {
             is_compact: true,
             dishonest_index: None,
             failing_index: None,
+            overflowing_index: None,
             corrupt_slice: |slice| [&[!slice[0]], &slice[1..]].concat().into(),
         }
     }
@@ -123,6 +126,8 @@ impl TestMesh {
             corrupt_slice: (self.settings.dishonest_index == Some(index))
                 .then_some(self.settings.corrupt_slice),
             fails_to_generate: self.settings.failing_index == Some(index),
+            overflows_on_import: self.settings.overflowing_index == Some(index),
+            has_overflowed: false,
         });
         let mesh_config = MeshConfig {
             credentials: Credentials::enrol(
@@ -209,6 +214,8 @@ struct FaultyEngine {
     engine: Box<dyn Engine>,
     corrupt_slice: Option<fn(Bytes) -> Bytes>,
     fails_to_generate: bool,
+    overflows_on_import: bool,
+    has_overflowed: bool,
 }
 
 #[async_trait]
@@ -219,6 +226,11 @@ impl Engine for FaultyEngine {
 
     async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
         self.engine.truncate(token_count).await
+    }
+
+    async fn erase_state(&mut self) -> Result<(), EngineError> {
+        self.has_overflowed = false;
+        self.engine.erase_state().await
     }
 
     async fn prefill(
@@ -234,6 +246,7 @@ impl Engine for FaultyEngine {
         tokens: &[Token],
         slices: &[VerifiedSlice],
     ) -> Result<(), EngineError> {
+        self.has_overflowed = self.overflows_on_import;
         self.engine.import(tokens, slices).await
     }
 
@@ -252,7 +265,7 @@ impl Engine for FaultyEngine {
     }
 
     async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
-        if self.fails_to_generate {
+        if self.fails_to_generate || self.has_overflowed {
             return Err(EngineError::Internal("the logits contain NaN".into()));
         }
         self.engine.generate_token().await

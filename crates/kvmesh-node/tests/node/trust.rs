@@ -201,6 +201,20 @@ fn state_of_a_failed_answer_is_audited() {
 }
 
 #[test]
+fn overflow_from_unaudited_state_does_not_reach_an_unmarked_prompt() {
+    run_simulation(async {
+        let settings = Settings {
+            overflowing_index: Some(1),
+            ..Settings::default()
+        };
+        let (mesh, request) = start_with_dishonest_holder(settings).await;
+        let _completion = mesh.nodes[1].submit(request).unwrap();
+        mesh.ask(1, create_request("private text", 0)).await;
+        assert!(mesh.nodes[1].get_status().token_sources.fetched_tokens > 0);
+    });
+}
+
+#[test]
 fn false_trending_templates_leave_budget_for_audits() {
     run_simulation(async {
         let (mesh, request) = start_with_dishonest_holder(Settings::default()).await;
@@ -229,6 +243,25 @@ fn background_job_takes_no_less_time_after_a_matching_private_prompt() {
         assert!(
             other_s > 20.0 && (matching_s - other_s).abs() < 0.1,
             "{matching_s} s and {other_s} s"
+        );
+    });
+}
+
+/// Other boxes see when a prompt ends: from the report of a use, or from the job that follows.
+#[test]
+fn private_prompt_takes_no_less_time_after_a_matching_background_job() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::default()).await;
+        let guess = create_text("secret", 900);
+        advertise_as_trending(&mesh, guess.clone());
+        sleep_seconds(120).await;
+        let matching = mesh.ask(1, create_request(&guess, 0)).await;
+        let other = mesh
+            .ask(2, create_request(&create_text("other", 900), 0))
+            .await;
+        assert!(
+            other.ttft_s > 20.0 && (matching.ttft_s - other.ttft_s).abs() < 0.1,
+            "{matching:?} and {other:?}"
         );
     });
 }
