@@ -1,0 +1,65 @@
+"""Plants a violation of each promise in a finished audit, to show that its check can fail."""
+
+import copy
+import dataclasses
+import json
+
+from audit_checker import CANARY, MAX_CONTACT_COUNT, MAX_RSS_BYTES, Findings, check_record, list_block_files
+from audit_client import parse_response
+from audit_record import Change, Fault, Record, Trace
+
+# After all events of the run.
+PLANTED_AT = 1e10
+PLANTED_KEY = "ab" * 32
+
+
+def plant_in_exchanges(record: Record) -> None:
+    answered = next(exchange for exchange in record.exchanges if exchange.usage and exchange.is_streamed)
+    answered.node, answered.started_at, answered.ended_at = 0, PLANTED_AT, PLANTED_AT
+    truncated = dataclasses.replace(answered, response_body=answered.response_body.splitlines(keepends=True)[0])
+    parse_response(truncated)
+    truncated.text += "planted"
+    record.exchanges.append(truncated)
+    answered.kind, answered.text = "private", answered.text + "x"
+    answered.usage["fetched_tokens"] = answered.usage["prompt_tokens"]
+    record.revoked_node, record.revoked_periods = 0, [[PLANTED_AT - 1, PLANTED_AT + 1]]
+
+
+def plant_in_files(record: Record) -> None:
+    directories = record.node_directories
+    for path in (path for directory in directories for path in list_block_files(directory)):
+        path.rename(path.with_name(path.name.replace("-private-", "-shared-")))
+    (directories[0] / "data/planted").write_text(CANARY)
+    (directories[0] / "data/planted").chmod(0o640)
+    events: Trace = [
+        {"event": "block_saved", "id": {"scope": "private", "key": PLANTED_KEY}},
+        {"event": "block_saved", "id": {"scope": "shared", "key": "cd" * 32}},
+        {"event": "lookup_received", "requester": "planted", "lookup_id": 0, "keys": [PLANTED_KEY]},
+        {"event": "fetch_abandoned", "lookup_id": 0},
+        {"event": "summary_updated", "neighbor": record.node_ids[0], "summary": "ff" * 4096},
+    ]
+    for directory in directories:
+        with (directory / "trace.jsonl").open("a") as trace:
+            trace.writelines(json.dumps({"unix_time_s": PLANTED_AT, **event}) + "\n" for event in events)
+
+
+def plant_violations(original: Record) -> Record:
+    """Break every promise, in a copy of the record and in the nodes' files."""
+    record = copy.deepcopy(original)
+    record.ended_at = 2 * PLANTED_AT
+    record.faults.append(Fault(0, "kill", record.ended_at, record.ended_at))
+    record.exited_nodes.append(0)
+    record.peak_rss_bytes.append(MAX_RSS_BYTES)
+    record.changes.append(Change(0, [], PLANTED_AT, PLANTED_AT, None, copy_nodes=[0, 1]))
+    record.observations += [dataclasses.replace(observation, actual=None) for observation in original.observations]
+    plant_in_exchanges(record)
+    plant_in_files(record)
+    return record
+
+
+def list_undetected_violations(record: Record, findings: Findings) -> list[str]:
+    """Return the promises whose check misses a planted violation. Modifies the nodes' files."""
+    assert len(record.node_ids) > MAX_CONTACT_COUNT
+    planted = check_record(plant_violations(record))
+    promises = findings.trial_counts | planted.trial_counts
+    return [name for name in promises if len(planted.violations[name]) <= len(findings.violations.get(name, []))]

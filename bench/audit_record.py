@@ -1,0 +1,102 @@
+"""What an `audit_promises.py` run records. Times are Unix times in seconds."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+# The faults that replace a node's cache and records, with nothing or with an old copy.
+ERASING_ACTIONS = {"wipe", "restore"}
+STOPPING_ACTIONS = {"kill", "terminate", *ERASING_ACTIONS}
+
+NEVER = 1e20
+
+Messages = list[dict[str, str]]
+TraceEvent = dict[str, Any]
+Trace = list[TraceEvent]
+
+
+@dataclass
+class Exchange:
+    node: int
+    kind: str
+    # "openai" or "ollama".
+    api: str
+    is_streamed: bool
+    # The messages as the model sees them: one variant per text that the template may have.
+    variants: list[Messages]
+    marked_bytes: list[int]
+    max_tokens: int
+    started_at: float = 0.0
+    ended_at: float = 0.0
+    is_disconnected: bool = False
+    response_body: str = ""
+    error: str | None = None
+    # Set if HTTP delivered a complete response that the API's format does not allow.
+    framing_error: str | None = None
+    text: str = ""
+    # Empty unless the answer is complete.
+    usage: dict[str, int] = field(default_factory=dict)
+
+
+@dataclass
+class Fault:
+    node: int
+    action: str
+    started_at: float
+    ended_at: float = 0.0
+    # The damaged file, or the block files that the process left.
+    file_names: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Change:
+    """One operator command."""
+
+    node: int
+    arguments: list[str]
+    started_at: float
+    ended_at: float
+    # None if the change was confirmed.
+    error: str | None
+    # For a confirmed publication of a unique text: the nodes whose files then contained it.
+    copy_nodes: list[int] | None = None
+
+
+@dataclass
+class Observation:
+    """What a node reported about the operator's changes, once it was as expected or its deadline had passed."""
+
+    promise: str
+    node: int
+    delay_s: float
+    expected: object
+    actual: object
+
+
+@dataclass
+class Record:
+    node_directories: list[Path]
+    node_ids: list[str]
+    is_stand_in: bool
+    published_texts: list[str] = field(default_factory=list)
+    notice_texts: list[str] = field(default_factory=list)
+    exchanges: list[Exchange] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    changes: list[Change] = field(default_factory=list)
+    observations: list[Observation] = field(default_factory=list)
+    exited_nodes: list[int] = field(default_factory=list)
+    # One value per process.
+    peak_rss_bytes: list[int] = field(default_factory=list)
+    revoked_node: int | None = None
+    # The periods in which every member had the revocation. A member with an empty disk lacks it at first.
+    revoked_periods: list[list[float]] = field(default_factory=list)
+    ended_at: float = 0.0
+    # A real model's answer and prompt length, by `format_reference_key`.
+    references: dict[str, tuple[str, int]] = field(default_factory=dict)
+
+    def has_fault(self, node: int, actions: set[str], started_at: float, ended_at: float) -> bool:
+        return any(
+            fault.started_at <= ended_at and started_at <= fault.ended_at
+            for fault in self.faults
+            if fault.node == node and fault.action in actions
+        )
