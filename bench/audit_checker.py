@@ -33,6 +33,11 @@ class Findings:
         if not is_kept:
             self.violations[promise].append(description)
 
+    def print_results(self) -> None:
+        for promise, trial_count in sorted(self.trial_counts.items()):
+            violations = self.violations.get(promise, [])
+            print(f"{promise}: {len(violations)} violations in {trial_count} trials", *violations[:5], sep="\n    ")
+
 
 def mix_hash(seed: int, value: int) -> int:
     result = (seed + (value + 1) * 0x9E3779B97F4A7C15) & MASK

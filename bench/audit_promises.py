@@ -11,6 +11,7 @@ import random
 import sys
 import tempfile
 import time
+import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -28,8 +29,10 @@ from lab_mesh import Node, run_process, send_chat, wait_until
 
 WORDS = "the door lamp water key rule room open night floor café 温度 heat, guest. 22:00 bicycle window".split()  # noqa: SIM905
 KINDS = ["marked"] * 6 + ["marked_inside", "published", "published_part", "extended", "model", "private", "guess"]
-# A real model's reference takes one process per distinct request.
-REAL_REQUEST_COUNT = 48
+# A real model's reference takes one process per distinct request, so all clients repeat the same few conversations.
+# A new one appears at this interval, and nodes fetch its state from those that were asked first.
+CONVERSATION_INTERVAL_S = 5
+RECENT_CONVERSATION_COUNT = 8
 
 
 def create_text(rng: random.Random, word_count: int) -> str:
@@ -49,6 +52,9 @@ class Audit:
             Node(node["url"], node["pid"], node["command"], Path(node["data_directory"]), exit_stack)
             for node in cluster["nodes"]
         ]
+        # The lab's only join address is node 0's own, which is useless to node 0 after a wipe.
+        config = tomllib.loads(self.nodes[1].data_directory.with_name("kvmesh.toml").read_text())
+        self.nodes[0].command += ["--join-address", config["mesh"]["listen_address"]]
         node_ids = [(get_status(node.url) or {})["membership"]["id"] for node in self.nodes]
         self.record = Record([node.data_directory.parent for node in self.nodes], node_ids, not options.model)
         self.injector = FaultInjector(self.nodes, self.record)
@@ -68,8 +74,10 @@ class Audit:
 
     def create_system_message(self, rng: random.Random, kind: str, secret: str) -> tuple[str, int]:
         """Return the client's system text and its number of marked bytes."""
-        # A few texts are far more popular than the others. A real model's few requests need many texts to fetch.
-        text = self.marked_texts[int(len(self.marked_texts) * rng.random() ** (1 if self.options.model else 3))]
+        # A few texts are far more popular than the others.
+        text = self.marked_texts[int(len(self.marked_texts) * rng.random() ** 3)]
+        if self.options.model:
+            text = create_text(rng, rng.randint(100, self.max_word_count))
         published_text = rng.choice(self.record.published_texts)
         # Without a separator, the secret extends the last shared word.
         suffix = rng.choice(["", secret, f" {secret}", f"\n{secret} {create_text(rng, draw_word_count(rng, 32))}"])
@@ -95,7 +103,7 @@ class Audit:
         system_text, marked_bytes = self.create_system_message(rng, kind, secret)
         messages: Messages = [{"role": "system", "content": system_text}]
         prefixes = [f"{text}\n" for text in self.record.published_texts] if kind == "model" else [""]
-        for _ in range(rng.choice([1, 1, 1, 2, 3])):
+        for _ in range(rng.choice([1, 1, 1, 1, 2] if self.options.model else [1, 1, 1, 2, 3])):
             messages = [*messages, {"role": "user", "content": f"{secret} {create_text(rng, rng.randint(0, 33))}"}]
             exchange = Exchange(
                 node,
@@ -119,12 +127,13 @@ class Audit:
         while time.time() < self.deadline:
             node = rng.randrange(len(self.nodes))
             if self.options.model:
-                request_rng = random.Random(f"{self.options.seed} {rng.randrange(REAL_REQUEST_COUNT)}")
-                self.run_conversation(request_rng, node, rng)
+                index = (self.deadline - time.time()) // CONVERSATION_INTERVAL_S
+                index += rng.randrange(RECENT_CONVERSATION_COUNT)
+                self.run_conversation(random.Random(f"{self.options.seed} {index}"), node, rng)
             else:
                 self.run_conversation(rng, node, rng)
             # Leaves idle time for audits and replication.
-            time.sleep(rng.expovariate(0.25 if self.options.model else 1.0))
+            time.sleep(rng.expovariate(0.2 if self.options.model else 1.0))
 
     def run_load(self) -> None:
         options, node_count = self.options, len(self.nodes)
@@ -226,9 +235,7 @@ def main() -> int:
     (options.output_directory / "record.json").write_text(json.dumps(asdict(record), default=str))
     findings = check_record(record)
     print_totals(record)
-    for promise, trial_count in sorted(findings.trial_counts.items()):
-        violations = findings.violations.get(promise, [])
-        print(f"{promise}: {len(violations)} violations in {trial_count} trials", *violations[:5], sep="\n    ")
+    findings.print_results()
     if findings.violations:
         return 1
     # Only after a pass, because this modifies the nodes' files.
