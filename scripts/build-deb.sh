@@ -1,14 +1,17 @@
 #!/usr/bin/env bash
 # Builds target/debian/kvmesh_VERSION_PLATFORM.deb, and prints its path.
-# Usage: scripts/build-deb.sh [PLATFORM] [BINARY]
+# Usage: scripts/build-deb.sh [PLATFORM | BINARY]
 #   PLATFORM  amd64 (needs AVX2), amd64-sse4 or arm64; the default is this machine's architecture
-#   BINARY    a kvmesh binary for PLATFORM; without it, the script builds one
+#   BINARY    a kvmesh binary for this machine, to package instead of a new release build
 set -euo pipefail
 umask 022
-# Version 0.1.0 took only BINARY.
-[ ! -f "${1:-}" ] || set -- "" "$1"
-platform=${1:-$(dpkg --print-architecture)}
-binary=${2:+$(realpath "$2")}
+platform=$(dpkg --print-architecture)
+binary=
+if [ -f "${1:-}" ]; then
+    binary=$(realpath "$1")
+else
+    platform=${1:-$platform}
+fi
 architecture=${platform%-*}
 cd "$(dirname "$0")/.."
 target_directory=${CARGO_TARGET_DIR:-target}
@@ -17,7 +20,7 @@ case $platform in
 amd64 | amd64-sse4) cpu=x86_64 ;;
 arm64) cpu=aarch64 ;;
 *)
-    echo "error: the platform is $platform, but must be amd64, amd64-sse4 or arm64" >&2
+    echo "error: $platform is neither a file nor one of the platforms amd64, amd64-sse4 and arm64" >&2
     exit 2
     ;;
 esac
@@ -62,15 +65,17 @@ package_id=$(cargo pkgid -p kvmesh)
 version=${package_id##*[#@]}
 # dpkg-shlibdeps requires a source package's control file, but reads nothing from it.
 touch "$work_directory/debian/control"
-libraries=$(cd "$work_directory" && DEB_HOST_ARCH=$architecture dpkg-shlibdeps -O debian/kvmesh/usr/bin/kvmesh)
-libraries=${libraries#shlibs:Depends=}
+libraries=$(cd "$work_directory" &&
+    DEB_HOST_ARCH=$architecture dpkg-shlibdeps -O -l"/usr/$cpu-linux-gnu/lib" debian/kvmesh/usr/bin/kvmesh)
+# The cross toolchain's packages stand for the target's own.
+libraries=$(sed -E "s/^shlibs:Depends=|:$architecture|-$architecture-cross//g" <<<"$libraries")
 cat >"$root/DEBIAN/control" <<CONTROL
 Package: kvmesh
 Version: $version
 Architecture: $architecture
 Maintainer: The kvmesh authors <kvmesh@example.invalid>
 Installed-Size: $(du -sk "$root" | cut -f1)
-Depends: ${libraries//:$architecture/}, adduser
+Depends: $libraries, adduser
 Section: net
 Priority: optional
 Description: language model server with a cooperative prompt-state cache

@@ -1,8 +1,8 @@
 """Convert SmolLM2-135M-Instruct to a Q8_0 GGUF file without torch. Run by get-model.sh."""
 
+import argparse
 import json
 import struct
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -73,14 +73,17 @@ def add_tokenizer(writer: gguf.GGUFWriter, source_directory: Path) -> None:
     writer.add_chat_template(read_json(source_directory / "tokenizer_config.json")["chat_template"])
 
 
-def convert_model(output_path: Path) -> None:
+def convert_model(output_path: Path, layer_count: int | None) -> None:
     source_directory = Path(snapshot_download(REPOSITORY_ID, allow_patterns=["*.json", "model.safetensors"]))
     config = read_json(source_directory / "config.json")
+    config["num_hidden_layers"] = layer_count or config["num_hidden_layers"]
     writer = gguf.GGUFWriter(output_path, "llama")
     add_hyperparameters(writer, config)
     add_tokenizer(writer, source_directory)
     name_map = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config["num_hidden_layers"])
     for name, weights in read_tensors(source_directory / "model.safetensors"):
+        if name.startswith("model.layers.") and int(name.split(".")[2]) >= config["num_hidden_layers"]:
+            continue
         if name.endswith("q_proj.weight"):
             weights = interleave_rope_rows(weights, config["num_attention_heads"])
         elif name.endswith("k_proj.weight"):
@@ -99,4 +102,8 @@ def convert_model(output_path: Path) -> None:
 
 
 if __name__ == "__main__":
-    convert_model(Path(sys.argv[1]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_path", type=Path)
+    parser.add_argument("--layer-count", type=int, help="keep only the first layers, for tests on emulated CPUs")
+    arguments = parser.parse_args()
+    convert_model(arguments.output_path, arguments.layer_count)

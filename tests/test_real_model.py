@@ -17,8 +17,8 @@ PROMPT_COUNT = 50
 CATALOG_DELAY_S = 30
 # The tokens of "<|im_start|>system\n" and of the number that starts each system message.
 COMMON_PREFIX_TOKENS = 5
-# Leaves the operating system a fifth of a 512 MB box.
-MAX_RSS_MB = 400
+# A second copy of the context's state would raise the RSS to about 400 MB, the limit on a 512 MB box.
+MAX_RSS_MB = 375
 
 TEXTS = [
     ("The laundry room closes at ten, and the boiler is serviced in May. ", "When does the laundry room close?"),

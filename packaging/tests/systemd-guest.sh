@@ -3,13 +3,14 @@
 set -euo pipefail
 exec >/dev/console 2>&1
 cd /test
+KVMESH_TEST_TIMEOUT_S=1800 KVMESH_TEST_SENTENCE_COUNT=10
 # shellcheck source=packaging/tests/main-job.sh
 source main-job.sh
 export HOME=/root DEBIAN_FRONTEND=noninteractive
 trap '[ $? = 0 ] || journalctl --boot --unit kvmesh --no-pager --lines 30' EXIT
 
 packaged_box() { kvmesh "$@"; }
-peer_box() { KVMESH_CONFIG=/dev/null KVMESH_DATA_DIRECTORY=/test/peer /test/kvmesh "$@"; }
+peer_box() { KVMESH_CONFIG=peer.toml KVMESH_DATA_DIRECTORY=/test/peer /test/kvmesh "$@"; }
 
 install_package() {
     apt-get install --yes -qq -o Dpkg::Use-Pty=0 -o Dpkg::Options::=--force-confold "$1"
@@ -45,14 +46,7 @@ check_first_boot() {
     assert_equal "the label" 4C "$(kvmesh members --json | jq --raw-output '.[].label')"
     assert_equal "copies of the invitation" "" "$(find /boot /var/lib/kvmesh -name '*invitation')"
 
-    # The whole machine has 512 MB and no swap.
-    for noun in Room Door Gate; do
-        assert_json "a full context" "$(ask_box packaged_box "$(print_text $noun 500)")" \
-            '.answer != "" and ([.kvmesh[]] | add) > 4000'
-    done
-    grep -E 'VmHWM|MemTotal' "/proc/$(get_unit_property MainPID)/status" /proc/meminfo
-    assert_equal "restarts with 512 MB" 0 "$(get_unit_property NRestarts)"
-
+    ask_box packaged_box "$(print_text Room 10)"
     assert_equal "the data directory" "kvmesh 700" "$(stat --format '%U %a' /var/lib/kvmesh)"
     assert_equal "files that others can access" "" "$(find /var/lib/kvmesh -perm /077 -o ! -user kvmesh)"
     runuser --user nobody -- cat /etc/kvmesh/kvmesh.toml && fail_test "any user can read the API key"
@@ -60,10 +54,15 @@ check_first_boot() {
     systemd-analyze security --no-pager --threshold 15 kvmesh | grep -v '^[✓+]'
 }
 
+start_peer() {
+    peer_box serve --model "$1" --http-address 127.0.0.1:0 --mesh-address 127.0.0.1:21436 --log-level warn &
+}
+
 check_mesh() {
     cp /usr/bin/kvmesh kvmesh
+    printf '[model]\nthread_count = 2\n' >peer.toml
     peer_box join invitation --label office --keep-invitation
-    peer_box serve --model model.gguf --http-address 127.0.0.1:0 --mesh-address 127.0.0.1:21436 --log-level warn &
+    start_peer model.gguf
     check_fetch peer_box packaged_box Hall
     check_fetch packaged_box peer_box Shed
 
@@ -107,6 +106,24 @@ check_upgrade() {
     kvmesh status | grep edited || fail_test "the upgrade lost the configuration"
     check_cache_hit packaged_box Yard
     check_fetch peer_box packaged_box Lift
+}
+
+check_real_model_memory() {
+    install_package ./kvmesh.deb
+    cp real-model.gguf /var/lib/kvmesh/model.gguf
+    kvmesh join invitation --label 6E --keep-invitation
+    systemctl start kvmesh
+    assert_json "the real model" "$(kvmesh ask --json --max-tokens 8 "What is the capital of France?")" \
+        '.answer | contains("Paris")'
+    grep -E 'VmHWM|MemTotal|MemAvailable' "/proc/$(get_unit_property MainPID)/status" /proc/meminfo
+    # The context is allocated at the start. Filling it adds under 64 MB; see tests/test_real_model.py.
+    assert_equal "64 MB left of 512 MB" 1 "$(awk '/MemAvailable/ { print ($2 > 65536) }' /proc/meminfo)"
+    assert_equal "restarts" 0 "$(get_unit_property NRestarts)"
+}
+
+check_real_model_fetch() {
+    start_peer real-model.gguf
+    check_fetch peer_box packaged_box Pool
 }
 
 "$1"

@@ -10,7 +10,7 @@ program=("${@:2}")
 HOME=$(mktemp -d)
 cd "$HOME"
 trap 'stop_boxes; rm -rf "$HOME"' EXIT
-printf '[model]\nthread_count = %s\n' "${KVMESH_TEST_THREAD_COUNT:-1}" >kvmesh.toml
+printf '[model]\nthread_count = 1\n' >kvmesh.toml
 export KVMESH_CONFIG=$HOME/kvmesh.toml
 process_ids=()
 

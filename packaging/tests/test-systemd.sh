@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Boots a minimal Debian in a virtual machine without a network, and runs systemd-guest.sh in it.
 # Usage: sudo packaging/tests/test-systemd.sh PACKAGE PREVIOUS_PACKAGE (both amd64)
-# Needs debootstrap, qemu-system-x86 and 3 GB in $TMPDIR. Without KVM, it takes hours.
+# Needs debootstrap, qemu-system-x86, 3 GB in $TMPDIR, and the .venv of `./kvmesh-dev test`.
 set -euo pipefail
 test_directory=$(dirname "$0")
+repository=$test_directory/../..
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 root=$work_directory/root
@@ -13,14 +14,16 @@ debootstrap --variant=minbase --include=adduser,dbus,jq,linux-image-cloud-amd64,
 install -D -t "$root/test" "$test_directory"/{main-job,systemd-guest}.sh
 cp "$1" "$root/test/kvmesh.deb"
 cp "$2" "$root/test/previous.deb"
-cp "$("$test_directory/../../scripts/get-model.sh")" "$root/test/model.gguf"
+cp "$("$repository/scripts/get-model.sh")" "$root/test/real-model.gguf"
+# An emulated CPU computes about one token of the real model per second.
+"$repository/.venv/bin/python" "$repository/scripts/convert_model.py" --layer-count 1 "$root/test/model.gguf"
 mkfs.ext4 -q -d "$root" "$work_directory/disk.img" 2G
 
 # Usage: run_stage FUNCTION MEMORY_MB
 run_stage() {
     local options="systemd.run=\"/test/systemd-guest.sh $1\" systemd.wants=multi-user.target"
     options+=" systemd.run_success_action=poweroff systemd.run_failure_action=poweroff"
-    qemu-system-x86_64 -accel kvm -accel tcg -cpu max -smp 2 -m "$2" -nic none -no-reboot \
+    qemu-system-x86_64 -accel tcg -cpu max -smp 4 -m "$2" -nic none -no-reboot \
         -display none -monitor none -serial stdio -kernel "$root/vmlinuz" -initrd "$root/initrd.img" \
         -drive "file=$work_directory/disk.img,format=raw,if=virtio" \
         -append "root=/dev/vda rw console=ttyS0 quiet systemd.show_status=0 $options" </dev/null |
@@ -30,4 +33,6 @@ run_stage() {
 
 run_stage prepare_image 512
 run_stage check_first_boot 512
-run_stage check_mesh 1536
+run_stage check_mesh 1024
+run_stage check_real_model_memory 512
+run_stage check_real_model_fetch 1024
