@@ -16,6 +16,8 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Decodes exactly one value. The caller bounds the length of `bytes`.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    #[cfg(feature = "decode-interceptor")]
+    let bytes = &*crate::interceptor::intercept_input::<T>(bytes);
     postcard::from_bytes_exact(bytes).map_err(|error| DecodeError {
         type_name: std::any::type_name::<T>(),
         cause: format!("{error:?}"),

@@ -7,6 +7,8 @@ pub mod codec;
 pub mod digest;
 pub mod filter;
 pub mod identity;
+#[cfg(feature = "decode-interceptor")]
+pub mod interceptor;
 pub mod key;
 pub mod layout;
 pub mod path;

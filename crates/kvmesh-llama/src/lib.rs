@@ -3,12 +3,12 @@
 //! All `unsafe` code is in [`ffi`]. A [`session::Session`] is the synchronous engine, and
 //! [`worker`] runs it on its own thread.
 
-mod chat_template;
+pub mod chat_template;
 mod ffi;
 mod probe;
 mod sampler;
 mod session;
-mod state_layout;
+pub mod state_layout;
 #[cfg(test)]
 mod tests;
 mod tokenizer;

@@ -1,6 +1,6 @@
 //! The box's program: command line, configuration, HTTP APIs and dashboard.
 
-mod answer;
+pub mod answer;
 mod api;
 mod cli;
 mod client;
@@ -14,7 +14,7 @@ mod serve;
 mod shared_texts;
 mod status;
 mod terminal;
-mod text_file;
+pub mod text_file;
 
 pub use api::create_router;
 pub use cli::{run_main, run_main_from};

@@ -10,9 +10,8 @@ use futures::{Stream, stream};
 use kvmesh_engine::{EngineError, ToolCall};
 use kvmesh_node::{Completion, CompletionEvent, FinishReason, TokenSources};
 
-use text::TextAssembler;
-use tool_calls::ToolCallParser;
-pub use tool_calls::create_tool_call;
+pub use text::TextAssembler;
+pub use tool_calls::{ToolCallParser, create_tool_call};
 
 #[derive(Debug, PartialEq)]
 pub enum AnswerEvent {

@@ -14,9 +14,8 @@ use kvmesh_net::mesh::{MeshView, Operator, SignedChange, TemplateEdit, ViewScope
 
 use crate::client::{Client, ClientOptions};
 use crate::terminal::{Confirmation, Output, run_with_progress};
-pub(crate) use enrolment::{enrol_from_image, load_join_addresses};
-pub(crate) use key_file::KeyOptions;
-pub use key_file::write_key_file;
+pub use enrolment::{enrol_from_image, load_join_addresses};
+pub use key_file::{KeyOptions, write_key_file};
 use messages::{CHANGE_PATH, ChangeRequest, VIEW_PATH, ViewRequest, ViewResponse};
 
 #[derive(Subcommand)]
