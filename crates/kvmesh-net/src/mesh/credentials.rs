@@ -14,7 +14,7 @@ const FORMAT_VERSION: u8 = 1;
 const INVITATION_CONTEXT: &str = "invitation";
 const ADMISSION_CONTEXT: &str = "admission";
 
-/// A secret that enrols any number of boxes until the operator closes it.
+/// A secret that enrols boxes until the operator closes it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Invitation {
     operator: PublicKey,

@@ -33,7 +33,7 @@ const REPORT_LIMIT: BudgetLimit = BudgetLimit {
 
 /// A box starts at most 5 handshakes a second with one peer.
 const ADDRESS_PACKET_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 64.0,
+    burst: 256.0,
     refill_per_s: 5.0,
 };
 /// The burst covers a whole building that joins through one box.

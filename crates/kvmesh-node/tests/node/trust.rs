@@ -265,3 +265,26 @@ fn private_prompt_takes_no_less_time_after_a_matching_background_job() {
         );
     });
 }
+
+#[test]
+fn digest_list_is_small_and_follows_one_computation() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::default()).await;
+        mesh.publish_template("house", &create_text("word", 1200))
+            .await;
+        let start_time = tokio::time::Instant::now();
+        let get_lists = || {
+            mesh.nodes[1]
+                .mesh()
+                .unwrap()
+                .get_records(MemberTopic::DigestList)
+        };
+        while get_lists().is_empty() {
+            assert!(start_time.elapsed().as_secs() < 35);
+            sleep_seconds(1).await;
+        }
+        let size_bytes = get_lists()[0].body.len();
+        println!("{size_bytes} B after {:?}", start_time.elapsed());
+        assert_eq!(size_bytes, 1 + 5 * 64);
+    });
+}

@@ -8,7 +8,7 @@ use kvmesh_net::mesh::{Member, Mesh};
 use kvmesh_node::TemplateStatus;
 use serde::{Deserialize, Serialize};
 
-use super::evidence::find_accusers;
+use super::evidence::{VerifiedEvidence, collect_evidence};
 use super::grant::PollGrant;
 use super::poller::{PollOutcome, PollResult};
 use super::problems::{MeshSummary, find_problems};
@@ -17,6 +17,8 @@ use super::{Poller, Problem, ProblemKind, Reporter};
 use crate::label::{create_sort_key, find_duplicates};
 
 const MAX_GROUP_LABEL_COUNT: usize = 12;
+/// Per box. Each item takes 2 KB.
+const MAX_EVIDENCE_COUNT: usize = 3;
 
 /// Selects [`BuildingStatus::boxes`]. The browser shares the radio with the mesh, so it asks for
 /// only the rows that it shows.
@@ -76,6 +78,9 @@ pub struct BoxStatus {
     /// The age of `report`.
     pub last_seen_s: Option<u64>,
     pub problems: Vec<Problem>,
+    /// Supports [`ProblemKind::WrongState`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub evidence: Vec<VerifiedEvidence>,
     /// Of the texts in [`BuildingStatus::templates`], those whose state the box has saved.
     pub cached_template_count: usize,
     pub report: Option<BoxReport>,
@@ -178,7 +183,7 @@ fn describe_boxes(
     mut results: BTreeMap<NodeId, PollResult>,
 ) -> Vec<BoxStatus> {
     let summary = MeshSummary::new(members);
-    let mut accusers = find_accusers(mesh);
+    let mut evidence_by_box = collect_evidence(mesh);
     let duplicate_labels = find_duplicates(members.iter().map(|member| &*member.label));
     let describe_box = |member: &Arc<Member>| {
         let PollResult {
@@ -196,11 +201,14 @@ fn describe_boxes(
             (_, Some((report, _))) => find_problems(report, &summary),
             (_, None) => Vec::new(),
         };
-        if let Some(labels) = accusers.remove(&member.id) {
+        let mut evidence = evidence_by_box.remove(&member.id).unwrap_or_default();
+        if !evidence.is_empty() {
+            let labels = BTreeSet::from_iter(evidence.iter().map(|item| &*item.accuser_label));
             let labels = Vec::from_iter(labels).join(", ");
             let summary =
                 format!("State that this box signed differs from its recomputation by: {labels}");
             problems.push(Problem::new(ProblemKind::WrongState, summary));
+            evidence.truncate(MAX_EVIDENCE_COUNT);
         }
         if duplicate_labels.binary_search(&&*member.label).is_ok() {
             let summary = format!(
@@ -216,6 +224,7 @@ fn describe_boxes(
             is_pending: outcome == PollOutcome::Pending,
             last_seen_s: report.as_ref().map(|(_, time)| time.elapsed().as_secs()),
             problems,
+            evidence,
             cached_template_count: 0,
             report: report.map(|(report, _)| report),
         }

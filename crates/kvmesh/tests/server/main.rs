@@ -7,3 +7,4 @@ mod building_view;
 mod commands;
 mod harness;
 mod known_faults;
+mod trust;

@@ -1,0 +1,251 @@
+//! Dishonest members. Each runs the shipped binary, and changes only what its household can: the
+//! files on its disk, and its own prompts.
+
+use std::net::Ipv4Addr;
+
+use kvmesh_core::block::{BlockHeader, VerifiedBlock};
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_core::key::{BlockId, Scope};
+use kvmesh_core::trace::Event;
+use kvmesh_node::Policy;
+use kvmesh_platform::os::{OsConfig, create_platform};
+use kvmesh_store::{Store, StoreConfig};
+use rustix::process::Signal;
+use serde_json::from_value;
+
+use crate::harness::{
+    CHAT_PATH, TestBox, create_chat_request, create_credentials, create_text, run_future,
+    wait_until,
+};
+
+const TEXT_TOKENS: usize = 800;
+const FULL_BLOCK_TOKENS: usize = 768;
+/// Slow enough that fetching over loopback pays.
+const PREFILL_TOKENS_PER_S: f64 = 200.0;
+const DISHONEST_LABEL: &str = "dishonest";
+
+fn start_member(label: &str, first_box: Option<&TestBox>, policy: Policy) -> TestBox {
+    TestBox::start_with(|test_box| {
+        test_box.enrol_box(label, first_box);
+        test_box.config.lab.policy = Some(policy);
+        test_box.get_stand_in().prefill_tokens_per_s = Some(PREFILL_TOKENS_PER_S);
+    })
+}
+
+/// Waits until `test_box` has saved `text_count` texts, and returns their full shared blocks.
+fn wait_for_shared_blocks(test_box: &TestBox, text_count: usize) -> Vec<BlockId> {
+    wait_until("the shared blocks are saved", || {
+        let mut blocks = test_box.wait_until_saved(0);
+        blocks.retain(|id| id.scope == Scope::Shared && id.token_count == 256);
+        (256 * blocks.len() >= text_count * FULL_BLOCK_TOKENS).then_some(blocks)
+    })
+}
+
+/// Whether `observer` has held a summary of the box `label` with all of `blocks`.
+fn has_seen_blocks(observer: &TestBox, label: &str, blocks: &[BlockId]) -> bool {
+    let holder = create_credentials(label).key_pair.public_key();
+    observer.read_events().iter().any(|event| {
+        matches!(event, Event::SummaryUpdated { neighbor, summary }
+            if *neighbor == holder && blocks.iter().all(|id| summary.contains(id.key.to_key_hash())))
+    })
+}
+
+fn wait_for_summary(observer: &TestBox, label: &str, blocks: &[BlockId]) {
+    wait_until("the summary arrives", || {
+        has_seen_blocks(observer, label, blocks).then_some(())
+    });
+}
+
+/// Restarts the dishonest box with one byte of every slice changed, under its own valid signature.
+fn replace_state(test_box: &mut TestBox) {
+    let status = test_box.get_json("/status");
+    let fingerprint: Fingerprint = from_value(status["report"]["fingerprint"].clone()).unwrap();
+    test_box.stop_process(Signal::TERM);
+    run_future(async {
+        let platform = create_platform(OsConfig {
+            data_directory: test_box.config.data_directory.clone(),
+            listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
+            relay_port: None,
+            trace_file: None,
+        });
+        let config = StoreConfig {
+            fingerprint,
+            budget_bytes: u64::MAX,
+            padding_bytes_per_token: 0,
+        };
+        let store = Store::open(&platform.unwrap(), config).await;
+        store.wait_until_verified().await;
+        for stored in store.list_blocks() {
+            let block = store.read(&stored.id.key).await.unwrap();
+            let slices = (block.slices().iter())
+                .map(|slice| [&[!slice.bytes()[0]], &slice.bytes()[1..]].concat().into())
+                .collect();
+            let key_pair = create_credentials(DISHONEST_LABEL).key_pair;
+            store.remove(&stored.id.key).await;
+            let block = VerifiedBlock::sign(fingerprint, stored.id, slices, &key_pair);
+            store.save(&block).await.unwrap();
+        }
+    });
+    test_box.start_process();
+}
+
+fn get_counter(test_box: &TestBox, name: &str) -> u64 {
+    test_box.get_json("/status")["node"][name].as_u64().unwrap()
+}
+
+#[test]
+fn wrong_state_of_a_published_template_changes_no_answer() {
+    let text = create_text("rule", TEXT_TOKENS);
+    let office = start_member("office", None, Policy::DEFAULT);
+    let mut dishonest = start_member(DISHONEST_LABEL, Some(&office), Policy::DEFAULT);
+    office.wait_for_members(2);
+    let path = office.write_file("house.txt", &text);
+    office.run_json_command(&[
+        "template",
+        "publish",
+        &path,
+        "--yes",
+        &office.write_operator_key(),
+    ]);
+    wait_for_shared_blocks(&office, 1);
+    let blocks = wait_for_shared_blocks(&dishonest, 1);
+    let start_requester = |label: &str| {
+        // A box that computed the template in advance would fetch nothing.
+        let policy = Policy {
+            precomputes_published: false,
+            ..Policy::DEFAULT
+        };
+        let test_box = start_member(label, Some(&office), policy);
+        for holder in ["office", DISHONEST_LABEL] {
+            wait_for_summary(&test_box, holder, &blocks);
+        }
+        test_box
+    };
+    let [mut victim, control] = ["victim", "control"].map(start_requester);
+    assert!(
+        control
+            .check_answer(&text, "question", false)
+            .fetched_tokens
+            > 0
+    );
+
+    // Leaves the dishonest box as the only holder.
+    victim.stop_process(Signal::TERM);
+    drop((control, office));
+    replace_state(&mut dishonest);
+    std::fs::remove_file(victim.config.lab.trace_file.as_ref().unwrap()).unwrap();
+    victim.start_process();
+    wait_for_summary(&victim, DISHONEST_LABEL, &blocks);
+    assert_eq!(
+        victim.check_answer(&text, "question", false).fetched_tokens,
+        0
+    );
+    assert!(get_counter(&dishonest, "uploaded_bytes") > 0);
+}
+
+#[test]
+fn wrong_state_of_a_marked_template_is_confined_and_shown_to_the_operator() {
+    let [text, other_text] = ["rule", "other"].map(|topic| create_text(topic, TEXT_TOKENS));
+    // Without copies, the dishonest box stays the only holder.
+    let office = start_member("office", None, Policy::LOCAL_PRECOMPUTE);
+    let mut dishonest = start_member(DISHONEST_LABEL, Some(&office), Policy::DEFAULT);
+    for text in [&text, &other_text] {
+        dishonest.check_answer(text, "first", true);
+    }
+    let blocks = wait_for_shared_blocks(&dishonest, 2);
+    replace_state(&mut dishonest);
+    let victim = start_member("victim", Some(&office), Policy::DEFAULT);
+    wait_for_summary(&victim, DISHONEST_LABEL, &blocks);
+
+    // The stated limit of trust: a marked prompt uses a member's state before the audit.
+    let header = [("Kvmesh-Shared-Prefix-Bytes", &*text.len().to_string())];
+    let request = create_chat_request(&text, "question").to_string();
+    let response = victim
+        .send_request("POST", CHAT_PATH, &header, request)
+        .parse_json();
+    assert_ne!(
+        response["choices"][0]["message"]["content"],
+        victim.compute_expected_answer(&text, "question")
+    );
+    victim.check_answer(&text, "question", false);
+
+    let key_option = office.write_operator_key();
+    let building = wait_until("the operator sees the evidence", || {
+        Some(office.run_json_command(&["status", "--building", &key_option]))
+            .filter(|building| building["boxes"][0]["evidence"].is_array())
+    });
+    let (accused, evidence) = (&building["boxes"][0], &building["boxes"][0]["evidence"][0]);
+    assert_eq!(accused["label"], DISHONEST_LABEL);
+    assert_eq!(accused["problems"][0]["code"], "wrong_state");
+    assert_eq!(evidence["accuser_label"], "victim");
+    let header: BlockHeader = from_value(evidence["header"].clone()).unwrap();
+    let header = header
+        .clone()
+        .verify(&header.fingerprint, &header.id)
+        .unwrap();
+    assert_eq!(accused["id"], header.producer.to_string());
+    assert_eq!(
+        evidence["signed_digest"],
+        header.compute_payload_digest().to_string()
+    );
+    assert_ne!(evidence["signed_digest"], evidence["recomputed_digest"]);
+
+    victim.check_answer(&text, "question", true);
+    assert_eq!(
+        victim
+            .check_answer(&other_text, "question", true)
+            .fetched_tokens,
+        0
+    );
+}
+
+#[test]
+fn member_that_marks_correct_guesses_observes_nothing() {
+    let [earlier_guess, later_guess, public_text] =
+        ["earlier", "later", "public"].map(|topic| create_text(topic, TEXT_TOKENS));
+    let guesser = start_member(DISHONEST_LABEL, None, Policy::DEFAULT);
+    let victim = start_member("victim", Some(&guesser), Policy::DEFAULT);
+    for text in [&public_text, &earlier_guess] {
+        guesser.check_answer(text, "guess", true);
+    }
+    let blocks = wait_for_shared_blocks(&guesser, 2);
+    wait_for_summary(&victim, DISHONEST_LABEL, &blocks);
+    let list_requested_keys = || -> Vec<_> {
+        let get_keys = |event| match event {
+            Event::LookupReceived { keys, .. } => keys,
+            _ => Vec::new(),
+        };
+        guesser
+            .read_events()
+            .into_iter()
+            .flat_map(get_keys)
+            .collect()
+    };
+
+    for text in [&earlier_guess, &later_guess] {
+        assert_eq!(
+            victim.check_answer(text, "private", false).fetched_tokens,
+            0
+        );
+    }
+    victim.wait_until_saved(2 * FULL_BLOCK_TOKENS);
+    assert_eq!(
+        guesser
+            .check_answer(&later_guess, "guess", true)
+            .fetched_tokens,
+        0
+    );
+    assert!(list_requested_keys().is_empty());
+
+    // A marked prompt is observed, and the summary that shows it is later than the private ones.
+    victim.check_answer(&public_text, "public", true);
+    assert!(!list_requested_keys().is_empty());
+    let public_blocks = wait_for_shared_blocks(&victim, 1);
+    wait_for_summary(&guesser, "victim", &public_blocks);
+    let mut guessed_blocks = wait_for_shared_blocks(&guesser, 3);
+    guessed_blocks.retain(|id| !public_blocks.contains(id));
+    // One block could be a false positive of the filter.
+    for blocks in guessed_blocks.chunks(FULL_BLOCK_TOKENS / 256) {
+        assert!(!has_seen_blocks(&guesser, "victim", blocks));
+    }
+}
