@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use kvmesh_core::codec::encode;
 use kvmesh_core::interceptor::Validator;
+use rand::RngExt;
+use rand::rngs::StdRng;
 
 /// The number of messages of each subject, which is a type's name or a kind of packet.
 pub type MessageCounts = BTreeMap<String, usize>;
@@ -23,6 +25,15 @@ const BOUNDARY_FLOATS: [f64; 8] = [
     3e38,
     f64::MAX,
 ];
+
+/// Keeps the last rules of `input` and adds new ones. A run takes far longer than a mutation, so
+/// each should try several.
+pub fn add_random_rules(input: &[u8], rng: &mut StdRng) -> Option<Vec<u8>> {
+    let (rules, _) = input.as_chunks::<RULE_BYTES>();
+    let mut rules = rules[rules.len().saturating_sub(rng.random_range(0..16))..].to_vec();
+    rules.extend((0..rng.random_range(1..24)).map(|_| rng.random::<[u8; RULE_BYTES]>()));
+    Some(rules.concat())
+}
 
 struct Rule {
     subject: String,

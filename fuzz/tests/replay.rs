@@ -2,11 +2,9 @@
 
 use std::path::Path;
 
-use kvmesh_fuzz::json_mutator::replace_json_value;
 use kvmesh_fuzz::{TARGETS, Target, list_intercepted_subjects};
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::seq::IndexedMutRandom;
-use rand::{RngExt, SeedableRng};
 
 const MUTANTS_PER_SEED: usize = 4;
 
@@ -26,11 +24,7 @@ fn replay_seeds(target: &Target) {
         for mutation_count in 0..=MUTANTS_PER_SEED {
             println!("{} after {mutation_count} mutations", path.display());
             (target.run)(&input);
-            if let Some(mutant) = replace_json_value(&input, &mut rng).filter(|_| target.has_json) {
-                input = mutant;
-            } else if let Some(byte) = input.choose_mut(&mut rng) {
-                *byte = rng.random();
-            }
+            input = (target.mutate)(&input, &mut rng).unwrap_or(input);
         }
     }
 }

@@ -12,6 +12,8 @@ use serde_json::{Value, json};
 const TEMPLATE_NAME: &str = "chat";
 /// Bounds the instructions of one rendering.
 const MAX_FUEL: u64 = 20_000_000;
+/// Bounds what `tojson` allocates. Published templates use at most 4.
+const MAX_JSON_INDENT: usize = 16;
 /// For files without a template, as in llama.cpp.
 const CHATML_TEMPLATE: &str = "{% for message in messages %}<|im_start|>{{ message.role }}\n\
     {{ message.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n";
@@ -73,7 +75,10 @@ impl ChatTemplate {
         });
         environment.add_filter("tojson", |value: minijinja::Value, options: Kwargs| {
             let indent: Option<usize> = options.get("indent")?;
-            Ok::<_, Error>(format_json(&value, indent))
+            Ok::<_, Error>(format_json(
+                &value,
+                indent.map(|width| width.min(MAX_JSON_INDENT)),
+            ))
         });
         environment.add_template_owned(
             TEMPLATE_NAME,

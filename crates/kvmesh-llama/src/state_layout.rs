@@ -56,6 +56,9 @@ impl StateLayout {
                 } else {
                     (sizes.get_u64_le() as usize, 1)
                 };
+            if bytes_per_token == 0 {
+                return None;
+            }
             rest = data.get(bytes_per_token.checked_mul(range.len())?..)?;
             tensors.push(Tensor {
                 header: *header,

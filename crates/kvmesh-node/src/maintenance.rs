@@ -18,7 +18,13 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1800);
 
 /// The uptime in seconds, and the tables that refer to it.
 pub async fn load_node_state(platform: &Platform) -> (f64, CacheHistory, RendezvousTable) {
-    load_state(platform, STATE_PATH).await
+    let state: (f64, CacheHistory, _) = load_state(platform, STATE_PATH).await;
+    let (uptime_s, history, _) = &state;
+    if Duration::try_from_secs_f64(*uptime_s).is_ok() && history.usage.is_consistent() {
+        state
+    } else {
+        Default::default()
+    }
 }
 
 impl Shared {

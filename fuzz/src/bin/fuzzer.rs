@@ -4,7 +4,6 @@
 
 use std::sync::LazyLock;
 
-use kvmesh_fuzz::json_mutator::replace_json_value;
 use kvmesh_fuzz::{TARGETS, Target};
 use libfuzzer_sys::{fuzz_mutator, fuzz_target, fuzzer_mutate};
 use rand::SeedableRng;
@@ -20,10 +19,9 @@ fuzz_target!(|input: &[u8]| (TARGET.run)(input));
 
 fuzz_mutator!(
     |buffer: &mut [u8], length: usize, max_length: usize, seed: u32| {
-        if TARGET.has_json
-            && seed.is_multiple_of(2)
+        if seed.is_multiple_of(2)
             && let Some(mutant) =
-                replace_json_value(&buffer[..length], &mut StdRng::seed_from_u64(seed.into()))
+                (TARGET.mutate)(&buffer[..length], &mut StdRng::seed_from_u64(seed.into()))
             && mutant.len() <= max_length
         {
             buffer[..mutant.len()].copy_from_slice(&mutant);

@@ -115,7 +115,7 @@ fn check_template_file(directory: &TempDir, content: &[u8]) {
         |content: &[u8]| read_template_file(&write_file(directory, "template.txt", content)).ok();
     let expected = read_template(content);
     if let Ok(text) = str::from_utf8(content)
-        && !text.contains('\r')
+        && !text.contains(['\r', '\u{feff}'])
     {
         let variant = format!("\u{feff}{text}\n").replace('\n', "\r\n");
         assert_eq!(read_template(variant.as_bytes()), expected);

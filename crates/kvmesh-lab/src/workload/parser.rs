@@ -285,7 +285,18 @@ impl Parser {
     }
 
     fn concatenate_texts(&self, ids: &[String]) -> Result<String> {
-        ids.iter().map(|id| self.get_text(id)).collect()
+        let texts: Vec<_> = ids
+            .iter()
+            .map(|id| self.get_text(id))
+            .collect::<Result<_>>()?;
+        let token_count = texts.iter().map(|text| text.len() / TOKEN_BYTES).sum();
+        check_range(
+            "the token count of `instructions`",
+            token_count,
+            0,
+            CONTEXT_TOKENS,
+        )?;
+        Ok(texts.concat())
     }
 
     fn intern_text(&mut self, text: String) -> Arc<str> {

@@ -124,3 +124,16 @@ fn events_out_of_order_are_rejected() {
         "{message}"
     );
 }
+
+#[test]
+fn instructions_are_refused_above_the_context_before_they_are_concatenated() {
+    let publish_texts = |text_count: usize| {
+        let instructions = vec![r#""b""#; text_count].join(",");
+        parse_records(&format!(
+            r#"{{"type":"publish","at_s":0,"node":0,"name":"n","instructions":[{instructions}]}}"#
+        ))
+    };
+    assert!(publish_texts(1024).is_ok());
+    let error = publish_texts(1025).err().unwrap();
+    assert!(format!("{error:#}").contains("`instructions` is 8200"));
+}

@@ -41,6 +41,14 @@ impl UsageTable {
         self.entries.get(key_hash).copied()
     }
 
+    /// Whether a loaded table is one that the other methods can produce.
+    pub fn is_consistent(&self) -> bool {
+        let is_valid = |usage: &Usage| {
+            usage.last_prompt_number <= self.prompt_count && usage.use_count.is_finite()
+        };
+        self.prompt_count <= u64::MAX / 2 && self.entries.values().all(is_valid)
+    }
+
     pub fn get_prompt_count(&self) -> u64 {
         self.prompt_count
     }
@@ -110,4 +118,22 @@ impl UsageTable {
         usage.use_count
             * 0.5f32.powf((self.prompt_count - usage.last_prompt_number) as f32 / HALF_LIFE_PROMPTS)
     }
+}
+
+#[test]
+fn use_after_the_last_prompt_is_inconsistent() {
+    let usage = Usage {
+        role: BlockRole::Template,
+        part_token_count: 1,
+        is_reused: false,
+        last_prompt_number: 1,
+        use_count: 1.0,
+    };
+    let mut table = UsageTable {
+        prompt_count: 0,
+        entries: [(KeyHash([0; 8]), usage)].into(),
+    };
+    assert!(!table.is_consistent());
+    table.start_prompt();
+    assert!(table.is_consistent());
 }
