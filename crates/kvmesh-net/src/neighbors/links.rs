@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
 use serde::de::DeserializeOwned;
@@ -16,6 +17,11 @@ use crate::transport::{Datagram, Service};
 
 const REQUEST_ATTEMPT_COUNT: u32 = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often one peer becomes a neighbor. Each time it can displace another, at the cost of snapshots.
+pub(super) const ADMISSION_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 16.0,
+    refill_per_s: 1.0 / 3600.0,
+};
 
 impl Shared {
     pub(super) async fn call<T: DeserializeOwned>(
@@ -69,7 +75,7 @@ impl Shared {
         }
         let table = &mut state.saved.table;
         let admission = table.decide_admission(&peer, self.config.neighbor_count, uses_reserve);
-        if admission == Admission::Refuse {
+        if admission == Admission::Refuse || !self.admission_limiter.lock().try_spend(peer, 1.0) {
             return false;
         }
         table.neighbors.insert(peer);

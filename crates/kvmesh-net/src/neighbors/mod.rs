@@ -27,6 +27,7 @@ use self::messages::Message;
 use self::state::{SavedState, State};
 use self::table::Measurement;
 use crate::mesh::{Mesh, MeshChange};
+use crate::rate_limiter::RateLimiter;
 use crate::transport::Service;
 
 /// Batches changes before they reach the mesh and the disk.
@@ -76,6 +77,7 @@ struct Shared {
     state: Mutex<State>,
     /// The content of the file. The lock also serializes writes.
     written_state: tokio::sync::Mutex<SavedState>,
+    admission_limiter: Mutex<RateLimiter<NodeId>>,
     discovery_wakeup: Notify,
     recovery_wakeup: Notify,
     announcement_wakeup: Notify,
@@ -103,6 +105,7 @@ impl Neighbors {
                 ..State::default()
             }),
             written_state: tokio::sync::Mutex::new(loaded),
+            admission_limiter: Mutex::new(RateLimiter::new(links::ADMISSION_LIMIT)),
             discovery_wakeup: Notify::new(),
             recovery_wakeup: Notify::new(),
             announcement_wakeup: Notify::new(),

@@ -160,3 +160,35 @@ fn requests_for_empty_ranges_cause_a_bounded_number_of_block_reads() {
         assert!((4000..4300).contains(&header_count));
     });
 }
+
+/// Each link displaces an honest neighbor, which then exchanges summaries again.
+#[test]
+fn member_that_links_and_unlinks_causes_little_traffic_and_few_writes() {
+    run_simulation(async {
+        let settings = Settings {
+            neighbor_count: 6,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(24, settings).await;
+        let transport = mesh.nodes[DISHONEST].mesh().unwrap().transport();
+        let victim_id = mesh.nodes[1].mesh().unwrap().local_id();
+        let (version, link, unlink, probe_us) = (1u8, 2u8, 3u8, 1u32);
+        let messages = [
+            encode(&(version, link, probe_us, Some(probe_us), false)),
+            encode(&(version, unlink)),
+        ];
+        mesh.network.take_counters();
+        let disk = mesh.network.get_disk(1);
+        let initial_bytes = disk.get_written_bytes();
+        for message in messages.iter().cycle().take(3600) {
+            transport.send(victim_id, Service::Neighbors, message);
+            sleep_seconds(2).await;
+        }
+        let counters = mesh.network.take_counters();
+        let honest_volumes = counters.nodes[1..].iter().flat_map(|node| node.sent);
+        let packet_count: u64 = honest_volumes.map(|sent| sent.packets).sum();
+        let written_bytes = disk.get_written_bytes() - initial_bytes;
+        println!("{packet_count} honest packets, {written_bytes} B written");
+        assert!((1..2500).contains(&packet_count) && written_bytes < 100_000);
+    });
+}
