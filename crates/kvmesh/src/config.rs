@@ -1,11 +1,11 @@
 //! The configuration file. Every key is optional, and an unknown key is an error.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use kvmesh_node::Policy;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::text_file::read_text_file;
 
@@ -69,6 +69,7 @@ pub struct HttpConfig {
 pub struct MeshSettings {
     /// A UDP address. A box that is not enrolled does not listen on it.
     pub listen_address: SocketAddr,
+    #[serde(deserialize_with = "deserialize_join_addresses")]
     pub join_addresses: Vec<SocketAddr>,
     /// With `false`, the box neither fetches nor serves state. It still receives published templates.
     pub sharing: bool,
@@ -240,6 +241,42 @@ impl Config {
     }
 }
 
+/// Accepts an IP address, with or without a port.
+fn parse_ip_join_address(text: &str) -> anyhow::Result<SocketAddr> {
+    let with_default_port = |_| {
+        text.parse()
+            .map(|ip: IpAddr| (ip, DEFAULT_MESH_PORT).into())
+    };
+    (text.parse().or_else(with_default_port))
+        .map_err(|_| anyhow!("expected an address such as 192.0.2.1, got {text:?}"))
+}
+
+/// Also resolves a host name, once.
+pub fn parse_join_address(text: &str) -> anyhow::Result<SocketAddr> {
+    // The resolver would complete a mistyped 192.0.2 to 192.0.0.2.
+    if !text.contains(|character: char| character.is_alphabetic()) {
+        return parse_ip_join_address(text);
+    }
+    let addresses = (text.to_socket_addrs())
+        .or_else(|_| (text, DEFAULT_MESH_PORT).to_socket_addrs())
+        .map_err(|error| anyhow!("{error}; expected an address such as 192.0.2.1"))?;
+    // Boxes listen on IPv4 by default.
+    addresses
+        .min_by_key(SocketAddr::is_ipv6)
+        .context("the host has no address")
+}
+
+/// Host names are refused, because a box must start without a name server.
+fn deserialize_join_addresses<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<SocketAddr>, D::Error> {
+    let texts = Vec::<String>::deserialize(deserializer)?;
+    let addresses = texts.iter().map(|text| parse_ip_join_address(text));
+    addresses
+        .collect::<Result<_, _>>()
+        .map_err(serde::de::Error::custom)
+}
+
 fn get_default_data_directory() -> PathBuf {
     let get_path = |name| {
         std::env::var_os(name)
@@ -266,6 +303,17 @@ mod tests {
             config
         );
         config.validate().unwrap();
+    }
+
+    #[test]
+    fn join_address_has_a_default_port_and_must_be_complete() {
+        let config: Config =
+            toml::from_str("mesh.join_addresses = ['192.0.2.1', '192.0.2.2:7']").unwrap();
+        assert_eq!(
+            format!("{:?}", config.mesh.join_addresses),
+            "[192.0.2.1:11436, 192.0.2.2:7]"
+        );
+        assert!(parse_join_address("192.0.2").is_err());
     }
 
     #[test]

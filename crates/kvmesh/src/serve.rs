@@ -20,7 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::api;
 use crate::cli::ConfigOptions;
-use crate::config::{Config, StandInSettings};
+use crate::config::{Config, StandInSettings, parse_join_address};
 use crate::data_directory::{DirectoryLock, Endpoint};
 use crate::http_server::serve_connections;
 use crate::operator::{enrol_from_image, load_join_addresses};
@@ -60,7 +60,7 @@ pub struct ServeOptions {
     #[arg(long, value_name = "IP:PORT")]
     mesh_address: Option<SocketAddr>,
     /// The UDP address of any enrolled box; may be repeated
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "HOST[:PORT]", value_parser = parse_join_address)]
     join_address: Vec<SocketAddr>,
     /// The least severe messages to log: error, warn, info, debug or trace
     #[arg(long, env = "KVMESH_LOG", value_name = "LEVEL", default_value = "info")]

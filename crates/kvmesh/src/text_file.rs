@@ -7,6 +7,8 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use kvmesh_net::mesh::MAX_TEMPLATE_BYTES;
 
+use crate::operator::SECRET_HEADERS;
+
 /// Reads a file of at most `max_bytes`, in UTF-8 unless its byte order mark says UTF-16.
 pub fn read_text_file(path: &Path, max_bytes: u64) -> anyhow::Result<String> {
     let mut bytes = Vec::new();
@@ -51,6 +53,17 @@ pub fn read_template_file(path: &Path) -> anyhow::Result<String> {
     ensure!(
         !text.trim().is_empty(),
         "{} contains no text",
+        path.display()
+    );
+    // What boxes have received cannot be recalled.
+    ensure!(
+        !SECRET_HEADERS.iter().any(|header| text.contains(header)),
+        "{} contains the operator's key or an invitation, which must stay secret",
+        path.display()
+    );
+    ensure!(
+        !text.starts_with("{\\rtf") && !text.starts_with("%PDF-"),
+        "{} is a formatted document; save it as plain text",
         path.display()
     );
     Ok(text.trim_end_matches('\n').to_owned())

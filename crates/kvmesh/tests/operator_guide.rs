@@ -276,7 +276,9 @@ fn guide_works_on_real_processes() {
         }
     }
     assert!(steps.len() > 70);
-    fs::create_dir(building.directory.path().join("usb")).unwrap();
+    for drive in ["usb", "backup"] {
+        fs::create_dir(building.directory.path().join(drive)).unwrap();
+    }
     fs::write(building.directory.path().join("usb/new-model.gguf"), "").unwrap();
     for (machine_name, script, expected_lines) in steps {
         let start_time = Instant::now();
@@ -315,6 +317,10 @@ fn guide_works_on_real_processes() {
             ": > empty.txt; kvmesh template publish empty.txt --yes",
             "contains no text",
         ),
+        (
+            "kvmesh template publish house.txt --name House --yes",
+            "only in case",
+        ),
         ("kvmesh template activate house --yes", "no staged text"),
         (
             "kvmesh template remove house --yes; kvmesh template rollback house --to 99 --yes",
@@ -336,7 +342,12 @@ fn guide_works_on_real_processes() {
             "kvmesh template publish house.txt --name stand-in --yes",
             "name of the model",
         ),
-        ("kvmesh invite --close 0123abcd --yes", "0 invitations"),
+        ("kvmesh invite --close 0123abcd --yes", "invite --list"),
+        (
+            "kvmesh template publish .config/kvmesh/operator.key --yes",
+            "must stay secret",
+        ),
+        ("kvmesh revoke 1a --yes", "did you mean"),
         ("kvmesh members --api-key wrong", "KVMESH_API_KEY"),
         ("kvmesh revoke 9Z --json", r#"{"error":"no box"#),
         ("kvmesh revoke 9Z --yes", "no box has the label"),
@@ -368,8 +379,10 @@ fn offline_commands_refuse_bad_input() {
         ("head -c 100 first > short; kvmesh join short", "is damaged"),
         (
             "kvmesh join .config/kvmesh/operator.key",
-            "does not start with",
+            "is the operator's key",
         ),
+        ("kvmesh join kvmesh.toml", "does not start with"),
+        ("kvmesh init --backup unmounted/copy", "is mounted"),
         ("kvmesh join first --label ''", "the label"),
         (
             "kvmesh join first && test ! -e first && kvmesh join second",
@@ -379,4 +392,81 @@ fn offline_commands_refuse_bad_input() {
     ] {
         building.assert_failure("box1", script, expected_message);
     }
+}
+
+impl Building {
+    /// Returns `box_count` running boxes, labeled by their names. The laptop uses the first.
+    fn start_boxes(box_count: usize) -> Self {
+        let mut building = Self::new();
+        building.follow_step(
+            "laptop",
+            "kvmesh init --backup key && kvmesh invite /media/invitation --join-address 192.0.2.1",
+            &[],
+        );
+        for index in 1..=box_count {
+            building.enrol_box(&format!("box{index}"));
+        }
+        building.follow_step("laptop", "export KVMESH_URL=http://192.0.2.1:11435", &[]);
+        building.follow_step(
+            "laptop",
+            "kvmesh members",
+            &[&format!("Boxes: {box_count}")],
+        );
+        building
+    }
+
+    fn enrol_box(&mut self, name: &str) {
+        self.follow_step(
+            name,
+            &format!("kvmesh join /media/invitation --label {name} --keep-invitation"),
+            &[],
+        );
+        self.follow_step(name, "systemctl start kvmesh", &[]);
+    }
+}
+
+#[test]
+fn first_box_with_a_new_card_confirms_no_change() {
+    let mut building = Building::start_boxes(3);
+    for name in ["box1", "box2", "box3"] {
+        building.follow_step(name, "systemctl stop kvmesh", &[]);
+    }
+    building.follow_step("box1", "rm -r /var/lib/kvmesh", &[]);
+    building.enrol_box("box1");
+    building.follow_step("new-laptop", "kvmesh init --restore ../laptop/key", &[]);
+    for name in ["laptop", "new-laptop"] {
+        building.follow_step(name, "export KVMESH_URL=http://192.0.2.1:11435", &[]);
+        building.follow_step(name, "kvmesh members", &["Boxes: 1"]);
+        for script in [
+            "echo Rules > house.txt; kvmesh template publish house.txt --yes",
+            "kvmesh invite --close /media/invitation --yes",
+        ] {
+            building.assert_failure(name, script, "--accept-members");
+        }
+    }
+    building.follow_step(
+        "laptop",
+        "kvmesh template publish house.txt --yes --accept-members",
+        &["copies of this change: only 1"],
+    );
+}
+
+#[test]
+fn closure_keeps_only_the_listed_boxes_and_doctor_tells_the_others() {
+    let mut building = Building::start_boxes(3);
+    let script = "printf 'box1\\r\\nbox2\\r\\n' > flats; kvmesh invite --close /media/invitation --keep flats";
+    building.follow_step(
+        "laptop",
+        script,
+        &["expelled: box3", "... permanently? [y/N] y"],
+    );
+    building.follow_step("laptop", "kvmesh members", &["Boxes: 2"]);
+    building.enrol_box("box4");
+    building.assert_failure("box4", "kvmesh doctor", "The other boxes refuse this one");
+    building.follow_step("box2", "systemctl stop kvmesh", &[]);
+    building.assert_failure(
+        "box2",
+        "kvmesh join /media/invitation --replace",
+        "is closed, so nothing was changed",
+    );
 }

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_platform::Disk;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Content, Record, RecordError, Topic, derive_slot};
 use super::record_set::RecordSet;
-use super::{Member, Mesh, MeshError, PublishedTemplate, TemplateRevision};
+use super::storage::Storage;
+use super::{Credentials, Member, Mesh, MeshError, PublishedTemplate, TemplateRevision};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -74,6 +76,47 @@ impl MeshView {
             operator,
             records,
         })
+    }
+
+    /// Reads the records on the disk of a stopped box.
+    pub async fn load(disk: &dyn Disk, credentials: &Credentials) -> Result<Self, MeshError> {
+        let mut records = RecordSet::new(credentials.operator);
+        for record in Storage::load(disk, &credentials.operator).await?.1 {
+            // Segments also hold outdated records.
+            let _ = records.insert(&record);
+        }
+        Ok(Self {
+            box_id: credentials.key_pair.public_key(),
+            operator: credentials.operator,
+            records,
+        })
+    }
+
+    pub fn has_operator_records(&self) -> bool {
+        (self.records.iter_after(None)).any(|record| record.header.key.topic.is_operator_topic())
+    }
+
+    pub fn get_revoked_boxes(&self) -> Vec<NodeId> {
+        let get_id = |record: &Arc<Record>| match record.content {
+            Content::Revocation(id) => Some(id),
+            _ => None,
+        };
+        self.records
+            .iter_topic(Topic::Revocation)
+            .filter_map(get_id)
+            .collect()
+    }
+
+    /// Includes removed templates.
+    pub fn get_template_names(&self) -> Vec<String> {
+        let get_name = |record: &Arc<Record>| match &record.content {
+            Content::Template(template) => Some(template.name.clone()),
+            _ => None,
+        };
+        self.records
+            .iter_topic(Topic::Template)
+            .filter_map(get_name)
+            .collect()
     }
 
     pub fn get_members(&self) -> Arc<[Arc<Member>]> {

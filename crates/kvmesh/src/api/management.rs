@@ -16,7 +16,8 @@ use super::{ApiError, Server};
 use crate::shared_texts::SharedTextChange;
 use crate::status::building::{BoxFilter, BuildingStatus};
 use crate::status::grant::PollGrant;
-use crate::status::local::{LocalStatus, ProbeResult};
+use crate::status::local::LocalStatus;
+use crate::status::probe::ProbeResult;
 
 pub const BUILDING_PATH: &str = "/admin/building";
 pub const GRANT_PATH: &str = "/admin/grant";
@@ -70,14 +71,16 @@ async fn get_local_status(
     query: Result<Query<StatusQuery>, QueryRejection>,
 ) -> Result<Json<LocalStatus>, ApiError> {
     let probe = match parse_query(query)?.probe {
-        true => Some(ProbeResult::measure(&server.node, &*server.disk).await),
+        true => {
+            Some(ProbeResult::measure(&server.node, &*server.disk, &server.join_addresses).await)
+        }
         false => None,
     };
     let shared_texts = server.shared_texts.list_names().await;
     Ok(Json(LocalStatus::collect(
         &server.reporter,
         shared_texts,
-        server.expects_peers,
+        &server.join_addresses,
         probe,
     )))
 }

@@ -12,6 +12,7 @@ mod records;
 mod request;
 mod streaming;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::http::{Method, StatusCode, Uri};
@@ -38,8 +39,7 @@ struct Server {
     /// `None` on a box that is not enrolled.
     poller: Option<Poller>,
     shared_texts: SharedTexts,
-    /// Whether the configuration has an address to join through.
-    expects_peers: bool,
+    join_addresses: Vec<SocketAddr>,
     default_temperature: f32,
     model_size_bytes: u64,
     /// Reported as the creation time of every model.
@@ -70,7 +70,7 @@ pub async fn create_router(
         grant_ledger,
         poller: node.mesh().cloned().map(Poller::new),
         shared_texts: SharedTexts::load(node.clone(), platform.disk).await,
-        expects_peers: !config.mesh.join_addresses.is_empty(),
+        join_addresses: config.mesh.join_addresses.clone(),
         node: node.clone(),
         default_temperature: config.model.default_temperature,
         model_size_bytes: config

@@ -66,8 +66,9 @@ fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<Strin
             bail!("expected KEY=VALUE, but {assignment:?} has no '='");
         };
         let (key, value) = (key.trim(), value.trim());
-        // The shell removes quotes, so a value is a string unless its key takes another type.
-        let typed_value = (value.parse().ok()).filter(|typed_value: &Value| {
+        // The shell removes quotes, so a value is a string, or a list of one, unless its key takes another type.
+        let candidates = [value.parse().ok(), Some(Value::from_iter([value]))];
+        let typed_value = (candidates.into_iter().flatten()).find(|typed_value: &Value| {
             toml::from_str::<Config>(&format!("{key} = {typed_value}")).is_ok()
         });
         let value = typed_value.unwrap_or_else(|| value.into());
@@ -112,6 +113,7 @@ mod tests {
     fn values_take_the_type_of_their_key() {
         let text = apply_to_text(&[
             "mesh.sharing=false",
+            "mesh.join_addresses=192.0.2.1",
             "http.listen_address=0.0.0.0:11435",
             "http.api_key=1234567890123456",
             "cache.budget_bytes = 2_000",
@@ -120,6 +122,7 @@ mod tests {
         assert!(text.starts_with("# Comment\n"));
         let config: Config = toml::from_str(&text).unwrap();
         assert!(!config.mesh.sharing);
+        assert_eq!(config.mesh.join_addresses.len(), 1);
         assert_eq!(config.http.api_key.unwrap(), "1234567890123456");
         assert_eq!(config.cache.budget_bytes, 2000);
     }

@@ -1,12 +1,12 @@
 //! `kvmesh dashboard`: prints a link that signs the browser in.
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::Args;
 use serde_json::json;
 
 use crate::api::GRANT_PATH;
 use crate::client::{Client, ClientOptions};
-use crate::operator::KeyOptions;
+use crate::operator::{KeyOptions, check_operator};
 use crate::status::grant::{GRANT_LIFETIME, Grant};
 use crate::status::local::LocalStatus;
 use crate::terminal::Output;
@@ -14,7 +14,7 @@ use crate::terminal::Output;
 #[derive(Args)]
 pub struct ViewerOptions {
     #[command(flatten)]
-    key_options: KeyOptions,
+    pub key_options: KeyOptions,
     #[command(flatten)]
     pub client_options: ClientOptions,
 }
@@ -29,13 +29,9 @@ impl ViewerOptions {
             let membership = status
                 .membership
                 .context("the box is not enrolled; run `kvmesh join` on it")?;
-            ensure!(
-                membership.operator == operator.public_key(),
-                "the box belongs to the operator {:?}; pass that --operator-key",
-                membership.operator
-            );
+            check_operator(membership.operator, &operator)?;
             let serial_number = jiff::Timestamp::now().as_microsecond();
-            Ok(Grant::create_token(
+            anyhow::Ok(Grant::create_token(
                 operator.key_pair(),
                 &membership.id,
                 serial_number,
@@ -43,7 +39,12 @@ impl ViewerOptions {
         };
         let token = match create_token() {
             // Residents have no key at the default path.
-            Err(_) if self.key_options.operator_key.is_none() => return Ok((client, false)),
+            Err(error) if self.key_options.operator_key.is_none() => {
+                if self.key_options.get_path().is_ok_and(|path| path.exists()) {
+                    eprintln!("warning: continuing without the operator's key: {error:#}");
+                }
+                return Ok((client, false));
+            }
             result => result?,
         };
         let client = Client::new(&client.url, Some(token));

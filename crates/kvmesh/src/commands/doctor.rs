@@ -32,6 +32,9 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
                 "Prefill",
                 format!("{:.0} tokens/s", status.node.prefill_tokens_per_s),
             );
+            if let Some(reason) = &status.reuse_limitation {
+                rows.push("Note", reason);
+            }
             if let Some(free_bytes) = status.report.flash_free_bytes {
                 rows.push("Flash", format!("{} free", format_bytes(free_bytes)));
             }

@@ -7,6 +7,7 @@ use serde_json::json;
 
 use crate::client::ClientOptions;
 use crate::shared_texts::SharedTextChange;
+use crate::status::local::LocalStatus;
 use crate::terminal::{Confirmation, Output, sanitize_text};
 use crate::text_file::{choose_template_name, read_template_file};
 
@@ -53,9 +54,13 @@ pub fn share_text(options: ShareOptions, output: Output) -> anyhow::Result<()> {
         text: Some(text),
     };
     client.post_json(ROUTE, &change)?;
+    if !client.get_json::<LocalStatus>("/status")?.report.is_sharing {
+        eprintln!("warning: this has no effect until the box is enrolled and mesh.sharing is true");
+    }
     output.print_result(
         json!({"name": name, "is_shared": true}),
-        &format!("Shared {name:?}. Prompts whose system message starts with it may use the neighbors' state."),
+        &format!("Shared {name:?}. Prompts whose system message starts with it may use the neighbors' state. \
+             It is not a model name: your application still sends the text. `kvmesh status` lists it."),
     )
 }
 

@@ -121,7 +121,7 @@ pub fn list_identity_rows(status: &LocalStatus) -> Rows {
         .map_or("not enrolled".to_owned(), |membership| {
             let label = membership.label.as_deref().unwrap_or("unlisted");
             format!(
-                "{label} ({:.8}), one of {} members",
+                "{label} ({:.8}), boxes in the building: {}",
                 membership.id, membership.member_count
             )
         });
@@ -143,9 +143,6 @@ pub fn list_identity_rows(status: &LocalStatus) -> Rows {
         ),
     );
     rows.push("Sharing", sharing);
-    if let Some(reason) = &status.reuse_limitation {
-        rows.push("Limitation", reason);
-    }
     rows
 }
 
@@ -180,6 +177,15 @@ fn format_building(status: &BuildingStatus) -> String {
                 );
             }
         }
+    }
+    if status.totals.non_sharing_box_count > 0 {
+        rows.push(
+            "Sharing off",
+            format!(
+                "{} of {box_count} boxes",
+                status.totals.non_sharing_box_count
+            ),
+        );
     }
     for warning in &status.warnings {
         rows.push("Warning", warning);

@@ -1,56 +1,27 @@
-//! `kvmesh invite` and `kvmesh join`, and the enrolment of a box that starts from an SD image.
+//! `kvmesh join`, and the enrolment of a box that starts from an SD image.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::KeyPair;
-use kvmesh_net::mesh::{Credentials, Invitation, MAX_LABEL_BYTES};
+use kvmesh_net::mesh::{Credentials, MAX_LABEL_BYTES, MeshView};
 use kvmesh_platform::os::OsDisk;
 use kvmesh_platform::{Disk, commit_file};
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::ChangeOptions;
-use super::key_file::{read_secret_file, write_secret_file};
-use super::membership::close_invitation;
+use super::invitation::InvitationFile;
 use crate::cli::ConfigOptions;
-use crate::config::DEFAULT_MESH_PORT;
 use crate::data_directory::DirectoryLock;
 use crate::terminal::Output;
 use crate::text_file::read_text_file;
 
-const INVITATION_HEADER: &str = "kvmesh-invitation-1";
 const JOIN_ADDRESSES_PATH: &str = "identity/join-addresses.json";
 /// In the data directory of an SD image.
 const IMAGE_INVITATION_FILE_NAME: &str = "invitation";
 const IMAGE_LABEL_FILE_NAME: &str = "label";
 const MAX_LABEL_FILE_BYTES: u64 = 1024;
-
-#[derive(Serialize, Deserialize)]
-struct InvitationFile {
-    invitation: Invitation,
-    join_addresses: Vec<SocketAddr>,
-}
-
-#[derive(Args)]
-#[command(after_help = "Examples:
-  kvmesh invite /media/usb/invitation --join-address 192.0.2.1
-  kvmesh invite --close /media/usb/invitation")]
-pub struct InviteOptions {
-    /// The invitation file to create
-    #[arg(required_unless_present = "close")]
-    file: Option<PathBuf>,
-    /// A box with a fixed address that new boxes contact first; may be repeated [default port: 11436]
-    #[arg(long, value_name = "HOST[:PORT]", value_parser = parse_join_address)]
-    join_address: Vec<SocketAddr>,
-    /// Close an invitation: the boxes that have joined with it stay, and no others can join
-    #[arg(long, value_name = "FILE_OR_ID", conflicts_with_all = ["file", "join_address"])]
-    close: Option<String>,
-    #[command(flatten)]
-    change_options: ChangeOptions,
-}
 
 #[derive(Args)]
 #[command(
@@ -72,90 +43,29 @@ pub struct JoinOptions {
     config_options: ConfigOptions,
 }
 
-fn parse_join_address(text: &str) -> anyhow::Result<SocketAddr> {
-    let addresses = text
-        .to_socket_addrs()
-        .or_else(|_| (text, DEFAULT_MESH_PORT).to_socket_addrs())
-        .map_err(|error| anyhow::anyhow!("{error}; expected an address such as 192.0.2.1"))?;
-    // Boxes listen on IPv4 by default.
-    addresses
-        .min_by_key(SocketAddr::is_ipv6)
-        .context("the host has no address")
-}
-
-pub fn run_invite(options: InviteOptions, output: Output) -> anyhow::Result<()> {
-    let Some(path) = &options.file else {
-        let argument = options.close.unwrap_or_default();
-        let is_id =
-            !Path::new(&argument).exists() && argument.bytes().all(|byte| byte.is_ascii_hexdigit());
-        let id_prefix = if is_id {
-            argument
-        } else {
-            read_invitation_file(argument.as_ref())?
-                .invitation
-                .id()
-                .to_string()
-        };
-        return close_invitation(&id_prefix, &options.change_options, output);
-    };
-    ensure!(
-        !path.exists(),
-        "{} exists; use that invitation, or name another file",
-        path.display()
-    );
-    let invitation = options
-        .change_options
-        .key_options
-        .load_operator()?
-        .create_invitation(rand::random());
-    let id = invitation.id();
-    if options.join_address.is_empty() {
-        eprintln!(
-            "warning: without --join-address, each box needs mesh.join_addresses in its configuration"
-        );
-    }
-    write_secret_file(
-        path,
-        INVITATION_HEADER,
-        &InvitationFile {
-            invitation,
-            join_addresses: options.join_address,
-        },
-    )?;
-    let text = format!(
-        "Wrote the invitation {id:?} to {}.\n\
-         Anyone with this file can enrol a box until you run `kvmesh invite --close {id}`.",
-        path.display()
-    );
-    output.print_result(json!({"invitation": id, "file": path}), &text)
-}
-
-fn read_invitation_file(path: &Path) -> anyhow::Result<InvitationFile> {
-    let file: InvitationFile = read_secret_file(path, INVITATION_HEADER)?;
-    ensure!(
-        file.invitation.is_valid(),
-        "{} has an invalid signature; ask the operator for another",
-        path.display()
-    );
-    Ok(file)
-}
-
 pub async fn join_mesh(options: JoinOptions, output: Output) -> anyhow::Result<()> {
-    let file = read_invitation_file(&options.file)?;
+    let file = InvitationFile::load(&options.file)?;
     let data_directory = options.config_options.load_config()?.data_directory;
     let _lock = DirectoryLock::acquire(&data_directory)?;
     let disk = OsDisk::new(&data_directory);
-    let earlier_label = match Credentials::load(&disk).await {
+    let earlier_credentials = match Credentials::load(&disk).await {
         Ok(Some(credentials)) if !options.replace => bail!(
             "this box is already enrolled as {:?}; pass --replace to enrol it with a new key",
             credentials.label()
         ),
         Err(error) if !options.replace => return Err(error.into()),
-        result => result
-            .ok()
-            .flatten()
-            .map(|credentials| credentials.label().to_owned()),
+        result => result.ok().flatten(),
     };
+    if let Some(credentials) = &earlier_credentials {
+        ensure!(
+            !MeshView::load(&disk, credentials)
+                .await?
+                .is_invitation_closed(&file.invitation.id()),
+            "{} is closed, so nothing was changed; ask the operator for a new invitation",
+            options.file.display()
+        );
+    }
+    let earlier_label = earlier_credentials.map(|credentials| credentials.label().to_owned());
     let credentials = enrol_box(&disk, &file, options.label.or(earlier_label)).await?;
     let (id, label) = (credentials.key_pair.public_key(), credentials.label());
     let mut text = format!(
@@ -179,7 +89,7 @@ pub async fn enrol_from_image(data_directory: &Path) -> anyhow::Result<()> {
     if !invitation_path.exists() {
         return Ok(());
     }
-    let file = read_invitation_file(&invitation_path)?;
+    let file = InvitationFile::load(&invitation_path)?;
     let disk = OsDisk::new(data_directory);
     let label_path = data_directory.join(IMAGE_LABEL_FILE_NAME);
     let label = match Credentials::load(&disk).await? {

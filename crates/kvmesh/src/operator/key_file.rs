@@ -15,11 +15,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use super::edit_log::EditLog;
+use super::history::{History, warn_if_unsaved};
 use crate::terminal::Output;
 use crate::text_file::read_text_file;
 
 const KEY_HEADER: &str = "kvmesh-operator-key-1";
+pub const INVITATION_HEADER: &str = "kvmesh-invitation-1";
+pub const SECRET_HEADERS: [&str; 2] = [KEY_HEADER, INVITATION_HEADER];
 const MAX_SECRET_FILE_BYTES: u64 = 16 << 10;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -71,18 +73,24 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
         None if path.exists() && backup.is_some() => read_secret_file(&path, KEY_HEADER)?,
         None => rand::random(),
     };
+    if let Some(backup) = &backup {
+        let backup = std::path::absolute(backup)?;
+        // Creating the directory would put the backup on this computer's own disk.
+        ensure!(
+            backup.parent().is_some_and(Path::is_dir),
+            "the directory of {} does not exist; check that the drive is mounted",
+            backup.display()
+        );
+    }
+    let is_new_key = !path.exists() && restore.is_none();
     // The backup comes first, so that the command can be repeated if its path is wrong.
     let paths: Vec<_> = backup.iter().chain([&path]).collect();
     for path in &paths {
         ensure!(
             !path.exists() || read_secret_file(path, KEY_HEADER).ok() == Some(seed),
-            "{} exists, and a key is never overwritten; use it, or move it away first",
+            "{} exists with other content, and a key is never overwritten; if you mean to replace it, move it away first",
             path.display()
         );
-    }
-    if !path.exists() && restore.is_none() {
-        // The versions that an earlier key signed would block edits in the new mesh.
-        EditLog::new(&path).delete_files();
     }
     let operator = KeyPair::from_seed(seed).public_key();
     let mut text = String::new();
@@ -93,12 +101,15 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
                 path.display()
             );
         } else {
-            write_key_file(path, &seed)?;
+            write_secret_file(path, KEY_HEADER, &seed)?;
             text += &format!(
                 "Wrote the key of the operator {operator:?} to {}.\n",
                 path.display()
             );
         }
+    }
+    if is_new_key {
+        warn_if_unsaved(History::new(&path).start_new_mesh());
     }
     text += match backup.is_some() || restore.is_some() {
         true => "Keep the copy offline. Never put the key on a box or an SD image.",
@@ -112,9 +123,10 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
     )
 }
 
-/// Creates the file that `--operator-key` names. Fails if `path` exists.
+/// Creates the file that `--operator-key` names, as `kvmesh init` does. Fails if `path` exists.
 pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> anyhow::Result<()> {
-    write_secret_file(path, KEY_HEADER, seed)
+    write_secret_file(path, KEY_HEADER, seed)?;
+    History::new(path).start_new_mesh()
 }
 
 /// Durably creates a one-line text file that only its owner can read. Fails if `path` exists.
@@ -142,6 +154,11 @@ pub fn write_secret_file(path: &Path, header: &str, value: &impl Serialize) -> a
 
 pub fn read_secret_file<T: DeserializeOwned>(path: &Path, header: &str) -> anyhow::Result<T> {
     let text = read_text_file(path, MAX_SECRET_FILE_BYTES)?;
+    ensure!(
+        header == KEY_HEADER || !text.contains(KEY_HEADER),
+        "{} is the operator's key, not an invitation; keep it off the boxes, and run `kvmesh invite`",
+        path.display()
+    );
     let digits = text.trim().strip_prefix(header).with_context(|| {
         format!(
             "{} does not start with {header:?}; check that it is the right file",

@@ -1,15 +1,16 @@
-//! `kvmesh members`, `kvmesh revoke` and `kvmesh invite --close`.
+//! `kvmesh members` and `kvmesh revoke`.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_net::mesh::{Member, MeshView, ViewScope};
 use serde_json::json;
 
-use super::{ChangeOptions, check_operator, fetch_current_view, fetch_view, submit_change};
-use crate::client::ClientOptions;
+use super::history::History;
+use super::session::{ChangeOptions, Session, fetch_view, remember_members};
+use crate::commands::dashboard::ViewerOptions;
 use crate::label::{create_sort_key, find_duplicates};
 use crate::terminal::{Output, format_table};
 
@@ -25,12 +26,12 @@ pub struct RevokeOptions {
     change_options: ChangeOptions,
 }
 
-fn matches_id_prefix(id: &PublicKey, prefix: &str) -> bool {
+pub fn matches_id_prefix(id: &PublicKey, prefix: &str) -> bool {
     prefix.len() >= MIN_ID_PREFIX_LENGTH && id.to_string().starts_with(prefix)
 }
 
 /// A second box under one label is either a replaced box or an impostor.
-fn warn_of_duplicate_labels(view: &MeshView) {
+pub fn warn_of_duplicate_labels(view: &MeshView) {
     for label in find_duplicates(view.get_members().iter().map(|member| &*member.label)) {
         eprintln!(
             "warning: several boxes have the label {label:?}; `kvmesh status` on the right one shows its ID, so revoke the others"
@@ -38,8 +39,13 @@ fn warn_of_duplicate_labels(view: &MeshView) {
     }
 }
 
-pub fn list_members(options: &ClientOptions, output: Output) -> anyhow::Result<()> {
-    let view = fetch_view(&options.connect()?, ViewScope::Members)?;
+pub fn list_members(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
+    let view = fetch_view(&options.client_options.connect()?, ViewScope::Members)?;
+    if (options.key_options.load_operator())
+        .is_ok_and(|operator| operator.public_key() == view.operator)
+    {
+        remember_members(&History::new(&options.key_options.get_path()?), &view);
+    }
     let mut members = view.get_members().to_vec();
     members.sort_by_cached_key(|member| create_sort_key(&member.label));
     let mut table = vec![["LABEL", "ID", "ADDRESS", "INVITATION"].map(String::from)];
@@ -65,80 +71,61 @@ pub fn list_members(options: &ClientOptions, output: Output) -> anyhow::Result<(
             "invitation": invitation, "is_invitation_closed": is_closed,
         }));
     }
-    output.print_result(
-        entries,
-        &format!("{}\nBoxes: {}", format_table(&table), members.len()),
-    )?;
+    let mut text = format!("{}\nBoxes: {}", format_table(&table), members.len());
+    let revoked_ids = view.get_revoked_boxes();
+    if !revoked_ids.is_empty() {
+        text += &format!("\nRevoked: {revoked_ids:?}");
+    }
+    output.print_result(entries, &text)?;
     warn_of_duplicate_labels(&view);
     Ok(())
 }
 
-pub fn close_invitation(
-    id_prefix: &str,
-    options: &ChangeOptions,
-    output: Output,
-) -> anyhow::Result<()> {
-    let (operator, client) = options.connect()?;
-    let view = fetch_current_view(&client, &operator, ViewScope::Members)?;
+/// Returns the one member whose label is `target`, or whose ID starts with it.
+pub fn find_member(view: &MeshView, target: &str) -> anyhow::Result<Arc<Member>> {
     let members = view.get_members();
-    let invitations = members.iter().map(|member| member.invitation);
-    let matches: Vec<_> = invitations
-        .filter(|id| matches_id_prefix(id, id_prefix))
+    let matches: Vec<_> = (members.iter())
+        .filter(|member| member.label == target || matches_id_prefix(&member.id, target))
         .collect();
-    let box_count = matches.len();
-    // A full ID needs no member, so that an unused invitation can be closed.
-    let id = match (
-        id_prefix.parse::<PublicKey>(),
-        BTreeSet::from_iter(&matches).len(),
-    ) {
-        (Ok(id), _) => id,
-        (_, 1) => matches[0],
-        (_, count) => bail!(
-            "{count} invitations in `kvmesh members` match {id_prefix:?}; pass the invitation file or its full ID"
+    match matches[..] {
+        [member] => Ok(member.clone()),
+        [] => match members
+            .iter()
+            .find(|member| member.label.to_lowercase() == target.to_lowercase())
+        {
+            Some(member) => bail!(
+                "no box has the label or ID {target:?}; did you mean {:?}?",
+                member.label
+            ),
+            None => bail!(
+                "no box has the label or ID {target:?}; see `kvmesh members`, which lists a revoked box by its ID alone"
+            ),
+        },
+        _ => bail!(
+            "several boxes match {target:?}; use one of the IDs {:?}. `kvmesh status --building` shows which does not answer",
+            Vec::from_iter(matches.iter().map(|member| member.id))
         ),
-    };
-    warn_of_duplicate_labels(&view);
-    let question =
-        format!("Boxes that have joined with this invitation: {box_count}. Admit no others?");
-    options.confirmation.require_answer(&question)?;
-    submit_change(&client, &operator.sign_invitation_closure(&view, id)?)?;
-    output.print_result(
-        json!({"invitation": id, "admitted_box_count": box_count}),
-        &format!("Closed the invitation {id:?}. Boxes admitted: {box_count}."),
-    )
+    }
 }
 
 pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> {
-    let (operator, client) = options.change_options.connect()?;
     // Catching up could need the very box that is gone, and a revocation rolls nothing back.
-    let view = fetch_view(&client, ViewScope::Members)?;
-    check_operator(&view, &operator)?;
-    let (target, members) = (&options.target, view.get_members());
-    let matches: Vec<_> = (members.iter())
-        .filter(|member| member.label == *target || matches_id_prefix(&member.id, target))
-        .collect();
-    // A full ID needs no listed member, so that an unconfirmed revocation can be repeated.
-    let (id, member) = match (target.parse(), &matches[..]) {
-        (Ok(id), _) => (id, members.iter().find(|member| member.id == id)),
-        (_, [member]) => (member.id, Some(*member)),
-        (_, []) => bail!("no box has the label or ID {target:?}; see `kvmesh members`"),
-        _ => {
-            let ids: Vec<_> = matches
-                .iter()
-                .map(|member| format!("{} at {}", member.id, member.address))
-                .collect();
-            bail!(
-                "{} boxes match {target:?}; pass one ID:\n{}",
-                ids.len(),
-                ids.join("\n")
-            );
-        }
+    let session = Session::open(&options.change_options, false)?;
+    let (view, target) = (&session.members_view, &options.target);
+    // An unconfirmed revocation can be repeated by ID.
+    let revoked_id =
+        (view.get_revoked_boxes().into_iter()).find(|id| matches_id_prefix(id, target));
+    let member = find_member(view, target);
+    let (id, member) = match (member, target.parse().ok().or(revoked_id)) {
+        (Ok(member), _) => (member.id, Some(member)),
+        (Err(_), Some(id)) => (id, None),
+        (Err(error), None) => return Err(error),
     };
     ensure!(
         id != view.box_id,
         "a box cannot spread its own revocation; pass the --url of another box"
     );
-    let label = member.map(|member| &member.label);
+    let label = member.as_ref().map(|member| &member.label);
     let description = label.map_or(format!("the box {id:?}"), |label| {
         format!("the box {id:?} of {label:?}")
     });
@@ -147,9 +134,13 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         .change_options
         .confirmation
         .require_answer(&question)?;
-    submit_change(&client, &operator.sign_revocation(id)?)
-        .map_err(|error| anyhow::anyhow!("{error:#}; to repeat it, run `kvmesh revoke {id}`"))?;
-    if let Some(member) = member.filter(|member| !view.is_invitation_closed(&member.invitation)) {
+    session
+        .submit_change(&session.operator.sign_revocation(id)?)
+        .map_err(|error| anyhow!("{error:#}; to repeat it, run `kvmesh revoke {id}`"))?;
+    if let Some(member) = member
+        .as_ref()
+        .filter(|member| !view.is_invitation_closed(&member.invitation))
+    {
         eprintln!(
             "warning: a copy of its invitation can enrol it again until you run `kvmesh invite --close {:?}`",
             member.invitation

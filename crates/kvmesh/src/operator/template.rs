@@ -6,9 +6,10 @@ use clap::Subcommand;
 use kvmesh_net::mesh::ViewScope;
 use serde_json::json;
 
-use super::fetch_view;
+use super::session::fetch_view;
 use super::template_edit::{
-    Action, EditOptions, edit_template, get_staged_text, get_template, republish_templates,
+    Action, EditOptions, edit_template, find_text_of_version, get_staged_text, get_template,
+    republish_templates,
 };
 use crate::client::ClientOptions;
 use crate::commands::dashboard::ViewerOptions;
@@ -54,6 +55,9 @@ pub enum Command {
         /// Print the staged text
         #[arg(long)]
         staged: bool,
+        /// Print the text that was in effect at this version
+        #[arg(long, value_name = "VERSION", conflicts_with = "staged")]
+        at: Option<u64>,
         #[command(flatten)]
         options: ClientOptions,
     },
@@ -61,7 +65,7 @@ pub enum Command {
     Rollback {
         /// The template's name
         name: String,
-        /// Restore this version, one of the last eight
+        /// Restore the text that was in effect at this version; boxes keep the last eight texts
         #[arg(long, value_name = "VERSION")]
         to: Option<u64>,
         #[command(flatten)]
@@ -110,8 +114,9 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Show {
             name,
             staged,
+            at,
             options,
-        } => show_template(&name, staged, &options, output),
+        } => show_template(&name, staged, at, &options, output),
         Command::Share(options) => share::share_text(options, output),
         Command::Unshare(options) => share::unshare_text(options, output),
     }
@@ -160,16 +165,30 @@ fn list_templates(
         }
         entries.push(entry);
     }
+    for name in view.get_template_names() {
+        if view.get_template(&name).is_none() {
+            let version = view.get_template_version(&name);
+            table.push(vec![name, version.to_string(), "removed".to_owned()]);
+        }
+    }
     output.print_result(entries, &format_table(&table))
 }
 
 fn show_template(
     name: &str,
     shows_staged: bool,
+    version: Option<u64>,
     options: &ClientOptions,
     output: Output,
 ) -> anyhow::Result<()> {
     let view = fetch_view(&options.connect()?, ViewScope::Template(name.to_owned()))?;
+    if let Some(version) = version {
+        let text = find_text_of_version(&view, name, version)?;
+        return output.print_result(
+            json!({"name": name, "version": version, "text": text}),
+            &text,
+        );
+    }
     let template = get_template(&view, name)?;
     let history = view.get_history(name);
     let text = match &template.text {
@@ -184,7 +203,7 @@ fn show_template(
             ""
         };
         eprintln!(
-            "Version {}{staged_note}. Earlier versions: {versions:?}",
+            "Version {}{staged_note}. Earlier texts, for --at and `rollback --to`: {versions:?}",
             template.version
         );
     }

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use kvmesh_net::mesh::{MeshView, PublishedTemplate, TemplateEdit, ViewScope};
+use kvmesh_net::mesh::{HISTORY_LENGTH, MeshView, PublishedTemplate, TemplateEdit, ViewScope};
 use serde_json::{Value, json};
 
-use super::edit_log::{EditLog, UnconfirmedEdit};
-use super::messages::{PREVIEW_PATH, Preview, PreviewRequest};
-use super::{ChangeOptions, fetch_current_view, submit_change};
-use crate::client::Client;
+use super::history::{UnconfirmedEdit, warn_if_unsaved};
+use super::session::{ChangeOptions, Session, fetch_view};
+use super::template_preview::{format_diff, preview_cost};
 use crate::terminal::Output;
 
 #[derive(Args)]
@@ -49,13 +48,14 @@ pub fn edit_template(
     options: &EditOptions,
     output: Output,
 ) -> anyhow::Result<()> {
-    let (json, text) = apply_action(name, action, options)?;
+    let session = Session::open(&options.change_options, true)?;
+    let (json, text) = apply_action(&session, name, action, options)?;
     output.print_result(json, &text)
 }
 
 pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Result<()> {
-    let (operator, client) = options.change_options.connect()?;
-    let templates = fetch_current_view(&client, &operator, ViewScope::Templates)?.get_templates();
+    let session = Session::open(&options.change_options, true)?;
+    let templates = fetch_view(&session.client, ViewScope::Templates)?.get_templates();
     ensure!(
         !templates.is_empty(),
         "no template is published; see `kvmesh template publish --help`"
@@ -63,7 +63,7 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
     if !options.dry_run {
         let question = format!(
             "Let the box at {} vouch for the state of every template?",
-            client.url
+            session.client.url
         );
         options
             .change_options
@@ -78,7 +78,7 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
             templates.len(),
             template.name
         );
-        let (json, text) = apply_action(&template.name, Action::Republish, options)?;
+        let (json, text) = apply_action(&session, &template.name, Action::Republish, options)?;
         results.push(json);
         lines.push(text);
     }
@@ -87,23 +87,24 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
 
 /// Returns the result as JSON and as text.
 fn apply_action(
+    session: &Session,
     name: &str,
     action: Action,
     options: &EditOptions,
 ) -> anyhow::Result<(Value, String)> {
-    let ChangeOptions {
-        confirmation,
-        key_options,
+    let Session {
+        operator,
+        client,
+        history,
         ..
-    } = &options.change_options;
-    let (operator, client) = options.change_options.connect()?;
-    let view = fetch_current_view(&client, &operator, ViewScope::Template(name.to_owned()))?;
-    let edit_log = EditLog::new(&key_options.get_path()?);
-    let signed_version = edit_log.load_signed_version(name);
+    } = session;
+    let confirmation = options.change_options.confirmation;
+    let view = fetch_view(client, ViewScope::Template(name.to_owned()))?;
+    let signed_version = history.load_signed_version(name);
     let latest_version = signed_version.max(view.get_template_version(name));
     let command = action.get_relative_command();
     // A second rollback would undo the first, so one that was not confirmed is repeated instead.
-    let edit = match edit_log.load_unconfirmed_edit(name) {
+    let edit = match history.load_unconfirmed_edit(name) {
         Some(edit) if Some(&*edit.command) == command && edit.version >= latest_version => {
             eprintln!(
                 "Repeating the unconfirmed change of version {}.",
@@ -114,6 +115,9 @@ fn apply_action(
         }
         _ => plan_edit(&view, name, &action, signed_version)?,
     };
+    if latest_version == 0 {
+        check_new_name(session, name)?;
+    }
     let change = operator.sign_template_edit(&view, name, edit.clone(), signed_version)?;
     let (verb, outcome, new_text) = match &edit {
         TemplateEdit::Publish(text) => ("Publish", "in effect", Some(text)),
@@ -121,14 +125,33 @@ fn apply_action(
         TemplateEdit::Remove => ("Remove", "removed", None),
     };
     let is_republication = matches!(action, Action::Republish);
+    let current = view.get_template(name);
+    let old_text = current.and_then(|template| template.text.as_deref());
+    let staged_text = current.and_then(|template| template.staged_text.as_ref());
     let preview = match new_text {
         _ if is_republication => None,
-        Some(text) => Some(preview_text(&client, &view, name, text)?),
+        Some(text) => {
+            if options.dry_run || !confirmation.is_given {
+                eprint!("{}", format_diff(old_text, text));
+            }
+            Some(preview_cost(
+                client,
+                name,
+                old_text,
+                text,
+                staged_text == new_text,
+            )?)
+        }
         None => {
-            eprintln!("Clients that use {name:?} as their model name will get an error.");
+            eprintln!(
+                "Clients that use {name:?} as their model name will get an error. Boxes keep the text for a rollback."
+            );
             None
         }
     };
+    if staged_text.is_some() && staged_text != new_text {
+        eprintln!("The text that is staged now will be dropped.");
+    }
     let version = change.version;
     let json = json!({
         "name": name, "version": version, "action": verb.to_lowercase(),
@@ -146,7 +169,7 @@ fn apply_action(
             version,
             text: new_text.cloned(),
         };
-        let result = edit_log.save_unconfirmed_edit(name, Some(edit));
+        let result = history.save_unconfirmed_edit(name, Some(edit));
         // Repeating an activation can at worst fail.
         if matches!(action, Action::Rollback(_)) {
             result.context(
@@ -154,12 +177,10 @@ fn apply_action(
             )?;
         }
     }
-    if let Err(error) = edit_log.save_signed_version(name, version) {
-        eprintln!("warning: {error:#}");
-    }
-    submit_change(&client, &change)?;
-    if let Err(error) = edit_log.save_unconfirmed_edit(name, None) {
-        eprintln!("warning: {error:#}");
+    warn_if_unsaved(history.save_signed_version(name, version));
+    session.submit_change(&change)?;
+    if command.is_some() {
+        warn_if_unsaved(history.save_unconfirmed_edit(name, None));
     }
     let mut text = format!("{name:?} is {outcome} as of version {version}.");
     if matches!(action, Action::Stage(_)) {
@@ -168,6 +189,19 @@ fn apply_action(
         );
     }
     Ok((json, text))
+}
+
+/// A file name often differs from the template's name by mistake.
+fn check_new_name(session: &Session, name: &str) -> anyhow::Result<()> {
+    let models: Value = session.client.get_json("/v1/models")?;
+    for model in models["data"].as_array().into_iter().flatten().skip(1) {
+        let other_name = model["id"].as_str().unwrap_or_default();
+        ensure!(
+            !other_name.eq_ignore_ascii_case(name),
+            "{name:?} differs from the template {other_name:?} only in case; pass --name {other_name} to edit that, or another --name"
+        );
+    }
+    Ok(())
 }
 
 fn plan_edit(
@@ -223,55 +257,39 @@ fn plan_rollback(
             .map_or(TemplateEdit::Remove, TemplateEdit::Publish));
     }
     let history = view.get_history(name);
-    ensure!(
-        !history.is_empty(),
-        "{name:?} has no earlier text; see `kvmesh template list`"
-    );
-    let revision = history
-        .iter()
-        .find(|revision| version.is_none_or(|version| revision.version == version));
-    let versions: Vec<_> = history.iter().map(|revision| revision.version).collect();
-    let revision = revision.with_context(|| {
-        format!("--to must be one of the stored versions of {name:?}: {versions:?}")
-    })?;
-    Ok(TemplateEdit::Publish(revision.text.clone()))
+    Ok(TemplateEdit::Publish(match version {
+        Some(version) => find_text_of_version(view, name, version)?,
+        None => (history.first().map(|revision| revision.text.clone()))
+            .with_context(|| format!("{name:?} has no earlier text; see `kvmesh template list`"))?,
+    }))
 }
 
-/// Prints and returns what `new_text` costs against the text in effect.
-fn preview_text(
-    client: &Client,
-    view: &MeshView,
-    name: &str,
-    new_text: &str,
-) -> anyhow::Result<Preview> {
-    let template = view.get_template(name);
-    let old_text = template.and_then(|template| template.text.as_deref());
-    let request = PreviewRequest {
-        name: Some(name.to_owned()),
-        old_text: old_text.map(str::to_owned),
-        new_text: new_text.to_owned(),
+/// Returns the text that was in effect at `version`, or else the next that was.
+pub fn find_text_of_version(view: &MeshView, name: &str, version: u64) -> anyhow::Result<Arc<str>> {
+    // A revision carries the last version at which it was in effect. Staging makes that a later one.
+    let mut texts: Vec<_> = (view.get_history(name).into_iter().rev())
+        .map(|revision| (revision.version, revision.text))
+        .collect();
+    let first_version = if texts.len() < HISTORY_LENGTH.into() {
+        1
+    } else {
+        texts[0].0
     };
-    let preview: Preview = client.exchange_json(PREVIEW_PATH, &request)?;
-    let comparison = match old_text {
-        None => String::new(),
-        Some(old_text) if old_text == new_text => " It equals the text in effect.".to_owned(),
-        Some(old_text) => {
-            let line_pairs = old_text.lines().zip(new_text.lines());
-            format!(
-                " It first differs from the text in effect in line {}, keeps the state of {} tokens and invalidates that of {}.",
-                line_pairs.take_while(|(old, new)| old == new).count() + 1,
-                preview.reused_token_count,
-                preview.invalidated_token_count
-            )
-        }
-    };
-    eprintln!("The text has {} tokens.{comparison}", preview.token_count);
-    if let Some(compute_time_s) = preview.compute_time_s.filter(|time_s| *time_s >= 1.0) {
-        eprintln!(
-            "A box that lacks the new state needs about {compute_time_s:.0} s to compute it."
-        );
-    }
-    Ok(preview)
+    texts.extend(
+        view.get_template(name)
+            .and_then(|template| Some((template.version, template.text.clone()?))),
+    );
+    let last_version = texts
+        .last()
+        .with_context(|| format!("{name:?} has no stored text; see `kvmesh template list`"))?
+        .0;
+    let entry = texts
+        .into_iter()
+        .find(|(last_version, _)| (first_version..=*last_version).contains(&version));
+    let (_, text) = entry.with_context(|| {
+        format!("the stored versions of {name:?} are {first_version} to {last_version}")
+    })?;
+    Ok(text)
 }
 
 pub fn get_template<'a>(view: &'a MeshView, name: &str) -> anyhow::Result<&'a PublishedTemplate> {

@@ -53,6 +53,7 @@ pub struct BuildingStatus {
 pub struct Totals {
     pub box_count: usize,
     pub problem_box_count: usize,
+    pub non_sharing_box_count: usize,
     /// The boxes that the following sums cover.
     pub usage_box_count: usize,
     pub prompt_count: u64,
@@ -118,7 +119,7 @@ impl BuildingStatus {
         let tags: Vec<_> = templates.iter().map(TemplateTag::from).collect();
         let mut results = poller.view_results(grant, &tags);
         let local_result = results.entry(mesh.local_id()).or_default();
-        local_result.outcome = PollOutcome::Answered;
+        local_result.is_current = true;
         local_result.report = Some((reporter.create_report(), tokio::time::Instant::now()));
         if grant.is_none() {
             let reports = results
@@ -187,14 +188,17 @@ fn describe_boxes(
     let duplicate_labels = find_duplicates(members.iter().map(|member| &*member.label));
     let describe_box = |member: &Arc<Member>| {
         let PollResult {
-            outcome, report, ..
+            outcome,
+            report,
+            is_current,
+            ..
         } = results.remove(&member.id).unwrap_or_default();
         let mut problems = match (outcome, &report) {
-            (PollOutcome::Unreachable, _) => vec![Problem::new(
+            (Some(PollOutcome::Unreachable), _) => vec![Problem::new(
                 ProblemKind::Unreachable,
                 "The box does not answer",
             )],
-            (PollOutcome::Incompatible, _) => vec![Problem::new(
+            (Some(PollOutcome::Incompatible), _) => vec![Problem::new(
                 ProblemKind::Incompatible,
                 "The box runs an incompatible version",
             )],
@@ -221,7 +225,7 @@ fn describe_boxes(
         BoxStatus {
             id: member.id,
             label: member.label.clone(),
-            is_pending: outcome == PollOutcome::Pending,
+            is_pending: !is_current,
             last_seen_s: report.as_ref().map(|(_, time)| time.elapsed().as_secs()),
             problems,
             evidence,
@@ -285,6 +289,12 @@ fn sum_totals(boxes: &[BoxStatus]) -> Totals {
     let mut totals = Totals::default();
     for status in boxes {
         totals.box_count += 1;
+        totals.non_sharing_box_count += usize::from(
+            status
+                .report
+                .as_ref()
+                .is_some_and(|report| !report.is_sharing),
+        );
         totals.problem_box_count += usize::from(!status.problems.is_empty());
         if let Some(usage) = status
             .report

@@ -1,20 +1,16 @@
 //! This box in detail, for its resident.
 
-use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
-use futures::future::join_all;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_engine::StateReuse;
-use kvmesh_node::{Node, NodeStatus};
-use kvmesh_platform::Disk;
+use kvmesh_node::NodeStatus;
 use serde::{Deserialize, Serialize};
 
-use super::poller::request_report;
+use super::probe::ProbeResult;
 use super::problems::{MeshSummary, find_problems};
 use super::report::BoxReport;
 use super::{Problem, ProblemKind, Reporter};
-
-const WRITE_CHECK_PATH: &str = "state/write-check";
 
 #[derive(Serialize, Deserialize)]
 pub struct LocalStatus {
@@ -47,43 +43,15 @@ pub struct NeighborStatus {
     pub round_trip_time_s: f64,
 }
 
-/// What `kvmesh doctor` tests. An idle box is silent, so it notices neither fault by itself.
-pub struct ProbeResult {
-    reachability: BTreeMap<NodeId, bool>,
-    is_flash_writable: bool,
-}
-
-impl ProbeResult {
-    pub async fn measure(node: &Node, disk: &dyn Disk) -> Self {
-        let mut reachability = BTreeMap::new();
-        if let Some((mesh, neighbors)) = node.mesh().zip(node.neighbors()) {
-            let calls = neighbors.get_neighbors().into_iter().map(async |neighbor| {
-                (
-                    neighbor.id,
-                    request_report(mesh, neighbor.id, None).await.is_some(),
-                )
-            });
-            reachability.extend(join_all(calls).await);
-        }
-        let write_result = disk
-            .write(WRITE_CHECK_PATH, vec![vec![0].into()], true)
-            .await;
-        Self {
-            reachability,
-            is_flash_writable: write_result.is_ok(),
-        }
-    }
-}
-
 impl LocalStatus {
-    /// `expects_peers` is whether the configuration has an address to join through.
     pub fn collect(
         reporter: &Reporter,
         shared_texts: Vec<String>,
-        expects_peers: bool,
+        join_addresses: &[SocketAddr],
         probe: Option<ProbeResult>,
     ) -> Self {
         let node = &reporter.node;
+        let expects_peers = !join_addresses.is_empty();
         let mut report = reporter.create_report();
         let members = node
             .mesh()
@@ -94,12 +62,11 @@ impl LocalStatus {
             .neighbors()
             .map(|neighbors| neighbors.get_neighbors())
             .unwrap_or_default();
-        if let Some(probe) = probe {
+        if let Some(probe) = &probe {
             for neighbor in &mut neighbors {
-                neighbor.is_reachable = *probe
-                    .reachability
-                    .get(&neighbor.id)
-                    .unwrap_or(&neighbor.is_reachable);
+                neighbor.is_reachable = probe
+                    .is_reachable(&neighbor.id)
+                    .unwrap_or(neighbor.is_reachable);
             }
             report.reachable_neighbor_count = neighbors
                 .iter()
@@ -117,12 +84,17 @@ impl LocalStatus {
                 ProblemKind::NotAdmitted,
                 "This box is revoked, or its invitation was closed before it joined",
             )),
+            Some(_) if probe.is_some_and(|probe| probe.is_refused()) => Some(Problem::new(
+                ProblemKind::NotAdmitted,
+                "The other boxes refuse this one: it is revoked, or its invitation is closed or another operator's",
+            )),
             Some(_) if expects_peers && members.len() == 1 => Some(Problem::new(
                 ProblemKind::NotJoined,
-                "No other box has answered yet",
+                format!("No other box has answered at {join_addresses:?}"),
             )),
             _ => None,
         });
+        problems.sort_by_key(|problem| problem.code);
         let neighbors = neighbors.into_iter().filter_map(|neighbor| {
             let member = find_member(neighbor.id)?;
             Some(NeighborStatus {

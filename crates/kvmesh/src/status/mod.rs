@@ -5,6 +5,7 @@ mod evidence;
 pub mod grant;
 pub mod local;
 mod poller;
+pub mod probe;
 mod problems;
 mod report;
 

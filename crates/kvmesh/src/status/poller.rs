@@ -18,8 +18,8 @@ use super::report::{BoxReport, Reporter, TemplateTag};
 /// A box answers a request of another version as one without a grant.
 const REQUEST_VERSION: u8 = 2;
 const REPORT_VERSION: u8 = 1;
-/// A poll takes 4 packets with its handshake, so a round adds about 60 packets/s to the mesh.
-const POLL_SPACING: Duration = Duration::from_millis(64);
+/// A poll carries its handshake in its 2 packets, so a round adds about 70 packets/s to the mesh.
+const POLL_SPACING: Duration = Duration::from_millis(32);
 /// Later rounds then cost about 10 packets/s: 600 boxes are polled every 2 minutes.
 const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(200);
 /// The rows on the screen cost one more poll a second, so a flat that was searched for is current.
@@ -35,10 +35,8 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Limits the CPU time and airtime that one member's requests can cost.
 const MIN_RESPONSE_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PollOutcome {
-    #[default]
-    Pending,
     Answered,
     Unreachable,
     /// The box answered in a format that this version cannot read.
@@ -47,7 +45,9 @@ pub enum PollOutcome {
 
 #[derive(Clone, Default)]
 pub struct PollResult {
-    pub outcome: PollOutcome,
+    pub outcome: Option<PollOutcome>,
+    /// `false` while `outcome` is absent or from an earlier visit.
+    pub is_current: bool,
     /// The latest readable report, and when it arrived.
     pub report: Option<(BoxReport, Instant)>,
     poll_time: Option<Instant>,
@@ -72,7 +72,7 @@ impl PollState {
             .values_mut()
             .filter(|result| is_outdated(result))
         {
-            result.outcome = PollOutcome::Pending;
+            result.is_current = false;
             result.poll_time = None;
         }
     }
@@ -191,7 +191,7 @@ impl Poller {
         if result.poll_time.is_none() {
             return;
         }
-        result.outcome =
+        let outcome =
             match response.map(|bytes| decode_versioned::<BoxReport>(REPORT_VERSION, &bytes)) {
                 Some(Ok(report)) if report.is_well_formed() => {
                     result.report = Some((report, Instant::now()));
@@ -200,6 +200,8 @@ impl Poller {
                 Some(_) => PollOutcome::Incompatible,
                 None => PollOutcome::Unreachable,
             };
+        result.outcome = Some(outcome);
+        result.is_current = true;
     }
 
     fn get_poll_interval(&self) -> Duration {

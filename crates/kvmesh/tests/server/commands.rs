@@ -203,6 +203,15 @@ fn repeating_an_unconfirmed_rollback_does_not_undo_it() {
     assert_eq!(get_text(), "good");
     first_box.run_json_command(&rollback);
     assert_eq!(get_text(), "bad");
+
+    // Versions 1 to 5 were good, bad, good, good and bad.
+    let get_text_at = |version| {
+        first_box.run_json_command(&["template", "show", "house", "--at", version])["text"].clone()
+    };
+    assert_eq!(
+        ["1", "2", "3", "4", "5"].map(get_text_at),
+        ["good", "bad", "good", "good", "bad"]
+    );
 }
 
 #[test]

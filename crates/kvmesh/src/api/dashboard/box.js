@@ -48,7 +48,9 @@ export async function refreshBox() {
   const select = getElement("model");
   const names = models.data.map((model) => model.id);
   if (names.join() !== [...select.options].map((option) => option.value).join()) {
-    select.replaceChildren(...names.map((name) => new Option(name, name, false, name === select.value)));
+    // The first name is the bare model, and the others are templates.
+    const selectedName = names.includes(select.value) ? select.value : (names[1] ?? names[0]);
+    select.replaceChildren(...names.map((name) => new Option(name, name, false, name === selectedName)));
   }
 }
 

@@ -75,8 +75,8 @@ function renderProgress({ totals, templates, releases }) {
   ]));
 }
 
-function describeHealth({ problems, is_pending }) {
-  if (!problems.length) return is_pending ? "Checking…" : "OK";
+function describeHealth({ problems, is_pending, report }) {
+  if (!problems.length) return is_pending ? "Checking…" : report?.is_sharing ? "OK" : "OK, sharing off";
   return createElement("div", "", ...problems.map((problem) => createElement("div", "problem", problem.summary)));
 }
 

@@ -1,0 +1,147 @@
+//! What this computer has signed and seen, in files beside the operator's key. They are a second
+//! source besides the box, which may have an old disk or be in a partition.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use kvmesh_core::identity::PublicKey;
+use kvmesh_net::mesh::KnownMembers;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::text_file::{read_text_file, replace_text_file};
+
+const MAX_FILE_BYTES: u64 = 16 << 20;
+const VERSIONS_EXTENSION: &str = "versions";
+const UNCONFIRMED_EXTENSION: &str = "unconfirmed";
+const INVITATIONS_EXTENSION: &str = "invitations";
+const MEMBERS_EXTENSION: &str = "members";
+
+/// An edit that was submitted, and may or may not have taken effect.
+#[derive(Serialize, Deserialize)]
+pub struct UnconfirmedEdit {
+    pub command: String,
+    pub version: u64,
+    /// The text that it puts into effect. `None` removes the template.
+    pub text: Option<Arc<str>>,
+}
+
+pub struct History {
+    key_path: PathBuf,
+}
+
+impl History {
+    pub fn new(key_path: &Path) -> Self {
+        Self {
+            key_path: key_path.to_owned(),
+        }
+    }
+
+    /// Records that the key is new, and forgets an earlier key at its path.
+    pub fn start_new_mesh(&self) -> anyhow::Result<()> {
+        for extension in [
+            VERSIONS_EXTENSION,
+            UNCONFIRMED_EXTENSION,
+            INVITATIONS_EXTENSION,
+        ] {
+            let _ = std::fs::remove_file(self.key_path.with_added_extension(extension));
+        }
+        self.update_known_members(|members| *members = KnownMembers::default())
+    }
+
+    /// Returns 0 if this computer has signed no version of `name`.
+    pub fn load_signed_version(&self, name: &str) -> u64 {
+        self.load_entry(VERSIONS_EXTENSION, name).unwrap_or(0)
+    }
+
+    pub fn save_signed_version(&self, name: &str, version: u64) -> anyhow::Result<()> {
+        self.save_entry(VERSIONS_EXTENSION, name, Some(version))
+    }
+
+    pub fn load_unconfirmed_edit(&self, name: &str) -> Option<UnconfirmedEdit> {
+        self.load_entry(UNCONFIRMED_EXTENSION, name)
+    }
+
+    pub fn save_unconfirmed_edit(
+        &self,
+        name: &str,
+        edit: Option<UnconfirmedEdit>,
+    ) -> anyhow::Result<()> {
+        self.save_entry(UNCONFIRMED_EXTENSION, name, edit)
+    }
+
+    /// Returns the file that each invitation was written to.
+    pub fn load_invitations(&self) -> BTreeMap<PublicKey, String> {
+        self.load_file(INVITATIONS_EXTENSION).unwrap_or_default()
+    }
+
+    pub fn save_invitation(&self, id: PublicKey, path: &Path) -> anyhow::Result<()> {
+        self.save_entry(
+            INVITATIONS_EXTENSION,
+            &id.to_string(),
+            Some(path.display().to_string()),
+        )
+    }
+
+    /// Returns `None` if the key came from elsewhere, and has not been used with a mesh here.
+    pub fn load_known_members(&self) -> Option<KnownMembers> {
+        self.load_file(MEMBERS_EXTENSION)
+    }
+
+    pub fn update_known_members(
+        &self,
+        update: impl FnOnce(&mut KnownMembers),
+    ) -> anyhow::Result<()> {
+        self.update_file(MEMBERS_EXTENSION, update)
+    }
+
+    fn load_file<T: DeserializeOwned>(&self, extension: &str) -> Option<T> {
+        let text = read_text_file(
+            &self.key_path.with_added_extension(extension),
+            MAX_FILE_BYTES,
+        );
+        serde_json::from_str(&text.ok()?).ok()
+    }
+
+    fn update_file<T: Serialize + DeserializeOwned + Default>(
+        &self,
+        extension: &str,
+        update: impl FnOnce(&mut T),
+    ) -> anyhow::Result<()> {
+        // Commands may run concurrently. On a file system without locks, one update can be lost.
+        let _lock = File::open(&self.key_path).and_then(|file| file.lock().map(|()| file));
+        let mut value = self.load_file(extension).unwrap_or_default();
+        update(&mut value);
+        let path = self.key_path.with_added_extension(extension);
+        replace_text_file(&path, &serde_json::to_string(&value)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn load_entry<T: DeserializeOwned>(&self, extension: &str, name: &str) -> Option<T> {
+        self.load_file::<BTreeMap<String, T>>(extension)?
+            .remove(name)
+    }
+
+    /// Removes the entry `name` if `value` is `None`.
+    fn save_entry<T: Serialize + DeserializeOwned>(
+        &self,
+        extension: &str,
+        name: &str,
+        value: Option<T>,
+    ) -> anyhow::Result<()> {
+        self.update_file(extension, |entries: &mut BTreeMap<String, T>| {
+            entries.remove(name);
+            entries.extend(value.map(|value| (name.to_owned(), value)));
+        })
+    }
+}
+
+/// A key on a read-only drive must stay usable.
+pub fn warn_if_unsaved(result: anyhow::Result<()>) {
+    if let Err(error) = result {
+        eprintln!("warning: {error:#}");
+    }
+}

@@ -1,0 +1,210 @@
+//! `kvmesh invite`: creates, lists and closes invitations.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{bail, ensure};
+use clap::Args;
+use kvmesh_core::identity::PublicKey;
+use kvmesh_net::mesh::{Invitation, Member, MeshView, ViewScope};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::history::{History, warn_if_unsaved};
+use super::key_file::{INVITATION_HEADER, read_secret_file, write_secret_file};
+use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
+use super::session::{ChangeOptions, Session, fetch_view};
+use crate::config::parse_join_address;
+use crate::label::create_sort_key;
+use crate::terminal::{Output, format_table, sanitize_text};
+use crate::text_file::read_text_file;
+
+const MAX_KEEP_FILE_BYTES: u64 = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub struct InvitationFile {
+    pub invitation: Invitation,
+    pub join_addresses: Vec<SocketAddr>,
+}
+
+#[derive(Args)]
+#[command(after_help = "Examples:
+  kvmesh invite /media/usb/invitation --join-address 192.0.2.1
+  kvmesh invite --close /media/usb/invitation")]
+pub struct InviteOptions {
+    /// The invitation file to create
+    #[arg(required_unless_present_any = ["close", "list"])]
+    file: Option<PathBuf>,
+    /// A box with a fixed address that new boxes contact first; may be repeated [default port: 11436]
+    #[arg(long, value_name = "HOST[:PORT]", value_parser = parse_join_address)]
+    join_address: Vec<SocketAddr>,
+    /// List the invitations that a box has used or this computer has created
+    #[arg(long, conflicts_with_all = ["file", "join_address", "close"])]
+    list: bool,
+    /// Close an invitation for good: the boxes that have joined with it stay, and no others can join
+    #[arg(long, value_name = "FILE_OR_ID", conflicts_with_all = ["file", "join_address"])]
+    close: Option<String>,
+    /// After a misuse, keep only the boxes in FILE: one label or ID per line
+    #[arg(long, value_name = "FILE", requires = "close", conflicts_with_all = ["file", "list"])]
+    keep: Option<PathBuf>,
+    #[command(flatten)]
+    change_options: ChangeOptions,
+}
+
+impl InvitationFile {
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let file: Self = read_secret_file(path, INVITATION_HEADER)?;
+        ensure!(
+            file.invitation.is_valid(),
+            "{} has an invalid signature; ask the operator for another",
+            path.display()
+        );
+        Ok(file)
+    }
+}
+
+pub fn run_invite(options: InviteOptions, output: Output) -> anyhow::Result<()> {
+    match (&options.file, &options.close) {
+        (Some(path), _) => create_invitation(path, &options, output),
+        (_, Some(file_or_id)) => close_invitation(file_or_id, &options, output),
+        _ => list_invitations(&options.change_options, output),
+    }
+}
+
+fn create_invitation(path: &Path, options: &InviteOptions, output: Output) -> anyhow::Result<()> {
+    ensure!(!path.exists(), "{} exists; name a new file", path.display());
+    let key_options = &options.change_options.key_options;
+    let file = InvitationFile {
+        invitation: key_options
+            .load_operator()?
+            .create_invitation(rand::random()),
+        join_addresses: options.join_address.clone(),
+    };
+    let id = file.invitation.id();
+    if file.join_addresses.is_empty() {
+        eprintln!(
+            "warning: without --join-address, each box needs mesh.join_addresses in its configuration"
+        );
+    }
+    write_secret_file(path, INVITATION_HEADER, &file)?;
+    warn_if_unsaved(History::new(&key_options.get_path()?).save_invitation(id, path));
+    let text = format!(
+        "Wrote the invitation {id:?} to {}, with the join addresses {:?}.\n\
+         Anyone with this file can enrol a box until you run `kvmesh invite --close {id}`.",
+        path.display(),
+        file.join_addresses
+    );
+    output.print_result(json!({"invitation": id, "file": path}), &text)
+}
+
+/// Returns the number of boxes of each invitation that `view` or `history` knows.
+fn count_boxes(view: &MeshView, history: &History) -> BTreeMap<PublicKey, usize> {
+    let mut counts: BTreeMap<_, _> = history
+        .load_invitations()
+        .into_keys()
+        .map(|id| (id, 0))
+        .collect();
+    for member in view.get_members().iter() {
+        *counts.entry(member.invitation).or_default() += 1;
+    }
+    counts
+}
+
+fn list_invitations(options: &ChangeOptions, output: Output) -> anyhow::Result<()> {
+    let view = fetch_view(&options.client_options.connect()?, ViewScope::Members)?;
+    let history = History::new(&options.key_options.get_path()?);
+    let paths = history.load_invitations();
+    let mut table = vec![["ID", "STATE", "BOXES", "FILE"].map(String::from)];
+    let mut entries = Vec::new();
+    for (id, box_count) in count_boxes(&view, &history) {
+        let (is_closed, path) = (view.is_invitation_closed(&id), paths.get(&id));
+        let state = if is_closed { "closed" } else { "open" };
+        table.push([
+            format!("{id:?}"),
+            state.to_owned(),
+            box_count.to_string(),
+            path.cloned().unwrap_or_default(),
+        ]);
+        entries.push(
+            json!({"invitation": id, "is_closed": is_closed, "box_count": box_count, "file": path}),
+        );
+    }
+    output.print_result(entries, &format_table(&table))
+}
+
+fn find_invitation(file_or_id: &str, session: &Session) -> anyhow::Result<PublicKey> {
+    if let Ok(id) = file_or_id.parse() {
+        return Ok(id);
+    }
+    if Path::new(file_or_id).exists() {
+        return Ok(InvitationFile::load(file_or_id.as_ref())?.invitation.id());
+    }
+    let ids = count_boxes(&session.members_view, &session.history).into_keys();
+    match ids
+        .filter(|id| matches_id_prefix(id, file_or_id))
+        .collect::<Vec<_>>()[..]
+    {
+        [id] => Ok(id),
+        _ => bail!(
+            "{file_or_id:?} is neither a file nor the ID of one invitation; see `kvmesh invite --list`"
+        ),
+    }
+}
+
+fn close_invitation(
+    file_or_id: &str,
+    options: &InviteOptions,
+    output: Output,
+) -> anyhow::Result<()> {
+    let session = Session::open(&options.change_options, true)?;
+    let view = &session.members_view;
+    let id = find_invitation(file_or_id, &session)?;
+    let mut members = view.get_members().to_vec();
+    members.retain(|member| member.invitation == id);
+    members.sort_by_cached_key(|member| create_sort_key(&member.label));
+    let mut kept_ids: BTreeSet<_> = members.iter().map(|member| member.id).collect();
+    if let Some(path) = &options.keep {
+        let text = read_text_file(path, MAX_KEEP_FILE_BYTES)?;
+        let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
+        let listed_ids = lines
+            .map(|line| Ok(find_member(view, line)?.id))
+            .collect::<anyhow::Result<BTreeSet<_>>>()?;
+        ensure!(
+            !view.is_invitation_closed(&id) || kept_ids.is_subset(&listed_ids),
+            "the invitation is already closed, so its list is fixed; run `kvmesh revoke` for each box"
+        );
+        ensure!(
+            listed_ids.contains(&view.box_id) || !kept_ids.contains(&view.box_id),
+            "a box cannot spread its own exclusion; add it to {}, or pass the --url of another box",
+            path.display()
+        );
+        kept_ids.retain(|id| listed_ids.contains(id));
+    } else {
+        session.check_closure(&id)?;
+        warn_of_duplicate_labels(view);
+    }
+    let is_kept = |member: &Member| kept_ids.contains(&member.id);
+    let confirmation = options.change_options.confirmation;
+    for (heading, should_be_kept) in [
+        ("These boxes stay", true),
+        ("These boxes are expelled", false),
+    ] {
+        let group = members
+            .iter()
+            .filter(|member| is_kept(member) == should_be_kept);
+        let labels: Vec<_> = group.map(|member| sanitize_text(&member.label)).collect();
+        if !labels.is_empty() && !confirmation.is_given {
+            eprintln!("{heading}: {}", labels.join(", "));
+        }
+    }
+    let box_count = kept_ids.len();
+    confirmation.require_answer(&format!(
+        "Admit these boxes ({box_count}) and no others, permanently?"
+    ))?;
+    session.submit_change(&session.operator.sign_selective_closure(view, id, is_kept)?)?;
+    output.print_result(
+        json!({"invitation": id, "admitted_box_count": box_count}),
+        &format!("Closed the invitation {id:?}. Boxes admitted: {box_count}."),
+    )
+}

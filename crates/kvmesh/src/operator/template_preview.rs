@@ -1,0 +1,90 @@
+//! What an edit changes, and what it costs.
+
+use std::time::Duration;
+
+use similar::{ChangeTag, TextDiff};
+
+use super::messages::{PREVIEW_PATH, Preview, PreviewRequest};
+use crate::client::Client;
+use crate::terminal::sanitize_text;
+
+const MAX_DIFF_LINE_COUNT: usize = 40;
+/// After it, the diff is correct but not minimal.
+const DIFF_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns the removed and the added lines.
+pub fn format_diff(old_text: Option<&str>, new_text: &str) -> String {
+    let old_lines: Vec<_> = old_text.unwrap_or_default().lines().collect();
+    let new_lines: Vec<_> = new_text.lines().collect();
+    let diff = TextDiff::configure()
+        .timeout(DIFF_TIMEOUT)
+        .diff_slices(&old_lines, &new_lines);
+    let changes = diff
+        .iter_all_changes()
+        .filter(|change| change.tag() != ChangeTag::Equal);
+    let mut lines: Vec<_> = changes
+        .map(|change| {
+            format!(
+                "{} {}\n",
+                change.tag(),
+                sanitize_text(&change.value().replace('\t', " "))
+            )
+        })
+        .collect();
+    if lines.len() > MAX_DIFF_LINE_COUNT {
+        let hidden_count = lines.drain(MAX_DIFF_LINE_COUNT..).count();
+        lines.push(format!("  (changed lines not shown: {hidden_count})\n"));
+    }
+    lines.concat()
+}
+
+/// Prints and returns what `new_text` costs against `old_text`, the text in effect.
+pub fn preview_cost(
+    client: &Client,
+    name: &str,
+    old_text: Option<&str>,
+    new_text: &str,
+    is_precomputed: bool,
+) -> anyhow::Result<Preview> {
+    let request = PreviewRequest {
+        name: Some(name.to_owned()),
+        old_text: old_text.map(str::to_owned),
+        new_text: new_text.to_owned(),
+    };
+    let preview: Preview = client.exchange_json(PREVIEW_PATH, &request)?;
+    let comparison = match old_text {
+        None => "No text of this name is in effect.".to_owned(),
+        Some(old_text) if old_text == new_text => "It equals the text in effect.".to_owned(),
+        Some(_) => format!(
+            "It keeps the state of {} tokens and invalidates that of {}.",
+            preview.reused_token_count, preview.invalidated_token_count
+        ),
+    };
+    eprintln!(
+        "The text of {name:?} has {} tokens. {comparison}",
+        preview.token_count
+    );
+    if is_precomputed {
+        eprintln!("It was staged, so boxes that have computed it answer without a delay.");
+    } else if let Some(compute_time_s) = preview.compute_time_s.filter(|time_s| *time_s >= 1.0) {
+        eprintln!("Each box needs about {compute_time_s:.0} s to compute it.");
+    }
+    Ok(preview)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn diff_has_only_the_changed_lines_up_to_its_limit() {
+        assert_eq!(
+            format_diff(Some("a\nb\nc"), "a\nB\nc\nd"),
+            "- b\n+ B\n+ d\n"
+        );
+        assert!(
+            format_diff(None, &"a\n".repeat(50))
+                .ends_with("+ a\n  (changed lines not shown: 10)\n")
+        );
+    }
+}
