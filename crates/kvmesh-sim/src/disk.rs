@@ -100,7 +100,7 @@ struct State {
     /// For each directory entry that changed since its directory's last sync, the durable one.
     durable_entries: BTreeMap<String, Option<File>>,
     faults: DiskFaults,
-    are_read_errors_enabled: bool,
+    is_node_starting: bool,
     pool: Option<PartPool>,
     written_bytes: u64,
     rng: Xoshiro256PlusPlus,
@@ -115,7 +115,8 @@ impl State {
     }
 
     fn inject_read_error(&mut self, path: &str) -> io::Result<()> {
-        if !self.are_read_errors_enabled {
+        let is_directory = !path.contains('/');
+        if self.is_node_starting && (is_directory || path.starts_with("identity/")) {
             return Ok(());
         }
         self.inject_error(self.faults.read_error_share, path)
@@ -179,7 +180,7 @@ impl SimDisk {
             files: BTreeMap::new(),
             durable_entries: BTreeMap::new(),
             faults: DiskFaults::default(),
-            are_read_errors_enabled: true,
+            is_node_starting: false,
             pool: None,
             written_bytes: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -190,9 +191,9 @@ impl SimDisk {
         self.0.lock().faults = faults;
     }
 
-    /// Suspends or resumes [`DiskFaults::read_error_share`].
-    pub fn set_read_errors_enabled(&self, is_enabled: bool) {
-        self.0.lock().are_read_errors_enabled = is_enabled;
+    /// While set, listings and reads of the identity succeed: a box cannot start without them.
+    pub fn set_node_starting(&self, is_starting: bool) {
+        self.0.lock().is_node_starting = is_starting;
     }
 
     pub fn set_pool(&self, pool: PartPool) {

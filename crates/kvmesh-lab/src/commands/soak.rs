@@ -14,10 +14,10 @@ use crate::soak::{generate_soak_case, run_soak};
 #[derive(Args)]
 pub struct SoakOptions {
     /// The number of nodes
-    #[arg(long = "nodes", value_name = "COUNT", default_value_t = 100)]
+    #[arg(long = "nodes", value_name = "COUNT", default_value_t = 200)]
     #[arg(value_parser = clap::value_parser!(u16).range(6..=1000))]
     node_count: u16,
-    /// The number of virtual days; growth is checked from 6 days on
+    /// The number of virtual days; the heap's growth is checked from 6 days on, and that of files from 24
     #[arg(long = "days", value_name = "COUNT", default_value_t = 7)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=360))]
     day_count: u32,

@@ -114,13 +114,13 @@ impl ChangeLog {
                 TemplateEdit::Publish(text) => [Some(text.clone()), None],
                 TemplateEdit::Stage(text) => {
                     let current = view.get_template(&name);
-                    [
-                        current.and_then(|template| template.text.clone()),
-                        Some(text.clone()),
-                    ]
+                    let current_text = current.and_then(|template| template.text.clone());
+                    [current_text, Some(text.clone())]
                 }
                 TemplateEdit::Remove => [None, None],
             };
+            // A reference would keep a node's allocation alive, and look like a leak.
+            let texts = texts.map(|text| text.as_deref().map(Arc::from));
             let signed = operator.sign_template_edit(&view, &name, edit, 0)?;
             Ok((Subject::Template(name), signed, texts))
         };

@@ -326,11 +326,10 @@ impl Cluster for FaultyCluster<'_> {
 
     async fn start_node(&self, node: usize, variant: ModelVariant) -> Result<()> {
         self.stopped_nodes.borrow_mut().remove(&node);
-        // A box that cannot read its identity rightly refuses to start.
         let disk = self.inner.network().get_disk(node);
-        disk.set_read_errors_enabled(false);
+        disk.set_node_starting(true);
         self.inner.start_node(node, variant).await?;
-        disk.set_read_errors_enabled(true);
+        disk.set_node_starting(false);
         Ok(())
     }
 

@@ -27,8 +27,9 @@ const MAX_DAILY_WRITE_BYTES: f64 = 1e9;
 /// Tables fill during the first days. From the middle day to the last, the stable nodes' mean heap
 /// and state files may grow by this share per day.
 const MAX_DAILY_GROWTH: f64 = 0.02;
-/// A shorter soak ends while tables are still filling.
-const MIN_DAY_COUNT_FOR_GROWTH: usize = 6;
+const MIN_DAY_COUNT_FOR_HEAP_GROWTH: usize = 6;
+/// A template's history fills in 8 days, and a node's usage table in about 11.
+const MIN_DAY_COUNT_FOR_STATE_FILE_GROWTH: usize = 24;
 
 /// The nodes below this index never restart, which would hide a leak.
 fn count_stable_nodes(node_count: usize) -> usize {
@@ -108,18 +109,25 @@ pub fn run_soak(case: &Case, settings: &ClusterSettings) -> Result<(Vec<DayRepor
 }
 
 fn check_growth(days: &[DayReport], findings: &Findings) {
-    if days.len() < MIN_DAY_COUNT_FOR_GROWTH {
-        return;
-    }
     let later_days = &days[days.len() / 2..];
-    let (first, last) = (&later_days[0], &later_days[later_days.len() - 1]);
-    for (kind, ratio) in [
-        ("heap_growth", last.mean_heap_bytes / first.mean_heap_bytes),
+    let [first, .., last] = later_days else {
+        return;
+    };
+    for (kind, min_day_count, ratio) in [
+        (
+            "heap_growth",
+            MIN_DAY_COUNT_FOR_HEAP_GROWTH,
+            last.mean_heap_bytes / first.mean_heap_bytes,
+        ),
         (
             "state_file_growth",
+            MIN_DAY_COUNT_FOR_STATE_FILE_GROWTH,
             last.mean_state_file_bytes / first.mean_state_file_bytes,
         ),
     ] {
+        if days.len() < min_day_count {
+            continue;
+        }
         let daily_growth = (ratio - 1.0) / (later_days.len() - 1) as f64;
         findings.check(kind, daily_growth <= MAX_DAILY_GROWTH, || {
             format!("{daily_growth:.3} per day; the limit is {MAX_DAILY_GROWTH}")

@@ -1,0 +1,125 @@
+#!/usr/bin/env python3
+"""Plant bugs in a temporary copy of the source, and check that `kvmesh-lab fuzz` reports each.
+
+The copy is built once. It selects one bug, or none, from an environment variable.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+BUG_VARIABLE = "KVMESH_PLANTED_BUG"
+
+
+@dataclass(frozen=True)
+class Bug:
+    name: str
+    # The kind of failure that must be reported.
+    expected_kind: str
+    # Relative to `crates/`.
+    path: str
+    original: str
+    # `IS_PLANTED` becomes a Boolean expression, and `ORIGINAL` the original code.
+    replacement: str
+
+
+BUGS = [
+    Bug("no fsync of a block", "durability", "kvmesh-platform/src/disk.rs",
+        "parts, true)", 'parts, !(IS_PLANTED && directory == "blocks"))'),
+    Bug("no fsync of the block directory", "durability", "kvmesh-platform/src/disk.rs",
+        "disk.sync_directory(directory).await", 'if IS_PLANTED && directory == "blocks" { Ok(()) } else { ORIGINAL }'),
+    Bug("no fsync of records", "confirmed_change", "kvmesh-platform/src/disk.rs",
+        "disk.write(&temporary_path, ",
+        'if IS_PLANTED && directory == "records" { return disk.write(path, parts, false).await; } ORIGINAL'),
+    Bug("no checksum of slices", "wrong_answer", "kvmesh-core/src/block.rs",
+        "entry.digest == Digest::compute(&bytes)", "IS_PLANTED || ORIGINAL"),
+    Bug("one fingerprint for all models", "wrong_answer", "kvmesh-engine/src/stand_in/mod.rs",
+        "(config.model_version, config.tokenizer_version)", "if IS_PLANTED { (0, 0) } else { ORIGINAL }"),
+    Bug("blocks advertised unverified after a restart", "durability", "kvmesh-store/src/index.rs",
+        "is_verified: false", "is_verified: IS_PLANTED"),
+    Bug("private keys in summaries", "privacy", "kvmesh-node/src/summaries/task.rs",
+        "local.insert(&id)",
+        "if IS_PLANTED { local.insert(&kvmesh_core::key::BlockId { scope: kvmesh_core::key::Scope::Shared, ..id }) }"
+        " else { ORIGINAL }"),
+    Bug("sharing ends one token late", "privacy", "kvmesh-node/src/answer.rs",
+        "align_down(marked_tokens.len())", "align_down(marked_tokens.len() + usize::from(IS_PLANTED))"),
+    Bug("summaries 30 s late", "catalog_delay", "kvmesh-node/src/summaries/task.rs",
+        "Instant::now() + debounce", "ORIGINAL + Duration::from_secs(if IS_PLANTED { 30 } else { 0 })"),
+    Bug("no limit of contacts", "peer_limit", "kvmesh-node/src/transfer/fetch.rs",
+        "self.contacts.len() < MAX_CONTACTS_PER_BLOCK", "IS_PLANTED || ORIGINAL"),
+    Bug("computing waits for the fetch", "fetch_delay", "kvmesh-node/src/prefill.rs",
+        "self.shared.policy.fetch_mode == FetchMode::Sequential", "IS_PLANTED || ORIGINAL"),
+    Bug("a change confirmed before peers save it", "confirmed_change", "kvmesh-net/src/mesh/server.rs",
+        "!state.unsaved_ids.contains(&announcement.id)", "(IS_PLANTED || ORIGINAL)"),
+    Bug("templates not loaded after a restart", "surviving_change", "kvmesh-net/src/mesh/storage.rs",
+        "records.extend(intact);",
+        "ORIGINAL records.retain(|record| !(record.header.key.topic == super::Topic::Template && IS_PLANTED));"),
+    Bug("a revoked box is still admitted", "revoked_fetch", "kvmesh-net/src/mesh/state.rs",
+        "state.records.is_admitted(peer, &certificate.invitation)", "(IS_PLANTED || ORIGINAL)"),
+    Bug("revocations spread lazily", "revocation_delay", "kvmesh-net/src/mesh/operator.rs",
+        "topic == Topic::TemplateHistory", "ORIGINAL || (IS_PLANTED && topic == Topic::Revocation)"),
+]
+
+
+def plant_bug(bug: Bug, source: str) -> str:
+    if (count := source.count(bug.original)) != 1:
+        raise ValueError(f"{bug.path} contains {bug.original!r} {count} times; expected once")
+    condition = f'std::env::var("{BUG_VARIABLE}").is_ok_and(|name| name == "{bug.name}")'
+    replacement = bug.replacement.replace("IS_PLANTED", condition).replace("ORIGINAL", bug.original)
+    return source.replace(bug.original, replacement)
+
+
+def build_lab(directory: Path) -> Path:
+    """Build a copy of the source with all bugs in `directory`, and return the binary."""
+    source_directory = directory / "source"
+    shutil.rmtree(source_directory, ignore_errors=True)
+    paths = subprocess.check_output(["git", "ls-files"], cwd=REPOSITORY, text=True).splitlines()
+    for path in paths:
+        (source_directory / path).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(REPOSITORY / path, source_directory / path)
+    for bug in BUGS:
+        file = source_directory / "crates" / bug.path
+        file.write_text(plant_bug(bug, file.read_text()))
+    command = ["cargo", "build", "--quiet", "--package", "kvmesh-lab", "--target-dir", str(directory / "target")]
+    subprocess.run(command, cwd=source_directory, check=True)
+    return directory / "target/debug/kvmesh-lab"
+
+
+def find_failures(lab: Path, bug_name: str, seed_count: int, job_count: int) -> set[tuple[int, str]]:
+    """Return each failing seed with each kind of its failures."""
+    command = [str(lab), "fuzz", "--seeds", f"0..{seed_count}", "--jobs", str(job_count)]
+    result = subprocess.run(command, env=os.environ | {BUG_VARIABLE: bug_name}, capture_output=True, text=True)
+    if result.returncode not in (0, 1):
+        raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr}")
+    return {(int(seed), kind) for seed, kind in re.findall(r"^seed (\d+): (\w+):", result.stdout, re.MULTILINE)}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed-count", type=int, default=100, help="seeds per bug (default: %(default)s)")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="seeds to run at once")
+    parser.add_argument("--build-directory", type=Path, help="kept afterwards, for a faster next build")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        lab = build_lab((arguments.build_directory or Path(temporary_directory)).resolve())
+        baseline = find_failures(lab, "", arguments.seed_count, arguments.jobs)
+        print(f"Failures without a bug, which are not counted: {sorted(baseline)}\n")
+        print(f"| Planted bug | Reported as | Seeds of {arguments.seed_count} | Also as |\n| --- | --- | --- | --- |")
+        missed_count = 0
+        for bug in BUGS:
+            kinds = [kind for _, kind in find_failures(lab, bug.name, arguments.seed_count, arguments.jobs) - baseline]
+            other_kinds = ", ".join(f"`{kind}`" for kind in sorted(set(kinds) - {bug.expected_kind}))
+            print(f"| {bug.name} | `{bug.expected_kind}` | {kinds.count(bug.expected_kind)} | {other_kinds} |", flush=True)
+            missed_count += bug.expected_kind not in kinds
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
