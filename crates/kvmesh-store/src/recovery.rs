@@ -12,6 +12,10 @@ use crate::StoredBlock;
 use crate::format::{BLOCK_DIRECTORY, FileName};
 use crate::store::Shared;
 
+/// The blocks that are verified in this time reach the neighbors' catalogs within the promised 30 s.
+const UNPACED_VERIFICATION_PERIOD: Duration = Duration::from_secs(20);
+/// A timer takes at least 1 ms, ten times as long as the verification of a small block.
+const MIN_VERIFICATION_GAP: Duration = Duration::from_millis(20);
 /// A pause of the process counts as verification time, and must not delay the next block as well.
 const MAX_VERIFICATION_GAP: Duration = Duration::from_millis(250);
 /// Leaves a failing disk time to recover.
@@ -48,9 +52,7 @@ pub(crate) async fn start_recovery(store: &Arc<Shared>) {
         for path in stale_paths {
             remove_stale_file(&task_store, &path).await;
         }
-        for (_, key) in kept_keys {
-            verify_block(&task_store, &key).await;
-        }
+        verify_blocks(&task_store, kept_keys.into_iter().map(|(_, key)| key)).await;
         task_store.recovery_finished.cancel();
     });
 }
@@ -120,12 +122,18 @@ async fn remove_stale_file(store: &Shared, path: &str) {
     }
 }
 
-/// Then sleeps for as long as the verification took, which leaves half of the disk's and the
-/// CPU's time to prompts on any hardware.
-async fn verify_block(store: &Arc<Shared>, key: &BlockKey) {
-    if let Some(entry) = store.get_entry(key).filter(|entry| !entry.is_verified) {
-        let start_time = Instant::now();
-        store.read_entry(entry).await;
-        sleep(start_time.elapsed().min(MAX_VERIFICATION_GAP)).await;
+/// After `UNPACED_VERIFICATION_PERIOD`, sleeps for as long as it works, which leaves half of the
+/// disk's and the CPU's time to prompts on any hardware.
+async fn verify_blocks(store: &Arc<Shared>, keys: impl Iterator<Item = BlockKey>) {
+    // `elapsed` is zero for a future time.
+    let mut batch_time = Instant::now() + UNPACED_VERIFICATION_PERIOD;
+    for key in keys {
+        if let Some(entry) = store.get_entry(&key).filter(|entry| !entry.is_verified) {
+            store.read_entry(entry).await;
+        }
+        if batch_time.elapsed() >= MIN_VERIFICATION_GAP {
+            sleep(batch_time.elapsed().min(MAX_VERIFICATION_GAP)).await;
+            batch_time = Instant::now();
+        }
     }
 }

@@ -23,6 +23,8 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Each poll makes a peer that holds a newer version download the record again.
+const MAX_CONFIRM_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_PEER_COUNT: usize = 4;
 
 impl Mesh {
@@ -76,10 +78,18 @@ impl Mesh {
             // An old disk can understate the size of the mesh.
             self.catch_up().await?;
         }
-        let result = self
-            .reach_quorum(|peer| self.wait_until_saved(peer, &records))
-            .await;
-        self.check_current(&records).and(result)
+        let wait_until_superseded = async {
+            while self.check_current(&records).is_ok() {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_until_superseded => Err(MeshError::Superseded),
+            result = self.reach_quorum(|peer| self.wait_until_saved(peer, &records)) => {
+                self.check_current(&records).and(result)
+            }
+        }
     }
 
     fn check_current(&self, records: &[Arc<Record>]) -> Result<(), MeshError> {
@@ -94,6 +104,7 @@ impl Mesh {
 
     async fn wait_until_saved(&self, peer: NodeId, records: &[Arc<Record>]) -> Option<()> {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
+        let mut interval = POLL_INTERVAL;
         for record in records {
             let request = Request::Confirm(record.as_ref().into());
             while !self
@@ -103,7 +114,8 @@ impl Mesh {
                 if Instant::now() > deadline {
                     return None;
                 }
-                sleep(POLL_INTERVAL).await;
+                sleep(interval).await;
+                interval = MAX_CONFIRM_INTERVAL.min(interval * 3 / 2);
             }
         }
         Some(())

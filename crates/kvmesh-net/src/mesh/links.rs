@@ -4,7 +4,7 @@
 //! which keeps the graph connected however the nearest peers cluster. A link carries records in
 //! both directions while either end selects it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ const MAX_FAILED_LINK_COUNT: usize = 6;
 const MAX_LINK_COUNT: usize = 48;
 /// After this many failures, only the selecting end keeps retrying.
 const MAX_UNSELECTED_FAILURE_COUNT: u32 = 3;
+/// Digest comparisons repair older ones.
+const MAX_GOSSIPED_ID_COUNT: usize = 16;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(90);
 
@@ -43,6 +45,8 @@ pub struct Link {
     pub failure_count: u32,
     pub last_receive_time: Instant,
     pub pending_ids: BTreeSet<RecordId>,
+    /// Records that were gossiped over other links, oldest first. The next push announces them.
+    pub gossiped_ids: VecDeque<RecordId>,
     pub push_deadline: Option<Instant>,
     pub sync_deadline: Option<Instant>,
     pub is_syncing: bool,
@@ -56,6 +60,7 @@ impl Link {
             failure_count: 0,
             last_receive_time: Instant::now(),
             pending_ids: BTreeSet::new(),
+            gossiped_ids: VecDeque::new(),
             push_deadline: None,
             sync_deadline: None,
             is_syncing: false,
@@ -64,6 +69,13 @@ impl Link {
 
     pub fn is_selected(&self) -> bool {
         self.selection_reason.is_some()
+    }
+
+    pub fn add_gossiped_id(&mut self, id: RecordId) {
+        if self.gossiped_ids.len() == MAX_GOSSIPED_ID_COUNT {
+            self.gossiped_ids.pop_front();
+        }
+        self.gossiped_ids.push_back(id);
     }
 
     pub fn is_up(&self) -> bool {

@@ -22,7 +22,8 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The encoded records in one datagram.
 pub const MAX_CHUNK_BYTES: usize = MAX_DATAGRAM_BYTES - 16;
-/// An announcement takes at most 11 bytes, and a cursor 54.
+pub const MAX_ANNOUNCEMENT_BYTES: usize = 11;
+/// Leaves 54 bytes for a cursor.
 pub const MAX_ANNOUNCEMENT_COUNT: usize = 118;
 
 /// Offers a record without its content.
@@ -124,8 +125,11 @@ impl Mesh {
             .round_trip_times
             .get(&peer)
             .copied();
-        let mut interval =
-            round_trip_time.map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL);
+        // The last sample of this peer may be from before the congestion began.
+        let recent_time = self.transport().get_recent_round_trip_time();
+        let mut interval = round_trip_time
+            .map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL)
+            .max(3 * recent_time);
         let mut delay = Duration::ZERO;
         // Each attempt is a call of its own, so that a late response gives a correct sample.
         let mut attempts = FuturesUnordered::new();

@@ -10,7 +10,9 @@ use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 use super::links::{Link, add_jitter, advance_deadline, take_expired};
-use super::protocol::{MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request, RetryPolicy};
+use super::protocol::{
+    MAX_ANNOUNCEMENT_BYTES, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request, RetryPolicy,
+};
 use super::record::{Record, Topic};
 use super::record_set::RecordSet;
 use super::state::State;
@@ -21,6 +23,8 @@ use super::{Mesh, Urgency};
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1200);
 /// A push over a link that was silent for this long asks for a response, to notice a failure.
 const LINK_SILENCE_TIMEOUT: Duration = Duration::from_secs(900);
+/// With this many working links, peers rarely miss all unacknowledged pushes of a record.
+const REDUNDANT_LINK_COUNT: usize = 4;
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 enum Action {
@@ -179,6 +183,8 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
                 .map(|peer| Action::Send(peer, Request::Unlink)),
         );
     }
+    let links = state.link_table.links.values();
+    let link_count = links.filter(|link| link.is_up()).count();
     for (&peer, link) in &mut state.link_table.links {
         if !link.is_syncing && take_expired(&mut link.sync_deadline, now) {
             link.is_syncing = true;
@@ -192,7 +198,7 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
             ));
         }
         if take_expired(&mut link.push_deadline, now) {
-            actions.extend(create_push(peer, link, &state.records));
+            actions.extend(create_push(peer, link, link_count, &state.records));
         }
     }
     actions
@@ -200,7 +206,12 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
 
 /// Sends the pending records inline if they fit in one datagram, and otherwise announces them, so
 /// that the peer downloads each from one link only.
-fn create_push(peer: NodeId, link: &mut Link, record_set: &RecordSet) -> Option<Action> {
+fn create_push(
+    peer: NodeId,
+    link: &mut Link,
+    link_count: usize,
+    record_set: &RecordSet,
+) -> Option<Action> {
     let pending_ids = std::mem::take(&mut link.pending_ids);
     let mut records: Vec<&Arc<Record>> = pending_ids
         .iter()
@@ -209,12 +220,13 @@ fn create_push(peer: NodeId, link: &mut Link, record_set: &RecordSet) -> Option<
     records.sort_by_key(|record| record.header.key);
     let is_selected = link.is_selected();
     let mut requests = Vec::new();
-    if records
-        .iter()
-        .map(|record| record.encoded.len())
-        .sum::<usize>()
-        <= MAX_CHUNK_BYTES
-    {
+    let size_bytes: usize = records.iter().map(|record| record.encoded.len()).sum();
+    if size_bytes <= MAX_CHUNK_BYTES {
+        let announcement_count = (MAX_CHUNK_BYTES - size_bytes) / MAX_ANNOUNCEMENT_BYTES;
+        let announcements = std::iter::from_fn(|| link.gossiped_ids.pop_back())
+            .filter_map(|id| Some(record_set.get_by_id(&id)?.as_ref().into()))
+            .take(announcement_count)
+            .collect();
         let records = records
             .iter()
             .flat_map(|record| record.encoded.iter().copied())
@@ -222,7 +234,7 @@ fn create_push(peer: NodeId, link: &mut Link, record_set: &RecordSet) -> Option<
         requests.push(Request::Push {
             is_selected,
             records,
-            announcements: Vec::new(),
+            announcements,
         });
     } else {
         requests.extend(
@@ -237,8 +249,15 @@ fn create_push(peer: NodeId, link: &mut Link, record_set: &RecordSet) -> Option<
     }
     // A box that misses one push gets the record over its other links. Acknowledgements would
     // double the packets, so only immediate records, and those that decide membership or templates,
-    // get them.
-    let needs_response = records.first()?.header.key.topic <= Topic::Membership
+    // get them. A member's new address or fingerprint does if there are few other links.
+    let is_essential = |record: &&Arc<Record>| match record.header.key.topic {
+        Topic::Membership => record.header.version == 1 || link_count < REDUNDANT_LINK_COUNT,
+        topic => topic.is_operator_topic(),
+    };
+    if records.is_empty() {
+        return None;
+    }
+    let needs_response = records.iter().any(is_essential)
         || records
             .iter()
             .any(|record| record.header.urgency == Urgency::Immediate)

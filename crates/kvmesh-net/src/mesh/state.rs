@@ -11,6 +11,7 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
@@ -20,7 +21,7 @@ use super::links::{LinkTable, add_jitter, advance_deadline};
 use super::pull::PullQueue;
 use super::record::{Content, Header, MAX_MEMBER_COUNT, Record, RecordId, RecordKey, Topic};
 use super::record_set::{InsertError, RecordSet};
-use super::{Credentials, MemberRecord, MeshChange, MeshError, Urgency};
+use super::{Credentials, MemberRecord, MemberTopic, MeshChange, MeshError, Urgency};
 use crate::transport::PeerDirectory;
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
@@ -41,6 +42,12 @@ const BURST_WINDOW: Duration = Duration::from_secs(15);
 /// The delay of such a record on a distant link. These links share a few radios, which one push per
 /// link and second would saturate.
 const BURST_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(20);
+/// A box passes an advertisement on over this many links, and announces it with its next push over
+/// the others. Most boxes have it within seconds, for half the packets of using every link.
+/// See journal/control-traffic.md.
+const GOSSIP_FANOUT: usize = 2;
+/// In a smaller mesh, every link is affordable, and the next push may be hours away.
+const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
 const MEMBERSHIP_SAVE_DELAY: Duration = Duration::from_secs(10);
 const MEMBER_RECORD_SAVE_DELAY: Duration = Duration::from_secs(300);
 const LINK_SELECTION_DELAY: Duration = Duration::from_secs(5);
@@ -287,13 +294,23 @@ impl State {
         let is_burst = urgency == Urgency::Normal
             && matches!(record.header.key.topic, Topic::Member(_))
             && self.detect_burst();
-        let peers: Vec<_> = self
-            .link_table
-            .links
-            .keys()
-            .copied()
-            .filter(|peer| !holders.contains(peer))
+        let mut peers: Vec<_> = (self.link_table.links.iter())
+            .filter(|(peer, link)| link.is_up() && !holders.contains(peer))
+            .map(|(peer, _)| *peer)
             .collect();
+        // The signer uses all its links, so that the spread does not die out at its start.
+        let is_gossip = urgency == Urgency::Normal
+            && record.header.key.topic == Topic::Member(MemberTopic::TemplateAdvertisement)
+            && !is_burst
+            && !holders.is_empty()
+            && self.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT;
+        if is_gossip {
+            peers.shuffle(&mut self.rng);
+            for peer in peers.split_off(GOSSIP_FANOUT.min(peers.len())) {
+                (self.link_table.links.entry(peer))
+                    .and_modify(|link| link.add_gossiped_id(record.id));
+            }
+        }
         for peer in peers {
             // With independent delays, the two ends of a link rarely push the same record at once.
             let delay = match urgency {

@@ -18,6 +18,8 @@ const SEARCH_GROWTH_RATIO: f64 = 1.25;
 /// because the traffic of joining boxes distorts measurements.
 const MEMBER_DEBOUNCE: Duration = Duration::from_millis(1500);
 const MEMBER_DEBOUNCE_TIMEOUT: Duration = Duration::from_secs(600);
+/// In a smaller mesh, a search is cheap.
+const MIN_MEMBERS_PER_SLOT_TO_SKIP_SEARCH: usize = 4;
 /// The backoff of a box that stays isolated because peers do not answer.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
@@ -57,10 +59,7 @@ impl Discovery {
     async fn run_step(&mut self) -> bool {
         let config = &self.shared.config;
         let is_automatic = config.fixed_neighbors.is_none() && config.neighbor_count > 0;
-        let link_to_repeat = self.shared.state.lock().links_to_repeat.pop_first();
-        if let Some(neighbor) = link_to_repeat {
-            self.shared.propose_link(neighbor, false).await;
-        } else if is_automatic && self.needs_search() {
+        if is_automatic && self.needs_search() {
             self.search().await;
         } else if is_automatic && self.choose_proposal().is_some() {
             self.prober.wait_intervals(0.25).await;
@@ -120,13 +119,26 @@ impl Discovery {
         }
         let member_count = self.wait_for_stable_members().await;
         let fingerprint = self.shared.get_local_fingerprint();
-        self.may_have_missed_peers = !search_peers(&mut self.prober).await;
+        if !self.has_regained_neighbors(member_count) {
+            self.may_have_missed_peers = !search_peers(&mut self.prober).await;
+        }
         let saved = &mut self.shared.state.lock().saved;
         saved.searched_member_count = member_count;
         saved.searched_fingerprint = fingerprint;
         for peer in saved.table.peers.values_mut() {
             peer.refusal_count = 0;
         }
+    }
+
+    /// Whether this box lost its state, and enough former neighbors have linked again to do without
+    /// a search, which costs 1,000 packets. The others return with their next summary update.
+    fn has_regained_neighbors(&self, member_count: usize) -> bool {
+        let neighbor_count = self.shared.config.neighbor_count;
+        let mut state = self.shared.state.lock();
+        let former_neighbors = std::mem::take(&mut state.former_neighbors);
+        let regained = former_neighbors.intersection(&state.saved.table.neighbors);
+        member_count > MIN_MEMBERS_PER_SLOT_TO_SKIP_SEARCH * neighbor_count
+            && regained.count() >= neighbor_count.div_ceil(3)
     }
 
     /// Returns the number of members.

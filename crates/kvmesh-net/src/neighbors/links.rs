@@ -116,6 +116,7 @@ impl Shared {
     fn remove_neighbor_locked(&self, state: &mut State, peer: &NodeId) {
         if self.config.fixed_neighbors.is_none() && state.saved.table.neighbors.remove(peer) {
             state.unreachable.remove(peer);
+            state.retry_history.remove_peer(peer);
             state.neighbor_distances.remove(peer);
             state.send_change(NeighborChange::Removed(*peer));
             self.report_neighbor_set(state);
@@ -158,22 +159,27 @@ impl Shared {
 
     pub(super) fn confirm_neighbor(&self, peer: &NodeId) -> bool {
         self.mark_reachable(peer);
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         let (is_neighbor, is_proposed) = (state.is_neighbor(peer), state.proposals.contains(peer));
         let has_searched = state.saved.searched_member_count > 0;
+        // A neighbor is always measured, so this box has lost that state.
+        let may_have_lost_state = !has_searched || !state.saved.table.peers.contains_key(peer);
+        if !has_searched && !is_neighbor && !is_proposed {
+            state.former_neighbors.insert(*peer);
+        }
         drop(state);
         if !is_neighbor && !is_proposed {
-            let message = if has_searched {
-                Message::Unlink
-            } else {
+            let message = if may_have_lost_state {
                 Message::RepeatLink
+            } else {
+                Message::Unlink
             };
             self.send(*peer, &message);
         }
         is_neighbor
     }
 
-    fn mark_reachable(&self, peer: &NodeId) {
+    pub(super) fn mark_reachable(&self, peer: &NodeId) {
         let mut state = self.state.lock();
         if state.unreachable.remove(peer).is_none() {
             return;
@@ -202,7 +208,7 @@ impl Shared {
         }
     }
 
-    fn handle_message(&self, peer: NodeId, message: Message) -> Vec<u8> {
+    fn handle_message(self: &Arc<Self>, peer: NodeId, message: Message) -> Vec<u8> {
         if !matches!(message, Message::Unlink) {
             self.mark_reachable(&peer);
         }
@@ -223,9 +229,11 @@ impl Shared {
             Message::Distances(distances) => self.record_distances(peer, distances),
             Message::RepeatLink => {
                 let mut state = self.state.lock();
-                if state.is_neighbor(&peer) {
-                    state.links_to_repeat.insert(peer);
-                    self.discovery_wakeup.notify_one();
+                if state.is_neighbor(&peer) && state.proposals.insert(peer) {
+                    // The peer lost its distances too.
+                    state.neighbor_distances.remove(&peer);
+                    let shared = self.clone();
+                    (self.platform).spawn(async move { shared.propose_link(peer, false).await });
                 }
             }
             Message::Unlink => {
@@ -237,8 +245,13 @@ impl Shared {
                 }
             }
             Message::Ping => {
-                if self.confirm_neighbor(&peer) {
+                if self.confirm_neighbor(&peer) && self.state.lock().retry_history.record_ping(peer)
+                {
                     self.send(peer, &Message::Pong);
+                    let mut state = self.state.lock();
+                    state.send_change(NeighborChange::Pinged(peer));
+                    state.has_recovery = true;
+                    self.recovery_wakeup.notify_one();
                 }
             }
         }

@@ -9,6 +9,7 @@ mod links;
 mod messages;
 mod probe;
 mod recovery;
+mod retry;
 mod search;
 mod state;
 mod table;
@@ -16,14 +17,16 @@ mod table;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{PathEstimate, Position};
 use kvmesh_platform::Platform;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::messages::Message;
+pub use self::retry::MAX_RETRY_FACTOR;
 use self::state::{SavedState, State};
 use self::table::Measurement;
 use crate::mesh::{Mesh, MeshChange};
@@ -32,6 +35,13 @@ use crate::transport::Service;
 
 /// Batches changes before they reach the mesh and the disk.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
+/// A member can change the state without end, by sending new measurements.
+const SUSTAINED_SAVE_INTERVAL: Duration = Duration::from_secs(300);
+/// The burst covers a discovery.
+const SAVE_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 200.0,
+    refill_per_s: 1.0 / SUSTAINED_SAVE_INTERVAL.as_secs_f64(),
+};
 /// Stands in for the probe time of a fixed neighbor until it is measured.
 const UNMEASURED_PROBE_US: u32 = 100_000;
 
@@ -65,6 +75,8 @@ pub enum NeighborChange {
     Removed(NodeId),
     /// An unreachable neighbor was heard from.
     Recovered(NodeId),
+    /// The neighbor counts this box as unreachable.
+    Pinged(NodeId),
 }
 
 #[derive(Clone)]
@@ -171,9 +183,34 @@ impl Neighbors {
         let mut state = self.0.state.lock();
         if state.is_neighbor(peer) && !state.unreachable.contains_key(peer) {
             state.unreachable.insert(*peer, Instant::now());
+            state.retry_history.record_timeout(*peer);
             self.0.recovery_wakeup.notify_one();
             self.0.announcement_wakeup.notify_one();
         }
+    }
+
+    /// Reports that `peer` answered attempt number `attempt_count` of a request.
+    pub fn report_success(&self, peer: &NodeId, attempt_count: u32) {
+        let mut state = self.0.state.lock();
+        if state.is_neighbor(peer) {
+            state.retry_history.record_success(*peer, attempt_count);
+        }
+        drop(state);
+        self.0.mark_reachable(peer);
+    }
+
+    /// How many times its base rate a request to `peer` should be repeated: 1 to 16, by the
+    /// evidence that the path is lossy.
+    pub fn get_retry_factor(&self, peer: &NodeId) -> f64 {
+        self.0.get_retry_factor(peer)
+    }
+
+    /// Whether `peer` was heard from within `period`, and no one-way partition is evident. Its
+    /// silence is then loss, which deserves [`MAX_RETRY_FACTOR`].
+    pub fn is_running(&self, peer: &NodeId, period: Duration) -> bool {
+        let receive_time = self.0.mesh.transport().get_receive_time(peer);
+        receive_time.is_some_and(|time| time.elapsed() < period)
+            && !(self.0.state.lock().retry_history).has_repeated_timeouts(peer)
     }
 
     /// Reports a message that only a neighbor would send. Returns whether `peer` is one; if not,
@@ -211,6 +248,12 @@ impl Shared {
 
     fn get_measurement(&self, id: &NodeId) -> Option<Measurement> {
         Some(self.state.lock().saved.table.peers.get(id)?.measurement)
+    }
+
+    fn get_retry_factor(&self, id: &NodeId) -> f64 {
+        let probe_us = self.get_measurement(id).map_or(0, |path| path.probe_us);
+        let prior_factor = retry::compute_prior_factor(self.mesh.get_members().len(), probe_us);
+        (self.state.lock().retry_history).get_retry_factor(id, prior_factor)
     }
 
     fn record_measurement(&self, id: NodeId, measurement: Measurement) {
@@ -275,26 +318,39 @@ impl Shared {
 
     async fn announce_changes(self: Arc<Self>) {
         let mut announced_peers = self.list_reachable_neighbors();
+        let mut save_limiter = RateLimiter::new(SAVE_LIMIT);
+        let mut is_save_overdue = false;
         loop {
-            self.announcement_wakeup.notified().await;
+            let wakeup = self.announcement_wakeup.notified();
+            if is_save_overdue {
+                let _ = timeout(SUSTAINED_SAVE_INTERVAL, wakeup).await;
+            } else {
+                wakeup.await;
+            }
             sleep(ANNOUNCEMENT_DELAY).await;
             let peers = self.list_reachable_neighbors();
             if peers != announced_peers {
                 self.mesh.set_nearby_peers(peers.clone());
                 announced_peers = peers;
             }
-            self.save_state().await;
+            is_save_overdue = save_limiter.is_exhausted(&());
+            if !is_save_overdue && self.save_state().await {
+                save_limiter.spend((), 1.0);
+            }
         }
     }
 
-    async fn save_state(&self) {
+    /// Returns whether the state had changed.
+    async fn save_state(&self) -> bool {
         let mut written_state = self.written_state.lock().await;
         let current_state = self.state.lock().saved.clone();
-        if current_state != *written_state {
+        let has_changed = current_state != *written_state;
+        if has_changed {
             match current_state.save(&*self.platform.disk).await {
                 Ok(()) => *written_state = current_state,
                 Err(error) => tracing::warn!(%error, "cannot save the neighbor set"),
             }
         }
+        has_changed
     }
 }

@@ -1,89 +1,118 @@
-//! Pings unreachable neighbors in turn.
+//! Pings unreachable neighbors.
 //!
 //! A box that restarts contacts its neighbors itself, so pings exist for partitions and pauses.
-//! Those usually end for many neighbors at once, so one recovery causes a ping to all the others.
+//! Those usually end for many neighbors at once, so one recovery starts a sweep: a few seconds of
+//! frequent pings to all the others.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use rand::RngExt;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::Shared;
 use super::messages::Message;
+use crate::rate_limiter::RateLimiter;
 
-/// A neighbor that has just timed out may only be lossy.
-const SHORT_OUTAGE_PING_INTERVAL: Duration = Duration::from_secs(1);
-const SHORT_OUTAGE: Duration = Duration::from_secs(4);
-/// Leaves 15 pings within 30 s, because a lossy path must deliver both a ping and its pong.
-const PING_INTERVAL: Duration = Duration::from_secs(2);
+/// Between two pings of a box with few unreachable neighbors, at a retry factor of 1.
+const PING_INTERVAL: Duration = Duration::from_secs(4);
+const MIN_PING_INTERVAL: Duration = Duration::from_millis(125);
+/// Slows pings down in a congested mesh.
+const ROUND_TRIPS_PER_CYCLE: u32 = 8;
 /// Each neighbor gets two pings within the 30 s in which a catalog must be current.
-const PING_CYCLE: Duration = Duration::from_secs(14);
-/// Once every unreachable neighbor has been so for `LONG_OUTAGE`, each gets one ping in that time.
-const LONG_OUTAGE_PING_CYCLE: Duration = Duration::from_secs(22);
+const PING_CYCLE: Duration = Duration::from_secs(12);
+/// After this outage, only observed loss raises the rate of pings.
+const SHORT_OUTAGE: Duration = Duration::from_secs(240);
+/// After this outage, the cycle is longer.
 const LONG_OUTAGE: Duration = Duration::from_secs(600);
+const LONG_OUTAGE_PING_CYCLE: Duration = Duration::from_secs(22);
 /// After this time a neighbor's slot goes to another peer.
 const MAX_OUTAGE: Duration = Duration::from_secs(6 * 3600);
-/// A recovery pings all unreachable neighbors this often, because a ping may be lost.
-const SWEEP_COUNT: usize = 4;
-const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// A datagram of any service shows that a neighbor is back.
+const CONTACT_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const SWEEP_DURATION: Duration = Duration::from_secs(7);
+const SWEEP_PING_CYCLE: Duration = Duration::from_secs(2);
+/// Across a one-way partition, a neighbor seems to recover with each of its pings.
+const SWEEP_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 4.0,
+    refill_per_s: 1.0 / 30.0,
+};
+
+/// The next ping is due `cycle_share` of a cycle after `time`.
+struct PingTimer {
+    time: Instant,
+    cycle_share: f64,
+}
 
 pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
     let mut rng = shared.platform.fork_rng();
-    let mut last_pinged = NodeId::default();
+    let mut timers = BTreeMap::<NodeId, PingTimer>::new();
+    let mut sweep_limiter = RateLimiter::new(SWEEP_LIMIT);
+    let mut sweep_end_time = Instant::now();
     loop {
-        let Some(latest_timeout) = shared.state.lock().unreachable.values().max().copied() else {
-            shared.state.lock().has_recovery = false;
+        let now = Instant::now();
+        let has_recovery = std::mem::take(&mut shared.state.lock().has_recovery);
+        let unreachable = shared.state.lock().unreachable.clone();
+        timers.retain(|id, _| unreachable.contains_key(id));
+        if unreachable.is_empty() {
             shared.recovery_wakeup.notified().await;
             continue;
-        };
-        let count = shared.state.lock().unreachable.len().max(1) as u32;
-        let interval = match latest_timeout.elapsed() {
-            outage if outage < SHORT_OUTAGE => SHORT_OUTAGE_PING_INTERVAL.min(PING_CYCLE / count),
-            outage if outage < LONG_OUTAGE => PING_INTERVAL.min(PING_CYCLE / count),
-            _ => LONG_OUTAGE_PING_CYCLE / count,
-        };
-        let deadline = Instant::now() + interval.mul_f64(rng.random_range(0.9..1.1));
-        if wait_for_recovery(&shared, deadline).await {
-            for _ in 0..SWEEP_COUNT {
-                shared.state.lock().has_recovery = false;
-                for id in list_unreachable(&shared) {
-                    shared.send(id, &Message::Ping);
+        }
+        if has_recovery && sweep_end_time <= now && sweep_limiter.try_spend((), 1.0) {
+            sweep_end_time = now + SWEEP_DURATION;
+        }
+        let mut deadline = now + CONTACT_POLL_INTERVAL;
+        for (id, timeout_time) in &unreachable {
+            if shared.mesh.transport().get_receive_time(id) > Some(*timeout_time) {
+                shared.mark_reachable(id);
+                continue;
+            }
+            let outage = now - *timeout_time;
+            let is_sweep = now < sweep_end_time;
+            let cycle = compute_ping_cycle(&shared, id, outage, unreachable.len(), is_sweep);
+            // A random phase spreads the pings to neighbors that timed out together.
+            let timer = timers.entry(*id).or_insert_with(|| PingTimer {
+                time: now,
+                cycle_share: rng.random(),
+            });
+            if timer.time + cycle.mul_f64(timer.cycle_share) <= now {
+                shared.send(*id, &Message::Ping);
+                (timer.time, timer.cycle_share) = (now, rng.random_range(0.9..1.1));
+                if outage > MAX_OUTAGE {
+                    shared.forget_peer(id);
                 }
-                sleep(SWEEP_INTERVAL).await;
             }
-            continue;
+            deadline = deadline.min(timer.time + cycle.mul_f64(timer.cycle_share));
         }
-        let unreachable = list_unreachable(&shared);
-        if let Some(&id) = unreachable
-            .iter()
-            .find(|id| **id > last_pinged)
-            .or(unreachable.first())
-        {
-            last_pinged = id;
-            shared.send(id, &Message::Ping);
-            let since = shared.state.lock().unreachable.get(&id).copied();
-            if since.is_some_and(|since| since.elapsed() > MAX_OUTAGE) {
-                shared.forget_peer(&id);
-            }
-        }
+        let _ = timeout_at(deadline, shared.recovery_wakeup.notified()).await;
     }
 }
 
-/// Returns whether a neighbor recovered before `deadline`.
-async fn wait_for_recovery(shared: &Shared, deadline: Instant) -> bool {
-    while !shared.state.lock().has_recovery {
-        if timeout_at(deadline, shared.recovery_wakeup.notified())
-            .await
-            .is_err()
-        {
-            return false;
-        }
-    }
-    true
-}
-
-fn list_unreachable(shared: &Shared) -> Vec<NodeId> {
-    shared.state.lock().unreachable.keys().copied().collect()
+/// Returns the time between two pings to `peer`, one of `unreachable_count` neighbors.
+fn compute_ping_cycle(
+    shared: &Shared,
+    peer: &NodeId,
+    outage: Duration,
+    unreachable_count: usize,
+    is_sweep: bool,
+) -> Duration {
+    let unreachable_count = unreachable_count as u32;
+    let short_cycle = PING_CYCLE.min(PING_INTERVAL * unreachable_count);
+    let cycle = if is_sweep {
+        SWEEP_PING_CYCLE.div_f64(shared.get_retry_factor(peer))
+    } else if outage < SHORT_OUTAGE {
+        short_cycle.div_f64(shared.get_retry_factor(peer))
+    } else if outage < LONG_OUTAGE {
+        let retry_history = &shared.state.lock().retry_history;
+        short_cycle.div_f64(retry_history.get_retry_factor(peer, 1.0))
+    } else {
+        LONG_OUTAGE_PING_CYCLE.div_f64(shared.get_retry_factor(peer))
+    };
+    let congestion_cycle =
+        shared.mesh.transport().get_recent_round_trip_time() * ROUND_TRIPS_PER_CYCLE;
+    let min_cycle = congestion_cycle.max(MIN_PING_INTERVAL * unreachable_count.max(2));
+    cycle.max(min_cycle.min(PING_CYCLE))
 }

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::NeighborChange;
 use super::landmarks::Distances;
 use super::messages::{decode, encode};
+use super::retry::RetryHistory;
 use super::table::PeerTable;
 
 const FILE_PATH: &str = "state/neighbors";
@@ -51,14 +52,15 @@ pub struct State {
     pub saved: SavedState,
     /// Neighbors that timed out, and since when.
     pub unreachable: BTreeMap<NodeId, Instant>,
+    pub retry_history: RetryHistory,
     /// A neighbor recovered, so the other unreachable ones may have too.
     pub has_recovery: bool,
     /// Peers whose answer to a proposal is outstanding. They may already act as neighbors.
     pub proposals: BTreeSet<NodeId>,
     /// The last distances that each neighbor sent.
     pub neighbor_distances: BTreeMap<NodeId, Distances>,
-    /// Neighbors that sent `RepeatLink`.
-    pub links_to_repeat: BTreeSet<NodeId>,
+    /// The peers that were sent `RepeatLink` before the first search.
+    pub former_neighbors: BTreeSet<NodeId>,
     pub is_settled: bool,
     pub subscribers: Vec<mpsc::UnboundedSender<NeighborChange>>,
 }

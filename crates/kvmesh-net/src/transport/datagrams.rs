@@ -9,10 +9,12 @@ use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::{Platform, Spawner};
 use parking_lot::Mutex;
 use rand::RngExt;
+use tokio::time::Instant;
 
 use super::limits::PeerLimiter;
 use super::packet::{PacketKind, PacketSocket, take_array};
 use super::requests::PendingRequests;
+use super::round_trip::RoundTripTimes;
 use super::sessions::SessionTable;
 use super::{MAX_DATAGRAM_BYTES, PeerDirectory, Service, ServiceQueues, TransportError};
 
@@ -58,6 +60,7 @@ pub(super) struct DatagramLayer {
     spawner: Arc<dyn Spawner>,
     limiter: Arc<PeerLimiter>,
     pub sessions: Mutex<SessionTable>,
+    pub round_trip_times: Mutex<RoundTripTimes>,
     pub queues: ServiceQueues<Datagram>,
     /// Starts at random, so that a response from before a restart matches no request.
     next_request_id: Mutex<u32>,
@@ -79,6 +82,7 @@ impl DatagramLayer {
             limiter,
             next_request_id: Mutex::new(rng.random()),
             sessions: Mutex::new(SessionTable::new(key_pair, socket, directory, rng)),
+            round_trip_times: Mutex::default(),
             queues: ServiceQueues::new(QUEUE_CAPACITY),
             requests: PendingRequests::default(),
         }
@@ -134,7 +138,13 @@ impl DatagramLayer {
         let response =
             self.requests
                 .run_request((peer, request_id), attempt_count, timeout, send_request);
-        response.await.ok_or_else(|| {
+        let start_time = Instant::now();
+        let response = response.await;
+        // With several attempts, the one that was answered is unknown.
+        if response.is_some() && attempt_count == 1 {
+            (self.round_trip_times.lock()).record_sample(start_time.elapsed());
+        }
+        response.ok_or_else(|| {
             self.sessions.lock().reset_address(&peer);
             TransportError::Timeout { peer, timeout }
         })

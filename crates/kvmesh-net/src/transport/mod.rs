@@ -11,6 +11,7 @@ mod quic_config;
 mod quic_runtime;
 mod replay;
 mod requests;
+mod round_trip;
 mod sessions;
 mod stream;
 mod tls;
@@ -198,6 +199,13 @@ impl Transport {
             .await
     }
 
+    /// The round-trip time that the slower of the recent calls took, or zero without any. It is
+    /// long while the channel around this box is congested, and retransmissions must then wait.
+    pub fn get_recent_round_trip_time(&self) -> Duration {
+        let round_trip_times = self.datagrams.round_trip_times.lock();
+        round_trip_times.compute_estimate().unwrap_or_default()
+    }
+
     /// The datagrams and requests of `service`. Called once per service. The queue is bounded.
     pub fn receive_datagrams(&self, service: Service) -> mpsc::Receiver<Datagram> {
         self.datagrams.queues.take_receiver(service)
@@ -256,6 +264,11 @@ impl Transport {
             .lock()
             .suggest_address(peer, address);
         Some(peer)
+    }
+
+    /// When the last authenticated datagram of `peer` arrived, for any service.
+    pub fn get_receive_time(&self, peer: &NodeId) -> Option<tokio::time::Instant> {
+        self.datagrams.sessions.lock().get_receive_time(peer)
     }
 
     /// Whether a datagram to `peer` is sent without a handshake first.

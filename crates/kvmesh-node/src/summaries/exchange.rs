@@ -1,99 +1,166 @@
-//! Sends a request in as many datagrams as its update needs, one at a time.
+//! Sends a request in as many datagrams as its update needs, one at a time, and repeats each.
 //!
 //! A QUIC handshake is larger than most snapshots, and one per pair of neighbors congests the mesh
 //! after a power cut.
 
-use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kvmesh_core::identity::NodeId;
+use kvmesh_net::neighbors::{MAX_RETRY_FACTOR, Neighbors};
 use kvmesh_net::transport::{Service, Transport};
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::messages::{Request, Response, decode, encode};
 
-/// At 25 % loss, all attempts are lost for 1 delta in 16,000. A dead neighbor costs them once.
-const ATTEMPT_COUNT: u32 = 7;
-/// A neighbor that timed out may only be lossy. It gets the two packets that a live one costs.
-const UNREACHABLE_ATTEMPT_COUNT: u32 = 2;
-const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a datagram is repeated. With the wait for a publication, this is the promised 30 s.
+const PART_TIMEOUT: Duration = Duration::from_secs(24);
+/// The same while the neighbor is heard from.
+const RUNNING_PART_TIMEOUT: Duration = Duration::from_secs(48);
+/// The same for a neighbor that has timed out before, and is being pinged.
+const UNREACHABLE_PART_TIMEOUT: Duration = Duration::from_millis(750);
+/// At a retry factor of 1, a dead neighbor costs 9 attempts.
+const INITIAL_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(4);
+/// The least interval between attempts, and the period at which the retry factor is read again.
+const TICK: Duration = Duration::from_millis(250);
+/// How long the response to one attempt is accepted.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(12);
+/// Between a box's retransmissions to all neighbors together, at a retry factor of 1. Many silent
+/// neighbors mean a partition or a power cut, and each gets fewer attempts.
+const RETRANSMISSION_GAP: Duration = Duration::from_millis(800);
+const MAX_SHARED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(7);
+/// A neighbor is running if it was heard from since this long before the first attempt.
+const CONTACT_LEAD_TIME: Duration = Duration::from_secs(4);
 /// Datagrams above this size are sent one at a time, so that snapshots slow down in a busy mesh.
 const MAX_UNPACED_BYTES: usize = 512;
-/// The least time that such a datagram delays the next one while it is unanswered.
-const MIN_LOSS_TIMEOUT: Duration = Duration::from_millis(200);
-const MAX_LOSS_TIMEOUT: Duration = Duration::from_secs(3);
-/// Every other box may be starting too.
-const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(200);
+const MAX_LOSS_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Requester {
     transport: Transport,
-    /// A moving average over all neighbors: queueing on the shared channel dominates it.
-    round_trip_time: Arc<Mutex<Duration>>,
+    neighbors: Neighbors,
+    /// The datagrams that are awaiting a response.
+    part_count: Arc<AtomicU32>,
     pacing_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// Counts one datagram until its exchange ends or is cancelled.
+struct PartRegistration<'a>(&'a AtomicU32);
+
+impl<'a> PartRegistration<'a> {
+    fn new(part_count: &'a AtomicU32) -> Self {
+        part_count.fetch_add(1, Ordering::Relaxed);
+        Self(part_count)
+    }
+}
+
+impl Drop for PartRegistration<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
 impl Requester {
-    pub fn new(transport: Transport) -> Self {
+    pub fn new(transport: Transport, neighbors: Neighbors) -> Self {
         Self {
             transport,
-            round_trip_time: Arc::new(Mutex::new(INITIAL_ROUND_TRIP_TIME)),
+            neighbors,
+            part_count: Arc::default(),
             pacing_lock: Arc::default(),
         }
     }
 
     /// Returns the response to the last of `parts`, or `None` after a timeout.
-    pub async fn send_request(
-        &self,
-        peer: NodeId,
-        is_reachable: bool,
-        parts: Vec<Request>,
-    ) -> Option<Response> {
-        let mut attempt_count = if is_reachable {
-            ATTEMPT_COUNT
-        } else {
-            UNREACHABLE_ATTEMPT_COUNT
-        };
+    pub async fn send_request(&self, peer: NodeId, parts: Vec<Request>) -> Option<Response> {
         let mut response = Bytes::new();
         for part in parts {
-            response = self.send_part(peer, &encode(&part), attempt_count).await?;
-            attempt_count = ATTEMPT_COUNT;
+            response = self.send_part(peer, &encode(&part)).await?;
         }
         decode(&response)
     }
 
-    async fn send_part(&self, peer: NodeId, payload: &[u8], attempt_count: u32) -> Option<Bytes> {
-        let pacing_guard = if payload.len() > MAX_UNPACED_BYTES {
-            Some(self.pacing_lock.lock().await)
-        } else {
-            None
+    async fn send_part(&self, peer: NodeId, payload: &[u8]) -> Option<Bytes> {
+        let is_large = payload.len() > MAX_UNPACED_BYTES;
+        let mut pacing_guard = match is_large {
+            true => Some(self.pacing_lock.lock().await),
+            false => None,
         };
-        let loss_timeout =
-            (*self.round_trip_time.lock() * 4).clamp(MIN_LOSS_TIMEOUT, MAX_LOSS_TIMEOUT);
-        let attempt_interval = loss_timeout.max(MIN_ATTEMPT_INTERVAL);
-        let call_timeout = attempt_interval * attempt_count;
-        let start_time = Instant::now();
-        let mut call = pin!(self.transport.call(
-            peer,
-            Service::Summaries,
-            payload,
-            attempt_count,
-            call_timeout
-        ));
-        let early_result = timeout(loss_timeout, &mut call).await;
-        drop(pacing_guard);
-        let response = match early_result {
-            Ok(result) => result.ok()?,
-            Err(_) => call.await.ok()?,
+        let _registration = PartRegistration::new(&self.part_count);
+        // Each attempt is a call of its own, so that a late response gives a correct sample.
+        let send_attempt = |attempt_count: u32| async move {
+            let call =
+                (self.transport).call(peer, Service::Summaries, payload, 1, RESPONSE_TIMEOUT);
+            Some((call.await.ok()?, attempt_count))
         };
-        // A later response may belong to a retransmission.
-        if start_time.elapsed() < attempt_interval {
-            let mut round_trip_time = self.round_trip_time.lock();
-            *round_trip_time = (*round_trip_time * 3 + start_time.elapsed()) / 4;
+        let mut attempts = FuturesUnordered::from_iter([send_attempt(1)]);
+        let mut attempt_count = 1;
+        // Sums of ticks, so that a pause of this process uses up no attempts.
+        let (mut total_wait, mut attempt_wait) = (Duration::ZERO, Duration::ZERO);
+        loop {
+            let next_response = async {
+                while let Some(result) = attempts.next().await {
+                    if let Some(response) = result {
+                        return response;
+                    }
+                }
+                std::future::pending().await
+            };
+            if let Ok((response, attempt_count)) = timeout(TICK, next_response).await {
+                self.neighbors.report_success(&peer, attempt_count);
+                return Some(response);
+            }
+            total_wait += TICK;
+            attempt_wait += TICK;
+            let contact_period = PART_TIMEOUT.min(total_wait + CONTACT_LEAD_TIME);
+            let is_running = self.neighbors.is_running(&peer, contact_period);
+            let (part_timeout, retry_factor) = self.choose_retry_policy(&peer, is_running);
+            if total_wait >= part_timeout {
+                return None;
+            }
+            if attempt_wait < self.get_loss_timeout() {
+                continue;
+            }
+            pacing_guard.take();
+            if attempt_wait >= self.compute_interval(attempt_count).div_f64(retry_factor) {
+                attempt_count += 1;
+                attempts.push(send_attempt(attempt_count));
+                attempt_wait = Duration::ZERO;
+            }
         }
-        Some(response)
+    }
+
+    /// Returns the timeout of a part and the retry factor.
+    fn choose_retry_policy(&self, peer: &NodeId, is_running: bool) -> (Duration, f64) {
+        if is_running {
+            (RUNNING_PART_TIMEOUT, MAX_RETRY_FACTOR)
+        } else if self.neighbors.is_reachable(peer) {
+            (PART_TIMEOUT, self.neighbors.get_retry_factor(peer))
+        } else {
+            (
+                UNREACHABLE_PART_TIMEOUT,
+                self.neighbors.get_retry_factor(peer),
+            )
+        }
+    }
+
+    /// Returns the wait after attempt number `attempt_count`, at a retry factor of 1.
+    fn compute_interval(&self, attempt_count: u32) -> Duration {
+        if attempt_count == 1 {
+            return INITIAL_ATTEMPT_INTERVAL;
+        }
+        let shared_interval = RETRANSMISSION_GAP * self.part_count.load(Ordering::Relaxed);
+        (INITIAL_ATTEMPT_INTERVAL * (attempt_count - 1))
+            .min(MAX_ATTEMPT_INTERVAL)
+            .max(shared_interval.min(MAX_SHARED_ATTEMPT_INTERVAL))
+    }
+
+    /// The least interval between attempts.
+    pub fn get_loss_timeout(&self) -> Duration {
+        (self.transport.get_recent_round_trip_time() * 2).min(MAX_LOSS_TIMEOUT)
     }
 }

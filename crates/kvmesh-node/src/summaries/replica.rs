@@ -93,6 +93,13 @@ impl Replica {
         })
     }
 
+    /// Makes `id` need an exchange although neither summary is known to have changed.
+    pub fn require_exchange(&mut self, id: &NodeId) {
+        if let Some(neighbor) = self.neighbors.get_mut(id) {
+            neighbor.has_unanswered_request = true;
+        }
+    }
+
     /// Returns the parts of a request, or `None` if `id` needs no exchange.
     pub fn create_request(&mut self, id: &NodeId) -> Option<Vec<Request>> {
         let needs_exchange = self.needs_exchange(id);
@@ -150,9 +157,11 @@ impl Replica {
             response.update = None;
             neighbor.delivered_version = request.held_version;
         } else if is_new {
-            // The response to a repeated request does not count: the requester may have accepted
-            // an earlier one, and discard it.
             neighbor.delivered_version = Some(self.local.version());
+        } else if response.update.is_some() {
+            // The requester may have accepted an earlier response, and discard this one. Or
+            // responses are being lost, and then a request of this box arrives sooner.
+            neighbor.delivered_version = request.held_version;
         }
         Some(encode(&response))
     }

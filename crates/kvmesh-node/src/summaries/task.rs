@@ -1,12 +1,13 @@
 //! Decides when to publish the local summary and when to contact each neighbor.
 //!
-//! A new block waits at most `PUBLICATION_INTERVAL`, which leaves over half of the promised 30 s
-//! for retransmissions.
+//! A new block waits at most `PUBLICATION_INTERVAL`, which leaves most of the promised 30 s for
+//! retransmissions.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::catalog::Incarnation;
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::{NeighborChange, Neighbors};
@@ -18,20 +19,21 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::exchange::Requester;
-use super::messages::{Response, decode};
+use super::messages::{Request, RequestId, Response, decode};
 use super::replica::Replica;
 
 /// Lets a template's blocks, and the evictions that they cause, share one delta.
 const ADDITION_DEBOUNCE: Duration = Duration::from_millis(1500);
 /// A stale entry costs only a miss, so a removal waits for an addition to travel with.
 const REMOVAL_DEBOUNCE: Duration = Duration::from_secs(12);
-const PUBLICATION_INTERVAL: Duration = Duration::from_secs(12);
+const PUBLICATION_INTERVAL: Duration = Duration::from_secs(6);
 /// Spreads the copies of one delta, so that they do not queue ahead of a block transfer.
 const PUBLICATION_JITTER: Duration = Duration::from_millis(300);
-/// Spreads first exchanges after a power cut. One per pair suffices, so the later one is skipped.
-const FIRST_EXCHANGE_JITTER_PER_MEMBER: Duration = Duration::from_millis(20);
+/// Spreads first exchanges after a power cut.
+const FIRST_EXCHANGE_JITTER_PER_MEMBER: Duration = Duration::from_millis(100);
 const MAX_FIRST_EXCHANGE_JITTER: Duration = Duration::from_secs(10);
 /// How long the first version waits for the store to verify its blocks.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -39,14 +41,44 @@ const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// a faulty neighbor cannot cause a loop or request snapshots without limit.
 const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_EXCHANGE_INTERVAL: Duration = Duration::from_secs(8);
+/// A neighbor that pings has an update, and sends it when the pong arrives. If it does not within
+/// this time, this box asks for it.
+const PING_FOLLOW_UP_DELAY: Duration = Duration::from_secs(1);
+/// For this long after a start, a datagram from or to the previous process may still arrive. The
+/// response to such a request is discarded, and such a snapshot replaces a newer one.
+const MAX_DATAGRAM_DELAY: Duration = Duration::from_secs(10);
+/// After a pause, all attempts of a request arrive at once. One response suffices.
+const MIN_ANSWER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An exchange in flight. Dropping it ends its retransmissions.
+struct Exchange {
+    id: RequestId,
+    part_count: usize,
+    _cancellation: DropGuard,
+}
+
+/// The response is `None` after a timeout.
+type Completion = (NodeId, RequestId, Option<Response>);
 
 #[derive(Default)]
 struct Schedule {
     due_time: Option<Instant>,
-    is_in_flight: bool,
+    follow_up_time: Option<Instant>,
+    exchange: Option<Exchange>,
+    /// The request and offset of the part that was answered last, and when.
+    last_answer: Option<(RequestId, u32, Instant)>,
     earliest_time: Option<Instant>,
     /// Exchanges started since the last publication.
     exchange_count: u32,
+}
+
+impl Schedule {
+    /// Whether the neighbor has just restarted, so that `incarnation` may be the earlier one.
+    fn has_other_recent_incarnation(&self, incarnation: Incarnation) -> bool {
+        self.last_answer.is_some_and(|(request_id, _, time)| {
+            request_id.incarnation != incarnation && time.elapsed() < MAX_DATAGRAM_DELAY
+        })
+    }
 }
 
 pub struct SyncTask {
@@ -55,14 +87,15 @@ pub struct SyncTask {
     neighbors: Neighbors,
     replica: Arc<Mutex<Replica>>,
     rng: StdRng,
+    start_time: Instant,
     schedules: BTreeMap<NodeId, Schedule>,
     publication_time: Option<Instant>,
     earliest_publication_time: Instant,
     requester: Requester,
     neighbor_changes: mpsc::UnboundedReceiver<NeighborChange>,
     datagrams: mpsc::Receiver<Datagram>,
-    completion_sender: mpsc::UnboundedSender<(NodeId, Option<Response>)>,
-    completions: mpsc::UnboundedReceiver<(NodeId, Option<Response>)>,
+    completion_sender: mpsc::UnboundedSender<Completion>,
+    completions: mpsc::UnboundedReceiver<Completion>,
 }
 
 impl SyncTask {
@@ -79,10 +112,11 @@ impl SyncTask {
             neighbors: neighbors.clone(),
             replica,
             rng: platform.fork_rng(),
+            start_time: Instant::now(),
             schedules: BTreeMap::new(),
             publication_time: None,
             earliest_publication_time: Instant::now(),
-            requester: Requester::new(mesh.transport().clone()),
+            requester: Requester::new(mesh.transport().clone(), neighbors.clone()),
             neighbor_changes: neighbors.subscribe(),
             datagrams: mesh.transport().receive_datagrams(Service::Summaries),
             completion_sender,
@@ -106,13 +140,14 @@ impl SyncTask {
             let due_times = self
                 .schedules
                 .values()
-                .filter_map(|schedule| schedule.due_time);
+                .flat_map(|schedule| [schedule.due_time, schedule.follow_up_time])
+                .flatten();
             let deadline = due_times.chain(self.publication_time).min();
             tokio::select! {
                 biased;
                 Some(change) = self.neighbor_changes.recv() => self.handle_neighbor_change(change),
                 Some(change) = store_changes.recv() => self.handle_store_change(change),
-                Some((id, response)) = self.completions.recv() => self.finish_exchange(id, response),
+                Some(completion) = self.completions.recv() => self.finish_exchange(completion),
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                     self.handle_deadline();
                 }
@@ -125,12 +160,24 @@ impl SyncTask {
         match change {
             NeighborChange::Added(id) => {
                 self.replica.lock().add_neighbor(id);
+                // Otherwise one exchange per pair suffices, and the later one is skipped.
+                if self.start_time.elapsed() < MAX_DATAGRAM_DELAY {
+                    self.replica.lock().require_exchange(&id);
+                }
                 let jitter =
                     FIRST_EXCHANGE_JITTER_PER_MEMBER * self.mesh.get_members().len() as u32;
                 self.schedule_exchange(id, jitter.min(MAX_FIRST_EXCHANGE_JITTER));
             }
-            NeighborChange::Removed(id) => self.replica.lock().remove_neighbor(&id),
+            NeighborChange::Removed(id) => {
+                self.replica.lock().remove_neighbor(&id);
+                self.schedules.remove(&id);
+            }
             NeighborChange::Recovered(id) => self.schedule_exchange(id, PUBLICATION_JITTER),
+            NeighborChange::Pinged(id) => {
+                let delay = PING_FOLLOW_UP_DELAY + self.requester.get_loss_timeout();
+                let schedule = self.schedules.entry(id).or_default();
+                (schedule.follow_up_time).get_or_insert(Instant::now() + delay);
+            }
         }
     }
 
@@ -154,24 +201,42 @@ impl SyncTask {
             self.earliest_publication_time = now + PUBLICATION_INTERVAL;
             let ids = self.replica.lock().list_neighbors();
             for id in ids {
-                self.schedules.entry(id).or_default().exchange_count = 0;
+                let schedule = self.schedules.entry(id).or_default();
+                (schedule.exchange_count, schedule.earliest_time) = (0, None);
+                // Further attempts should carry the new version. A snapshot in parts might never
+                // finish if it started again.
+                (schedule.exchange).take_if(|exchange| exchange.part_count == 1);
                 self.schedule_exchange(id, PUBLICATION_JITTER);
             }
         }
-        let due_ids: Vec<NodeId> = (self.schedules.iter_mut())
-            .filter_map(|(id, schedule)| {
-                schedule.due_time.take_if(|time| *time <= now).map(|_| *id)
-            })
-            .collect();
-        for id in due_ids {
+        for id in self.take_due_ids(|schedule| &mut schedule.follow_up_time) {
+            self.replica.lock().require_exchange(&id);
+            self.schedule_exchange(id, Duration::ZERO);
+        }
+        for id in self.take_due_ids(|schedule| &mut schedule.due_time) {
             self.start_exchange(id);
         }
+    }
+
+    /// Clears the times of `select_time` that have passed, and returns their neighbors.
+    fn take_due_ids(
+        &mut self,
+        select_time: fn(&mut Schedule) -> &mut Option<Instant>,
+    ) -> Vec<NodeId> {
+        let now = Instant::now();
+        (self.schedules.iter_mut())
+            .filter_map(|(id, schedule)| {
+                select_time(schedule)
+                    .take_if(|time| *time <= now)
+                    .map(|_| *id)
+            })
+            .collect()
     }
 
     /// Does nothing during an exchange with `id`, because its success calls this again.
     fn schedule_exchange(&mut self, id: NodeId, jitter: Duration) {
         let schedule = self.schedules.entry(id).or_default();
-        if !schedule.is_in_flight && self.replica.lock().needs_exchange(&id) {
+        if schedule.exchange.is_none() && self.replica.lock().needs_exchange(&id) {
             let time = Instant::now() + jitter.mul_f64(self.rng.random());
             let time = schedule
                 .earliest_time
@@ -181,41 +246,73 @@ impl SyncTask {
     }
 
     fn start_exchange(&mut self, id: NodeId) {
-        let Some(request) = self.replica.lock().create_request(&id) else {
+        let Some(parts) = self.replica.lock().create_request(&id) else {
             return;
         };
         let schedule = self.schedules.entry(id).or_default();
         let interval = MIN_EXCHANGE_INTERVAL * 2_u32.saturating_pow(schedule.exchange_count);
         schedule.earliest_time = Some(Instant::now() + interval.min(MAX_EXCHANGE_INTERVAL));
         schedule.exchange_count = schedule.exchange_count.saturating_add(1);
-        schedule.is_in_flight = true;
-        let is_reachable = self.neighbors.is_reachable(&id);
+        let (request_id, token) = (parts[0].id, CancellationToken::new());
+        schedule.exchange = Some(Exchange {
+            id: request_id,
+            part_count: parts.len(),
+            _cancellation: token.clone().drop_guard(),
+        });
         let (requester, sender) = (self.requester.clone(), self.completion_sender.clone());
         self.platform.spawn(async move {
-            let _ = sender.send((id, requester.send_request(id, is_reachable, request).await));
+            let request = requester.send_request(id, parts);
+            if let Some(response) = token.run_until_cancelled(request).await {
+                let _ = sender.send((id, request_id, response));
+            }
         });
     }
 
     /// After a timeout, the next publication or a recovery schedules the next exchange.
-    fn finish_exchange(&mut self, id: NodeId, response: Option<Response>) {
-        self.schedules.entry(id).or_default().is_in_flight = false;
+    fn finish_exchange(&mut self, (id, request_id, response): Completion) {
+        let Some(schedule) = self.schedules.get_mut(&id) else {
+            return;
+        };
+        let exchange = (schedule.exchange).take_if(|exchange| exchange.id == request_id);
+        if exchange.is_none() {
+            return;
+        }
         let Some(response) = response else {
+            // Waiting for the timeout was backoff enough.
+            (schedule.exchange_count, schedule.earliest_time) = (0, None);
             return self.neighbors.report_timeout(&id);
         };
+        schedule.follow_up_time = None;
+        let may_be_obsolete = (response.update.as_ref()).is_some_and(|update| {
+            schedule.has_other_recent_incarnation(update.version.incarnation)
+        });
         self.replica.lock().handle_response(id, response);
-        self.neighbors.confirm_neighbor(&id);
+        if may_be_obsolete {
+            self.replica.lock().require_exchange(&id);
+        }
         self.schedule_exchange(id, Duration::ZERO);
     }
 
     fn handle_datagram(&mut self, datagram: Datagram) {
         let id = datagram.peer;
-        let (Some(responder), Some(request)) = (datagram.responder, decode(&datagram.payload))
+        let (Some(responder), Some(request)) =
+            (datagram.responder, decode::<Request>(&datagram.payload))
         else {
             return;
         };
         if !self.neighbors.confirm_neighbor(&id) {
             return;
         }
+        let schedule = self.schedules.entry(id).or_default();
+        if (schedule.last_answer).is_some_and(|(request_id, offset, time)| {
+            (request_id, offset) == (request.id, request.offset)
+                && time.elapsed() < MIN_ANSWER_INTERVAL
+        }) {
+            return;
+        }
+        let may_be_obsolete = schedule.has_other_recent_incarnation(request.id.incarnation);
+        schedule.last_answer = Some((request.id, request.offset, Instant::now()));
+        schedule.follow_up_time = None;
         if self.replica.lock().is_restart(&id, &request) {
             self.mesh.report_peer_recovered(id);
         }
@@ -223,6 +320,9 @@ impl SyncTask {
             return;
         };
         responder.respond(&response);
+        if may_be_obsolete {
+            self.replica.lock().require_exchange(&id);
+        }
         if request.is_last {
             self.schedule_exchange(id, PUBLICATION_JITTER);
         }

@@ -145,8 +145,10 @@ impl SessionTable {
         remote_epoch: u64,
         state: HandshakeState,
     ) -> Option<()> {
+        let is_confirmed = state.is_initiator();
         let cipher = state.into_stateless_transport_mode().ok()?;
         let entry = self.peers.get_mut(&peer)?;
+        entry.unconfirmed_send_time.take_if(|_| is_confirmed);
         let is_obsolete = |session: &mut Session| session.remote_epoch != remote_epoch;
         for session in entry.sessions.extract_if(.., is_obsolete) {
             self.session_owners.remove(&session.id);
@@ -159,6 +161,7 @@ impl SessionTable {
             id,
             remote_epoch,
             cipher,
+            is_confirmed,
         });
         self.session_owners.insert(id, peer);
         for (queued_at, message) in std::mem::take(&mut entry.queue) {
@@ -185,7 +188,7 @@ impl SessionTable {
         if !entry.replay_filter.insert(epoch, payload.sequence) {
             return None;
         }
-        entry.address = Some(source);
+        (entry.address, entry.receive_time) = (Some(source), Some(Instant::now()));
         let message = payload
             .message
             .filter(|message| entry.replay_filter.insert(epoch, message.sequence));

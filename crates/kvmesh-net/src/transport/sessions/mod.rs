@@ -29,6 +29,12 @@ use handshake::{IncomingHandshake, OutgoingHandshake};
 
 /// A message waits for a handshake in progress that is younger than this.
 const HANDSHAKE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// If the response to an initiation was lost, the initiator cannot decrypt this box's messages. After
+/// sending for this long without a reply, this box starts handshakes of its own, so that a short
+/// message needs one delivery instead of three.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Fits in an initiation beside any credential.
+const MAX_SHORT_MESSAGE_BYTES: usize = 800;
 /// How long a message stays queued for a handshake, or stored for a resend.
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_QUEUED_MESSAGES_PER_PEER: usize = 32;
@@ -45,17 +51,23 @@ struct Session {
     id: SessionId,
     remote_epoch: u64,
     cipher: StatelessTransportState,
+    /// Whether the peer is known to have this session.
+    is_confirmed: bool,
 }
 
 #[derive(Default)]
 struct Peer {
     /// The source of the last authenticated packet.
     address: Option<SocketAddr>,
+    /// When that packet arrived.
+    receive_time: Option<Instant>,
     local_epoch: u64,
     next_sequence: u32,
     replay_filter: ReplayFilter,
     /// The last one is used for sending.
     sessions: Vec<Session>,
+    /// The first use of an unconfirmed session since a session was last confirmed.
+    unconfirmed_send_time: Option<Instant>,
     outgoing_handshakes: Vec<OutgoingHandshake>,
     incoming_handshake: Option<IncomingHandshake>,
     queue: VecDeque<(Instant, Message)>,
@@ -143,6 +155,10 @@ impl SessionTable {
         }
     }
 
+    pub fn get_receive_time(&self, peer: &NodeId) -> Option<Instant> {
+        self.peers.get(peer)?.receive_time
+    }
+
     pub fn has_session(&self, peer: &NodeId) -> bool {
         self.peers
             .get(peer)
@@ -187,13 +203,21 @@ impl SessionTable {
             return self.send_handshake_response(peer, Some(message));
         }
         let now = Instant::now();
+        let is_handshake_recent = (entry.outgoing_handshakes.last())
+            .is_some_and(|last| now - last.started_at < HANDSHAKE_RETRY_INTERVAL);
         let Some(session) = entry.sessions.last() else {
-            let last_handshake = entry.outgoing_handshakes.last();
-            if last_handshake.is_some_and(|last| now - last.started_at < HANDSHAKE_RETRY_INTERVAL) {
+            if is_handshake_recent {
                 return self.queue_message(peer, message);
             }
             return self.send_initiation(peer, address, message);
         };
+        if !session.is_confirmed
+            && now - *entry.unconfirmed_send_time.get_or_insert(now) >= CONFIRMATION_TIMEOUT
+            && !is_handshake_recent
+            && message.plaintext.len() <= MAX_SHORT_MESSAGE_BYTES
+        {
+            return self.send_initiation(peer, address, message);
+        }
         let mut buffer = [0; MAX_UDP_PAYLOAD_BYTES];
         let nonce = u64::from(message.sequence);
         let length = session
@@ -265,8 +289,10 @@ impl SessionTable {
         if !entry.replay_filter.insert(session.remote_epoch, sequence) {
             return None;
         }
-        entry.address = Some(source);
+        (entry.address, entry.receive_time) = (Some(source), Some(Instant::now()));
         // The peer evidently has this session, so replies use it.
+        entry.sessions[index].is_confirmed = true;
+        entry.unconfirmed_send_time = None;
         entry.sessions[index..].rotate_left(1);
         Some(Received {
             peer,
