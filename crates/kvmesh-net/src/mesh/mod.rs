@@ -196,11 +196,16 @@ impl Mesh {
             fingerprint,
         } = config;
         let (storage, records) = Storage::load(&*platform.disk, &credentials.operator).await?;
-        let state = Arc::new(Mutex::new(State::new(
-            credentials.clone(),
-            &records,
-            platform.fork_rng(),
-        )));
+        let mut state = State::new(credentials.clone(), &records, platform.fork_rng());
+        if !storage.is_load_durable {
+            // This box must not confirm them before it has written them again.
+            let loaded_records = state.records.iter_after(None);
+            let operator_records =
+                loaded_records.filter(|record| record.header.key.topic.is_operator_topic());
+            state.unsaved_ids = operator_records.map(|record| record.id).collect();
+            state.save_deadline = Some(Instant::now());
+        }
+        let state = Arc::new(Mutex::new(state));
         let inner = Inner {
             platform: platform.clone(),
             transport: Transport::start(platform, &credentials.key_pair, state.clone()),
