@@ -3,14 +3,20 @@
 set -euo pipefail
 exec >/dev/console 2>&1
 cd /test
-KVMESH_TEST_TIMEOUT_S=1800 KVMESH_TEST_SENTENCE_COUNT=10
+KVMESH_TEST_TIMEOUT_S=1800
 # shellcheck source=packaging/tests/main-job.sh
 source main-job.sh
 export HOME=/root DEBIAN_FRONTEND=noninteractive
-trap '[ $? = 0 ] || journalctl --boot --unit kvmesh --no-pager --lines 30' EXIT
+trap '[ $? = 0 ] || print_diagnostics' EXIT
 
 packaged_box() { kvmesh "$@"; }
 peer_box() { KVMESH_CONFIG=peer.toml KVMESH_DATA_DIRECTORY=/test/peer /test/kvmesh "$@"; }
+
+print_diagnostics() {
+    journalctl --boot --unit kvmesh --no-pager --lines 30
+    packaged_box status --json || true
+    peer_box status --json
+}
 
 install_package() {
     apt-get install --yes -qq -o Dpkg::Use-Pty=0 -o Dpkg::Options::=--force-confold "$1"
@@ -122,6 +128,7 @@ check_real_model_memory() {
 }
 
 check_real_model_fetch() {
+    sentence_count=10
     start_peer real-model.gguf
     check_fetch peer_box packaged_box Pool
 }

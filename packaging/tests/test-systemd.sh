@@ -16,7 +16,7 @@ cp "$1" "$root/test/kvmesh.deb"
 cp "$2" "$root/test/previous.deb"
 cp "$("$repository/scripts/get-model.sh")" "$root/test/real-model.gguf"
 # An emulated CPU computes about one token of the real model per second.
-"$repository/.venv/bin/python" "$repository/scripts/convert_model.py" --layer-count 1 "$root/test/model.gguf"
+"$repository/.venv/bin/python" "$repository/scripts/convert_model.py" --layer-count 2 "$root/test/model.gguf"
 mkfs.ext4 -q -d "$root" "$work_directory/disk.img" 2G
 
 # Usage: run_stage FUNCTION MEMORY_MB
