@@ -11,7 +11,6 @@ import random
 import sys
 import tempfile
 import time
-import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -29,9 +28,9 @@ from lab_mesh import Node, run_process, send_chat, wait_until
 
 WORDS = "the door lamp water key rule room open night floor café 温度 heat, guest. 22:00 bicycle window".split()  # noqa: SIM905
 KINDS = ["marked"] * 6 + ["marked_inside", "published", "published_part", "extended", "model", "private", "guess"]
-# A real model's reference takes one process per distinct request, so all clients repeat the same few conversations.
-# A new one appears at this interval, and nodes fetch its state from those that were asked first.
-CONVERSATION_INTERVAL_S = 5
+# A real model's reference takes one process per distinct request, so most of its conversations repeat a recent
+# marked one on another node, which can then fetch.
+REPEAT_SHARE = 0.7
 RECENT_CONVERSATION_COUNT = 8
 
 
@@ -52,9 +51,6 @@ class Audit:
             Node(node["url"], node["pid"], node["command"], Path(node["data_directory"]), exit_stack)
             for node in cluster["nodes"]
         ]
-        # The lab's only join address is node 0's own, which is useless to node 0 after a wipe.
-        config = tomllib.loads(self.nodes[1].data_directory.with_name("kvmesh.toml").read_text())
-        self.nodes[0].command += ["--join-address", config["mesh"]["listen_address"]]
         node_ids = [(get_status(node.url) or {})["membership"]["id"] for node in self.nodes]
         self.record = Record([node.data_directory.parent for node in self.nodes], node_ids, not options.model)
         self.injector = FaultInjector(self.nodes, self.record)
@@ -71,6 +67,8 @@ class Audit:
         edited_text = original_text.rsplit(" ", 200)[0] + " " + create_text(rng, 210)
         self.record.published_texts = [original_text, edited_text]
         self.deadline = 0.0
+        # The seed of each, and the nodes that were asked.
+        self.recent_conversations: list[tuple[float, set[int]]] = []
 
     def create_system_message(self, rng: random.Random, kind: str, secret: str) -> tuple[str, int]:
         """Return the client's system text and its number of marked bytes."""
@@ -97,8 +95,8 @@ class Audit:
             case _:
                 return f"{secret} {text}", 0
 
-    def run_conversation(self, rng: random.Random, node: int, client_rng: random.Random) -> None:
-        """rng chooses the messages, and client_rng how they are sent."""
+    def run_conversation(self, rng: random.Random, node: int, client_rng: random.Random) -> Exchange:
+        """rng chooses the messages, and client_rng how they are sent. Return the last exchange."""
         kind, secret = rng.choice(KINDS), f"{CANARY}{rng.randrange(3)}"
         system_text, marked_bytes = self.create_system_message(rng, kind, secret)
         messages: Messages = [{"role": "system", "content": system_text}]
@@ -119,19 +117,23 @@ class Audit:
             self.record.exchanges.append(exchange)
             send_request(self.nodes[node].url, model, messages, marked_bytes, disconnect_delay_s, exchange)
             if not exchange.usage:
-                return
+                break
             messages = [*messages, {"role": "assistant", "content": exchange.text}]
+        return exchange
 
     def run_client(self, client_index: int) -> None:
         rng = random.Random(f"{self.options.seed} client {client_index}")
         while time.time() < self.deadline:
-            node = rng.randrange(len(self.nodes))
-            if self.options.model:
-                index = (self.deadline - time.time()) // CONVERSATION_INTERVAL_S
-                index += rng.randrange(RECENT_CONVERSATION_COUNT)
-                self.run_conversation(random.Random(f"{self.options.seed} {index}"), node, rng)
-            else:
-                self.run_conversation(rng, node, rng)
+            seed, used_nodes = rng.random(), set[int]()
+            if self.options.model and self.recent_conversations and rng.random() < REPEAT_SHARE:
+                seed, used_nodes = rng.choice(self.recent_conversations[-RECENT_CONVERSATION_COUNT:])
+            all_nodes = set(range(len(self.nodes)))
+            node = rng.choice(sorted(all_nodes - used_nodes or all_nodes))
+            is_new = not used_nodes
+            used_nodes.add(node)
+            exchange = self.run_conversation(random.Random(seed), node, rng)
+            if is_new and exchange.usage and exchange.marked_bytes[0]:
+                self.recent_conversations.append((seed, used_nodes))
             # Leaves idle time for audits and replication.
             time.sleep(rng.expovariate(0.2 if self.options.model else 1.0))
 
@@ -188,7 +190,7 @@ class Audit:
 def record_run(options: argparse.Namespace) -> Record:
     command = [str(options.binary_directory / "kvmesh-lab"), "up", "--nodes", str(options.nodes)]
     command += ["--output-directory", str(options.output_directory), "--link-mbps", "100" if options.model else "50"]
-    command += ["--flash-mb", "60" if options.model else "40"]
+    command += ["--flash-mb", "150" if options.model else "40"]
     command += ["--prefill-tokens-per-s", "43" if options.model else "250"]
     command += ["--model", str(options.model)] if options.model else []
     cluster_path = options.output_directory / "cluster.json"
