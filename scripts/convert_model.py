@@ -9,10 +9,12 @@ from typing import Any
 
 import gguf
 import numpy as np
-from huggingface_hub import snapshot_download
+from huggingface_hub import constants, snapshot_download
 from numpy.typing import NDArray
 
 REPOSITORY_ID = "HuggingFaceTB/SmolLM2-135M-Instruct"
+# A longer HF_HUB_ETAG_TIMEOUT in the environment overflows the HTTP client's call of epoll.
+MAX_TIMEOUT_S = 86_400
 Q8_0 = gguf.GGMLQuantizationType.Q8_0
 
 
@@ -74,6 +76,7 @@ def add_tokenizer(writer: gguf.GGUFWriter, source_directory: Path) -> None:
 
 
 def convert_model(output_path: Path, layer_count: int | None) -> None:
+    constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, MAX_TIMEOUT_S)
     source_directory = Path(snapshot_download(REPOSITORY_ID, allow_patterns=["*.json", "model.safetensors"]))
     config = read_json(source_directory / "config.json")
     config["num_hidden_layers"] = layer_count or config["num_hidden_layers"]
