@@ -28,6 +28,7 @@ pub async fn serve_connections(mut listener: TcpListener, router: Router) -> Inf
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
+            .max_header_size(MAX_HEADER_BYTES)
             .max_buf_size(MAX_HEADER_BYTES)
             .serve_connection(
                 TokioIo::new(stream),

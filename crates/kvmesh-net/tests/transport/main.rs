@@ -1,6 +1,7 @@
 //! The transport on a simulated network.
 
 mod datagrams;
+mod limits;
 mod streams;
 
 use std::collections::BTreeSet;

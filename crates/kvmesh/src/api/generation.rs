@@ -7,6 +7,7 @@ use kvmesh_engine::{Message, OutputFormat, Prompt, Role};
 use kvmesh_node::CompletionRequest;
 use serde_json::{Value, json};
 
+use super::json_limits::check_schema;
 use super::request::SamplingOptions;
 use super::{ApiError, Server};
 use crate::answer::Answer;
@@ -123,6 +124,9 @@ impl Server {
                 )));
             }
             Prompt::Raw(_) => {}
+        }
+        if let OutputFormat::JsonSchema(schema) = &format {
+            check_schema(schema)?;
         }
         let mut sampling = options.to_sampling(self.default_temperature)?;
         sampling.format = format;

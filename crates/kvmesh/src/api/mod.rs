@@ -4,6 +4,7 @@
 mod access;
 mod error;
 mod generation;
+mod json_limits;
 mod management;
 mod metrics;
 mod ollama;

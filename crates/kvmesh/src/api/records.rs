@@ -7,9 +7,10 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use kvmesh_core::key::BLOCK_TOKENS;
-use kvmesh_net::mesh::{Mesh, MeshError};
+use kvmesh_net::mesh::{MAX_TEMPLATE_BYTES, Mesh, MeshError};
 use serde_json::{Value, json};
 
+use super::json_limits::check_count;
 use super::request::JsonBody;
 use super::{ApiError, Server};
 use crate::operator::messages::{
@@ -73,6 +74,7 @@ async fn preview_edit(
     JsonBody(request): JsonBody<PreviewRequest>,
 ) -> Result<Json<Preview>, ApiError> {
     let encode_text = |text: &str| {
+        check_count("the text", text.len(), MAX_TEMPLATE_BYTES, "bytes")?;
         let result = server.node.tokenizer().encode_template(text);
         result.map_err(|error| {
             ApiError::bad_request(format!("cannot tokenize the template: {error}"))

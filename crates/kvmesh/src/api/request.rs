@@ -10,14 +10,18 @@ use kvmesh_engine::{Message, Role, Sampling, ToolCall};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Number, Value};
+use tokio::sync::Semaphore;
 
 use super::ApiError;
+use super::json_limits::{MAX_VALUE_COUNT, check_count, count_values};
 
 /// About 250,000 tokens of text.
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// An oversized body is discarded up to this size, because a client that is still sending sees a
 /// connection reset instead of the error.
 const MAX_DISCARDED_BYTES: usize = 64 << 20;
+/// For the bodies that are arriving on all connections.
+const MAX_BUFFERED_BYTES: usize = 32 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_STOP_SEQUENCE_COUNT: usize = 32;
 const MAX_STOP_SEQUENCE_BYTES: usize = 256;
@@ -38,6 +42,12 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
                     format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
                 )
             })??;
+        check_count(
+            "the request body",
+            count_values(&bytes),
+            MAX_VALUE_COUNT,
+            "JSON values",
+        )?;
         let value: Value = serde_json::from_slice(&bytes).map_err(|error| {
             ApiError::bad_request(format!("the request body is not valid JSON: {error}"))
         })?;
@@ -57,6 +67,10 @@ pub fn parse_object<T: DeserializeOwned>(value: &Value) -> Result<T, ApiError> {
 }
 
 async fn read_body(request: Request) -> Result<Vec<u8>, ApiError> {
+    static FREE_BYTES: Semaphore = Semaphore::const_new(MAX_BUFFERED_BYTES);
+    let mut reserved_bytes = FREE_BYTES
+        .try_acquire_many(0)
+        .expect("the semaphore is never closed");
     let mut chunks = request.into_body().into_data_stream();
     let mut bytes = Vec::new();
     let mut received_bytes = 0;
@@ -68,6 +82,10 @@ async fn read_body(request: Request) -> Result<Vec<u8>, ApiError> {
         })?;
         received_bytes += chunk.len();
         if received_bytes <= MAX_BODY_BYTES {
+            reserved_bytes.merge(FREE_BYTES.try_acquire_many(chunk.len() as u32).map_err(|_| {
+                let message = format!("the request bodies that are arriving exceed {MAX_BUFFERED_BYTES} bytes in all; retry later");
+                ApiError::new(StatusCode::TOO_MANY_REQUESTS, message)
+            })?);
             bytes.extend_from_slice(&chunk);
         }
     }
@@ -254,6 +272,20 @@ struct RequestFunctionCall {
 }
 
 pub fn convert_messages(messages: Vec<RequestMessage>) -> Result<Vec<Message>, ApiError> {
+    // Arguments in a string are parsed as JSON of their own.
+    let calls = messages
+        .iter()
+        .flat_map(|message| message.tool_calls.iter().flatten());
+    let value_count = calls
+        .filter_map(|call| call.function.arguments.as_str())
+        .map(|arguments| count_values(arguments.as_bytes()))
+        .sum();
+    check_count(
+        "the text of all tool_calls' arguments",
+        value_count,
+        MAX_VALUE_COUNT,
+        "JSON values",
+    )?;
     messages.into_iter().map(convert_message).collect()
 }
 

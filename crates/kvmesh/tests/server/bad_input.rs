@@ -46,7 +46,7 @@ fn malformed_bodies_are_refused_in_the_shape_of_each_api() {
             (b"{\"model\":".to_vec(), 400, "not valid JSON"),
             (b"{\"model\":\"\xff\"}".to_vec(), 400, "not valid JSON"),
             (b"[]".to_vec(), 400, "must be a JSON object"),
-            (vec![b'['; 100_000], 400, "recursion limit"),
+            (vec![b'['; 49_000], 400, "recursion limit"),
             (vec![b' '; 5_000_000], 413, "1048576 bytes"),
         ] {
             assert_error(&test_box, path, &[], &body, expected_status, expected_text);

@@ -7,4 +7,5 @@ mod building_view;
 mod commands;
 mod harness;
 mod known_faults;
+mod limits;
 mod trust;
