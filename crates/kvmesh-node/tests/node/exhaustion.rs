@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use kvmesh_core::codec::encode;
+use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::PublicKey;
 use kvmesh_core::key::BlockKey;
 use kvmesh_core::layout::{Boundaries, KeySpace, Layout};
-use kvmesh_core::template::{Advertisement, TemplateText};
+use kvmesh_core::template::{Advertisement, TemplateText, compute_rank};
 use kvmesh_net::mesh::{MemberTopic, Urgency};
 use kvmesh_net::transport::{Service, Stream};
+use kvmesh_node::Node;
 use kvmesh_sim::run_simulation;
 
 use crate::harness::*;
@@ -190,5 +191,38 @@ fn member_that_links_and_unlinks_causes_little_traffic_and_few_writes() {
         let written_bytes = disk.get_written_bytes() - initial_bytes;
         println!("{packet_count} honest packets, {written_bytes} B written");
         assert!((1..2500).contains(&packet_count) && written_bytes < 100_000);
+    });
+}
+
+#[test]
+fn only_a_rendezvous_box_replaces_an_advertisement() {
+    run_simulation(async {
+        let mesh = TestMesh::start(6, Settings::default()).await;
+        let get_mesh = |index: usize| mesh.nodes[index].mesh().unwrap();
+        let request = create_marked_request(&create_text("word", 1500));
+        mesh.ask(0, request.clone()).await;
+        // Busy boxes postpone their copies.
+        mesh.publish_template("house", &create_text("rule", 4000))
+            .await;
+        mesh.ask(1, request).await;
+        let topic = MemberTopic::TemplateAdvertisement;
+        let mut advertisement: Advertisement =
+            decode(&get_mesh(0).get_records(topic)[0].body).unwrap();
+        advertisement.use_count = 1e-9;
+        let compute_own_rank =
+            |index: &usize| compute_rank(&advertisement.template_id, &get_mesh(*index).local_id());
+        let dishonest = get_mesh((0..6).max_by_key(compute_own_rank).unwrap());
+        (dishonest.publish_record(topic, 0, encode(&advertisement).into(), Urgency::Immediate))
+            .unwrap();
+        sleep_seconds(600).await;
+        let has_copy = |node: &Node| {
+            let blocks = node.store().list_blocks();
+            (blocks.iter()).any(|block| {
+                advertisement
+                    .key_hashes
+                    .contains(&block.id.key.to_key_hash())
+            })
+        };
+        assert!(mesh.nodes[2..].iter().any(has_copy));
     });
 }
