@@ -45,9 +45,10 @@ def main() -> None:
     parser.add_argument("--urls", nargs="+", required=True, help="the boxes to submit changes through, in turn")
     parser.add_argument("--publication-interval-s", type=float, default=1.5)
     parser.add_argument("--revoke", type=int, nargs="*", default=[], metavar="INDEX", help="evenly spaced in time")
+    parser.add_argument("--changes-from-s", type=float, default=0, help="when publications and revocations begin")
     args = parser.parse_args()
     recorder, workload = Recorder(args, "operator"), WorkloadFile(args.workload)
-    duration_s, urls = workload.scenario["duration_s"], itertools.cycle(args.urls)
+    duration_s, urls = workload.scenario["duration_s"] - args.changes_from_s, itertools.cycle(args.urls)
     for record in workload.publications:
         marker_path = args.output_directory / f"{record['name']}.confirmed"
         while not marker_path.exists():
@@ -55,7 +56,7 @@ def main() -> None:
                 marker_path.touch()
             else:
                 time.sleep(RETRY_INTERVAL_S)
-    start_s = recorder.get_time_s()
+    start_s = recorder.get_time_s() - args.changes_from_s
     publication_count = math.ceil(duration_s / args.publication_interval_s)
     schedule = [(index * args.publication_interval_s, "publication", index) for index in range(publication_count)]
     schedule += [
@@ -63,7 +64,7 @@ def main() -> None:
     ]
     with ThreadPoolExecutor(len(schedule)) as executor:
         for at_s, kind, index in sorted(change for change in schedule if change[0] >= start_s):
-            recorder.sleep_until(at_s)
+            recorder.sleep_until(args.changes_from_s + at_s)
             if kind == "publication":
                 text = f"Notice {index}: the laundry room is closed today."
                 executor.submit(publish_template, recorder, next(urls), f"notice-{index}", text)
