@@ -30,6 +30,23 @@ Batch size, interleaved, two runs: 32: 149 and 172 tokens/s; 64: 161, 182; 128: 
 cold prompts were 14 to 18 % slower than llama-server in three rounds. We use 128. Plain attention computes masked
 positions up to the next multiple of 256, which flash attention skips; that is probably the remaining gap.
 
+## Measuring a 10 % difference on a loaded machine
+
+Alternating wall times put a cold prompt 18 % and 5 % above llama-server. CPU time alone was no better: the same
+prefill took 5.4 to 7.6 s, because other jobs share the core's sibling and its caches. The VM has no cycle
+counters. Running the candidates at once on one core gives them the same noise. CPU seconds of a bare prefill:
+
+| Setting | Round 1 | 2 | 3 | Against the first row |
+| --- | --- | --- | --- | --- |
+| Flash, batch 512 (llama-server) | 5.78 | 6.38 | 5.95 | |
+| Plain, batch 64 | 6.40 | 7.06 | 6.02 | +7.6 % |
+| Plain, batch 128 (ours) | 6.15 | 6.74 | 5.94 | +4.0 % |
+| Plain, batch 256 | 6.02 | 6.72 | 5.88 | +2.8 % |
+
+A whole box needs 6.8 % more (5.3 to 9.2 %, ten rounds), so the target was already met, and nothing was changed.
+Batches of 256 would gain 1 % and change the fingerprint, which would void every stored block. The baseline is
+the library, not llama-server itself, whose source was not available for this run; that only favors the baseline.
+
 ## Wrong guesses and failures
 
 - **The baseline.** conda-forge's llama-server (MKL) took 10.3 s cold and decoded 6 tokens/s, and we beat it by
@@ -41,8 +58,7 @@ positions up to the next multiple of 256, which flash attention skips; that is p
 - **The 50-prompt test was nearly vacuous at first:** many answers were "Yes.". It now asserts that most differ.
 - **llama.cpp's threads spin.** Parallel tests did not finish in 100 s on two cores, so they are serialized. For the
   same reason the probe does not vary the thread count; the fingerprint would show such a dependence.
-- **RSS** is 414 MB when one prompt fills a 4,096-token f16 context, above the 400 MB target: the node holds the
-  exported blocks (92 MB) until they are saved. Saving them one by one would fix it, and has not been done.
+- **RSS** was 414 MB when one prompt filled a 4,096-token f16 context; see [export-memory.md](export-memory.md).
 
 ## Smaller decisions
 

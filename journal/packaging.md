@@ -1,0 +1,33 @@
+# Packages, and how they are tested
+
+**Problem.** The unit had never been started by systemd, there was no arm64 package, and the prerequisite
+installer had only met a mock of apt-get. Running each for real found these faults:
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| The x86-64 binary died of SIGILL without AVX2 | `qemu-x86_64 -cpu Nehalem` | An error that names the feature, and an `amd64-sse4` package |
+| The arm64 package depended on `libgcc-s1-arm64-cross`, which no box has | Reading its control file | Map the cross packages to the target's |
+| `systemctl start` returned before the model was loaded, and succeeded without one | Reading the unit against the documented commands | `Type=notify` |
+| `chown -R` rewrote every block's inode at each start | Reading the unit | Change only files of another owner |
+| The model download failed with an empty cache and a very large `HF_HUB_ETAG_TIMEOUT` | `./kvmesh-dev test` in a new Debian root | Limit the timeout |
+
+## Decisions
+
+- **One package per instruction set.** llama.cpp's run-time dispatch needs shared libraries beside the program,
+  which `cargo install` does not install. Dropping AVX2 for all would slow most boxes and change their
+  fingerprint. Two binaries in one package would double every build for a minority of boxes.
+- **An image is a copy of one prepared card.** A script that edits an image needs root, loop devices and ARM
+  emulation on the operator's computer. The invitation and the label go on the FAT boot partition: any computer
+  can write it, and the prepared box cannot enrol by accident, which would give every copy one key.
+- **No `MemoryMax` in the unit.** The right value depends on the model.
+
+## The systemd test
+
+QEMU with KVM printed nothing for a minute on our VM, so the test uses software emulation. That computes about
+3 tokens per second of the real model, and a start takes over two minutes. The lifecycle stages therefore use the
+model's first two layers. With one layer every answer was eight newlines, which made equal answers meaningless.
+A prompt that fills the context would take hours there, so that RSS is measured natively.
+
+With one layer and a 99-token text, the requester once fetched nothing, with the right answer. The prefill
+took about a second, so the fetch was probably not worth its handshake; we did not confirm this. The text now
+has 650 tokens.
