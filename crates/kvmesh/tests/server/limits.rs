@@ -214,31 +214,27 @@ fn connection_past_the_limit_waits_for_a_free_slot() {
 #[test]
 fn incomplete_bodies_take_at_most_32_mib() {
     let test_box = TestBox::start_default();
-    let request = format!(
-        "POST /api/show HTTP/1.1\r\nContent-Length: 1048576\r\n\r\n{}",
-        " ".repeat((1 << 20) - 4)
-    );
-    let mut connections: Vec<_> = (0..32)
-        .map(|_| send_raw_request(&test_box, &request))
-        .collect();
-    let send_body = |bytes: usize| {
+    let start_body = |bytes: usize| {
+        let header = "POST /api/show HTTP/1.1\r\nContent-Length: 1048576\r\n\r\n";
+        let stream = send_raw_request(&test_box, &format!("{header}{}", " ".repeat(bytes)));
+        stream.set_nonblocking(true).unwrap();
+        stream
+    };
+    let send_body = || {
         test_box
-            .send_request(
-                "POST",
-                "/api/show",
-                &[],
-                format!("{{{}}}", " ".repeat(bytes - 2)),
-            )
+            .send_request("POST", "/api/show", &[], format!("{:128}", "{}"))
             .status
     };
-    wait_until("the bodies have arrived", || {
-        (send_body(32 * 4 + 1) == 429).then_some(())
+    let mut streams: Vec<_> = (0..32).map(|_| start_body((1 << 20) - 4)).collect();
+    assert_eq!(send_body(), 200);
+    streams.push(start_body(129));
+    // The one that the server reads last is refused.
+    wait_until("a body is refused", || {
+        streams
+            .iter()
+            .find(|stream| read_status(stream) == Err("HTTP/1.1 429".into()))
     });
-    assert_eq!(send_body(32 * 4), 200);
-    connections.pop();
-    wait_until("the memory is free", || {
-        (send_body(1000) == 200).then_some(())
-    });
+    assert_eq!(send_body(), 200);
 }
 
 #[test]
