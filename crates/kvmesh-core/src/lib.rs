@@ -18,3 +18,4 @@ pub mod trace;
 
 /// An index into a model's vocabulary.
 pub type Token = u32;
+mod tune;

@@ -22,7 +22,9 @@ const SLICE_BYTES: usize = 64 << 10;
 const CREDENTIAL: &[u8] = &[7; 250];
 
 fn get_key_pair(node: usize) -> KeyPair {
-    KeyPair::from_seed([node as u8 + 1; 32])
+    KeyPair::from_seed(std::array::from_fn(|index| {
+        (node + 1).to_le_bytes()[index % 2]
+    }))
 }
 
 fn get_id(node: usize) -> NodeId {

@@ -312,3 +312,61 @@ fn transfers_across_the_building_rarely_stall() {
         assert!(failure_count < TRANSFER_COUNT / 40);
     });
 }
+
+/// Prints the goodput of one block transfer at a time, by the airtime of its path.
+#[test]
+#[ignore = "a benchmark"]
+fn measure_goodput_by_path_airtime() {
+    const NODE_COUNT: usize = 600;
+    const SLICE_COUNT: u8 = 24;
+    const AIRTIME_LIMITS_MS: [f64; 8] = [2.0, 3.0, 6.5, 10.0, 16.0, 24.0, 32.0, 64.0];
+    run_simulation(async {
+        let config = LinkConfig::building(NODE_COUNT);
+        let mut model = kvmesh_sim::link::LinkModel::new(&config);
+        let network = SimNetwork::new(config);
+        let members = Vec::from_iter(0..NODE_COUNT);
+        let start_node = |&node| TestNode::start(&network, node, &members, CREDENTIAL);
+        let nodes = Vec::from_iter(members.iter().map(start_node));
+        let mut lower_ms = 0.0;
+        for upper_ms in AIRTIME_LIMITS_MS {
+            let (mut received_bytes, mut time_s, mut failure_count) = (0, 0.0, 0);
+            for client in (0..NODE_COUNT).step_by(7) {
+                let is_in_range = |server: &usize| {
+                    let airtime = model.compute_path_airtime(*server, client).unwrap();
+                    *server != client
+                        && (lower_ms..upper_ms).contains(&(airtime.as_secs_f64() * 1e3))
+                };
+                let mut servers = (0..NODE_COUNT).map(|index| (client + index * 277) % NODE_COUNT);
+                let Some(server) = servers.find(is_in_range) else {
+                    continue;
+                };
+                let started_at = tokio::time::Instant::now();
+                let transfer = async {
+                    let mut stream = nodes[client]
+                        .request_slices(server, Service::Blocks, SLICE_COUNT)
+                        .await?;
+                    for _ in 0..SLICE_COUNT {
+                        stream.read_frame(SLICE_BYTES, SECOND).await?;
+                        received_bytes += SLICE_BYTES;
+                    }
+                    Ok::<_, TransportError>(())
+                };
+                failure_count += usize::from(transfer.await.is_err());
+                time_s += started_at.elapsed().as_secs_f64();
+                sleep(30 * SECOND).await;
+            }
+            let counters = network.take_counters();
+            let airtime: Duration = counters
+                .timeline
+                .iter()
+                .flat_map(|second| second.airtime)
+                .sum();
+            print!(
+                "{:.1}({:.1},{failure_count}) ",
+                received_bytes as f64 / 4096.0 / time_s,
+                airtime.as_secs_f64() * 4096e3 / received_bytes as f64
+            );
+            lower_ms = upper_ms;
+        }
+    });
+}

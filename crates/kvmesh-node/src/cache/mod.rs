@@ -9,7 +9,7 @@ mod memory;
 mod usage;
 pub mod valuation;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kvmesh_core::block::VerifiedBlock;
@@ -176,8 +176,10 @@ pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
             .blocks
             .retain(|block| shared.store.get(&block.id().key).is_none());
         let plan = eviction::plan_admission(&shared, &offer.blocks);
+        let mut changed_blocks = BTreeMap::new();
         for key in &plan.evicted_keys {
             shared.store.remove(key).await;
+            changed_blocks.insert(key.to_key_hash(), false);
         }
         for block in offer
             .blocks
@@ -192,6 +194,9 @@ pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
             shared.cache.memory.lock().remove(&block.id().key);
             let size_bytes = shared.store.compute_size_bytes(block);
             shared.status.lock().flash_written_bytes += size_bytes;
+            if offer.is_background && offer.template_use.is_none() {
+                changed_blocks.insert(block.id().key.to_key_hash(), true);
+            }
             if offer.is_background {
                 let writes = &mut shared.cache.history.lock().background_writes;
                 writes.spend(
@@ -202,6 +207,9 @@ pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
             }
         }
         (shared.cache.offered_bytes).send_modify(|bytes| *bytes -= payload_bytes);
+        if kvmesh_core::tune!("hold", 1) > 0.0 {
+            shared.report_holdings(&changed_blocks);
+        }
         if let Some((template_id, lookup_id)) = offer.template_use {
             shared.report_use(template_id, lookup_id);
         }

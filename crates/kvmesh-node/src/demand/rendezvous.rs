@@ -1,12 +1,13 @@
 //! The rendezvous protocol. A template's rendezvous box names distant holders, counts demand, and
 //! advertises the template once two boxes have used it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::BlockKey;
+use kvmesh_core::key::{BlockKey, KeyHash};
 use kvmesh_core::path::Position;
 use kvmesh_core::template::{Advertisement, TemplateId, TemplateText, compute_rank};
 use kvmesh_core::trace::{Event, LookupId};
@@ -44,6 +45,8 @@ enum RequestKind {
     Lookup { keys: Vec<BlockKey> },
     /// A prompt used the template. A backup only records it.
     Report { is_holder: bool, is_backup: bool },
+    /// A box saved or evicted the end of the template without using it.
+    Holding { is_holder: bool },
 }
 
 impl Shared {
@@ -93,8 +96,20 @@ impl Shared {
         let layout = self
             .find_text(&template_id)
             .and_then(|text| self.resolve_marked_text(&text));
-        let last_block = layout.and_then(|layout| layout.list_marked_blocks().pop());
-        let is_holder = last_block.is_some_and(|id| self.store.get(&id.key).is_some());
+        let blocks = layout
+            .map(|layout| layout.list_marked_blocks())
+            .unwrap_or_default();
+        let skip = if kvmesh_core::tune!("hold", 1) <= 1.0 {
+            blocks.len().saturating_sub(1)
+        } else if kvmesh_core::tune!("hold", 1) == 2.0 {
+            0
+        } else {
+            blocks.len() / 3
+        };
+        let is_holder = !blocks.is_empty()
+            && blocks[skip..]
+                .iter()
+                .all(|id| self.store.get(&id.key).is_some());
         let shared = self.clone();
         self.platform.spawn(async move {
             let mut is_backup = false;
@@ -113,6 +128,59 @@ impl Shared {
                     .is_some();
             }
         });
+    }
+
+    /// Tells the rendezvous boxes, in the background, about the advertised templates that end in one
+    /// of `changed_blocks`, so that their hints name the nearest copies.
+    pub fn report_holdings(self: &Arc<Self>, changed_blocks: &BTreeMap<KeyHash, bool>) {
+        if changed_blocks.is_empty() {
+            return;
+        }
+        let stored: std::collections::BTreeSet<_> = self
+            .store
+            .list_blocks()
+            .iter()
+            .map(|block| block.id.key.to_key_hash())
+            .collect();
+        let key_hashes = changed_blocks.keys().copied().collect();
+        let templates = self
+            .demand
+            .advertisements
+            .lock()
+            .list_with_blocks(&key_hashes);
+        for template in templates {
+            let skip = if kvmesh_core::tune!("hold", 1) == 1.0 {
+                template.key_hashes.len() - 1
+            } else if kvmesh_core::tune!("hold", 1) == 2.0 {
+                0
+            } else {
+                template.key_hashes.len() / 3
+            };
+            let is_holder = template.key_hashes[skip..]
+                .iter()
+                .all(|key_hash| stored.contains(key_hash));
+            let was_holder = template.key_hashes[skip..].iter().all(|key_hash| {
+                changed_blocks
+                    .get(key_hash)
+                    .map_or(stored.contains(key_hash), |is_saved| !is_saved)
+            });
+            if is_holder == was_holder {
+                continue;
+            }
+            let (shared, template_id) = (self.clone(), template.template_id);
+            self.platform.spawn(async move {
+                if let Some(rendezvous) = shared.select_rendezvous_boxes(&template_id).first() {
+                    shared
+                        .call_rendezvous(
+                            *rendezvous,
+                            template_id,
+                            0,
+                            RequestKind::Holding { is_holder },
+                        )
+                        .await;
+                }
+            });
+        }
     }
 
     async fn call_rendezvous(
@@ -160,8 +228,14 @@ impl Shared {
         } = request;
         let now_s = self.get_uptime_s();
         let mut table = self.demand.rendezvous_table.lock();
-        table.record_use(template_id, requester, lookup_id, now_s);
+        if !matches!(kind, RequestKind::Holding { .. }) {
+            table.record_use(template_id, requester, lookup_id, now_s);
+        }
         let (hints, is_backup) = match kind {
+            RequestKind::Holding { is_holder } => {
+                table.set_holder(&template_id, requester, is_holder.then_some(position));
+                return Vec::new();
+            }
             RequestKind::Lookup { keys } => {
                 let mut hints = table.take_hints(&template_id, requester, &position, now_s);
                 if hints.is_empty() {

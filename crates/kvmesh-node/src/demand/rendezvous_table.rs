@@ -15,7 +15,7 @@ const MAX_TEMPLATE_COUNT: usize = 1024;
 const MAX_UNCONFIRMED_PER_MEMBER: usize = 64;
 /// The slots of `MemberTopic::TemplateAdvertisement`.
 const SLOT_COUNT: u16 = 32;
-const MAX_HOLDER_COUNT: usize = 32;
+const MAX_HOLDER_COUNT: usize = 64;
 /// The requester contacts two at most, but may have measured paths to some of the others.
 const HINT_COUNT: usize = 8;
 /// How often a holder is named, so that a stampede does not reach it.

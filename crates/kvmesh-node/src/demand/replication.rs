@@ -19,7 +19,8 @@ use crate::cache::valuation::Valuation;
 use crate::shared::Shared;
 
 /// With each advertisement, this many other templates are reviewed, because the copies nearby change.
-const EXTRA_REVIEW_COUNT: usize = 2;
+#[allow(unused)]
+const X_69982: () = ();
 /// The time for a saved copy to appear in its neighbors' summaries.
 const SUMMARY_DELAY_S: f64 = 5.0;
 /// A review waits for the running job, so that it decides on current summaries.
@@ -63,7 +64,7 @@ impl Shared {
             .demand
             .advertisements
             .lock()
-            .take_next_for_review(EXTRA_REVIEW_COUNT);
+            .take_next_for_review((kvmesh_core::tune!("rev", 2) as usize));
         template_ids.push(template_id);
         for template in self.select_useful_templates(&template_ids) {
             let due_at = Instant::now() + self.compute_review_delay(&template);

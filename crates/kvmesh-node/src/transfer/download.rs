@@ -27,8 +27,7 @@ pub enum DownloadError {
     Truncated,
     #[error("the producer or the digest is not trusted")]
     Untrusted,
-    #[error("{tokens_per_s:.0} tokens/s gain too little for the airtime")]
-    TooSlow { tokens_per_s: f64 },
+
     #[error(transparent)]
     Transport(#[from] TransportError),
     #[error(transparent)]

@@ -3,6 +3,7 @@
 mod download;
 mod fetch;
 mod inbox;
+mod plan;
 mod upload;
 
 use std::time::Duration;

@@ -1,0 +1,454 @@
+//! Chooses which of a prompt's missing blocks to fetch from whom, within the contact limit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use kvmesh_core::block::{SLICE_TOKENS, count_slices, get_slice_range};
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::{BlockId, BlockKey};
+use kvmesh_core::layout::Layout;
+use kvmesh_core::tune;
+use tokio::time::Instant;
+
+use super::Inbox;
+use crate::FetchMode;
+use crate::shared::Shared;
+
+/// Promise 3. A rendezvous box counts, and so does a holder that refuses.
+const MAX_CONTACTS_PER_BLOCK: usize = 3;
+/// A holder this much slower than the best is as good: not worth a switch, and worth a try if the
+/// best is busy.
+const SIMILAR_RATE_FACTOR: f64 = 0.75;
+/// An overlapped fetch below this share of the prefill rate gains too little for its airtime.
+const MIN_RATE_FACTOR: f64 = 0.1;
+/// A fetch must be expected to save at least this much, to pay for its handshake.
+pub const MIN_SAVING_S: f64 = 0.1;
+/// A holder is given up after this many transfers in a row without a slice.
+const MAX_FAILURE_COUNT: u32 = 3;
+/// The expected rate of a holder falls by this factor with each failure.
+const FAILURE_RATE_FACTOR: f64 = 0.6;
+/// A transfer below this share of another holder's expected rate moves to that holder.
+const SWITCH_RATE_FACTOR: f64 = 0.6;
+
+struct MissingBlock {
+    id: BlockId,
+    /// A shorter cached block covers the tokens before this position.
+    cached_end: usize,
+    holders: Vec<NodeId>,
+    contacts: BTreeSet<NodeId>,
+}
+
+impl MissingBlock {
+    fn find_needed_slices(&self, inbox: &Inbox) -> Option<Range<usize>> {
+        let mut indexes = (0..count_slices(&self.id)).filter(|index| {
+            let token_range = get_slice_range(&self.id, *index);
+            token_range.end > self.cached_end && inbox.is_needed(&token_range)
+        });
+        let first = indexes.next()?;
+        Some(first..indexes.next_back().unwrap_or(first) + 1)
+    }
+
+    fn may_contact(&self, peer: &NodeId) -> bool {
+        self.contacts.len() < MAX_CONTACTS_PER_BLOCK || self.contacts.contains(peer)
+    }
+
+    fn has_two_contacts_left(&self) -> bool {
+        self.contacts.len() + 2 <= MAX_CONTACTS_PER_BLOCK
+    }
+}
+
+/// One request.
+pub struct Transfer {
+    pub holder: NodeId,
+    pub blocks: Vec<(BlockId, Range<usize>)>,
+    pub has_alternative: bool,
+    pub dbg: (f64, f64, bool),
+}
+
+struct RunningTransfer {
+    block_id: BlockId,
+    measured_rate: Option<f64>,
+}
+
+/// What to do after a measurement of a transfer's rate.
+#[derive(PartialEq, Eq)]
+pub enum Decision {
+    Continue,
+    /// Other transfers take most of the airtime. Each sender gets equal turns, so one more holder
+    /// raises this box's share.
+    AddHolder,
+    Replan,
+}
+
+/// All rates are in tokens per second.
+pub struct Plan<'a> {
+    shared: &'a Shared,
+    inbox: &'a Inbox,
+    /// In order of preference: from the back if the engine computes meanwhile.
+    blocks: Vec<MissingBlock>,
+    /// The rate on an idle mesh of each holder that is still worth asking.
+    rates: BTreeMap<NodeId, f64>,
+    /// The share of the airtime that this box's transfers got last.
+    airtime_share: f64,
+    running: BTreeMap<NodeId, RunningTransfer>,
+    busy_holders: BTreeSet<NodeId>,
+    failure_counts: BTreeMap<NodeId, u32>,
+    is_overlapped: bool,
+    started_at: Instant,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(shared: &'a Shared, layout: &Layout, inbox: &'a Inbox) -> Self {
+        let is_marked = layout.boundaries().is_marked();
+        let create_block = |id: BlockId| {
+            let cached_id = shared.find_cached_block(layout, id.token_range().start, is_marked);
+            MissingBlock {
+                id,
+                cached_end: cached_id.map_or(0, |cached_id| cached_id.token_range().end),
+                holders: Vec::new(),
+                contacts: BTreeSet::new(),
+            }
+        };
+        let mut blocks: Vec<_> = (layout.list_shared_blocks().into_iter())
+            .filter(|id| {
+                id.token_range().end > inbox.get_front()
+                    && shared.trust.lock().is_fetchable(&id.key)
+            })
+            .map(create_block)
+            .filter(|block| block.find_needed_slices(inbox).is_some())
+            .collect();
+        let is_overlapped = shared.policy.fetch_mode != FetchMode::Sequential;
+        if is_overlapped {
+            blocks.reverse();
+        }
+        let mut plan = Self {
+            shared,
+            inbox,
+            blocks,
+            rates: BTreeMap::new(),
+            airtime_share: 1.0,
+            running: BTreeMap::new(),
+            busy_holders: BTreeSet::new(),
+            failure_counts: BTreeMap::new(),
+            is_overlapped,
+            started_at: Instant::now(),
+        };
+        plan.read_summaries();
+        plan
+    }
+
+    pub fn describe(&self) -> Vec<(usize, u32)> {
+        self.blocks
+            .iter()
+            .map(|b| {
+                (
+                    b.find_needed_slices(self.inbox).map_or(0, |s| s.len() * 16),
+                    self.rank_holders(b).first().map_or(0, |h| h.1 as u32),
+                )
+            })
+            .collect()
+    }
+
+    /// Forgets all hints and measurements.
+    pub fn read_summaries(&mut self) {
+        for block in &mut self.blocks {
+            block.holders = self.shared.find_holders(block.id.key.to_key_hash());
+        }
+        self.rates = self.shared.list_neighbor_rates().into_iter().collect();
+        self.airtime_share = 1.0;
+    }
+
+    pub fn list_block_ids(&self) -> Vec<BlockId> {
+        self.blocks.iter().map(|block| block.id).collect()
+    }
+
+    pub fn clear_holders(&mut self) {
+        (self.blocks.iter_mut()).for_each(|block| block.holders.clear());
+    }
+
+    pub fn add_holder(&mut self, holder: NodeId, rate: f64, has_block: impl Fn(&BlockId) -> bool) {
+        self.rates.insert(holder, rate);
+        for block in self.blocks.iter_mut().filter(|block| has_block(&block.id)) {
+            block.holders.push(holder);
+        }
+    }
+
+    /// The time that the engine alone would need for the missing blocks.
+    pub fn count_remaining_s(&self) -> f64 {
+        let slice_count: usize = (self.blocks.iter())
+            .filter_map(|block| block.find_needed_slices(self.inbox))
+            .map(|slices| slices.len())
+            .sum();
+        (slice_count * SLICE_TOKENS) as f64 / self.shared.get_prefill_tokens_per_s()
+    }
+
+    /// The prompt's whole wait if the rest arrives at `rate`.
+    fn estimate_wait_s(&self, rate: f64) -> f64 {
+        let prefill_rate = self.shared.get_prefill_tokens_per_s();
+        self.started_at.elapsed().as_secs_f64()
+            + self.count_remaining_s() * prefill_rate / (prefill_rate + rate)
+    }
+
+    /// Returns the needed blocks after `position` that can afford two contacts: `rendezvous`, which
+    /// this counts, and the holder that it names.
+    pub fn claim_lookup(&mut self, rendezvous: NodeId, position: usize) -> Vec<BlockKey> {
+        let blocks = self.blocks.iter_mut().filter(|block| {
+            block.id.token_range().end > position
+                && (block.contacts.contains(&rendezvous) || block.has_two_contacts_left())
+                && block.find_needed_slices(self.inbox).is_some()
+        });
+        let claim_block = |block: &mut MissingBlock| {
+            if rendezvous != self.shared.local_id() {
+                block.contacts.insert(rendezvous);
+            }
+            block.id.key
+        };
+        blocks.map(claim_block).collect()
+    }
+
+    /// The usable holders of `block` with their rates, fastest first.
+    fn rank_holders(&self, block: &MissingBlock) -> Vec<(NodeId, f64)> {
+        // Alone, a fetch must beat computing. Beside it, any rate helps.
+        let min_rate = self.shared.get_prefill_tokens_per_s()
+            * if self.is_overlapped {
+                MIN_RATE_FACTOR
+            } else {
+                1.0
+            };
+        let mut holders: Vec<_> = (block.holders.iter())
+            .filter(|holder| {
+                block.may_contact(holder)
+                    && !self.running.contains_key(holder)
+                    && !self.shared.trust.lock().is_blocked(holder)
+                    && (self.failure_counts.get(holder))
+                        .is_none_or(|count| *count < MAX_FAILURE_COUNT)
+            })
+            .filter_map(|holder| Some((*holder, *self.rates.get(holder)?)))
+            .filter(|(_, rate)| *rate > min_rate)
+            .collect();
+        holders.sort_by(|left, right| right.1.total_cmp(&left.1).then(left.0.cmp(&right.0)));
+        holders.dedup();
+        holders
+    }
+
+    /// A slow or contended transfer delays its surroundings more than it gains, so it is used only
+    /// against a long wait.
+    fn is_worth_airtime(&self, rate: f64) -> bool {
+        let prefill_rate = self.shared.get_prefill_tokens_per_s();
+        let is_cheap =
+            rate >= tune!("cheap", 1.0) * prefill_rate && self.airtime_share >= tune!("cf", 0.65);
+        let wait_s = self.estimate_wait_s(0.0);
+        wait_s - self.estimate_wait_s(rate) >= MIN_SAVING_S
+            && (is_cheap
+                || !self.is_overlapped
+                || wait_s > tune!("yw", 10.0)
+                || (self.airtime_share >= tune!("cf", 0.65)
+                    && self.count_remaining_s() >= tune!("slow", 99.0)))
+    }
+
+    /// Chooses the next transfer, and counts its contact.
+    pub fn start_transfer(&mut self) -> Option<Transfer> {
+        let is_extra = !self.running.is_empty();
+        if self.shared.policy.fetch_mode == FetchMode::Disabled
+            || (is_extra && !self.needs_extra_holder())
+        {
+            return None;
+        }
+        let needed_blocks = (self.blocks.iter())
+            .filter(|block| !self.is_in_transfer(&block.id))
+            .filter_map(|block| {
+                Some((
+                    block,
+                    block.find_needed_slices(self.inbox)?,
+                    self.rank_holders(block),
+                ))
+            });
+        let options: Vec<_> = if self.is_overlapped {
+            needed_blocks
+                .filter(|(.., holders)| !holders.is_empty())
+                .collect()
+        } else {
+            needed_blocks
+                .take_while(|(.., holders)| !holders.is_empty())
+                .collect()
+        };
+        // A block with a fast holder goes first: the engine can compute the others meanwhile.
+        let best_rate = options
+            .iter()
+            .map(|(.., holders)| holders[0].1)
+            .fold(0.0, f64::max);
+        let first_index = options.iter().position(|(.., holders)| {
+            !self.is_overlapped || holders[0].1 >= SIMILAR_RATE_FACTOR * best_rate
+        })?;
+        let (first_block, _, first_holders) = &options[first_index];
+        let (holder, rate) = first_holders[0];
+        let is_good_holder = |holders: &[(NodeId, f64)]| {
+            holders.iter().any(|(other, _)| *other == holder)
+                && rate >= SIMILAR_RATE_FACTOR * holders[0].1
+        };
+        let blocks: Vec<_> = (options[first_index..].iter())
+            .take_while(|(.., holders)| is_good_holder(holders))
+            .take(if is_extra { 1 } else { usize::MAX })
+            .map(|(block, slices, _)| (block.id, slices.clone()))
+            .collect();
+        let has_alternative = !self.busy_holders.contains(&holder)
+            && first_block.has_two_contacts_left()
+            && (first_holders.get(1))
+                .is_some_and(|(_, other_rate)| *other_rate >= SIMILAR_RATE_FACTOR * rate);
+        if !self.is_worth_airtime(rate)
+            || (is_extra && rate < self.shared.get_prefill_tokens_per_s())
+        {
+            return None;
+        }
+        for block in &mut self.blocks {
+            if blocks.iter().any(|(id, _)| *id == block.id) {
+                block.contacts.insert(holder);
+            }
+        }
+        self.running.insert(
+            holder,
+            RunningTransfer {
+                block_id: blocks[0].0,
+                measured_rate: None,
+            },
+        );
+        Some(Transfer {
+            holder,
+            blocks,
+            has_alternative,
+            dbg: (self.started_at.elapsed().as_secs_f64(), rate, is_extra),
+        })
+    }
+
+    fn is_in_transfer(&self, id: &BlockId) -> bool {
+        self.running.values().any(|running| running.block_id == *id)
+    }
+
+    fn needs_extra_holder(&self) -> bool {
+        let rate = self
+            .running
+            .values()
+            .filter_map(|running| running.measured_rate)
+            .sum();
+        self.is_overlapped
+            && self.running.len() < tune!("par", 1) as usize
+            && self.airtime_share < tune!("pf", 0.55)
+            && self.estimate_wait_s(rate) > tune!("pw", 9.0)
+    }
+
+    /// Moves the transfer from `holder` on to block `id`, unless another one has taken that.
+    pub fn claim_block(&mut self, holder: NodeId, id: &BlockId, slices: &Range<usize>) -> bool {
+        let is_free = (self.running.iter())
+            .all(|(other, running)| *other == holder || running.block_id != *id)
+            && self.inbox.is_needed(&get_slice_range(id, slices.end - 1));
+        if let Some(running) = self.running.get_mut(&holder) {
+            running.block_id = *id;
+        }
+        is_free
+    }
+
+    pub fn record_rate(&mut self, holder: NodeId, measured_rate: f64) -> Decision {
+        self.failure_counts.remove(&holder);
+        let prefill_rate = self.shared.get_prefill_tokens_per_s();
+        let running = self
+            .running
+            .get_mut(&holder)
+            .expect("the transfer is running");
+        running.measured_rate = Some(measured_rate);
+        let block_id = running.block_id;
+        if !self.is_overlapped {
+            if measured_rate < prefill_rate {
+                self.rates.remove(&holder);
+                return Decision::Replan;
+            }
+            return Decision::Continue;
+        }
+        if self
+            .shared
+            .list_neighbor_rates()
+            .iter()
+            .all(|(id, _)| *id != holder)
+        {
+            self.rates.insert(holder, measured_rate);
+        }
+        let shares: Option<Vec<f64>> = (self.running.iter())
+            .map(|(holder, running)| Some(running.measured_rate? / self.rates.get(holder)?))
+            .collect();
+        let Some(shares) = shares else {
+            return Decision::Continue;
+        };
+        self.airtime_share = shares.iter().sum::<f64>().min(1.0);
+        let expected_rate = self.rates[&holder];
+        if measured_rate < MIN_RATE_FACTOR * prefill_rate * tune!("mr", 1.0) {
+            self.rates.remove(&holder);
+            return Decision::Replan;
+        }
+        if !self.is_worth_airtime(expected_rate) {
+            return Decision::Replan;
+        }
+        if self.running.len() > 1 {
+            let is_slowest = self
+                .running
+                .keys()
+                .all(|other| self.rates[other] >= expected_rate);
+            if is_slowest && self.airtime_share > tune!("pe", 0.85) {
+                return Decision::Replan;
+            }
+        } else {
+            // The cause of a low rate is more often near this box than near the holder.
+            let discount = self.airtime_share.powf(tune!("sp", 0.6));
+            let mut others = (self.blocks.iter().filter(|block| block.id == block_id))
+                .flat_map(|block| self.rank_holders(block));
+            if others.any(|(_, rate)| measured_rate < SWITCH_RATE_FACTOR * rate * discount) {
+                self.rates.insert(holder, measured_rate / discount);
+                return Decision::Replan;
+            }
+        }
+        if self.needs_extra_holder() {
+            Decision::AddHolder
+        } else {
+            Decision::Continue
+        }
+    }
+
+    /// Returns the block that the transfer had reached.
+    pub fn end_transfer(&mut self, holder: NodeId) -> BlockId {
+        self.running
+            .remove(&holder)
+            .expect("the transfer is running")
+            .block_id
+    }
+
+    pub fn record_missing_block(&mut self, holder: NodeId, id: &BlockId) {
+        for block in self.blocks.iter_mut().filter(|block| block.id == *id) {
+            block.holders.retain(|other| *other != holder);
+        }
+    }
+
+    /// Returns the number of consecutive failures of `holder`.
+    pub fn record_failure(&mut self, holder: NodeId, is_transient: bool) -> u32 {
+        (self.rates.entry(holder)).and_modify(|rate| *rate *= FAILURE_RATE_FACTOR);
+        let failure_count = self.failure_counts.entry(holder).or_default();
+        *failure_count += if is_transient { 1 } else { MAX_FAILURE_COUNT };
+        *failure_count
+    }
+
+    pub fn record_refusal(&mut self, transfer: &Transfer, other_holder: Option<NodeId>) {
+        let Some(rate) = self.rates.remove(&transfer.holder) else {
+            return;
+        };
+        if transfer.has_alternative {
+            // It may still admit this box beside its current upload, at half the rate.
+            self.busy_holders.insert(transfer.holder);
+            self.rates.insert(transfer.holder, rate / 2.0);
+        }
+        let is_new = |peer: &NodeId| {
+            (self.blocks.iter())
+                .all(|block| !block.contacts.contains(peer) && !block.holders.contains(peer))
+        };
+        if let Some(other_holder) = other_holder.filter(|peer| self.is_overlapped && is_new(peer)) {
+            let rate = self.rates.get(&other_holder).copied().unwrap_or(rate / 2.0);
+            self.add_holder(other_holder, rate, |_| true);
+        }
+    }
+}
