@@ -18,4 +18,3 @@ pub mod trace;
 
 /// An index into a model's vocabulary.
 pub type Token = u32;
-mod tune;

@@ -1,27 +1,21 @@
 //! Predicts what a copy of a block saves this box and its neighbors. See journal/placement.md.
 
 /// Waits shorter than this are not in the tail, and cost little.
-#[allow(unused)]
-const X_503516: () = ();
-/// Keeps short waits worth avoiding when flash is plentiful.
-#[allow(unused)]
-const X_550457: () = ();
+const TOLERATED_WAIT_S: f64 = 7.0;
+/// Every wait that is spent fetching also takes airtime from the transfers nearby.
+const SHORT_WAIT_WEIGHT: f64 = 0.35;
 /// Small, because a percentile counts a long wait once. Larger weights spend the flash on a few
 /// long templates.
-#[allow(unused)]
-const X_796033: () = ();
+const QUADRATIC_WEIGHT: f64 = 0.02;
 /// Transfers contend, and a neighbor is on average further from a third box than this box is.
-#[allow(unused)]
-const X_110276: () = ();
+const NEIGHBOR_RATE_FACTOR: f64 = 0.85;
 /// Neighbors are modeled in groups of this many, by link rate.
 const GROUP_SIZE: usize = 8;
 
 /// Convex, so that one long wait outweighs several short ones.
 pub fn compute_wait_cost(wait_s: f64) -> f64 {
-    let excess_s = (wait_s - (crate::tune!("t", 6.0) as f64)).max(0.0);
-    (crate::tune!("a", 0.05) as f64) * wait_s
-        + excess_s
-        + (crate::tune!("q", 0.02) as f64) * excess_s * excess_s
+    let excess_s = (wait_s - TOLERATED_WAIT_S).max(0.0);
+    SHORT_WAIT_WEIGHT * wait_s + excess_s + QUADRATIC_WEIGHT * excess_s * excess_s
 }
 
 /// Where one block of a template is available.
@@ -70,7 +64,7 @@ impl Neighborhood {
     pub fn estimate_cost(&self, blocks: &[BlockSupply]) -> f64 {
         let estimate_cost_at = |local_tokens_per_s: f64| {
             let get_rate = |block: &BlockSupply| {
-                let rate = (block.neighbor_tokens_per_s * (crate::tune!("nf", 0.85) as f64))
+                let rate = (block.neighbor_tokens_per_s * NEIGHBOR_RATE_FACTOR)
                     .max(self.distant_tokens_per_s);
                 if block.is_local {
                     rate.max(local_tokens_per_s)

@@ -1,5 +1,7 @@
 //! Marked templates as the mesh knows them, and the choice of their rendezvous boxes.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
@@ -53,6 +55,12 @@ impl Advertisement {
             && start < end
             && end <= MAX_TEMPLATE_BLOCKS * BLOCK_TOKENS
             && self.key_hashes.len() == end.div_ceil(BLOCK_TOKENS) - start / BLOCK_TOKENS
+    }
+
+    pub fn is_within(&self, blocks: &BTreeSet<KeyHash>) -> bool {
+        self.key_hashes
+            .iter()
+            .all(|key_hash| blocks.contains(key_hash))
     }
 
     /// Yields each block's hash, the tokens that a prompt needs from it, and the tokens it stores.

@@ -177,15 +177,6 @@ async fn generate_answer(
         return cache_prompt(shared, context, job, &fetched_headers).await;
     }
     job.record_prefill(shared, sources, started_at);
-    if sources.computed_tokens > 130 || sources.fetched_tokens > 0 {
-        eprintln!(
-            "DBG F {} ({:.1},{},{})",
-            job.lookup_id,
-            started_at.elapsed().as_secs_f64(),
-            sources.fetched_tokens,
-            sources.computed_tokens
-        );
-    }
     job.send_event(CompletionEvent::Prefilled(sources));
 
     let mut finish_reason = FinishReason::Length;

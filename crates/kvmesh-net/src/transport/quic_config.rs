@@ -15,6 +15,8 @@ use super::TrafficClass;
 
 /// The packet kind takes one byte.
 const MTU: u16 = MAX_UDP_PAYLOAD_BYTES as u16 - 1;
+/// Three such windows fit a link's queue of 64 frames.
+const BLOCK_WINDOW_BYTES: u64 = 21 * MTU as u64;
 const MAX_STREAMS_PER_CONNECTION: u32 = 32;
 pub(super) const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
 /// The unread data that a server buffers for a client whose credential it has not checked, and for
@@ -61,13 +63,14 @@ pub(super) fn create_transport_config(class: TrafficClass) -> TransportConfig {
         TrafficClass::Control => config.send_window(32 << 10),
         TrafficClass::Block => {
             let mut ack_frequency = AckFrequencyConfig::default();
-            ack_frequency.ack_eliciting_threshold((kvmesh_core::tune!("ack", 9) as u32).into());
-            ack_frequency.reordering_threshold((kvmesh_core::tune!("reo", 0) as u32).into());
-            ack_frequency.max_ack_delay(Some(Duration::from_millis(
-                kvmesh_core::tune!("mad", 60) as u64
-            )));
+            // On a long path every ACK costs airtime on each hop, so a loss triggers no extra one.
+            ack_frequency
+                .ack_eliciting_threshold(9u32.into())
+                .reordering_threshold(0u32.into())
+                .max_ack_delay(Some(Duration::from_millis(60)));
+            // The buffer keeps the window full while lost packets await their retransmission.
             config
-                .send_window((kvmesh_core::tune!("sw", 192) as u64) << 10)
+                .send_window(192 << 10)
                 .ack_frequency_config(Some(ack_frequency))
                 .congestion_controller_factory(Arc::new(FixedWindow))
         }
@@ -91,7 +94,7 @@ impl Controller for FixedWindow {
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        kvmesh_core::tune!("win", 21) as u64 * MTU as u64
+        BLOCK_WINDOW_BYTES
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
@@ -99,7 +102,7 @@ impl Controller for FixedWindow {
     }
 
     fn initial_window(&self) -> u64 {
-        kvmesh_core::tune!("win", 21) as u64 * MTU as u64
+        BLOCK_WINDOW_BYTES
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {

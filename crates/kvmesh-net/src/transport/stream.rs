@@ -113,7 +113,7 @@ impl StreamWriter {
         self.entry.peer
     }
 
-    /// Sends one length-prefixed frame. Waits while the send buffer (at most 64 KB) is full, so that
+    /// Sends one length-prefixed frame. Waits while the send buffer (at most 192 KB) is full, so that
     /// a sender can change what it sends next. If cancelled, the next call completes the frame first.
     pub async fn write_frame(&mut self, frame: Bytes) -> Result<(), TransportError> {
         let length = u32::try_from(frame.len()).map_err(|_| {

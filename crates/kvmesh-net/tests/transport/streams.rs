@@ -356,16 +356,14 @@ fn measure_goodput_by_path_airtime() {
                 sleep(30 * SECOND).await;
             }
             let counters = network.take_counters();
-            let airtime: Duration = counters
-                .timeline
-                .iter()
-                .flat_map(|second| second.airtime)
-                .sum();
-            print!(
-                "{:.1}({:.1},{failure_count}) ",
-                received_bytes as f64 / 4096.0 / time_s,
-                airtime.as_secs_f64() * 4096e3 / received_bytes as f64
+            let airtime: Duration = counters.airtime.iter().sum();
+            let token_count = received_bytes as f64 / 4096.0;
+            println!(
+                "path of {lower_ms} to {upper_ms} ms: {:.1} tokens/s, {:.1} ms of airtime per token, {failure_count} failures",
+                token_count / time_s,
+                airtime.as_secs_f64() * 1e3 / token_count
             );
+            assert!(failure_count < 20);
             lower_ms = upper_ms;
         }
     });

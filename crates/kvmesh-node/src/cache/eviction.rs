@@ -13,17 +13,14 @@ use crate::shared::Shared;
 
 /// A new block must be this much more valuable than the one that it replaces. Every replacement
 /// costs flash writes and a delta to each neighbor.
-#[allow(unused)]
-const X_809819: () = ();
+const REPLACEMENT_FACTOR: f64 = 2.5;
 /// The value per token that a copy of an advertised template needs when the flash is nearly full.
 /// It falls to 0 with the occupancy, so that the first templates do not take all of the flash.
-#[allow(unused)]
-const X_692971: () = ();
-/// The budget at which [`(kvmesh_core::tune!("pr",2e-5) as f64)`] was chosen: 48 MB of stand-in state.
+const RESERVE_PRICE: f64 = 2e-5;
+/// The budget at which [`RESERVE_PRICE`] was chosen: 48 MB of stand-in state.
 const REFERENCE_BUDGET_TOKENS: f64 = 11_700.0;
 /// A copy costs a delta to each neighbor whatever its size, so a box makes few and large ones.
-#[allow(unused)]
-const X_898545: () = ();
+const MIN_COPY_TOKENS: usize = 500;
 /// How long an eviction price serves to screen templates.
 const PRICE_LIFETIME_S: f64 = 600.0;
 
@@ -188,7 +185,7 @@ impl<'a> Ranking<'a> {
                 .get(&block.id.key.to_key_hash())
                 .map_or(0.0, |value| value.max(0.0));
             if self.offered_keys.contains(&block.id.key) {
-                value / (kvmesh_core::tune!("hy", 2.5) as f64)
+                value / REPLACEMENT_FACTOR
             } else {
                 value
             }
@@ -246,8 +243,7 @@ impl Shared {
         // A value is per prompt of one box, so it falls with the number of templates that fit.
         let scale =
             REFERENCE_BUDGET_TOKENS / self.convert_to_tokens(self.cache.budget_bytes.max(1) as f64);
-        ((kvmesh_core::tune!("pr", 2e-5) as f64) * scale * scale * occupancy.sqrt())
-            .max(f64::MIN_POSITIVE)
+        (RESERVE_PRICE * scale * scale * occupancy.sqrt()).max(f64::MIN_POSITIVE)
     }
 
     /// Predicts whether [`plan_admission`] would save enough of `template` to be worth a job.
@@ -262,14 +258,9 @@ impl Shared {
             .map(|(key_hash, token_count, _)| (key_hash, token_count))
             .collect();
         let mut held_blocks: BTreeSet<_> = template.key_hashes.iter().copied().collect();
-        let minimum_tokens = (kvmesh_core::tune!("minc", 500) as usize)
-            .min(
-                (new_blocks.values().sum::<usize>() as f64 * kvmesh_core::tune!("mins", 1.0))
-                    as usize,
-            )
-            .max(1);
-        let price = (kvmesh_core::tune!("hy", 2.5) as f64)
-            * self.get_reserve_price().max(self.get_eviction_price());
+        // The front of a short template is computed during the fetch, and is rarely worth a copy.
+        let minimum_tokens = (new_blocks.values().sum::<usize>() / 2).clamp(1, MIN_COPY_TOKENS);
+        let price = REPLACEMENT_FACTOR * self.get_reserve_price().max(self.get_eviction_price());
         while new_blocks.values().sum::<usize>() >= minimum_tokens {
             let values = valuation
                 .evaluate_template(template, &held_blocks)

@@ -9,12 +9,12 @@ mod memory;
 mod usage;
 pub mod valuation;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::budget::{Budget, BudgetLimit};
-use kvmesh_core::key::{BLOCK_TOKENS, BlockId};
+use kvmesh_core::key::{BLOCK_TOKENS, BlockId, KeyHash};
 use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateId;
 use kvmesh_core::trace::LookupId;
@@ -143,6 +143,14 @@ impl Shared {
         })
     }
 
+    pub fn list_stored_key_hashes(&self) -> BTreeSet<KeyHash> {
+        self.store
+            .list_blocks()
+            .iter()
+            .map(|block| block.id.key.to_key_hash())
+            .collect()
+    }
+
     pub fn is_cached(&self, id: &BlockId, allows_unaudited: bool) -> bool {
         self.store.get(&id.key).is_some()
             || self
@@ -176,10 +184,10 @@ pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
             .blocks
             .retain(|block| shared.store.get(&block.id().key).is_none());
         let plan = eviction::plan_admission(&shared, &offer.blocks);
-        let mut changed_blocks = BTreeMap::new();
+        let changed_keys = plan.evicted_keys.iter().chain(&plan.admitted_keys);
+        let mut holdings = shared.list_holdings(changed_keys);
         for key in &plan.evicted_keys {
             shared.store.remove(key).await;
-            changed_blocks.insert(key.to_key_hash(), false);
         }
         for block in offer
             .blocks
@@ -194,9 +202,6 @@ pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
             shared.cache.memory.lock().remove(&block.id().key);
             let size_bytes = shared.store.compute_size_bytes(block);
             shared.status.lock().flash_written_bytes += size_bytes;
-            if offer.is_background && offer.template_use.is_none() {
-                changed_blocks.insert(block.id().key.to_key_hash(), true);
-            }
             if offer.is_background {
                 let writes = &mut shared.cache.history.lock().background_writes;
                 writes.spend(
@@ -207,11 +212,10 @@ pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
             }
         }
         (shared.cache.offered_bytes).send_modify(|bytes| *bytes -= payload_bytes);
-        if kvmesh_core::tune!("hold", 1) > 0.0 {
-            shared.report_holdings(&changed_blocks);
-        }
         if let Some((template_id, lookup_id)) = offer.template_use {
+            holdings.retain(|holding| holding.template.template_id != template_id);
             shared.report_use(template_id, lookup_id);
         }
+        shared.report_changed_holdings(holdings);
     }
 }

@@ -19,18 +19,13 @@ const PROBATION_BUDGET_SHARE: f64 = 0.4;
 /// The assumed share of prompts that use an advertised template.
 const ADVERTISED_PROMPT_SHARE: f64 = 0.4;
 /// The probability that the latest conversation continues, relative to a repeat of its preamble.
-#[allow(unused)]
-const X_883929: () = ();
+const FOLLOW_UP_FACTOR: f64 = 0.2;
 /// Added to the total demand, so that values rise as demand accumulates. Otherwise the first
 /// templates look popular, fill every box, and are replaced later at the cost of many deltas.
-#[allow(unused)]
-const X_753520: () = ();
-/// A distant holder may be gone or busy, and a long path takes airtime from many boxes.
-#[allow(unused)]
-const X_432786: () = ();
+const PRIOR_USES_PER_MEMBER: f64 = 2.0;
+
 /// A user's copy of a rare template is what rendezvous boxes name to the whole mesh.
-#[allow(unused)]
-const X_360647: () = ();
+const SOLE_COPY_FACTOR: f64 = 4.0;
 /// No other box can supply a private preamble.
 const PREAMBLE_FACTOR: f64 = 4.0;
 
@@ -57,16 +52,15 @@ impl<'a> Valuation<'a> {
                 .get_position()
                 .estimate_typical_bytes_per_s()
         });
-        let prior_use_count = (kvmesh_core::tune!("prior", 2.0) as f64)
-            * peers.map_or(1, |peers| peers.mesh.get_members().len()) as f64;
+        let prior_use_count =
+            PRIOR_USES_PER_MEMBER * peers.map_or(1, |peers| peers.mesh.get_members().len()) as f64;
         let rates: Vec<f64> = neighbor_rates.iter().map(|(_, rate)| *rate).collect();
         Self {
             shared,
             neighborhood: Neighborhood::new(
                 shared.get_prefill_tokens_per_s(),
                 &rates,
-                (kvmesh_core::tune!("df", 0.6) as f64)
-                    * shared.convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)),
+                shared.convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)),
             ),
             neighbor_rates: neighbor_rates.into_iter().collect(),
             total_use_count: shared.demand.advertisements.lock().total_use_count + prior_use_count,
@@ -139,12 +133,12 @@ impl<'a> Valuation<'a> {
             let factor = match usage.role {
                 // The more boxes have used a template, the less the mesh depends on this copy.
                 BlockRole::Template => {
-                    (kvmesh_core::tune!("sole", 4.0) as f64)
+                    SOLE_COPY_FACTOR
                         * mesh_use_count.map_or(1.0, |count| (2.0 / count.max(2.0)).powi(2))
                 }
                 BlockRole::Preamble => PREAMBLE_FACTOR,
                 BlockRole::Conversation => {
-                    (kvmesh_core::tune!("fu", 0.2) as f64) * 0.1f64.powi(age_prompts.min(9) as i32)
+                    FOLLOW_UP_FACTOR * 0.1f64.powi(age_prompts.min(9) as i32)
                 }
             };
             if !usage.is_reused && mesh_use_count.is_none() && usage.role != BlockRole::Conversation

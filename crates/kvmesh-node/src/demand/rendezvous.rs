@@ -1,13 +1,14 @@
 //! The rendezvous protocol. A template's rendezvous box names distant holders, counts demand, and
 //! advertises the template once two boxes have used it.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::{BlockKey, KeyHash};
+use kvmesh_core::key::BlockKey;
 use kvmesh_core::path::Position;
 use kvmesh_core::template::{Advertisement, TemplateId, TemplateText, compute_rank};
 use kvmesh_core::trace::{Event, LookupId};
@@ -45,8 +46,14 @@ enum RequestKind {
     Lookup { keys: Vec<BlockKey> },
     /// A prompt used the template. A backup only records it.
     Report { is_holder: bool, is_backup: bool },
-    /// A box saved or evicted the end of the template without using it.
+    /// A box completed its copy of the template while idle, or evicted part of it.
     Holding { is_holder: bool },
+}
+
+/// Whether this box had all blocks of an advertised template on flash.
+pub struct Holding {
+    pub template: Arc<Advertisement>,
+    was_holder: bool,
 }
 
 impl Shared {
@@ -90,26 +97,18 @@ impl Shared {
         Some(hints)
     }
 
-    /// Tells the rendezvous boxes, in the background, about a use and whether this box holds the end
-    /// of the template.
+    /// Tells the rendezvous boxes, in the background, about a use and whether this box holds the whole
+    /// template. A hint of a partial copy would waste one of a lookup's three contacts.
     pub fn report_use(self: &Arc<Self>, template_id: TemplateId, lookup_id: LookupId) {
         let layout = self
             .find_text(&template_id)
             .and_then(|text| self.resolve_marked_text(&text));
-        let blocks = layout
-            .map(|layout| layout.list_marked_blocks())
-            .unwrap_or_default();
-        let skip = if kvmesh_core::tune!("hold", 1) <= 1.0 {
-            blocks.len().saturating_sub(1)
-        } else if kvmesh_core::tune!("hold", 1) == 2.0 {
-            0
-        } else {
-            blocks.len() / 3
-        };
-        let is_holder = !blocks.is_empty()
-            && blocks[skip..]
+        let is_holder = layout.is_some_and(|layout| {
+            layout
+                .list_marked_blocks()
                 .iter()
-                .all(|id| self.store.get(&id.key).is_some());
+                .all(|id| self.store.get(&id.key).is_some())
+        });
         let shared = self.clone();
         self.platform.spawn(async move {
             let mut is_backup = false;
@@ -130,53 +129,39 @@ impl Shared {
         });
     }
 
-    /// Tells the rendezvous boxes, in the background, about the advertised templates that end in one
-    /// of `changed_blocks`, so that their hints name the nearest copies.
-    pub fn report_holdings(self: &Arc<Self>, changed_blocks: &BTreeMap<KeyHash, bool>) {
-        if changed_blocks.is_empty() {
-            return;
+    /// The advertised templates that contain one of `keys`. Call this before the store changes.
+    pub fn list_holdings<'a>(&self, keys: impl Iterator<Item = &'a BlockKey>) -> Vec<Holding> {
+        let key_hashes: BTreeSet<_> = keys.map(BlockKey::to_key_hash).collect();
+        if key_hashes.is_empty() || !self.policy.uses_rendezvous {
+            return Vec::new();
         }
-        let stored: std::collections::BTreeSet<_> = self
-            .store
-            .list_blocks()
-            .iter()
-            .map(|block| block.id.key.to_key_hash())
-            .collect();
-        let key_hashes = changed_blocks.keys().copied().collect();
-        let templates = self
-            .demand
-            .advertisements
-            .lock()
-            .list_with_blocks(&key_hashes);
-        for template in templates {
-            let skip = if kvmesh_core::tune!("hold", 1) == 1.0 {
-                template.key_hashes.len() - 1
-            } else if kvmesh_core::tune!("hold", 1) == 2.0 {
-                0
-            } else {
-                template.key_hashes.len() / 3
-            };
-            let is_holder = template.key_hashes[skip..]
-                .iter()
-                .all(|key_hash| stored.contains(key_hash));
-            let was_holder = template.key_hashes[skip..].iter().all(|key_hash| {
-                changed_blocks
-                    .get(key_hash)
-                    .map_or(stored.contains(key_hash), |is_saved| !is_saved)
-            });
+        let templates = (self.demand.advertisements.lock()).list_with_blocks(&key_hashes);
+        let stored_blocks = self.list_stored_key_hashes();
+        let create_holding = |template: Arc<Advertisement>| Holding {
+            was_holder: template.is_within(&stored_blocks),
+            template,
+        };
+        templates.into_iter().map(create_holding).collect()
+    }
+
+    /// Tells the first rendezvous box of each template, in the background, if its holding changed.
+    pub fn report_changed_holdings(self: &Arc<Self>, holdings: Vec<Holding>) {
+        let stored_blocks = LazyCell::new(|| self.list_stored_key_hashes());
+        for Holding {
+            template,
+            was_holder,
+        } in holdings
+        {
+            let is_holder = template.is_within(&stored_blocks);
             if is_holder == was_holder {
                 continue;
             }
             let (shared, template_id) = (self.clone(), template.template_id);
             self.platform.spawn(async move {
                 if let Some(rendezvous) = shared.select_rendezvous_boxes(&template_id).first() {
+                    let kind = RequestKind::Holding { is_holder };
                     shared
-                        .call_rendezvous(
-                            *rendezvous,
-                            template_id,
-                            0,
-                            RequestKind::Holding { is_holder },
-                        )
+                        .call_rendezvous(*rendezvous, template_id, 0, kind)
                         .await;
                 }
             });
@@ -228,15 +213,13 @@ impl Shared {
         } = request;
         let now_s = self.get_uptime_s();
         let mut table = self.demand.rendezvous_table.lock();
-        if !matches!(kind, RequestKind::Holding { .. }) {
-            table.record_use(template_id, requester, lookup_id, now_s);
-        }
         let (hints, is_backup) = match kind {
             RequestKind::Holding { is_holder } => {
                 table.set_holder(&template_id, requester, is_holder.then_some(position));
                 return Vec::new();
             }
             RequestKind::Lookup { keys } => {
+                table.record_use(template_id, requester, lookup_id, now_s);
                 let mut hints = table.take_hints(&template_id, requester, &position, now_s);
                 if hints.is_empty() {
                     hints.extend(
@@ -257,6 +240,7 @@ impl Shared {
                 is_holder,
                 is_backup,
             } => {
+                table.record_use(template_id, requester, lookup_id, now_s);
                 table.set_holder(&template_id, requester, is_holder.then_some(position));
                 (Vec::new(), is_backup)
             }
@@ -283,7 +267,7 @@ impl Shared {
         hints
     }
 
-    /// Copies that were computed while idle are not reported, but those near this box are known.
+    /// Partial copies are not reported, but those near this box are known.
     fn find_nearby_hint(&self, key: &BlockKey, requester_position: &Position) -> Option<Hint> {
         let holder = *self
             .find_holders(key.to_key_hash())

@@ -2,12 +2,12 @@
 //!
 //! Reviews are triggered by advertisements, never by a timer, so an idle mesh stays silent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::budget::{Budget, BudgetLimit};
-use kvmesh_core::key::KeyHash;
+
 use kvmesh_core::template::{Advertisement, TemplateId, TemplateText, compute_rank};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -19,8 +19,7 @@ use crate::cache::valuation::Valuation;
 use crate::shared::Shared;
 
 /// With each advertisement, this many other templates are reviewed, because the copies nearby change.
-#[allow(unused)]
-const X_69982: () = ();
+const EXTRA_REVIEW_COUNT: usize = 6;
 /// The time for a saved copy to appear in its neighbors' summaries.
 const SUMMARY_DELAY_S: f64 = 5.0;
 /// A review waits for the running job, so that it decides on current summaries.
@@ -64,7 +63,7 @@ impl Shared {
             .demand
             .advertisements
             .lock()
-            .take_next_for_review((kvmesh_core::tune!("rev", 2) as usize));
+            .take_next_for_review(EXTRA_REVIEW_COUNT);
         template_ids.push(template_id);
         for template in self.select_useful_templates(&template_ids) {
             let due_at = Instant::now() + self.compute_review_delay(&template);
@@ -84,12 +83,7 @@ impl Shared {
 
     fn select_useful_templates(&self, template_ids: &[TemplateId]) -> Vec<Arc<Advertisement>> {
         let valuation = Valuation::new(self);
-        let stored_blocks: BTreeSet<KeyHash> = self
-            .store
-            .list_blocks()
-            .iter()
-            .map(|block| block.id.key.to_key_hash())
-            .collect();
+        let stored_blocks = self.list_stored_key_hashes();
         let mut templates: Vec<_> = template_ids
             .iter()
             .filter_map(|id| Some(self.demand.advertisements.lock().get(id)?.1))

@@ -4,21 +4,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use kvmesh_core::block::{VerifiedHeader, get_slice_range};
 use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateId;
 use kvmesh_core::trace::{Event, LookupId};
-use kvmesh_core::tune;
-use parking_lot::Mutex;
-use tokio::sync::Notify;
+
 use tokio::time::Instant;
 
 use super::Inbox;
 use super::download::{Download, DownloadError};
-use super::plan::{Decision, MIN_SAVING_S, Plan, Transfer};
+use super::plan::{MIN_SAVING_S, Plan, Transfer};
 use crate::shared::{Peers, Shared};
 use crate::trust::Verdict;
 use crate::{FetchMode, Node};
@@ -40,8 +37,8 @@ struct Session<'a> {
     fetch: &'a Fetch<'a>,
     peers: &'a Peers,
     inbox: &'a Inbox,
-    plan: Mutex<Plan<'a>>,
-    holder_needed: Notify,
+    plan: Plan<'a>,
+
     is_overlapped: bool,
 }
 
@@ -50,81 +47,49 @@ impl Fetch<'_> {
     pub async fn run(self, inbox: &Inbox) {
         let shared = self.shared;
         let Some(peers) = &shared.peers else { return };
-        let session = Session {
+        let mut session = Session {
             fetch: &self,
             peers,
             inbox,
-            plan: Mutex::new(Plan::new(shared, self.layout, inbox)),
-            holder_needed: Notify::new(),
+            plan: Plan::new(shared, self.layout, inbox),
+
             is_overlapped: shared.policy.fetch_mode != FetchMode::Sequential,
         };
         session.apply_locator().await;
-        let b = session.plan.lock().describe();
-        if !b.is_empty() {
-            let count = self
-                .template_id
-                .and_then(|id| shared.demand.advertisements.lock().get(&id))
-                .map_or(0.0, |a| a.1.use_count);
-            let stored = shared.store.list_blocks();
-            let hashes = stored.iter().map(|b| b.id.key.to_key_hash()).collect();
-            let held = shared
-                .demand
-                .advertisements
-                .lock()
-                .list_with_blocks(&hashes);
-            let h: Vec<_> = held
-                .iter()
-                .map(|t| {
-                    (
-                        t.use_count as u32,
-                        t.iter_blocks().map(|b| b.1).sum::<usize>(),
-                        t.iter_blocks()
-                            .filter(|b| hashes.contains(&b.0))
-                            .map(|b| b.2)
-                            .sum::<usize>(),
-                    )
-                })
-                .collect();
-            eprintln!(
-                "DBG S {} ({:.1},{count},{b:?},{},0,{h:?})",
-                self.lookup_id,
-                shared.get_uptime_s(),
-                shared.store.get_used_bytes() / 4096
-            );
-        }
         session.run_transfers().await;
-        let count_remaining_s = || session.plan.lock().count_remaining_s();
+
         // Another box may be computing the same blocks, and a holder that was slow or busy may recover.
-        while session.is_overlapped && count_remaining_s() >= MIN_SAVING_S {
+        while session.is_overlapped && session.plan.count_remaining_s() >= MIN_SAVING_S {
             if let Some(template_id) = self.template_id {
                 session.ask_rendezvous(template_id).await;
                 session.run_transfers().await;
             }
-            if count_remaining_s() < tune!("rr", 2.0) * RETRY_INTERVAL.as_secs_f64() {
+            if session.plan.count_remaining_s() < 2.0 * RETRY_INTERVAL.as_secs_f64() {
                 return;
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
-            session.plan.lock().read_summaries();
+            session.plan.read_summaries();
             session.run_transfers().await;
         }
     }
 }
 
 impl Session<'_> {
-    async fn apply_locator(&self) {
+    async fn apply_locator(&mut self) {
         let shared = self.fetch.shared;
-        let ids = self.plan.lock().list_block_ids();
+        let ids = self.plan.list_block_ids();
         let Some(locator) = shared.locator.as_ref().filter(|_| !ids.is_empty()) else {
             return;
         };
         let candidates = locator
             .locate_holders(&Node::from_shared(shared), self.fetch.lookup_id, &ids)
             .await;
-        let mut plan = self.plan.lock();
-        plan.clear_holders();
+
+        self.plan.clear_holders();
         for candidate in candidates {
             let rate = self.estimate_rate(&candidate.peer, None);
-            plan.add_holder(candidate.peer, rate, |id| candidate.blocks.contains(id));
+            self.plan
+                .add_holder(candidate.peer, rate, |id| candidate.blocks.contains(id));
         }
     }
 
@@ -133,15 +98,13 @@ impl Session<'_> {
         let shared = self.fetch.shared;
         let measured_bytes_per_s =
             (self.peers.neighbors.get_path(peer)).map(|path| path.bytes_per_s);
-        measured_bytes_per_s
-            .or(predicted_bytes_per_s.map(|rate| rate * tune!("pp", 1.0)))
-            .map_or_else(
-                || 1.2 * shared.get_prefill_tokens_per_s(),
-                |bytes_per_s| shared.convert_to_tokens(bytes_per_s),
-            )
+        measured_bytes_per_s.or(predicted_bytes_per_s).map_or_else(
+            || 1.2 * shared.get_prefill_tokens_per_s(),
+            |bytes_per_s| shared.convert_to_tokens(bytes_per_s),
+        )
     }
 
-    async fn ask_rendezvous(&self, template_id: TemplateId) {
+    async fn ask_rendezvous(&mut self, template_id: TemplateId) {
         let Fetch {
             shared,
             layout,
@@ -149,76 +112,55 @@ impl Session<'_> {
             ..
         } = *self.fetch;
         for rendezvous in shared.select_rendezvous_boxes(&template_id) {
-            let keys = (self.plan.lock()).claim_lookup(rendezvous, layout.boundaries().published);
+            let keys = self
+                .plan
+                .claim_lookup(rendezvous, layout.boundaries().published);
             if keys.is_empty() {
                 return;
             }
             let hints = shared.request_hints(rendezvous, template_id, lookup_id, keys.clone());
             let Some(hints) = hints.await else { continue };
-            for hint in hints {
-                // A neighbor's summary is more precise than a hint, unless it is not current yet.
-                let is_summarized = || {
-                    layout.list_marked_blocks().iter().any(|id| {
-                        shared
-                            .find_holders(id.key.to_key_hash())
-                            .contains(&hint.holder)
-                    })
-                };
-                if tune!("hs", 1) > 0.0 && is_summarized() {
-                    continue;
-                }
+            // A neighbor's summary is more precise than a hint, once it shows the template.
+            let summarized_holders: Vec<_> = (layout.list_marked_blocks().iter())
+                .flat_map(|id| shared.find_holders(id.key.to_key_hash()))
+                .collect();
+            for hint in hints
+                .iter()
+                .filter(|hint| !summarized_holders.contains(&hint.holder))
+            {
                 let rate =
                     self.estimate_rate(&hint.holder, hint.predicted_bytes_per_s.map(f64::from));
-                (self.plan.lock()).add_holder(hint.holder, rate, |id| keys.contains(&id.key));
+                self.plan
+                    .add_holder(hint.holder, rate, |id| keys.contains(&id.key));
             }
             return;
         }
     }
 
-    async fn run_transfers(&self) {
-        let mut running = FuturesUnordered::new();
-        loop {
-            let transfer = self.plan.lock().start_transfer();
-            if let Some(transfer) = transfer {
-                eprintln!(
-                    "DBG T {} ({:.1},{:.0},{},{})",
-                    self.fetch.lookup_id,
-                    transfer.dbg.0,
-                    transfer.dbg.1,
-                    u8::from(self.peers.neighbors.is_reachable(&transfer.holder)),
-                    u8::from(transfer.dbg.2)
-                );
-                running.push(async move { (self.run_transfer(&transfer).await, transfer) });
-            }
-            let (result, transfer) = tokio::select! {
-                biased;
-                finished = running.next() => match finished {
-                    Some(finished) => finished,
-                    None => return,
-                },
-                () = self.holder_needed.notified() => continue,
+    async fn run_transfers(&mut self) {
+        while let Some(transfer) = self.plan.start_transfer() {
+            let mut block_id = transfer.blocks[0].0;
+            let Err(error) = self.run_transfer(&transfer, &mut block_id).await else {
+                continue;
             };
             // Without overlap the engine is waiting, and must start within 2 s (promise 2).
-            if !self.record_result(&transfer, result) && !self.is_overlapped {
+            if self.record_error(&transfer, &block_id, error) && !self.is_overlapped {
                 return;
             }
         }
     }
 
-    /// Returns `false` if the transfer was abandoned.
-    fn record_result(&self, transfer: &Transfer, result: Result<(), DownloadError>) -> bool {
-        let (shared, holder) = (self.fetch.shared, transfer.holder);
-        let mut plan = self.plan.lock();
-        let block_id = plan.end_transfer(holder);
-        let Err(error) = result else { return true };
-        eprintln!(
-            "DBG E {} {:?}",
-            self.fetch.lookup_id,
-            &error.to_string()[..12]
-        );
+    /// Returns whether the transfer counts as abandoned, which a refusal does not.
+    fn record_error(
+        &mut self,
+        transfer: &Transfer,
+        block_id: &BlockId,
+        error: DownloadError,
+    ) -> bool {
+        let (shared, holder, plan) = (self.fetch.shared, transfer.holder, &mut self.plan);
         tracing::debug!("fetch from {holder:?} failed: {error}");
         match error {
-            DownloadError::Missing => plan.record_missing_block(holder, &block_id),
+            DownloadError::Missing => plan.record_missing_block(holder, block_id),
             DownloadError::Busy { other_holder } => plan.record_refusal(transfer, other_holder),
             error => {
                 let is_transient = matches!(error, DownloadError::Transport(_));
@@ -232,10 +174,10 @@ impl Session<'_> {
                     holder,
                 });
                 self.inbox.set_abandoned_flag();
-                return false;
+                return true;
             }
         }
-        true
+        false
     }
 
     /// Returns whether state under `header` may be used only until an audit.
@@ -252,13 +194,16 @@ impl Session<'_> {
         }
     }
 
-    /// Returns early if the plan has changed.
-    async fn run_transfer(&self, transfer: &Transfer) -> Result<(), DownloadError> {
+    /// Returns early if the plan has changed. Sets `block_id` to the block in transfer.
+    async fn run_transfer(
+        &mut self,
+        transfer: &Transfer,
+        block_id: &mut BlockId,
+    ) -> Result<(), DownloadError> {
         let Transfer {
             holder,
             ref blocks,
             has_alternative,
-            ..
         } = *transfer;
         let Fetch {
             shared, lookup_id, ..
@@ -275,9 +220,7 @@ impl Session<'_> {
         .await?;
         let mut meter = RateMeter::new();
         for (id, slice_indexes) in blocks {
-            if !self.plan.lock().claim_block(holder, id, slice_indexes) {
-                return Ok(());
-            }
+            *block_id = *id;
             let header = download.read_header(id).await?;
             let needs_audit = self.judge_header(&header, holder)?;
             let mut slices = Vec::new();
@@ -294,10 +237,8 @@ impl Session<'_> {
                         self.inbox.insert_slice(slice, &header, needs_audit);
                     }
                 }
-                match rate.map(|rate| self.plan.lock().record_rate(holder, rate)) {
-                    Some(Decision::Replan) => return Ok(()),
-                    Some(Decision::AddHolder) => self.holder_needed.notify_one(),
-                    Some(Decision::Continue) | None => {}
+                if rate.is_some_and(|rate| !self.plan.record_rate(holder, id, rate)) {
+                    return Ok(());
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! Block transfers: the requester's plan, one download, and the holder's side.
+//! Block transfers: the requester's plan and its execution, one download, and the holder's side.
 
 mod download;
 mod fetch;

@@ -7,7 +7,7 @@ use kvmesh_core::block::{SLICE_TOKENS, count_slices, get_slice_range};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_core::layout::Layout;
-use kvmesh_core::tune;
+
 use tokio::time::Instant;
 
 use super::Inbox;
@@ -29,6 +29,15 @@ const MAX_FAILURE_COUNT: u32 = 3;
 const FAILURE_RATE_FACTOR: f64 = 0.6;
 /// A transfer below this share of another holder's expected rate moves to that holder.
 const SWITCH_RATE_FACTOR: f64 = 0.6;
+/// Contention is more often near this box than near the holder, so the other holders are expected
+/// to get the same share of their rates, to this power.
+const SHARED_CONTENTION_EXPONENT: f64 = 0.6;
+/// A transfer below this share of its expected rate is contending with others.
+const CONTENDED_SHARE: f64 = 0.65;
+/// A contended or multi-hop transfer ends once the engine alone keeps the wait below this.
+const MAX_YIELDING_WAIT_S: f64 = 11.0;
+/// A neighbor that is slower than the engine is used only while this much is left to compute.
+const MIN_REMAINING_FOR_SLOW_LINK_S: f64 = 5.0;
 
 struct MissingBlock {
     id: BlockId,
@@ -62,22 +71,6 @@ pub struct Transfer {
     pub holder: NodeId,
     pub blocks: Vec<(BlockId, Range<usize>)>,
     pub has_alternative: bool,
-    pub dbg: (f64, f64, bool),
-}
-
-struct RunningTransfer {
-    block_id: BlockId,
-    measured_rate: Option<f64>,
-}
-
-/// What to do after a measurement of a transfer's rate.
-#[derive(PartialEq, Eq)]
-pub enum Decision {
-    Continue,
-    /// Other transfers take most of the airtime. Each sender gets equal turns, so one more holder
-    /// raises this box's share.
-    AddHolder,
-    Replan,
 }
 
 /// All rates are in tokens per second.
@@ -88,9 +81,9 @@ pub struct Plan<'a> {
     blocks: Vec<MissingBlock>,
     /// The rate on an idle mesh of each holder that is still worth asking.
     rates: BTreeMap<NodeId, f64>,
-    /// The share of the airtime that this box's transfers got last.
+    /// The last measured rate of a neighbor, relative to its rate on an idle mesh.
     airtime_share: f64,
-    running: BTreeMap<NodeId, RunningTransfer>,
+
     busy_holders: BTreeSet<NodeId>,
     failure_counts: BTreeMap<NodeId, u32>,
     is_overlapped: bool,
@@ -127,7 +120,7 @@ impl<'a> Plan<'a> {
             blocks,
             rates: BTreeMap::new(),
             airtime_share: 1.0,
-            running: BTreeMap::new(),
+
             busy_holders: BTreeSet::new(),
             failure_counts: BTreeMap::new(),
             is_overlapped,
@@ -135,18 +128,6 @@ impl<'a> Plan<'a> {
         };
         plan.read_summaries();
         plan
-    }
-
-    pub fn describe(&self) -> Vec<(usize, u32)> {
-        self.blocks
-            .iter()
-            .map(|b| {
-                (
-                    b.find_needed_slices(self.inbox).map_or(0, |s| s.len() * 16),
-                    self.rank_holders(b).first().map_or(0, |h| h.1 as u32),
-                )
-            })
-            .collect()
     }
 
     /// Forgets all hints and measurements.
@@ -182,13 +163,6 @@ impl<'a> Plan<'a> {
         (slice_count * SLICE_TOKENS) as f64 / self.shared.get_prefill_tokens_per_s()
     }
 
-    /// The prompt's whole wait if the rest arrives at `rate`.
-    fn estimate_wait_s(&self, rate: f64) -> f64 {
-        let prefill_rate = self.shared.get_prefill_tokens_per_s();
-        self.started_at.elapsed().as_secs_f64()
-            + self.count_remaining_s() * prefill_rate / (prefill_rate + rate)
-    }
-
     /// Returns the needed blocks after `position` that can afford two contacts: `rendezvous`, which
     /// this counts, and the holder that it names.
     pub fn claim_lookup(&mut self, rendezvous: NodeId, position: usize) -> Vec<BlockKey> {
@@ -206,19 +180,22 @@ impl<'a> Plan<'a> {
         blocks.map(claim_block).collect()
     }
 
+    /// Alone, a fetch must beat computing. Beside it, any rate helps.
+    fn get_min_rate(&self) -> f64 {
+        let factor = if self.is_overlapped {
+            MIN_RATE_FACTOR
+        } else {
+            1.0
+        };
+        factor * self.shared.get_prefill_tokens_per_s()
+    }
+
     /// The usable holders of `block` with their rates, fastest first.
     fn rank_holders(&self, block: &MissingBlock) -> Vec<(NodeId, f64)> {
-        // Alone, a fetch must beat computing. Beside it, any rate helps.
-        let min_rate = self.shared.get_prefill_tokens_per_s()
-            * if self.is_overlapped {
-                MIN_RATE_FACTOR
-            } else {
-                1.0
-            };
+        let min_rate = self.get_min_rate();
         let mut holders: Vec<_> = (block.holders.iter())
             .filter(|holder| {
                 block.may_contact(holder)
-                    && !self.running.contains_key(holder)
                     && !self.shared.trust.lock().is_blocked(holder)
                     && (self.failure_counts.get(holder))
                         .is_none_or(|count| *count < MAX_FAILURE_COUNT)
@@ -231,38 +208,35 @@ impl<'a> Plan<'a> {
         holders
     }
 
-    /// A slow or contended transfer delays its surroundings more than it gains, so it is used only
-    /// against a long wait.
-    fn is_worth_airtime(&self, rate: f64) -> bool {
+    /// A contended or multi-hop transfer delays the transfers around it by about as much as it
+    /// gains, so it is used only against a long wait.
+    fn is_worth_airtime(&self, holder: &NodeId, rate: f64) -> bool {
         let prefill_rate = self.shared.get_prefill_tokens_per_s();
-        let is_cheap =
-            rate >= tune!("cheap", 1.0) * prefill_rate && self.airtime_share >= tune!("cf", 0.65);
-        let wait_s = self.estimate_wait_s(0.0);
-        wait_s - self.estimate_wait_s(rate) >= MIN_SAVING_S
-            && (is_cheap
-                || !self.is_overlapped
-                || wait_s > tune!("yw", 10.0)
-                || (self.airtime_share >= tune!("cf", 0.65)
-                    && self.count_remaining_s() >= tune!("slow", 99.0)))
+        let remaining_s = self.count_remaining_s();
+        let is_cheap = self.airtime_share >= CONTENDED_SHARE
+            && (rate >= prefill_rate
+                || (self.is_neighbor(holder) && remaining_s >= MIN_REMAINING_FOR_SLOW_LINK_S));
+        let is_long_wait =
+            self.started_at.elapsed().as_secs_f64() + remaining_s > MAX_YIELDING_WAIT_S;
+        remaining_s * rate / (prefill_rate + rate) >= MIN_SAVING_S && (is_cheap || is_long_wait)
+    }
+
+    fn is_neighbor(&self, peer: &NodeId) -> bool {
+        (self.shared.peers.as_ref()).is_some_and(|peers| peers.neighbors.is_reachable(peer))
     }
 
     /// Chooses the next transfer, and counts its contact.
     pub fn start_transfer(&mut self) -> Option<Transfer> {
-        let is_extra = !self.running.is_empty();
-        if self.shared.policy.fetch_mode == FetchMode::Disabled
-            || (is_extra && !self.needs_extra_holder())
-        {
+        if self.shared.policy.fetch_mode == FetchMode::Disabled {
             return None;
         }
-        let needed_blocks = (self.blocks.iter())
-            .filter(|block| !self.is_in_transfer(&block.id))
-            .filter_map(|block| {
-                Some((
-                    block,
-                    block.find_needed_slices(self.inbox)?,
-                    self.rank_holders(block),
-                ))
-            });
+        let needed_blocks = (self.blocks.iter()).filter_map(|block| {
+            Some((
+                block,
+                block.find_needed_slices(self.inbox)?,
+                self.rank_holders(block),
+            ))
+        });
         let options: Vec<_> = if self.is_overlapped {
             needed_blocks
                 .filter(|(.., holders)| !holders.is_empty())
@@ -288,16 +262,13 @@ impl<'a> Plan<'a> {
         };
         let blocks: Vec<_> = (options[first_index..].iter())
             .take_while(|(.., holders)| is_good_holder(holders))
-            .take(if is_extra { 1 } else { usize::MAX })
             .map(|(block, slices, _)| (block.id, slices.clone()))
             .collect();
         let has_alternative = !self.busy_holders.contains(&holder)
             && first_block.has_two_contacts_left()
             && (first_holders.get(1))
                 .is_some_and(|(_, other_rate)| *other_rate >= SIMILAR_RATE_FACTOR * rate);
-        if !self.is_worth_airtime(rate)
-            || (is_extra && rate < self.shared.get_prefill_tokens_per_s())
-        {
+        if !self.is_worth_airtime(&holder, rate) {
             return None;
         }
         for block in &mut self.blocks {
@@ -305,118 +276,42 @@ impl<'a> Plan<'a> {
                 block.contacts.insert(holder);
             }
         }
-        self.running.insert(
-            holder,
-            RunningTransfer {
-                block_id: blocks[0].0,
-                measured_rate: None,
-            },
-        );
         Some(Transfer {
             holder,
             blocks,
             has_alternative,
-            dbg: (self.started_at.elapsed().as_secs_f64(), rate, is_extra),
         })
     }
 
-    fn is_in_transfer(&self, id: &BlockId) -> bool {
-        self.running.values().any(|running| running.block_id == *id)
-    }
-
-    fn needs_extra_holder(&self) -> bool {
-        let rate = self
-            .running
-            .values()
-            .filter_map(|running| running.measured_rate)
-            .sum();
-        self.is_overlapped
-            && self.running.len() < tune!("par", 1) as usize
-            && self.airtime_share < tune!("pf", 0.55)
-            && self.estimate_wait_s(rate) > tune!("pw", 9.0)
-    }
-
-    /// Moves the transfer from `holder` on to block `id`, unless another one has taken that.
-    pub fn claim_block(&mut self, holder: NodeId, id: &BlockId, slices: &Range<usize>) -> bool {
-        let is_free = (self.running.iter())
-            .all(|(other, running)| *other == holder || running.block_id != *id)
-            && self.inbox.is_needed(&get_slice_range(id, slices.end - 1));
-        if let Some(running) = self.running.get_mut(&holder) {
-            running.block_id = *id;
-        }
-        is_free
-    }
-
-    pub fn record_rate(&mut self, holder: NodeId, measured_rate: f64) -> Decision {
+    /// Returns whether the transfer of block `id` from `holder` should continue.
+    pub fn record_rate(&mut self, holder: NodeId, id: &BlockId, measured_rate: f64) -> bool {
         self.failure_counts.remove(&holder);
-        let prefill_rate = self.shared.get_prefill_tokens_per_s();
-        let running = self
-            .running
-            .get_mut(&holder)
-            .expect("the transfer is running");
-        running.measured_rate = Some(measured_rate);
-        let block_id = running.block_id;
-        if !self.is_overlapped {
-            if measured_rate < prefill_rate {
-                self.rates.remove(&holder);
-                return Decision::Replan;
-            }
-            return Decision::Continue;
+        if measured_rate <= self.get_min_rate() {
+            self.rates.remove(&holder);
+            return false;
         }
-        if self
-            .shared
-            .list_neighbor_rates()
-            .iter()
-            .all(|(id, _)| *id != holder)
-        {
+        if !self.is_overlapped {
+            return true;
+        }
+        // Only a neighbor's idle rate was measured. Other rates are guesses until now.
+        if !self.is_neighbor(&holder) {
             self.rates.insert(holder, measured_rate);
         }
-        let shares: Option<Vec<f64>> = (self.running.iter())
-            .map(|(holder, running)| Some(running.measured_rate? / self.rates.get(holder)?))
-            .collect();
-        let Some(shares) = shares else {
-            return Decision::Continue;
-        };
-        self.airtime_share = shares.iter().sum::<f64>().min(1.0);
-        let expected_rate = self.rates[&holder];
-        if measured_rate < MIN_RATE_FACTOR * prefill_rate * tune!("mr", 1.0) {
-            self.rates.remove(&holder);
-            return Decision::Replan;
+        let idle_rate = self.rates[&holder];
+        self.airtime_share = (measured_rate / idle_rate).min(1.0);
+        if !self.is_worth_airtime(&holder, idle_rate) {
+            return false;
         }
-        if !self.is_worth_airtime(expected_rate) {
-            return Decision::Replan;
+        let discount = self.airtime_share.powf(SHARED_CONTENTION_EXPONENT);
+        let has_faster_holder = (self.blocks.iter().filter(|block| block.id == *id))
+            .flat_map(|block| self.rank_holders(block))
+            .any(|(other, rate)| {
+                other != holder && measured_rate < SWITCH_RATE_FACTOR * rate * discount
+            });
+        if has_faster_holder {
+            self.rates.insert(holder, measured_rate / discount);
         }
-        if self.running.len() > 1 {
-            let is_slowest = self
-                .running
-                .keys()
-                .all(|other| self.rates[other] >= expected_rate);
-            if is_slowest && self.airtime_share > tune!("pe", 0.85) {
-                return Decision::Replan;
-            }
-        } else {
-            // The cause of a low rate is more often near this box than near the holder.
-            let discount = self.airtime_share.powf(tune!("sp", 0.6));
-            let mut others = (self.blocks.iter().filter(|block| block.id == block_id))
-                .flat_map(|block| self.rank_holders(block));
-            if others.any(|(_, rate)| measured_rate < SWITCH_RATE_FACTOR * rate * discount) {
-                self.rates.insert(holder, measured_rate / discount);
-                return Decision::Replan;
-            }
-        }
-        if self.needs_extra_holder() {
-            Decision::AddHolder
-        } else {
-            Decision::Continue
-        }
-    }
-
-    /// Returns the block that the transfer had reached.
-    pub fn end_transfer(&mut self, holder: NodeId) -> BlockId {
-        self.running
-            .remove(&holder)
-            .expect("the transfer is running")
-            .block_id
+        !has_faster_holder
     }
 
     pub fn record_missing_block(&mut self, holder: NodeId, id: &BlockId) {

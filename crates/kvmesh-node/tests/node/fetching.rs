@@ -1,5 +1,7 @@
 //! The fetch path, without replication.
 
+use std::collections::BTreeSet;
+
 use kvmesh_core::trace::Event;
 use kvmesh_node::Policy;
 use kvmesh_sim::run_simulation;
@@ -93,5 +95,41 @@ fn rendezvous_box_names_a_holder_that_is_no_neighbor() {
             )
             .await;
         assert!(answer.sources.fetched_tokens > 500, "{answer:?}");
+    });
+}
+
+#[test]
+fn rendezvous_box_stops_naming_a_holder_that_evicted_the_template() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let settings = Settings {
+            cache_budget_bytes: 6_000_000,
+            ..create_settings(Policy::NO_REPLICATION)
+        };
+        let (mesh, _) = start_with_holder(8, settings, &text).await;
+        // The second use has the template advertised.
+        mesh.ask(1, create_marked_request(&text)).await;
+        sleep_seconds(120).await;
+        for _ in 0..8 {
+            for index in 0..2 {
+                mesh.ask(index, create_request(&create_text("private", 1400), 0))
+                    .await;
+                sleep_seconds(5).await;
+            }
+        }
+        sleep_seconds(60).await;
+        assert!(
+            mesh.nodes[..2]
+                .iter()
+                .all(|node| node.get_status().shared_block_count == 0)
+        );
+        mesh.network.take_events();
+        mesh.ask(2, create_marked_request(&text)).await;
+        let events = mesh.network.take_events();
+        let contacted_nodes: BTreeSet<_> = (events.iter())
+            .filter(|traced| matches!(traced.event, Event::LookupReceived { .. }))
+            .map(|traced| traced.node)
+            .collect();
+        assert!(contacted_nodes.len() <= 1, "{contacted_nodes:?}");
     });
 }
