@@ -15,8 +15,9 @@ use clap::Subcommand;
 
 use crate::commands::dashboard::ViewerOptions;
 use crate::terminal::Output;
-pub(crate) use enrolment::{enrol_from_image, load_join_addresses};
-pub(crate) use key_file::{KeyOptions, SECRET_HEADERS};
+pub use enrolment::{enrol_from_image, load_join_addresses};
+pub use key_file::KeyOptions;
+pub(crate) use key_file::SECRET_HEADERS;
 pub use key_file::{read_secret_file, write_key_file};
 pub(crate) use session::check_operator;
 pub use session::publish_template;
