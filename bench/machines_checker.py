@@ -8,6 +8,7 @@ import argparse
 import json
 import sys
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -216,9 +217,9 @@ def measure_control_rate(run: Run, from_s: float, to_s: float) -> int:
 def summarize_faults(run: Run) -> dict[str, Any]:
     stopped_hosts = [host for host in run.hosts if host.is_interrupted]
 
-    def count_stops_after(host_records: Any) -> int:
+    def count_stops_after(select_records: Callable[[HostRun], list[Record]]) -> int:
         return sum(
-            any(0 <= host.end_s - row["at_s"] <= RECENT_S for row in host_records(host)) for host in stopped_hosts
+            any(0 <= host.end_s - row["at_s"] <= RECENT_S for row in select_records(host)) for host in stopped_hosts
         )
 
     ready_records = run.select("ready")
@@ -227,7 +228,10 @@ def summarize_faults(run: Run) -> dict[str, Any]:
         "stops_just_after_save": count_stops_after(lambda host: host.select("save")),
         "stops_just_after_publication": count_stops_after(lambda _: run.list_changes("confirmed", "publication")),
         "stops_just_after_revocation": count_stops_after(lambda _: run.list_changes("confirmed", "revocation")),
-        "interrupted_saves": sum(record["temporary_file_count"] for record in run.select("blocks")),
+        "stops_that_left_temporary_files": sum(
+            any(row["temporary_file_count"] for row in host.select("blocks") if row["at_s"] < host.end_s)
+            for host in run.hosts
+        ),
         "pauses": sum(len(host.pauses) for host in run.hosts),
         "replaced_boxes": len({row["id"] for row in ready_records}) - len({row["box"] for row in ready_records}),
         "boxes_with_wrong_clock": len({row["box"] for row in run.select("sample") if abs(row["clock_error_s"]) > 60}),

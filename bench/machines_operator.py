@@ -49,6 +49,7 @@ def main() -> None:
     args = parser.parse_args()
     recorder, workload = Recorder(args, "operator"), WorkloadFile(args.workload)
     duration_s, urls = workload.scenario["duration_s"] - args.changes_from_s, itertools.cycle(args.urls)
+    start_s = recorder.get_time_s() - args.changes_from_s
     for record in workload.publications:
         marker_path = args.output_directory / f"{record['name']}.confirmed"
         while not marker_path.exists():
@@ -56,7 +57,6 @@ def main() -> None:
                 marker_path.touch()
             else:
                 time.sleep(RETRY_INTERVAL_S)
-    start_s = recorder.get_time_s() - args.changes_from_s
     publication_count = math.ceil(duration_s / args.publication_interval_s)
     schedule = [(index * args.publication_interval_s, "publication", index) for index in range(publication_count)]
     schedule += [
