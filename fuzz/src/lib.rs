@@ -14,7 +14,7 @@ use rand::seq::IndexedMutRandom;
 use json_mutator::replace_json_value;
 use message_mutator::add_random_rules;
 pub use targets::mesh::list_intercepted_subjects;
-use targets::{answer, files, formats, llama, member, mesh, requests};
+use targets::{answer, files, formats, llama, member, mesh, requests, storage};
 
 type Mutator = fn(&[u8], &mut StdRng) -> Option<Vec<u8>>;
 
@@ -57,6 +57,11 @@ pub const TARGETS: &[Target] = &[
     define_target("real_tokenizer", llama::check_tokenizer, replace_byte),
     define_target("records", formats::check_records, replace_byte),
     define_target("state_layout", llama::check_state_layout, replace_byte),
+    define_target(
+        "stored_files",
+        storage::check_stored_files,
+        add_random_rules,
+    ),
     define_target(
         "summary_updates",
         formats::check_summary_updates,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use axum::Router;
+use kvmesh::Grant;
 use kvmesh::config::Config;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
@@ -134,7 +135,16 @@ impl SimulatedBox {
 
     /// Requests the pages that show what other boxes have sent.
     pub async fn check_status_pages(&self) {
-        for path in ["/status", "/admin/building", "/metrics", "/v1/models"] {
+        // The token is decoded, and so may be mutated and refused.
+        let token = Grant::create_token(create_operator().key_pair(), &self.mesh.local_id(), 1);
+        let request = format!("GET /admin/building\nAuthorization: Bearer {token}\n");
+        send_request(&self.router, request.as_bytes()).await;
+        for path in [
+            "/status?probe=true",
+            "/admin/building",
+            "/metrics",
+            "/v1/models",
+        ] {
             let request = format!("GET {path}\nAuthorization: Bearer owner\n");
             let (parts, body) = send_request(&self.router, request.as_bytes())
                 .await

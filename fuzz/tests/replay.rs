@@ -79,6 +79,7 @@ fn mesh_scenario_exposes_every_protocol_and_state_file() {
         "BlockHeader",
         "RendezvousTable",
         "BoxReport",
+        "PollGrant",
         "packet 0x10",
         "packet 0x12",
         "packet 0x13",

@@ -19,3 +19,4 @@ pub mod text_file;
 pub use api::create_router;
 pub use cli::{run_main, run_main_from};
 pub use serve::Customization;
+pub use status::grant::Grant;

@@ -8,7 +8,7 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::{KeyPair, PublicKey};
 use kvmesh_core::key::KeyHash;
 use kvmesh_lab::workload::parse_workload;
-use kvmesh_net::mesh::{MeshView, TemplateEdit};
+use kvmesh_net::mesh::{KnownMembers, MeshView, TemplateEdit};
 use kvmesh_store::format::{FileName, decode_block_file, encode_block_file};
 use kvmesh_store::verify_block_file;
 
@@ -84,6 +84,11 @@ pub fn check_records(input: &[u8]) {
     let Ok(view) = MeshView::decode(operator.public_key(), &encoded) else {
         return;
     };
+    let mut known_members = KnownMembers::default();
+    known_members.update(&view);
+    known_members
+        .check_quorum(&view)
+        .expect("a view lists its own members");
     let _ = operator.sign_invitation_closure(&view, create_invitation().id());
     for template in view.get_templates() {
         view.get_history(&template.name);

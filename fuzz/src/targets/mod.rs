@@ -5,3 +5,4 @@ pub mod llama;
 pub mod member;
 pub mod mesh;
 pub mod requests;
+pub mod storage;
