@@ -9,16 +9,22 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::{MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText};
 use kvmesh_net::transport::{Datagram, MAX_DATAGRAM_BYTES, Service};
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::shared::Shared;
 
 const RECENT_TEXT_COUNT: usize = 48;
+const COMPRESSION_LEVEL: u8 = 6;
+/// Leaves room for the fields beside the suffix.
+const MAX_ENCODED_TEXT_BYTES: usize = MAX_TEMPLATE_TEXT_BYTES + MAX_DATAGRAM_BYTES;
 const CHUNK_ATTEMPT_COUNT: u32 = 4;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The response is that chunk of the encoded text. The last chunk is short; an unknown text is empty.
+/// The response is that chunk of the encoded text after DEFLATE. The last chunk is short; an unknown
+/// text is empty.
 #[derive(Serialize, Deserialize)]
 enum Request {
     V1 {
@@ -93,10 +99,17 @@ impl Shared {
                 break;
             }
         }
-        decode(&bytes).ok().filter(|text: &TemplateText| {
-            text.derive_id(&self.key_space.fingerprint) == template_id
-        })
+        decompress_text(&bytes)
+            .filter(|text| text.derive_id(&self.key_space.fingerprint) == template_id)
     }
+}
+
+fn compress_text(text: &TemplateText) -> Vec<u8> {
+    compress_to_vec(&encode(text), COMPRESSION_LEVEL)
+}
+
+fn decompress_text(bytes: &[u8]) -> Option<TemplateText> {
+    decode(&decompress_to_vec_with_limit(bytes, MAX_ENCODED_TEXT_BYTES).ok()?).ok()
 }
 
 pub async fn run_text_server(shared: Arc<Shared>, mut requests: mpsc::Receiver<Datagram>) {
@@ -114,7 +127,7 @@ pub async fn run_text_server(shared: Arc<Shared>, mut requests: mpsc::Receiver<D
         {
             let bytes = shared
                 .find_text(&template_id)
-                .map(|text| encode(&text))
+                .map(|text| compress_text(&text))
                 .unwrap_or_default();
             responder.respond(
                 bytes
