@@ -11,6 +11,7 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 use super::Member;
@@ -30,6 +31,8 @@ const MAX_UNSELECTED_FAILURE_COUNT: u32 = 3;
 const MAX_GOSSIPED_ID_COUNT: usize = 16;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(90);
+/// While the peer may lack a revocation, which must arrive within a minute of a heal.
+const MAX_REVOCATION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum SelectionReason {
@@ -43,6 +46,8 @@ pub struct Link {
     pub is_selected_by_peer: bool,
     /// Consecutive requests that timed out. Nothing is pushed over a failed link.
     pub failure_count: u32,
+    /// Whether the digests were equal at some time after the last revocation.
+    pub has_all_revocations: bool,
     pub last_receive_time: Instant,
     pub pending_ids: BTreeSet<RecordId>,
     /// Records that were gossiped over other links, oldest first. The next push announces them.
@@ -58,6 +63,7 @@ impl Link {
             selection_reason: None,
             is_selected_by_peer: false,
             failure_count: 0,
+            has_all_revocations: false,
             last_receive_time: Instant::now(),
             pending_ids: BTreeSet::new(),
             gossiped_ids: VecDeque::new(),
@@ -254,19 +260,40 @@ impl LinkTable {
         is_kept
     }
 
-    pub fn record_failure(&mut self, peer: &NodeId, rng: &mut StdRng) {
+    pub fn record_failure(&mut self, peer: &NodeId, has_revocation: bool, rng: &mut StdRng) {
         let Some(link) = self.links.get_mut(peer) else {
             return;
         };
         let interval = MIN_RETRY_INTERVAL * (1 << link.failure_count.min(8));
+        let max_interval = if has_revocation && !link.has_all_revocations {
+            MAX_REVOCATION_RETRY_INTERVAL
+        } else {
+            MAX_RETRY_INTERVAL
+        };
         link.failure_count = link.failure_count.saturating_add(1);
-        link.sync_deadline =
-            Some(Instant::now() + add_jitter(interval.min(MAX_RETRY_INTERVAL), rng));
+        link.sync_deadline = Some(Instant::now() + add_jitter(interval.min(max_interval), rng));
         link.pending_ids.clear();
         link.push_deadline = None;
         if !link.is_selected() && link.failure_count >= MAX_UNSELECTED_FAILURE_COUNT {
             self.links.remove(peer);
         }
+    }
+
+    /// Notes a new revocation, and retries the failed links soon.
+    pub fn record_revocation(&mut self, rng: &mut StdRng) {
+        for link in self.links.values_mut() {
+            link.has_all_revocations = false;
+            if !link.is_up() {
+                let delay = add_jitter(MIN_RETRY_INTERVAL, rng);
+                advance_deadline(&mut link.sync_deadline, Instant::now() + delay);
+            }
+        }
+    }
+
+    /// Draws up to `count` nearby peers that are not links.
+    pub fn sample_unlinked_peers(&self, count: usize, rng: &mut StdRng) -> Vec<NodeId> {
+        let peers = self.nearby_peers.iter().copied();
+        (peers.filter(|peer| !self.links.contains_key(peer))).sample(rng, count)
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {

@@ -228,6 +228,7 @@ impl Mesh {
         platform.spawn(mesh.clone().serve_requests(datagrams));
         platform.spawn(mesh.clone().run_scheduler());
         platform.spawn(mesh.clone().keep_joined());
+        platform.spawn(mesh.clone().ensure_first_sync());
         Ok(mesh)
     }
 

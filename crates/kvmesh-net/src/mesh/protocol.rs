@@ -19,7 +19,8 @@ use crate::transport::{MAX_DATAGRAM_BYTES, Service};
 const PROTOCOL_VERSION: u8 = 1;
 const INITIAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
+const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The encoded records in one datagram.
 pub const MAX_CHUNK_BYTES: usize = MAX_DATAGRAM_BYTES - 16;
 pub const MAX_ANNOUNCEMENT_BYTES: usize = 11;
@@ -130,6 +131,8 @@ impl Mesh {
         let mut interval = round_trip_time
             .map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL)
             .max(3 * recent_time);
+        // A timeout replaces the link, and the sync with the next peer adds to the congestion.
+        let response_timeout = (3 * recent_time).clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT);
         let mut delay = Duration::ZERO;
         // Each attempt is a call of its own, so that a late response gives a correct sample.
         let mut attempts = FuturesUnordered::new();
@@ -142,11 +145,11 @@ impl Mesh {
                 let start_time = Instant::now();
                 let response = self
                     .transport()
-                    .call(peer, Service::Records, payload, 1, RESPONSE_TIMEOUT)
+                    .call(peer, Service::Records, payload, 1, response_timeout)
                     .await;
                 response.map(|response| (response, start_time.elapsed()))
             });
-            delay += interval.min(RESPONSE_TIMEOUT);
+            delay += interval.min(response_timeout);
             interval *= 2;
         }
         loop {

@@ -25,6 +25,7 @@ const REPAIR_INTERVAL: Duration = Duration::from_secs(1200);
 const LINK_SILENCE_TIMEOUT: Duration = Duration::from_secs(900);
 /// With this many working links, peers rarely miss all unacknowledged pushes of a record.
 const REDUNDANT_LINK_COUNT: usize = 4;
+const REMINDED_PEER_COUNT: usize = 8;
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 enum Action {
@@ -60,6 +61,7 @@ impl Mesh {
                     state.link_table.get_next_deadline(),
                     state.selection_deadline,
                     state.save_deadline,
+                    state.reminder_deadline,
                 ];
                 (
                     actions,
@@ -165,6 +167,9 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
     if take_expired(&mut state.save_deadline, now) {
         actions.push(Action::Save);
     }
+    if take_expired(&mut state.reminder_deadline, now) {
+        actions.extend(create_reminders(state));
+    }
     if take_expired(&mut state.selection_deadline, now) && !state.is_joining {
         let members = state.records.get_member_list();
         let is_list_growing = state.is_member_list_growing();
@@ -202,6 +207,16 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
         }
     }
     actions
+}
+
+fn create_reminders(state: &mut State) -> Vec<Action> {
+    let peers = (state.link_table).sample_unlinked_peers(REMINDED_PEER_COUNT, &mut state.rng);
+    let records = (state.reminder_ids.drain(..)).filter_map(|id| state.records.get_by_id(&id));
+    let remind_peers = |record: &Arc<Record>| {
+        let announcement = record.as_ref().into();
+        (peers.iter()).map(move |peer| Action::Send(*peer, Request::Confirm(announcement)))
+    };
+    records.flat_map(remind_peers).collect()
 }
 
 /// Sends the pending records inline if they fit in one datagram, and otherwise announces them, so

@@ -48,6 +48,10 @@ const BURST_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(20);
 const GOSSIP_FANOUT: usize = 2;
 /// In a smaller mesh, every link is affordable, and the next push may be hours away.
 const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
+/// A box whose links are all dead does not notice, and replacing them takes over a minute. So a
+/// revocation is also announced to some other neighbors, once the pushes have had their time.
+const REMINDER_DELAY: Duration = Duration::from_secs(12);
+const MAX_REMINDER_COUNT: usize = 4;
 const MEMBERSHIP_SAVE_DELAY: Duration = Duration::from_secs(10);
 const MEMBER_RECORD_SAVE_DELAY: Duration = Duration::from_secs(300);
 const LINK_SELECTION_DELAY: Duration = Duration::from_secs(5);
@@ -70,6 +74,9 @@ pub struct State {
     pub unsaved_ids: BTreeSet<RecordId>,
     pub save_deadline: Option<Instant>,
     pub selection_deadline: Option<Instant>,
+    /// The latest revocations, to be announced to neighbors at `reminder_deadline`.
+    pub reminder_ids: VecDeque<RecordId>,
+    pub reminder_deadline: Option<Instant>,
     /// Wakes the task that acts on the deadlines.
     pub scheduler_wakeup: Arc<Notify>,
     pub subscribers: Vec<mpsc::UnboundedSender<MeshChange>>,
@@ -108,6 +115,8 @@ impl State {
             unsaved_ids: BTreeSet::new(),
             save_deadline: None,
             selection_deadline: None,
+            reminder_ids: VecDeque::new(),
+            reminder_deadline: None,
             scheduler_wakeup: Arc::default(),
             subscribers: Vec::new(),
             removed_peers: Vec::new(),
@@ -259,6 +268,11 @@ impl State {
             Content::Template(_) => self.notify_subscribers(MeshChange::PublishedTemplates),
             Content::TemplateHistory(_) => {}
             Content::Revocation(_) | Content::InvitationClosure(_) => {
+                self.link_table.record_revocation(&mut self.rng);
+                self.reminder_ids.truncate(MAX_REMINDER_COUNT - 1);
+                self.reminder_ids.push_front(record.id);
+                let delay = add_jitter(REMINDER_DELAY, &mut self.rng);
+                advance_deadline(&mut self.reminder_deadline, now + delay);
                 for (peer, invitation) in self.unlisted_peers.clone() {
                     if !self.records.is_admitted(&peer, &invitation) {
                         self.remove_peer(peer);
@@ -407,7 +421,9 @@ impl State {
     }
 
     pub fn record_failure(&mut self, peer: &NodeId) {
-        self.link_table.record_failure(peer, &mut self.rng);
+        let has_revocation = self.records.iter_topic(Topic::Revocation).next().is_some();
+        self.link_table
+            .record_failure(peer, has_revocation, &mut self.rng);
         self.select_links_now();
     }
 }

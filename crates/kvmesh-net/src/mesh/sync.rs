@@ -15,8 +15,32 @@ const MAX_PAGE_COUNT: usize = 512;
 /// A peer that answers slowly must not keep a box from getting a revocation from another.
 const SYNC_LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The links get this long for the first sync after a start.
+const FIRST_SYNC_CHECK_INTERVAL: Duration = Duration::from_secs(12);
 
 impl Mesh {
+    /// A box with an old or empty disk may have all its links, and its join address, across a
+    /// partition. It then gets the records, such as revocations, from any member that it hears.
+    pub(super) async fn ensure_first_sync(self) {
+        let mut tried_time = None;
+        loop {
+            tokio::time::sleep(FIRST_SYNC_CHECK_INTERVAL).await;
+            if self.lock_state().has_synced {
+                return;
+            }
+            if let Some((time, peer)) = self.transport().find_latest_sender()
+                && !self.is_catching_up()
+                && tried_time.replace(time) != Some(time)
+                && self
+                    .sync_with_peer(peer, RetryPolicy::NORMAL)
+                    .await
+                    .is_some()
+            {
+                self.lock_state().has_synced = true;
+            }
+        }
+    }
+
     /// Downloads the records that only `peer` has, and offers it those that it lacks.
     /// Returns `None` if `peer` is unreachable.
     pub(super) async fn sync_with_peer(&self, peer: NodeId, policy: RetryPolicy) -> Option<()> {
@@ -96,6 +120,9 @@ impl Mesh {
         self.publish_membership(Some(peer).zip(response.observed_address));
         let mut state = self.lock_state();
         state.record_contact(&peer);
+        if let Some(link) = state.link_table.links.get_mut(&peer) {
+            link.has_all_revocations |= response.bucket_digests.is_empty();
+        }
         let pairs = state
             .records
             .bucket_digests()

@@ -21,7 +21,7 @@ use crate::rate_limiter::RateLimiter;
 const PING_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(125);
 /// Slows pings down in a congested mesh.
-const ROUND_TRIPS_PER_CYCLE: u32 = 8;
+const ROUND_TRIPS_PER_PING: u32 = 2;
 /// Each neighbor gets two pings within the 30 s in which a catalog must be current.
 const PING_CYCLE: Duration = Duration::from_secs(12);
 /// After this outage, only observed loss raises the rate of pings.
@@ -111,8 +111,11 @@ fn compute_ping_cycle(
     } else {
         LONG_OUTAGE_PING_CYCLE.div_f64(shared.get_retry_factor(peer))
     };
-    let congestion_cycle =
-        shared.mesh.transport().get_recent_round_trip_time() * ROUND_TRIPS_PER_CYCLE;
-    let min_cycle = congestion_cycle.max(MIN_PING_INTERVAL * unreachable_count.max(2));
-    cycle.max(min_cycle.min(PING_CYCLE))
+    let congestion_cycle = shared.mesh.transport().get_recent_round_trip_time()
+        * ROUND_TRIPS_PER_PING
+        * unreachable_count.max(4);
+    let min_cycle = MIN_PING_INTERVAL * unreachable_count.max(2);
+    cycle
+        .max(min_cycle.min(PING_CYCLE))
+        .max(congestion_cycle.min(LONG_OUTAGE_PING_CYCLE))
 }

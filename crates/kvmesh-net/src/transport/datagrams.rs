@@ -9,7 +9,6 @@ use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::{Platform, Spawner};
 use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::time::Instant;
 
 use super::limits::PeerLimiter;
 use super::packet::{PacketKind, PacketSocket, take_array};
@@ -138,13 +137,11 @@ impl DatagramLayer {
         let response =
             self.requests
                 .run_request((peer, request_id), attempt_count, timeout, send_request);
-        let start_time = Instant::now();
-        let response = response.await;
-        // With several attempts, the one that was answered is unknown.
-        if response.is_some() && attempt_count == 1 {
-            (self.round_trip_times.lock()).record_sample(start_time.elapsed());
+        // With several attempts, the one that is answered is unknown.
+        if attempt_count == 1 {
+            self.round_trip_times.lock().record_request(request_id);
         }
-        response.ok_or_else(|| {
+        response.await.ok_or_else(|| {
             self.sessions.lock().reset_address(&peer);
             TransportError::Timeout { peer, timeout }
         })
@@ -191,6 +188,9 @@ impl DatagramLayer {
             }
             RESPONSE => {
                 let request_id = take_array(&mut payload)?;
+                self.round_trip_times
+                    .lock()
+                    .record_response(peer, request_id);
                 self.requests
                     .complete_request(&(peer, request_id), message.slice_ref(payload));
                 return Some(());
@@ -213,6 +213,11 @@ impl DatagramLayer {
         );
         Some(())
     }
+}
+
+/// Whether `message` is exchanged only between neighbors, which list each other as members.
+pub(super) fn is_between_neighbors(message: &[u8]) -> bool {
+    message.first() == Some(&(REQUEST | Service::Summaries as u8))
 }
 
 fn encode_message(header: u8, request_id: &[u8], payload: &[u8]) -> Result<Bytes, String> {

@@ -199,11 +199,10 @@ impl Transport {
             .await
     }
 
-    /// The round-trip time that the slower of the recent calls took, or zero without any. It is
-    /// long while the channel around this box is congested, and retransmissions must then wait.
+    /// The round-trip time that the slower of the recent calls took. It is long
+    /// while the channel around this box is congested, and retransmissions must then wait.
     pub fn get_recent_round_trip_time(&self) -> Duration {
-        let round_trip_times = self.datagrams.round_trip_times.lock();
-        round_trip_times.compute_estimate().unwrap_or_default()
+        self.datagrams.round_trip_times.lock().compute_estimate()
     }
 
     /// The datagrams and requests of `service`. Called once per service. The queue is bounded.
@@ -269,6 +268,11 @@ impl Transport {
     /// When the last authenticated datagram of `peer` arrived, for any service.
     pub fn get_receive_time(&self, peer: &NodeId) -> Option<tokio::time::Instant> {
         self.datagrams.sessions.lock().get_receive_time(peer)
+    }
+
+    /// The time and the sender of the last authenticated datagram.
+    pub fn find_latest_sender(&self) -> Option<(tokio::time::Instant, NodeId)> {
+        self.datagrams.sessions.lock().find_latest_sender()
     }
 
     /// Whether a datagram to `peer` is sent without a handshake first.

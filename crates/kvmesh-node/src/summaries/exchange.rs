@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::neighbors::{MAX_RETRY_FACTOR, Neighbors};
 use kvmesh_net::transport::{Service, Transport};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::messages::{Request, Response, decode, encode};
 
@@ -29,7 +29,10 @@ const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(4);
 /// The least interval between attempts, and the period at which the retry factor is read again.
 const TICK: Duration = Duration::from_millis(250);
 /// How long the response to one attempt is accepted.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(12);
+const RESPONSE_TIMEOUT: Duration = PART_TIMEOUT;
+/// A box starts this many exchanges per round trip, so that 24 do not deepen a congestion at once.
+const EXCHANGES_PER_ROUND_TRIP: u32 = 4;
+const MAX_EXCHANGE_GAP: Duration = Duration::from_millis(750);
 /// Between a box's retransmissions to all neighbors together, at a retry factor of 1. Many silent
 /// neighbors mean a partition or a power cut, and each gets fewer attempts.
 const RETRANSMISSION_GAP: Duration = Duration::from_millis(800);
@@ -38,7 +41,7 @@ const MAX_SHARED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(7);
 const CONTACT_LEAD_TIME: Duration = Duration::from_secs(4);
 /// Datagrams above this size are sent one at a time, so that snapshots slow down in a busy mesh.
 const MAX_UNPACED_BYTES: usize = 512;
-const MAX_LOSS_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_LOSS_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub struct Requester {
@@ -46,6 +49,7 @@ pub struct Requester {
     neighbors: Neighbors,
     /// The datagrams that are awaiting a response.
     part_count: Arc<AtomicU32>,
+    start_lock: Arc<tokio::sync::Mutex<()>>,
     pacing_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -71,12 +75,17 @@ impl Requester {
             transport,
             neighbors,
             part_count: Arc::default(),
+            start_lock: Arc::default(),
             pacing_lock: Arc::default(),
         }
     }
 
     /// Returns the response to the last of `parts`, or `None` after a timeout.
     pub async fn send_request(&self, peer: NodeId, parts: Vec<Request>) -> Option<Response> {
+        let start_guard = self.start_lock.lock().await;
+        let gap = self.transport.get_recent_round_trip_time() / EXCHANGES_PER_ROUND_TRIP;
+        sleep(gap.min(MAX_EXCHANGE_GAP)).await;
+        drop(start_guard);
         let mut response = Bytes::new();
         for part in parts {
             response = self.send_part(peer, &encode(&part)).await?;
@@ -159,8 +168,11 @@ impl Requester {
             .max(shared_interval.min(MAX_SHARED_ATTEMPT_INTERVAL))
     }
 
-    /// The least interval between attempts.
+    /// The least interval between attempts. It leaves a box about two retransmissions per round trip
+    /// for all neighbors together, which slows all boxes down as their queues grow.
     pub fn get_loss_timeout(&self) -> Duration {
-        (self.transport.get_recent_round_trip_time() * 2).min(MAX_LOSS_TIMEOUT)
+        let part_count = self.part_count.load(Ordering::Relaxed);
+        (self.transport.get_recent_round_trip_time() * (part_count / 2).max(2))
+            .min(MAX_LOSS_TIMEOUT)
     }
 }

@@ -12,6 +12,7 @@ use snow::HandshakeState;
 use tokio::time::Instant;
 
 use super::{MESSAGE_LIFETIME, Message, Received, Session, SessionTable};
+use crate::transport::datagrams::is_between_neighbors;
 use crate::transport::noise::{HANDSHAKE_OVERHEAD_BYTES, SessionId};
 use crate::transport::packet::{PacketKind, take_array};
 
@@ -88,7 +89,12 @@ impl SessionTable {
                 .create_handshake(&peer, id, true, &mut self.rng)?,
         );
         let is_unlisted = !self.directory.authorize_peer(&peer, &[]);
-        let credential = self.directory.get_credential();
+        // After a power cut, the credential would be 40 % of the bytes of every first summary.
+        let credential = if !is_unlisted && is_between_neighbors(&message.plaintext) {
+            Bytes::new()
+        } else {
+            self.directory.get_credential()
+        };
         let ciphertext =
             self.write_handshake(peer, &mut state, credential, is_unlisted, Some(message))?;
         let parts: [&[u8]; 3] = [&id.to_le_bytes(), &self.identity.id.0, &ciphertext];

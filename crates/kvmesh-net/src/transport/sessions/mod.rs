@@ -159,6 +159,12 @@ impl SessionTable {
         self.peers.get(peer)?.receive_time
     }
 
+    pub fn find_latest_sender(&self) -> Option<(Instant, NodeId)> {
+        (self.peers.iter())
+            .filter_map(|(peer, entry)| Some((entry.receive_time?, *peer)))
+            .max()
+    }
+
     pub fn has_session(&self, peer: &NodeId) -> bool {
         self.peers
             .get(peer)
