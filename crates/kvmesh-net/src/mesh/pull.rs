@@ -19,8 +19,6 @@ const MAX_HOLDER_COUNT: usize = 16;
 const NEARBY_WINDOW_SIZE: usize = 6;
 /// Distant downloads share the same few radios.
 const DISTANT_WINDOW_SIZE: usize = 2;
-/// Above this, one chunk is in flight: more would only push summaries out of the relays' queues.
-const CONGESTED_ROUND_TRIP_TIME: Duration = Duration::from_millis(250);
 /// No record is shorter, so a request for one chunk has few IDs.
 const MIN_RECORD_BYTES: usize = 100;
 /// Records pass to their next holder this often, so that a slow or dishonest one cannot keep them.
@@ -251,14 +249,13 @@ impl Mesh {
                 offset,
             };
             calls.push(async move {
+                self.transport().yield_to_congestion().await;
                 self.call_peer::<Bytes>(peer, &request, RetryPolicy::NORMAL)
                     .await
             });
         }
         let is_nearby = self.lock_state().link_table.is_nearby(&peer);
-        let is_congested =
-            self.transport().get_recent_round_trip_time() > CONGESTED_ROUND_TRIP_TIME;
-        let window_size = if is_congested {
+        let window_size = if self.transport().is_congested() {
             1
         } else if is_nearby {
             NEARBY_WINDOW_SIZE

@@ -60,6 +60,7 @@ impl Prober {
             .min(MAX_PACED_MEMBER_COUNT);
         let factor = member_count as f64 * interval_count * self.rng.random_range(0.5..1.5);
         sleep(self.pacing.mul_f64(factor)).await;
+        self.shared.mesh.transport().yield_to_congestion().await;
     }
 
     /// Times one small request. Without a session it includes the handshake, a few hundred bytes.

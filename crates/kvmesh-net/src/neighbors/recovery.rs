@@ -22,6 +22,8 @@ const PING_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(125);
 /// Slows pings down in a congested mesh.
 const ROUND_TRIPS_PER_PING: u32 = 2;
+/// Congestion slows them no further than this.
+const CONGESTED_PING_INTERVAL: Duration = Duration::from_millis(600);
 /// Each neighbor gets two pings within the 30 s in which a catalog must be current.
 const PING_CYCLE: Duration = Duration::from_secs(12);
 /// After this outage, only observed loss raises the rate of pings.
@@ -117,5 +119,5 @@ fn compute_ping_cycle(
     let min_cycle = MIN_PING_INTERVAL * unreachable_count.max(2);
     cycle
         .max(min_cycle.min(PING_CYCLE))
-        .max(congestion_cycle.min(LONG_OUTAGE_PING_CYCLE))
+        .max(congestion_cycle.min(CONGESTED_PING_INTERVAL * unreachable_count.max(4)))
 }

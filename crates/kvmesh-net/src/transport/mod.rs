@@ -39,6 +39,9 @@ pub use stream::{Stream, StreamReader, StreamWriter};
 
 pub const MAX_CREDENTIAL_BYTES: usize = 400;
 const STREAM_QUEUE_CAPACITY: usize = 256;
+/// Above a full-size datagram's round trip over a few slow hops.
+const CONGESTED_ROUND_TRIP_TIME: Duration = Duration::from_millis(300);
+const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(3);
 const SOCKET_ERROR_DELAY: Duration = Duration::from_millis(10);
 
 /// The largest payload of a datagram, a request or a response.
@@ -203,6 +206,19 @@ impl Transport {
     /// while the channel around this box is congested, and retransmissions must then wait.
     pub fn get_recent_round_trip_time(&self) -> Duration {
         self.datagrams.round_trip_times.lock().compute_estimate()
+    }
+
+    /// While the channel is congested, sleeps for two round trips. Bulky traffic without a deadline
+    /// calls this before each datagram, which leaves the channel to summaries.
+    pub async fn yield_to_congestion(&self) {
+        if self.is_congested() {
+            tokio::time::sleep((2 * self.get_recent_round_trip_time()).min(MAX_CONGESTION_DELAY))
+                .await;
+        }
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.get_recent_round_trip_time() > CONGESTED_ROUND_TRIP_TIME
     }
 
     /// The datagrams and requests of `service`. Called once per service. The queue is bounded.

@@ -7,7 +7,8 @@ use kvmesh_core::identity::NodeId;
 use tokio::time::Instant;
 
 const MAX_SAMPLE_COUNT: usize = 12;
-const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
+/// Short, because the end of a pause looks like congestion, and a box that waits gets no new samples.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(8);
 /// One of this many samples, and at least one, is ignored as a late packet or a paused peer. The
 /// median would hide a congested relay behind the direct paths.
 const SAMPLES_PER_OUTLIER: usize = 6;

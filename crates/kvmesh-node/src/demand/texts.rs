@@ -138,3 +138,17 @@ pub async fn run_text_server(shared: Arc<Shared>, mut requests: mpsc::Receiver<D
         }
     }
 }
+
+#[test]
+fn decompression_accepts_the_longest_text_and_refuses_a_longer_one() {
+    let create_text = |length| TemplateText {
+        base_name: Some("house".to_owned()),
+        suffix: "a".repeat(length),
+    };
+    let longest_text = create_text(MAX_TEMPLATE_TEXT_BYTES);
+    let compressed = compress_text(&longest_text);
+    assert!(compressed.len() < MAX_DATAGRAM_BYTES);
+    assert_eq!(decompress_text(&compressed), Some(longest_text));
+    let too_long = compress_text(&create_text(MAX_ENCODED_TEXT_BYTES));
+    assert_eq!(decompress_text(&too_long), None);
+}

@@ -41,7 +41,10 @@ const MAX_SHARED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(7);
 const CONTACT_LEAD_TIME: Duration = Duration::from_secs(4);
 /// Datagrams above this size are sent one at a time, so that snapshots slow down in a busy mesh.
 const MAX_UNPACED_BYTES: usize = 512;
-const MAX_LOSS_TIMEOUT: Duration = Duration::from_secs(15);
+/// Summaries are small and have a deadline, so congestion slows their retransmissions no further
+/// than to this gap for all neighbors together, or this interval for one.
+const CONGESTED_RETRANSMISSION_GAP: Duration = Duration::from_millis(300);
+const CONGESTED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Requester {
@@ -120,7 +123,10 @@ impl Requester {
                 std::future::pending().await
             };
             if let Ok((response, attempt_count)) = timeout(TICK, next_response).await {
-                self.neighbors.report_success(&peer, attempt_count);
+                // Drops from full queues are no reason to retry faster.
+                let is_congested = self.transport.is_congested();
+                (self.neighbors)
+                    .report_success(&peer, if is_congested { 1 } else { attempt_count });
                 return Some(response);
             }
             total_wait += TICK;
@@ -173,6 +179,6 @@ impl Requester {
     pub fn get_loss_timeout(&self) -> Duration {
         let part_count = self.part_count.load(Ordering::Relaxed);
         (self.transport.get_recent_round_trip_time() * (part_count / 2).max(2))
-            .min(MAX_LOSS_TIMEOUT)
+            .min(CONGESTED_ATTEMPT_INTERVAL.max(CONGESTED_RETRANSMISSION_GAP * part_count))
     }
 }

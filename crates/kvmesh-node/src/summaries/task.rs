@@ -32,7 +32,7 @@ const REMOVAL_DEBOUNCE: Duration = Duration::from_secs(12);
 const PUBLICATION_INTERVAL: Duration = Duration::from_secs(6);
 /// Spreads the copies of one delta, so that they do not queue ahead of a block transfer.
 const PUBLICATION_JITTER: Duration = Duration::from_millis(300);
-/// Spreads first exchanges after a power cut.
+/// Spreads first exchanges after a power cut. One per pair suffices, so the later one is skipped.
 const FIRST_EXCHANGE_JITTER_PER_MEMBER: Duration = Duration::from_millis(100);
 const MAX_FIRST_EXCHANGE_JITTER: Duration = Duration::from_secs(10);
 /// How long the first version waits for the store to verify its blocks.
@@ -47,6 +47,9 @@ const PING_FOLLOW_UP_DELAY: Duration = Duration::from_secs(1);
 /// For this long after a start, a datagram from or to the previous process may still arrive. The
 /// response to such a request is discarded, and such a snapshot replaces a newer one.
 const MAX_DATAGRAM_DELAY: Duration = Duration::from_secs(10);
+/// A skipped first exchange is made up after one to two times this, when the load of a power cut
+/// has passed, in case the neighbor's request was such a datagram.
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(40);
 /// After a pause, all attempts of a request arrive at once. One response suffices.
 const MIN_ANSWER_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -63,7 +66,10 @@ type Completion = (NodeId, RequestId, Option<Response>);
 #[derive(Default)]
 struct Schedule {
     due_time: Option<Instant>,
+    /// When an exchange is required, unless the neighbor sends a request first.
     follow_up_time: Option<Instant>,
+    /// When an exchange is required, unless this box starts one first.
+    confirmation_time: Option<Instant>,
     exchange: Option<Exchange>,
     /// The request and offset of the part that was answered last, and when.
     last_answer: Option<(RequestId, u32, Instant)>,
@@ -126,6 +132,11 @@ impl SyncTask {
 
     /// Advertises the blocks of `store`, or none.
     pub async fn run(mut self, store: Option<Store>) {
+        for neighbor in self.neighbors.get_neighbors() {
+            let delay = CONFIRMATION_DELAY.mul_f64(self.rng.random_range(1.0..2.0));
+            let schedule = self.schedules.entry(neighbor.id).or_default();
+            schedule.confirmation_time = Some(Instant::now() + delay);
+        }
         let mut store_changes = mpsc::unbounded_channel().1;
         if let Some(store) = &store {
             let _ = timeout(VERIFICATION_TIMEOUT, store.wait_until_verified()).await;
@@ -140,7 +151,13 @@ impl SyncTask {
             let due_times = self
                 .schedules
                 .values()
-                .flat_map(|schedule| [schedule.due_time, schedule.follow_up_time])
+                .flat_map(|schedule| {
+                    [
+                        schedule.due_time,
+                        schedule.follow_up_time,
+                        schedule.confirmation_time,
+                    ]
+                })
                 .flatten();
             let deadline = due_times.chain(self.publication_time).min();
             tokio::select! {
@@ -160,10 +177,6 @@ impl SyncTask {
         match change {
             NeighborChange::Added(id) => {
                 self.replica.lock().add_neighbor(id);
-                // Otherwise one exchange per pair suffices, and the later one is skipped.
-                if self.start_time.elapsed() < MAX_DATAGRAM_DELAY {
-                    self.replica.lock().require_exchange(&id);
-                }
                 let jitter =
                     FIRST_EXCHANGE_JITTER_PER_MEMBER * self.mesh.get_members().len() as u32;
                 self.schedule_exchange(id, jitter.min(MAX_FIRST_EXCHANGE_JITTER));
@@ -209,7 +222,9 @@ impl SyncTask {
                 self.schedule_exchange(id, PUBLICATION_JITTER);
             }
         }
-        for id in self.take_due_ids(|schedule| &mut schedule.follow_up_time) {
+        let mut required_ids = self.take_due_ids(|schedule| &mut schedule.follow_up_time);
+        required_ids.extend(self.take_due_ids(|schedule| &mut schedule.confirmation_time));
+        for id in required_ids {
             self.replica.lock().require_exchange(&id);
             self.schedule_exchange(id, Duration::ZERO);
         }
@@ -253,6 +268,7 @@ impl SyncTask {
         let interval = MIN_EXCHANGE_INTERVAL * 2_u32.saturating_pow(schedule.exchange_count);
         schedule.earliest_time = Some(Instant::now() + interval.min(MAX_EXCHANGE_INTERVAL));
         schedule.exchange_count = schedule.exchange_count.saturating_add(1);
+        schedule.confirmation_time = None;
         let (request_id, token) = (parts[0].id, CancellationToken::new());
         schedule.exchange = Some(Exchange {
             id: request_id,
@@ -310,7 +326,11 @@ impl SyncTask {
         }) {
             return;
         }
-        let may_be_obsolete = schedule.has_other_recent_incarnation(request.id.incarnation);
+        let incarnation = self.replica.lock().local.version().incarnation;
+        let is_for_previous_process = self.start_time.elapsed() < MAX_DATAGRAM_DELAY
+            && (request.held_version).is_some_and(|version| version.incarnation != incarnation);
+        let may_be_obsolete = is_for_previous_process
+            || schedule.has_other_recent_incarnation(request.id.incarnation);
         schedule.last_answer = Some((request.id, request.offset, Instant::now()));
         schedule.follow_up_time = None;
         if self.replica.lock().is_restart(&id, &request) {

@@ -15,6 +15,8 @@ use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address};
 use kvmesh_store::{Store, StoreConfig};
 use tokio::time::{Instant, sleep};
 
+pub const PROMISED_DELAY_S: u64 = 30;
+
 pub struct TestNode {
     pub mesh: Mesh,
     pub neighbors: Neighbors,

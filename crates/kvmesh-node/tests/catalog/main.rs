@@ -2,5 +2,6 @@
 
 mod cluster;
 mod discovery;
+mod recovery;
 mod scale;
 mod summaries;

@@ -3,9 +3,7 @@ use std::time::Duration;
 use kvmesh_core::key::PrivateSalt;
 use kvmesh_sim::{DeliveryFaults, LinkConfig, LinkFault, run_simulation};
 
-use crate::cluster::{Cluster, sleep_seconds};
-
-const PROMISED_DELAY_S: u64 = 30;
+use crate::cluster::{Cluster, PROMISED_DELAY_S, sleep_seconds};
 
 async fn save_on_all_nodes(cluster: &Cluster, round: u32) {
     for index in 0..cluster.nodes.len() {

@@ -1,6 +1,7 @@
 //! The two handshake messages, each of which can carry one message of the application.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
@@ -16,8 +17,12 @@ use crate::transport::datagrams::is_between_neighbors;
 use crate::transport::noise::{HANDSHAKE_OVERHEAD_BYTES, SessionId};
 use crate::transport::packet::{PacketKind, take_array};
 
-const MAX_HANDSHAKES_PER_PEER: usize = 3;
-const MAX_SESSIONS_PER_PEER: usize = 4;
+/// Covers the attempts of one congested round trip. With fewer, every response arrives after its
+/// handshake or session was dropped, and the attempts never end.
+const MAX_HANDSHAKES_PER_PEER: usize = 16;
+const MAX_SESSIONS_PER_PEER: usize = MAX_HANDSHAKES_PER_PEER;
+/// Older handshakes are dropped with the next one, so that a dead peer takes little memory.
+const HANDSHAKE_LIFETIME: Duration = Duration::from_secs(30);
 /// An upper bound on a handshake packet, less its credential and its message.
 const MAX_HANDSHAKE_HEADER_BYTES: usize = 1 + 4 + 32 + HANDSHAKE_OVERHEAD_BYTES + 24;
 
@@ -102,7 +107,10 @@ impl SessionTable {
             .send_packet(address, PacketKind::Initiation, &parts);
 
         let handshakes = &mut self.peers.get_mut(&peer)?.outgoing_handshakes;
-        if handshakes.len() == MAX_HANDSHAKES_PER_PEER {
+        while handshakes.len() == MAX_HANDSHAKES_PER_PEER
+            || (handshakes.first())
+                .is_some_and(|first| first.started_at.elapsed() > HANDSHAKE_LIFETIME)
+        {
             self.session_owners.remove(&handshakes.remove(0).id);
         }
         handshakes.push(OutgoingHandshake {

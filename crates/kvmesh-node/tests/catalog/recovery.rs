@@ -1,0 +1,124 @@
+//! The faults under which catalogs were late: lossy paths, congestion and restarts.
+
+use std::time::Duration;
+
+use kvmesh_sim::{DeliveryFaults, DiskFaults, LinkConfig, LinkFault, run_simulation};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, PROMISED_DELAY_S, sleep_seconds};
+
+fn degrade_all_links(cluster: &Cluster, mbps: f64, loss: f64) {
+    cluster.network.apply_fault(&LinkFault::Degrade {
+        nodes: (0..cluster.nodes.len()).collect(),
+        mbps,
+        loss,
+        corruption: 0.05,
+    });
+}
+
+async fn wait_until_current(cluster: &Cluster) {
+    let is_current = || cluster.are_catalogs_current(0..cluster.nodes.len());
+    cluster.wait_until(PROMISED_DELAY_S, is_current).await;
+}
+
+/// The longest paths have five hops, and deliver a quarter of the packets.
+#[test]
+fn deltas_and_snapshots_cross_several_lossy_hops() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::building(20), 24).await;
+        degrade_all_links(&cluster, 8.0, 0.2);
+        for round in 0..20 {
+            let index = round as usize;
+            cluster.save_blocks(index, round..round + 1, None).await;
+            wait_until_current(&cluster).await;
+            sleep_seconds(60).await;
+            cluster.start_nodes([index]).await;
+            wait_until_current(&cluster).await;
+            sleep_seconds(60).await;
+        }
+    });
+}
+
+#[test]
+fn retransmissions_do_not_congest_slow_links_after_a_power_cut() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::building(22), 24).await;
+        for index in 0..22 {
+            cluster.save_blocks(index, 0..5, None).await;
+        }
+        degrade_all_links(&cluster, 0.5, 0.0);
+        (0..22).for_each(|index| cluster.network.power_off_node(index));
+        sleep_seconds(10).await;
+        cluster.start_nodes(0..22).await;
+        let is_current = || cluster.are_catalogs_current(0..22);
+        cluster.wait_until(2 * PROMISED_DELAY_S, is_current).await;
+        sleep_seconds(120).await;
+        let packet_count = cluster.count_packets_during(60).await;
+        assert!(packet_count < 30, "packet_count is {packet_count} in 60 s");
+    });
+}
+
+/// The requester has had its response, and discards the one that the new process sends.
+#[test]
+fn request_that_is_repeated_to_a_restarted_box_does_not_replace_its_first_exchange() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(6), 24).await;
+        cluster.network.set_delivery_faults(DeliveryFaults {
+            duplicate_share: 1.0,
+            reorder_share: 0.0,
+            max_delay: Duration::from_millis(300),
+        });
+        for round in 0..30 {
+            let keys = cluster.save_blocks(0, round..round + 1, None).await;
+            while !cluster.is_in_catalog(1, 0, &keys[0]) {
+                sleep(Duration::from_millis(10)).await;
+            }
+            cluster.start_nodes([1]).await;
+            wait_until_current(&cluster).await;
+            sleep_seconds(100).await;
+        }
+    });
+}
+
+#[test]
+fn large_store_is_advertised_in_time_after_a_restart() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        cluster.save_blocks(0, 0..1800, None).await;
+        // Reading all blocks takes 18 s.
+        cluster.network.get_disk(0).set_faults(DiskFaults {
+            latency: Duration::from_millis(10),
+            ..DiskFaults::default()
+        });
+        cluster.start_nodes(0..3).await;
+        wait_until_current(&cluster).await;
+    });
+}
+
+#[test]
+fn wiped_box_that_regains_its_neighbors_does_not_search() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(40), 6).await;
+        let mut expected = cluster.list_neighbors(2);
+        cluster.network.kill_node(2);
+        cluster.network.get_disk(2).delete_files("state/");
+        for &index in &expected[1..] {
+            cluster.save_blocks(index, 0..1, None).await;
+        }
+        sleep_seconds(60).await;
+        cluster.network.take_counters();
+        cluster.start_nodes([2]).await;
+        sleep_seconds(120).await;
+        let sent_bytes = cluster.network.take_counters().nodes[2].sent[0].bytes;
+        assert!(sent_bytes < 20_000, "sent_bytes is {sent_bytes}");
+
+        // The neighbor that had not noticed the outage returns with its next update.
+        let keys = cluster.save_blocks(expected[0], 0..1, None).await;
+        let has_update = || cluster.is_in_catalog(2, expected[0], &keys[0]);
+        cluster.wait_until(PROMISED_DELAY_S, has_update).await;
+        let mut actual = cluster.list_neighbors(2);
+        actual.sort_unstable();
+        expected.sort_unstable();
+        assert_eq!(actual, expected);
+    });
+}
