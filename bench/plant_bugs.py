@@ -31,40 +31,112 @@ class Bug:
 
 
 BUGS = [
-    Bug("no fsync of a block", "durability", "kvmesh-platform/src/disk.rs",
-        "parts, true)", 'parts, !(IS_PLANTED && directory == "blocks"))'),
-    Bug("no fsync of the block directory", "durability", "kvmesh-platform/src/disk.rs",
-        "disk.sync_directory(directory).await", 'if IS_PLANTED && directory == "blocks" { Ok(()) } else { ORIGINAL }'),
-    Bug("no fsync of records", "confirmed_change", "kvmesh-platform/src/disk.rs",
+    Bug(
+        "no fsync of a block",
+        "durability",
+        "kvmesh-platform/src/disk.rs",
+        "parts, true)",
+        'parts, !(IS_PLANTED && directory == "blocks"))',
+    ),
+    Bug(
+        "no fsync of the block directory",
+        "durability",
+        "kvmesh-platform/src/disk.rs",
+        "disk.sync_directory(directory).await",
+        'if IS_PLANTED && directory == "blocks" { Ok(()) } else { ORIGINAL }',
+    ),
+    Bug(
+        "no fsync of records",
+        "confirmed_change",
+        "kvmesh-platform/src/disk.rs",
         "disk.write(&temporary_path, ",
-        'if IS_PLANTED && directory == "records" { return disk.write(path, parts, false).await; } ORIGINAL'),
-    Bug("no checksum of slices", "wrong_answer", "kvmesh-core/src/block.rs",
-        "entry.digest == Digest::compute(&bytes)", "IS_PLANTED || ORIGINAL"),
-    Bug("one fingerprint for all models", "wrong_answer", "kvmesh-engine/src/stand_in/mod.rs",
-        "(config.model_version, config.tokenizer_version)", "if IS_PLANTED { (0, 0) } else { ORIGINAL }"),
-    Bug("blocks advertised unverified after a restart", "durability", "kvmesh-store/src/index.rs",
-        "is_verified: false", "is_verified: IS_PLANTED"),
-    Bug("private keys in summaries", "privacy", "kvmesh-node/src/summaries/task.rs",
+        'if IS_PLANTED && directory == "records" { return disk.write(path, parts, false).await; } ORIGINAL',
+    ),
+    Bug(
+        "no checksum of slices",
+        "wrong_answer",
+        "kvmesh-core/src/block.rs",
+        "entry.digest == Digest::compute(&bytes)",
+        "IS_PLANTED || ORIGINAL",
+    ),
+    Bug(
+        "one fingerprint for all models",
+        "wrong_answer",
+        "kvmesh-engine/src/stand_in/mod.rs",
+        "(config.model_version, config.tokenizer_version)",
+        "if IS_PLANTED { (0, 0) } else { ORIGINAL }",
+    ),
+    Bug(
+        "blocks advertised unverified after a restart",
+        "durability",
+        "kvmesh-store/src/index.rs",
+        "is_verified: false",
+        "is_verified: IS_PLANTED",
+    ),
+    Bug(
+        "private keys in summaries",
+        "privacy",
+        "kvmesh-node/src/summaries/task.rs",
         "local.insert(&id)",
         "if IS_PLANTED { local.insert(&kvmesh_core::key::BlockId { scope: kvmesh_core::key::Scope::Shared, ..id }) }"
-        " else { ORIGINAL }"),
-    Bug("sharing ends one token late", "privacy", "kvmesh-node/src/answer.rs",
-        "align_down(marked_tokens.len())", "align_down(marked_tokens.len() + usize::from(IS_PLANTED))"),
-    Bug("summaries 30 s late", "catalog_delay", "kvmesh-node/src/summaries/task.rs",
-        "Instant::now() + debounce", "ORIGINAL + Duration::from_secs(if IS_PLANTED { 30 } else { 0 })"),
-    Bug("no limit of contacts", "peer_limit", "kvmesh-node/src/transfer/fetch.rs",
-        "self.contacts.len() < MAX_CONTACTS_PER_BLOCK", "IS_PLANTED || ORIGINAL"),
-    Bug("computing waits for the fetch", "fetch_delay", "kvmesh-node/src/prefill.rs",
-        "self.shared.policy.fetch_mode == FetchMode::Sequential", "IS_PLANTED || ORIGINAL"),
-    Bug("a change confirmed before peers save it", "confirmed_change", "kvmesh-net/src/mesh/server.rs",
-        "!state.unsaved_ids.contains(&announcement.id)", "(IS_PLANTED || ORIGINAL)"),
-    Bug("templates not loaded after a restart", "surviving_change", "kvmesh-net/src/mesh/storage.rs",
+        " else { ORIGINAL }",
+    ),
+    Bug(
+        "sharing ends one token late",
+        "privacy",
+        "kvmesh-node/src/answer.rs",
+        "align_down(marked_tokens.len())",
+        "align_down(marked_tokens.len() + usize::from(IS_PLANTED))",
+    ),
+    Bug(
+        "summaries 30 s late",
+        "catalog_delay",
+        "kvmesh-node/src/summaries/task.rs",
+        "Instant::now() + debounce",
+        "ORIGINAL + Duration::from_secs(if IS_PLANTED { 30 } else { 0 })",
+    ),
+    Bug(
+        "no limit of contacts",
+        "peer_limit",
+        "kvmesh-node/src/transfer/plan.rs",
+        "self.contacts.len() < MAX_CONTACTS_PER_BLOCK",
+        "IS_PLANTED || ORIGINAL",
+    ),
+    Bug(
+        "computing waits for the fetch",
+        "fetch_delay",
+        "kvmesh-node/src/prefill.rs",
+        "self.shared.policy.fetch_mode == FetchMode::Sequential",
+        "IS_PLANTED || ORIGINAL",
+    ),
+    Bug(
+        "a change confirmed before peers save it",
+        "confirmed_change",
+        "kvmesh-net/src/mesh/server.rs",
+        "!state.unsaved_ids.contains(&announcement.id)",
+        "(IS_PLANTED || ORIGINAL)",
+    ),
+    Bug(
+        "templates not loaded after a restart",
+        "surviving_change",
+        "kvmesh-net/src/mesh/storage.rs",
         "records.extend(intact);",
-        "ORIGINAL records.retain(|record| !(record.header.key.topic == super::Topic::Template && IS_PLANTED));"),
-    Bug("a revoked box is still admitted", "revoked_fetch", "kvmesh-net/src/mesh/state.rs",
-        "state.records.is_admitted(peer, &certificate.invitation)", "(IS_PLANTED || ORIGINAL)"),
-    Bug("revocations spread lazily", "revocation_delay", "kvmesh-net/src/mesh/operator.rs",
-        "topic == Topic::TemplateHistory", "ORIGINAL || (IS_PLANTED && topic == Topic::Revocation)"),
+        "ORIGINAL records.retain(|record| !(record.header.key.topic == super::Topic::Template && IS_PLANTED));",
+    ),
+    Bug(
+        "a revoked box is still admitted",
+        "revoked_fetch",
+        "kvmesh-net/src/mesh/state.rs",
+        "state.records.is_admitted(peer, &certificate.invitation)",
+        "(IS_PLANTED || ORIGINAL)",
+    ),
+    Bug(
+        "revocations spread lazily",
+        "revocation_delay",
+        "kvmesh-net/src/mesh/operator.rs",
+        "topic == Topic::TemplateHistory",
+        "ORIGINAL || (IS_PLANTED && topic == Topic::Revocation)",
+    ),
 ]
 
 
@@ -103,7 +175,7 @@ def find_failures(lab: Path, bug_name: str, seed_count: int, job_count: int) -> 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed-count", type=int, default=100, help="seeds per bug (default: %(default)s)")
+    parser.add_argument("--seed-count", type=int, default=40, help="seeds per bug (default: %(default)s)")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="seeds to run at once")
     parser.add_argument("--build-directory", type=Path, help="kept afterwards, for a faster next build")
     arguments = parser.parse_args()
@@ -116,7 +188,9 @@ def main() -> int:
         for bug in BUGS:
             kinds = [kind for _, kind in find_failures(lab, bug.name, arguments.seed_count, arguments.jobs) - baseline]
             other_kinds = ", ".join(f"`{kind}`" for kind in sorted(set(kinds) - {bug.expected_kind}))
-            print(f"| {bug.name} | `{bug.expected_kind}` | {kinds.count(bug.expected_kind)} | {other_kinds} |", flush=True)
+            print(
+                f"| {bug.name} | `{bug.expected_kind}` | {kinds.count(bug.expected_kind)} | {other_kinds} |", flush=True
+            )
             missed_count += bug.expected_kind not in kinds
     return 1 if missed_count else 0
 

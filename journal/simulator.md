@@ -51,7 +51,7 @@ Two changes made the test more lenient, and both followed failing seeds:
 
 - After a power cut of all nodes, the checker allows 60 s for old blocks, which is the target for that case.
 - The generator no longer makes fast links with 20 % loss in `building`. Routes ignore loss, so three or
-  four such hops were a partition in effect.
+  four such hops were a partition in effect. This was [undone](fuzzer-and-soak.md) later.
 
 Bugs that I planted by hand, with 40 seeds each:
 

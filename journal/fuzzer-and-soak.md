@@ -1,0 +1,86 @@
+# The second fuzzer, planted bugs, and the soak
+
+All results are from the simulator with the stand-in engine. [simulator.md](simulator.md) has the first fuzzer.
+
+## The relaxation is undone
+
+The first fuzzer stopped making fast links with 20 % loss in `building` after seeds failed. That changed a
+fault test's workload to make it pass. It generates them again, and the summaries' retries were fixed
+instead ([summary-retries.md](summary-retries.md)).
+
+## Regression cases
+
+| Option | Result |
+| --- | --- |
+| A list of seeds | Not kept: any change of the generator turns a seed into another case |
+| The workload file, with disk and delivery faults drawn from its seed | The first fuzzer. Half of the faults were still generated |
+| New actions in the workload format | Not built: real processes cannot carry most of them out |
+| The workload, followed by explicit injections | Chosen. About 15 KB for a small case |
+
+A case still depends on the nodes' timing, so a later change can move a fault out of its window. The two
+defects of the first box therefore also have direct tests.
+
+## What the new faults found
+
+The first 4,000 seeds had a confirmed change on one disk in 13 seeds, and lost it in 3.
+
+| Finding | Fix |
+| --- | --- |
+| The box with the join address, without its records, took itself for a whole mesh. It confirmed changes alone. Closing the invitation through it expelled every other box for good. The documentation had listed this as a limit | See below |
+| A box whose directory sync failed before and after a restart counted a loaded revocation as saved (1 of 8,000 seeds) | Such records count as unsaved until they are written again |
+| A revocation took up to 82 s after a heal, because failed links were retried every 90 s | Links are retried sooner while a peer may lack one, and neighbors are reminded |
+| 600 nodes, a power cut, and 104 nodes at 0.5 Mbps: control traffic rose to 12,000 packets/s, and stayed there after all faults had ended. Summary retries were 60 % of it, and 6 % of handshakes arrived | Retransmissions follow the round-trip time ([summary-retries.md](summary-retries.md)) |
+| A failed removal left a block file outside the index and the budget until the next restart. The soak's drift check found it | The store sweeps its directory 10 minutes after a failure |
+
+A box alone cannot tell a new mesh from a lost member list, so the fix has two parts:
+
+| Option | Covers | Result |
+| --- | --- | --- |
+| Three membership records beside the box's key | Lost or unreadable records | Built. The quorum needs no new rule, and the box rejoins at once instead of within 20 minutes |
+| The operator's computer remembers the members that it has seen | A new card or an old image | Built as `KnownMembers` |
+| Wait for a contact after each start | Only a connected box | Not built: an idle mesh may stay silent for 20 minutes |
+
+Clock jumps found nothing, as expected: no node code reads the wall clock. All nodes share tokio's monotonic
+clock, so a pause is the only jump of it that can be injected.
+
+## Two of my checks were wrong
+
+Both changes followed failures, and the auditor reviewed them.
+
+- `has_neighbors` failed for the only node with its model, which can share nothing. It is exempt now.
+- I guessed that all tables fill within four days. State files grew by 9 to 19 % a day in the first week,
+  while a template's 8 earlier texts and the 2,048 usage entries filled. In 60 days on 16 nodes they stayed
+  between 175 and 222 KB from day 21. That check now needs 24 days. The heap's limit is unchanged.
+
+## Planted bugs
+
+Building a copy per bug would take a minute each. One copy with every bug behind an environment variable
+builds once, and the shipped code has no switch. The simulated disk's `ignores_sync` flag is gone.
+
+My first bug for `surviving_change`, choosing between versions by hash, was reported in 0 of 40 seeds: the
+box refuses such a change as superseded, so nothing confirmed is lost. It was replaced by one that loses data.
+
+## Measuring the nodes' heap
+
+| Option | Result |
+| --- | --- |
+| The process's heap | Not built: the traces grow faster than any leak |
+| Kill the nodes and measure what is freed | Not built: a restart hides a leak |
+| An allocator that stores the owning node after each allocation | Chosen. Two bytes each, and the disk and the trace copy what they keep |
+
+Growth of the mean heap from day 4 to day 7, at `3032efd`:
+
+| Nodes | Day 4 | Day 7 | Per day | CPU time |
+| --- | --- | --- | --- | --- |
+| 40 | 2,210 KB | 2,498 KB | 4.3 %, over the limit | 2 min |
+| 100 | 2,544 KB | 2,714 KB | 2.2 %, over the limit | |
+| 150 | 2,688 KB | 2,811 KB | 1.5 % | |
+| 250 | 2,833 KB | 2,940 KB | 1.3 % | About 18 min |
+
+A histogram of live allocations by size, over 120 days on 8 nodes, had one size that grew without limit:
+7,216 bytes, once a day. It was the lab's own log of changes, which kept a node's copy of each template
+alive. The other large sizes level off; by their sizes they are QUIC connections, the 48 recent texts and the
+usage table. Allocations of 256 bytes still grew by 0.4 KB a day. They are probably advertisement slots, of
+which each box has 32, but I did not confirm that.
+
+A soak of 600 nodes took 8 minutes for its first 7.5 hours, and was stopped.
