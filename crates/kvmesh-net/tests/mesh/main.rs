@@ -332,3 +332,31 @@ fn history_is_bounded_and_a_stale_edit_is_refused() {
         assert!(has_template_text(mesh, "text 40"));
     });
 }
+
+#[test]
+fn largest_record_of_each_topic_spreads_and_a_larger_one_is_refused() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        cluster.publish_template(0, "trusts box 0").await.unwrap();
+        for (topic, slot_count, body_bytes) in [
+            (MemberTopic::DigestList, 1024, 9 << 10),
+            (MemberTopic::TemplateAdvertisement, 32, 64 << 10),
+            (MemberTopic::Evidence, 4, 2 << 10),
+        ] {
+            let publish_bytes = |slot, bytes| {
+                cluster.meshes[0].publish_record(
+                    topic,
+                    slot,
+                    vec![1; bytes].into(),
+                    Urgency::Immediate,
+                )
+            };
+            assert!(publish_bytes(slot_count, 1).is_err());
+            assert!(publish_bytes(0, body_bytes + 1).is_err());
+            publish_bytes(slot_count - 1, body_bytes).unwrap();
+            cluster
+                .wait_until(0..3, 30, |mesh| mesh.get_records(topic).len() == 1)
+                .await;
+        }
+    });
+}

@@ -50,3 +50,23 @@ fn service_gets_its_burst_and_then_its_rate() {
         });
     }
 }
+
+#[test]
+fn stream_past_the_limit_of_a_connection_waits() {
+    run_simulation(async {
+        let (_network, client, _server) = start_pair(LinkConfig::flat(2));
+        let open_stream = || {
+            client
+                .transport
+                .open_stream(get_id(1), Service::Extension, SECOND)
+        };
+        let mut streams = Vec::new();
+        for _ in 0..32 {
+            streams.push(open_stream().await.unwrap());
+        }
+        assert!(matches!(
+            open_stream().await,
+            Err(TransportError::Timeout { .. })
+        ));
+    });
+}

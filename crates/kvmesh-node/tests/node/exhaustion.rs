@@ -226,3 +226,16 @@ fn only_a_rendezvous_box_replaces_an_advertisement() {
         assert!(mesh.nodes[2..].iter().any(has_copy));
     });
 }
+
+#[test]
+fn block_request_is_served_up_to_its_size_limit() {
+    run_simulation(async {
+        let (mesh, holder, keys) = start_with_holder(&create_text("word", 300)).await;
+        // The requests have 4,663 and 4,697 bytes.
+        for (range_count, is_served) in [(137, true), (138, false)] {
+            let mut stream = request_slices(&mesh, holder, &vec![keys[0]; range_count], 0).await;
+            let header = stream.read_frame(1024, Duration::from_secs(5)).await;
+            assert_eq!(matches!(header, Ok(Some(_))), is_served, "{header:?}");
+        }
+    });
+}

@@ -369,9 +369,12 @@ fn local_file_limits() {
 #[test]
 fn unauthenticated_packets_are_answered_up_to_the_size_and_rate_limits() {
     let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let mut sockets = Vec::new();
     // A data packet of an unknown session gets a short reply.
-    let send_packets = |packet_count: usize, packet_bytes: usize| {
-        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let mut send_packets = |packet_count: usize, packet_bytes: usize| {
+        // Earlier sockets stay open, so that each has another port.
+        sockets.push(UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+        let socket = &sockets[sockets.len() - 1];
         socket.connect(test_box.config.mesh.listen_address).unwrap();
         socket
             .set_read_timeout(Some(Duration::from_secs(2)))
@@ -387,10 +390,18 @@ fn unauthenticated_packets_are_answered_up_to_the_size_and_rate_limits() {
         [1, 0]
     );
     let start_time = Instant::now();
-    let reply_count = send_packets(1000, 64);
-    let refill_count = 5 * start_time.elapsed().as_secs() as usize;
-    assert!(
-        (256..=256 + refill_count).contains(&reply_count),
-        "{reply_count}"
-    );
+    let check_count = |reply_count: usize, burst: usize, refill_per_s: usize| {
+        let refill_count = refill_per_s * start_time.elapsed().as_secs() as usize;
+        assert!(
+            (burst..=burst + refill_count).contains(&reply_count),
+            "{reply_count}"
+        );
+    };
+    let first_count = send_packets(1000, 64);
+    check_count(first_count, 256, 5);
+    // Each socket is another source address, and stays below the limit of one.
+    let other_counts = (0..100)
+        .map(|_| send_packets(100, 64))
+        .take_while(|count| *count == 100);
+    check_count(first_count + other_counts.sum::<usize>() + 100, 2000, 100);
 }
