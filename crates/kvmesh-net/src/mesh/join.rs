@@ -20,6 +20,8 @@ const SAMPLE_ROUND_COUNT: usize = 2;
 const PEERS_PER_SAMPLE_ROUND: usize = 7;
 const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a box without neighbors tries the members that it knows, before the join addresses.
+const FIRST_LINK_TIMEOUT: Duration = Duration::from_secs(12);
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Mesh {
@@ -51,9 +53,23 @@ impl Mesh {
     /// Tries the join addresses in turn whenever the box has no working link.
     pub(super) async fn keep_joined(self) {
         let mut interval = MIN_JOIN_INTERVAL;
+        let mut has_joined = false;
         for &address in self.inner.join_addresses.iter().cycle() {
-            let delay = if !self.is_isolated() || self.join_through(address).await.is_some() {
+            // After the loss of its state, a box knows three members, which may all be down.
+            let is_unconnected = !has_joined && {
+                let state = self.lock_state();
+                !state.has_synced && !state.link_table.has_nearby_peers()
+            };
+            let is_overdue = is_unconnected && self.inner.start_time.elapsed() > FIRST_LINK_TIMEOUT;
+            let delay = if !is_overdue && !self.is_isolated() {
                 interval = MIN_JOIN_INTERVAL;
+                if is_unconnected {
+                    FIRST_LINK_TIMEOUT / 4
+                } else {
+                    ISOLATION_CHECK_INTERVAL
+                }
+            } else if self.join_through(address).await.is_some() {
+                (interval, has_joined) = (MIN_JOIN_INTERVAL, true);
                 ISOLATION_CHECK_INTERVAL
             } else {
                 interval = (2 * interval).min(MAX_JOIN_INTERVAL);

@@ -131,7 +131,7 @@ impl LinkTable {
 
     /// Without nearby peers, the faster half of the links counts as nearby.
     pub fn is_nearby(&self, peer: &NodeId) -> bool {
-        if !self.nearby_peers.is_empty() {
+        if self.has_nearby_peers() {
             return self.nearby_peers.contains(peer);
         }
         let get_time = |peer| {
@@ -145,6 +145,15 @@ impl LinkTable {
             .keys()
             .filter(|other| get_time(other) < get_time(peer));
         2 * faster_links.count() < self.links.len()
+    }
+
+    /// Whether this box knows its nearby peers, and `peer` is none of them.
+    pub fn is_distant(&self, peer: &NodeId) -> bool {
+        self.has_nearby_peers() && !self.nearby_peers.contains(peer)
+    }
+
+    pub fn has_nearby_peers(&self) -> bool {
+        !self.nearby_peers.is_empty()
     }
 
     pub fn has_working_link(&self) -> bool {

@@ -128,9 +128,17 @@ impl Mesh {
             .copied();
         // The last sample of this peer may be from before the congestion began.
         let recent_time = self.transport().get_recent_round_trip_time();
+        // A box far from a congested relay sees no other sign of it.
+        let is_distant = self.lock_state().link_table.is_distant(&peer);
+        let min_interval = if is_distant {
+            INITIAL_RETRY_INTERVAL
+        } else {
+            Duration::ZERO
+        };
         let mut interval = round_trip_time
             .map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL)
-            .max(3 * recent_time);
+            .max(3 * recent_time)
+            .max(min_interval);
         // A timeout replaces the link, and the sync with the next peer adds to the congestion.
         let response_timeout = (3 * recent_time).clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT);
         let mut delay = Duration::ZERO;

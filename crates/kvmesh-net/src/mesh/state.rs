@@ -33,9 +33,12 @@ const DISTANT_DELAY_FACTOR: u32 = 4;
 /// The member list is stable after this many push delays without a new member.
 const STABLE_LIST_DELAY_FACTOR: u32 = 8;
 const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
-/// An immediate record waits a random time up to this on a distant link. A few early pushes seed
+/// An immediate record waits a random part of a period on a distant link. A few early pushes seed
 /// other regions, and most boxes pull over one hop before a distant peer offers the record.
-const MAX_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(4);
+/// The time grows with the mesh, because all distant links cross the same few relays.
+const DISTANT_PUSH_PERIOD_PER_MEMBER: Duration = Duration::from_millis(30);
+const MIN_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(4);
+const MAX_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(20);
 /// A `Normal` member record is part of a burst if this many preceded it within `BURST_WINDOW`.
 const BURST_RECORD_COUNT: usize = 3;
 const BURST_WINDOW: Duration = Duration::from_secs(15);
@@ -329,7 +332,10 @@ impl State {
             // With independent delays, the two ends of a link rarely push the same record at once.
             let delay = match urgency {
                 Urgency::Immediate if self.link_table.is_nearby(&peer) => Duration::ZERO,
-                Urgency::Immediate => MAX_DISTANT_PUSH_DELAY.mul_f64(self.rng.random()),
+                Urgency::Immediate => (DISTANT_PUSH_PERIOD_PER_MEMBER
+                    * self.records.members().len() as u32)
+                    .clamp(MIN_DISTANT_PUSH_PERIOD, MAX_DISTANT_PUSH_PERIOD)
+                    .mul_f64(self.rng.random()),
                 Urgency::Normal if record.header.key.topic == Topic::Membership => {
                     let factor = if self.link_table.is_nearby(&peer) {
                         1

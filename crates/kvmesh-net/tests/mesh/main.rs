@@ -5,6 +5,7 @@ mod cluster;
 mod dishonest_member;
 mod lost_records;
 mod scale;
+mod traffic;
 
 use bytes::Bytes;
 use cluster::{Cluster, create_key_pair, has_template_text, sleep_seconds};

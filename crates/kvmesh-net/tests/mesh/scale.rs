@@ -71,14 +71,23 @@ async fn measure_mesh(config: LinkConfig, box_count: usize) {
             .unwrap();
         sleep_seconds(50).await;
     }
-    cluster
-        .wait_until(0..box_count, 0, |mesh| {
+    let packets_per_record = count_packets() / record_count;
+    let held_counts = (cluster.meshes.iter()).map(|mesh| mesh.get_records(TOPIC).len());
+    let held_share = held_counts.sum::<usize>() as f64 / (record_count * box_count) as f64;
+    // Gossip leaves a few boxes to later pushes, or to their next repairs.
+    let uses_gossip = box_count >= 200;
+    let timeout_s = if uses_gossip { 3600 } else { 0 };
+    let repair_time = cluster
+        .wait_until(0..box_count, timeout_s, |mesh| {
             mesh.get_records(TOPIC).len() == record_count
         })
         .await;
-    let packets_per_record = count_packets() / record_count;
-    println!("200 B record: {packets_per_record} packets");
-    assert!(packets_per_record < 4 * box_count);
+    count_packets();
+    println!(
+        "200 B record: {packets_per_record} packets, {held_share:.3} held, all {repair_time:.0?} later"
+    );
+    assert!(held_share >= 0.98);
+    assert!(packets_per_record < if uses_gossip { 3 } else { 4 } * box_count);
 
     let has_large_record = |mesh: &Mesh| mesh.get_records(TOPIC).len() > record_count;
     cluster.meshes[1]
