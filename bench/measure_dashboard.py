@@ -50,7 +50,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster_file", type=Path, help="the cluster.json of `kvmesh-lab up`")
     parser.add_argument("--node", type=int, default=0, help="the index of the viewing box")
-    parser.add_argument("--phase-s", type=float, default=60, help="the duration of each steady phase")
+    parser.add_argument("--phase-s", type=float, default=200, help="the duration of each steady phase")
     parser.add_argument("--screenshot", type=Path, help="a PNG file for the complete view")
     options = parser.parse_args()
     cluster = json.loads(options.cluster_file.read_text())

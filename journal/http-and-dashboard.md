@@ -35,4 +35,4 @@ The price is that nobody knows when an unreachable box was last alive, unless a 
 The first design showed everything to the owner of any box. But a rising prompt count tells a neighbor
 when a flat is occupied, and any member can send a status request, whatever the HTTP layer allows. So
 the polled box checks an operator signature over the requester's ID. That signature reaches every box,
-so the browser's token has a second one. Neither expires, because boxes have no reliable clock.
+so the browser's token has a second one. [Operator tools](operator-tools.md) describes how they expire.

@@ -44,7 +44,8 @@ pub fn replace_text_file(path: &Path, text: &str) -> std::io::Result<()> {
     std::fs::File::open(directory)?.sync_all()
 }
 
-/// Reads a template, which is the same with any line ending and with final newlines.
+/// Reads a template, which is the same with any line ending and with final whitespace, which
+/// Home Assistant strips from its prompt.
 pub fn read_template_file(path: &Path) -> anyhow::Result<String> {
     // CRLF and UTF-16 can each double the size.
     let text = read_text_file(path, 4 * MAX_TEMPLATE_BYTES as u64)?
@@ -66,7 +67,7 @@ pub fn read_template_file(path: &Path) -> anyhow::Result<String> {
         "{} is a formatted document; save it as plain text",
         path.display()
     );
-    Ok(text.trim_end_matches('\n').to_owned())
+    Ok(text.trim_end().to_owned())
 }
 
 /// Returns `name`, or else the file's name without its extension.
@@ -91,7 +92,7 @@ mod tests {
         let utf16: Vec<u8> = (windows_text.encode_utf16().flat_map(u16::to_le_bytes)).collect();
         let utf8 = ["é\n\nb ", "é\n\nb \n", "é\r\rb \r", windows_text].map(str::as_bytes);
         for bytes in utf8.into_iter().chain([&utf16[..]]) {
-            assert_eq!(read_template_bytes(bytes).unwrap(), "é\n\nb ");
+            assert_eq!(read_template_bytes(bytes).unwrap(), "é\n\nb");
         }
     }
 

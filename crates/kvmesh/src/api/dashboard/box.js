@@ -39,7 +39,7 @@ export async function refreshBox() {
     ]),
     ...status.shared_texts.map((name) => [name, "You", ABSENT]),
   ]);
-  renderTable("neighbors", ["Flat", "Reachable", "Link rate", "Same model"], status.neighbors.map((neighbor) => [
+  renderTable("neighbors", ["Flat", "Answered when last contacted", "Link rate", "Same model"], status.neighbors.map((neighbor) => [
     neighbor.label,
     neighbor.is_reachable ? "Yes" : "No",
     `${((neighbor.bytes_per_s * 8) / 1e6).toFixed(1)} Mbps`,
