@@ -45,11 +45,11 @@ class Operator:
 
     def repeat_until_confirmed(self, *arguments: str) -> Change:
         """Follows the operator's guide, which says to repeat a command that fails."""
-        deadline = time.time() + TIMEOUT_S
-        while (change := self.run_command(*arguments)).error:
-            if time.time() > deadline:
-                raise TimeoutError(f"not confirmed within {TIMEOUT_S} s: {change}")
+        started_at = time.time()
+        while (change := self.run_command(*arguments)).error and time.time() < started_at + SPREAD_LIMIT_S:
             time.sleep(0.5)
+        observation = Observation("change_confirmed", change.node, time.time() - started_at, "", change.error or "")
+        self.record.observations.append(observation)
         return change
 
     def publish_text(self, name: str, text: str, *options: str) -> Change:
@@ -62,7 +62,8 @@ class Operator:
         text = f"Notice number {len(self.record.notice_texts)} of the audit."
         self.record.notice_texts.append(text)
         change = self.publish_text(NOTICE_NAME, text)
-        change.copy_nodes = [index for index in range(len(self.nodes)) if self.has_saved_text(index, text)]
+        if not change.error:
+            change.copy_nodes = [index for index in range(len(self.nodes)) if self.has_saved_text(index, text)]
         change.ended_at = time.time()
         return change
 

@@ -218,7 +218,7 @@ def print_totals(record: Record) -> None:
         for change in record.changes
     )
     print("operator commands:", dict(Counter(commands)))
-    print(f"slowest spread of a change: {max(observation.delay_s for observation in record.observations):.1f} s")
+    print(f"longest wait for a change: {max(observation.delay_s for observation in record.observations):.1f} s")
     print(f"peak RSS: {max(record.peak_rss_bytes) / 1e6:.0f} MB")
 
 
