@@ -16,28 +16,30 @@ const MAX_PAGE_COUNT: usize = 512;
 const SYNC_LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The links get this long for the first sync after a start.
-const FIRST_SYNC_CHECK_INTERVAL: Duration = Duration::from_secs(12);
+const FIRST_SYNC_CHECK_INTERVAL: Duration = Duration::from_secs(9);
 
 impl Mesh {
     /// A box with an old or empty disk may have all its links, and its join address, across a
     /// partition. It then gets the records, such as revocations, from any member that it hears.
     pub(super) async fn ensure_first_sync(self) {
-        let mut tried_time = None;
+        let (mut tried_time, mut tried_peer) = (None, None);
         loop {
             tokio::time::sleep(FIRST_SYNC_CHECK_INTERVAL).await;
             if self.lock_state().has_synced {
                 return;
             }
-            if let Some((time, peer)) = self.transport().find_latest_sender()
-                && !self.is_catching_up()
-                && tried_time.replace(time) != Some(time)
-                && self
-                    .sync_with_peer(peer, RetryPolicy::NORMAL)
-                    .await
-                    .is_some()
-            {
-                self.lock_state().has_synced = true;
+            let Some((time, sender)) = self.transport().find_latest_sender() else {
+                continue;
+            };
+            if self.is_catching_up() || tried_time.replace(time) == Some(time) {
+                continue;
             }
+            // Across a one-way partition, the busiest senders do not hear this box.
+            let responder = (self.transport().get_latest_responder())
+                .filter(|responder| tried_peer != Some(*responder));
+            let peer = *tried_peer.insert(responder.unwrap_or(sender));
+            let result = self.sync_with_peer(peer, RetryPolicy::NORMAL).await;
+            self.lock_state().has_synced |= result.is_some();
         }
     }
 

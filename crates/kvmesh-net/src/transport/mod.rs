@@ -286,6 +286,14 @@ impl Transport {
         self.datagrams.sessions.lock().get_receive_time(peer)
     }
 
+    /// The peer that last answered a call of one attempt.
+    pub fn get_latest_responder(&self) -> Option<NodeId> {
+        self.datagrams
+            .round_trip_times
+            .lock()
+            .get_latest_responder()
+    }
+
     /// The time and the sender of the last authenticated datagram.
     pub fn find_latest_sender(&self) -> Option<(tokio::time::Instant, NodeId)> {
         self.datagrams.sessions.lock().find_latest_sender()

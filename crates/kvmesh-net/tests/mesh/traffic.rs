@@ -1,7 +1,7 @@
-//! What spreading a record costs.
+//! What spreading and confirming a record costs.
 
-use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
-use kvmesh_sim::{LinkConfig, run_simulation};
+use kvmesh_net::mesh::{MemberTopic, Mesh, MeshError, Operator, TemplateEdit, Urgency, ViewScope};
+use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
 use crate::cluster::{Cluster, sleep_seconds};
 
@@ -33,5 +33,30 @@ fn gossip_reaches_most_boxes_at_once_and_the_rest_with_later_advertisements() {
         assert!(holder_counts[0] >= BOX_COUNT / 2);
         assert_eq!(holder_counts[7], BOX_COUNT);
         assert!(packets_per_record < 5 * BOX_COUNT as u64 / 2);
+    });
+}
+
+/// Peers with a newer version never confirm, and download the record again for each poll.
+#[test]
+fn change_that_is_superseded_during_its_confirmation_stops_polling() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(6), 6).await;
+        let (mesh, scope) = (&cluster.meshes[0], ViewScope::Template("house".into()));
+        cluster.publish_template(1, "first").await.unwrap();
+        let stale_view = cluster.operator.get_view(mesh, &scope).await.unwrap();
+        cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
+        for text in ["second", "third"] {
+            cluster.publish_template(1, text).await.unwrap();
+        }
+        sleep_seconds(60).await;
+        let change = Operator::new(cluster.operator.key_pair().clone())
+            .sign_template_edit(&stale_view, "house", TemplateEdit::Remove, 0)
+            .unwrap();
+        cluster.network.apply_fault(&LinkFault::Heal);
+        cluster.network.take_counters();
+        let result = mesh.submit_change(&change.encoded).await;
+        assert!(matches!(result, Err(MeshError::Superseded)), "{result:?}");
+        let packet_count = cluster.network.take_counters().count_packets();
+        assert!(packet_count < 200, "packet_count is {packet_count}");
     });
 }

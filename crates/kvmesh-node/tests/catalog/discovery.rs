@@ -1,4 +1,6 @@
+use kvmesh_core::codec::encode_versioned;
 use kvmesh_core::digest::Fingerprint;
+use kvmesh_net::transport::Service;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
 use crate::cluster::{Cluster, sleep_seconds};
@@ -161,5 +163,30 @@ fn dead_neighbor_is_dropped_after_hours() {
         assert!(!cluster.nodes[0].neighbors.is_reachable(&cluster.get_id(2)));
         sleep_seconds(6 * 3600).await;
         assert_eq!(cluster.list_neighbors(0), [1]);
+    });
+}
+
+#[test]
+fn member_that_keeps_sending_measurements_causes_few_flash_writes() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(2), 24).await;
+        let disk = cluster.network.get_disk(0);
+        let mut written_bytes = 0;
+        for round in 0..1200_u32 {
+            if round == 600 {
+                written_bytes = disk.get_written_bytes();
+            }
+            // `Message::Link` with an ever shorter probe time.
+            let link = encode_versioned(1, &(2_u8, 1500 - round, None::<u32>, false));
+            let transport = cluster.nodes[1].mesh.transport();
+            transport.send(cluster.get_id(0), Service::Neighbors, &link);
+            sleep_seconds(3).await;
+        }
+        let file_bytes = disk.get_file("state/neighbors").unwrap().len() as u64;
+        let save_count = (disk.get_written_bytes() - written_bytes) / file_bytes;
+        assert!(
+            (1..=8).contains(&save_count),
+            "save_count is {save_count} in 1,800 s"
+        );
     });
 }
