@@ -63,7 +63,8 @@ impl RetryHistory {
         let path = self.paths.entry(peer).or_default();
         path.attempt_count = attempt_count.max(path.attempt_count * 0.75);
         path.timeout_count = 0;
-        let factor = compute_loss_factor(attempt_count).min(MAX_SHARED_LOSS_FACTOR);
+        // Among 24 neighbors, one often needs a third attempt.
+        let factor = compute_loss_factor(attempt_count - 1.0).min(MAX_SHARED_LOSS_FACTOR);
         if factor > self.get_shared_loss_factor() {
             self.shared_loss = Some((factor, Instant::now()));
         }

@@ -107,11 +107,15 @@ impl SessionTable {
             .send_packet(address, PacketKind::Initiation, &parts);
 
         let handshakes = &mut self.peers.get_mut(&peer)?.outgoing_handshakes;
-        while handshakes.len() == MAX_HANDSHAKES_PER_PEER
-            || (handshakes.first())
-                .is_some_and(|first| first.started_at.elapsed() > HANDSHAKE_LIFETIME)
-        {
-            self.session_owners.remove(&handshakes.remove(0).id);
+        let is_expired =
+            |old: &mut OutgoingHandshake| old.started_at.elapsed() > HANDSHAKE_LIFETIME;
+        for expired in handshakes.extract_if(.., is_expired) {
+            self.session_owners.remove(&expired.id);
+        }
+        if handshakes.len() == MAX_HANDSHAKES_PER_PEER {
+            // Dropping the oldest would leave none for responses that are 16 attempts late.
+            let index = self.rng.random_range(0..handshakes.len());
+            self.session_owners.remove(&handshakes.remove(index).id);
         }
         handshakes.push(OutgoingHandshake {
             id,
