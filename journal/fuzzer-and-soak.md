@@ -29,6 +29,7 @@ The first 4,000 seeds had a confirmed change on one disk in 13 seeds, and lost i
 | The box with the join address, without its records, took itself for a whole mesh. It confirmed changes alone. Closing the invitation through it expelled every other box for good. The documentation had listed this as a limit | See below |
 | A box whose directory sync failed before and after a restart counted a loaded revocation as saved (1 of 8,000 seeds) | Such records count as unsaved until they are written again |
 | A revocation took up to 82 s after a heal, because failed links were retried every 90 s | Links are retried sooner while a peer may lack one, and neighbors are reminded |
+| A joining box learned of a revocation only at its first sync, which waits 18 s twice for sampled members that are down (2 of 10,000 seeds) | A box announces its revocations in answer to a join |
 | 600 nodes, a power cut, and 104 nodes at 0.5 Mbps: control traffic rose to 12,000 packets/s, and stayed there after all faults had ended. Summary retries were 60 % of it, and 6 % of handshakes arrived | Retransmissions follow the round-trip time ([summary-retries.md](summary-retries.md)) |
 | A failed removal left a block file outside the index and the budget until the next restart. The soak's drift check found it | The store sweeps its directory 10 minutes after a failure |
 
@@ -43,10 +44,13 @@ A box alone cannot tell a new mesh from a lost member list, so the fix has two p
 Clock jumps found nothing, as expected: no node code reads the wall clock. All nodes share tokio's monotonic
 clock, so a pause is the only jump of it that can be injected.
 
-## Two of my checks were wrong
+## Three of my checks were wrong
 
-Both changes followed failures, and the auditor reviewed them.
+Each change followed a failure, and went to the auditor.
 
+- `fetch_delay` allowed for reads from slow flash, but not for removing damaged blocks, which a prompt
+  without a fetch also waits for: 7 operations of 174 ms were the whole 1.22 s. I first made the removal
+  asynchronous, but the store's model test rightly requires the file to be gone when a read returns.
 - `has_neighbors` failed for the only node with its model, which can share nothing. It is exempt now.
 - I guessed that all tables fill within four days. State files grew by 9 to 19 % a day in the first week,
   while a template's 8 earlier texts and the 2,048 usage entries filled. In 60 days on 16 nodes they stayed

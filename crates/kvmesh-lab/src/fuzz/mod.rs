@@ -11,6 +11,7 @@ use std::convert::Infallible;
 
 use anyhow::{Result, ensure};
 use kvmesh_core::key::BLOCK_TOKENS;
+use kvmesh_core::trace::Event;
 use kvmesh_node::FetchMode;
 use kvmesh_sim::run_simulation;
 use tokio::time::Instant;
@@ -91,7 +92,7 @@ pub(crate) fn run_observed_case(
         cluster.check_revocation(&evidence);
         let verdict = check_promises(settings, &evidence);
         if settings.node_policy.fetch_mode != FetchMode::Sequential {
-            check_fetch_delays(case, &verdict.fetch_delays, &cluster.findings);
+            check_fetch_delays(case, &evidence, &verdict.fetch_delays, &cluster.findings);
         }
         let failures = (verdict.violations.iter())
             .map(|violation| format!("{}: {}", violation.kind.get_name(), violation.description));
@@ -105,8 +106,14 @@ pub(crate) fn run_observed_case(
     })
 }
 
-/// A prompt without a fetch would also wait for a read of each block from slow flash.
-fn check_fetch_delays(case: &Case, delays: &[FetchDelay], findings: &Findings) {
+/// A prompt without a fetch would also wait for slow flash: to read each block, and to remove each
+/// damaged one.
+fn check_fetch_delays(
+    case: &Case,
+    evidence: &Evidence,
+    delays: &[FetchDelay],
+    findings: &Findings,
+) {
     for delay in delays {
         let mut latency_ms = 0;
         for injection in &case.injections {
@@ -125,13 +132,18 @@ fn check_fetch_delays(case: &Case, delays: &[FetchDelay], findings: &Findings) {
                 _ => {}
             }
         }
-        let read_s = delay.prompt_tokens.div_ceil(BLOCK_TOKENS) as f64 * latency_ms as f64 / 1e3;
+        let removal_count = (evidence.traces[delay.node].iter())
+            .filter(|event| delay.period.contains(&event.time_s))
+            .filter(|event| matches!(event.value, Event::BlockRemoved { .. }))
+            .count();
+        let operation_count = delay.prompt_tokens.div_ceil(BLOCK_TOKENS) + removal_count;
+        let flash_s = operation_count as f64 * latency_ms as f64 / 1e3;
         findings.check(
             "fetch_delay",
-            delay.delay_s - read_s <= MAX_FETCH_DELAY_S,
+            delay.delay_s - flash_s <= MAX_FETCH_DELAY_S,
             || {
                 format!(
-                    "{delay:.2?} exceeds {MAX_FETCH_DELAY_S} s and {read_s:.2} s of flash reads"
+                    "{delay:.2?} exceeds {MAX_FETCH_DELAY_S} s and {flash_s:.2} s of flash operations"
                 )
             },
         );

@@ -33,10 +33,37 @@ impl Mesh {
                 state.schedule_sync(&peer);
             }
             drop(state);
+            let is_join = matches!(request, Request::Join { .. });
             let response = self.handle_request(peer, request);
             if let Some(responder) = responder {
                 responder.respond(&response);
             }
+            if is_join {
+                self.announce_revocations(peer);
+            }
+        }
+    }
+
+    /// A joining box would otherwise admit revoked ones until its first sync, which waits for
+    /// every sampled member that is down.
+    fn announce_revocations(&self, peer: NodeId) {
+        let state = self.lock_state();
+        let revocations = state.records.iter_topic(Topic::Revocation);
+        let announcements: Vec<_> = (revocations.take(MAX_ANNOUNCEMENT_COUNT))
+            .map(|record| record.as_ref().into())
+            .collect();
+        let is_selected =
+            (state.link_table.links.get(&peer)).is_some_and(|link| link.is_selected());
+        drop(state);
+        if !announcements.is_empty() {
+            self.send_request(
+                peer,
+                &Request::Push {
+                    is_selected,
+                    records: Bytes::new(),
+                    announcements,
+                },
+            );
         }
     }
 
