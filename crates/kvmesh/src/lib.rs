@@ -16,7 +16,7 @@ mod status;
 mod terminal;
 pub mod text_file;
 
-pub use api::create_router;
+pub use api::{check_expanded_size, create_router};
 pub use cli::{run_main, run_main_from};
 pub use serve::Customization;
 pub use status::grant::Grant;

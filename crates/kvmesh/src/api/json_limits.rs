@@ -3,14 +3,12 @@
 use serde_json::Value;
 
 use super::ApiError;
+use super::schema_size::check_expanded_size;
 
 /// A parsed value takes up to 350 bytes, so a body of 1 MiB could otherwise take 170 MB.
 pub const MAX_VALUE_COUNT: usize = 50_000;
-/// The grammar compiler recurses along `$ref` chains: 20,000 links overflow its stack.
 const MAX_SCHEMA_VALUE_COUNT: usize = 4096;
 const MAX_SCHEMA_BYTES: usize = 128 << 10;
-/// Compiling a regular expression takes up to 1,500 times its size.
-const MAX_PATTERN_BYTES: usize = 16 << 10;
 
 /// Counts without parsing. An empty array or object counts twice.
 pub fn count_values(json: &[u8]) -> usize {
@@ -49,27 +47,8 @@ pub fn check_schema(schema: &Value) -> Result<(), ApiError> {
         MAX_SCHEMA_VALUE_COUNT,
         "values",
     )?;
-    check_count(
-        subject,
-        count_pattern_bytes(schema),
-        MAX_PATTERN_BYTES,
-        "bytes of patterns",
-    )
-}
-
-fn count_pattern_bytes(value: &Value) -> usize {
-    let count_in_field = |(key, field): (&String, &Value)| match (key.as_str(), field) {
-        ("pattern", Value::String(pattern)) => pattern.len(),
-        ("patternProperties", Value::Object(schemas)) => {
-            schemas.keys().map(String::len).sum::<usize>() + count_pattern_bytes(field)
-        }
-        _ => count_pattern_bytes(field),
-    };
-    match value {
-        Value::Object(fields) => fields.iter().map(count_in_field).sum(),
-        Value::Array(items) => items.iter().map(count_pattern_bytes).sum(),
-        _ => 0,
-    }
+    check_expanded_size(schema)
+        .map_err(|reason| ApiError::bad_request(format!("{subject} {reason}")))
 }
 
 #[test]

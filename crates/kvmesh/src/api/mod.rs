@@ -11,6 +11,7 @@ mod ollama;
 mod openai;
 mod records;
 mod request;
+mod schema_size;
 mod streaming;
 
 use std::net::SocketAddr;
@@ -30,6 +31,7 @@ use crate::status::{Poller, Reporter, answer_status_requests};
 use access::AccessPolicy;
 use error::ApiError;
 pub(crate) use management::{BUILDING_PATH, GRANT_PATH};
+pub use schema_size::check_expanded_size;
 
 struct Server {
     node: Node,

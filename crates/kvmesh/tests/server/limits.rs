@@ -30,17 +30,6 @@ fn convert_response(response: Response) -> Result<(), String> {
     }
 }
 
-/// Accepts a refusal with `text`, which comes from a step after the limit.
-fn ignore_refusal(result: Result<(), String>, text: &str) -> Result<(), String> {
-    result.or_else(|message| {
-        if message.contains(text) {
-            Ok(())
-        } else {
-            Err(message)
-        }
-    })
-}
-
 fn run_command(test_box: &TestBox, arguments: &[&str]) -> Result<(), String> {
     let output = test_box.run_command(arguments);
     (output.status.success().then_some(()))
@@ -112,7 +101,13 @@ fn request_field_limits() {
             "response_format",
             json!({"type": "json_schema", "json_schema": {"schema": schema}}),
         );
-        ignore_refusal(result, "stand-in")
+        result.or_else(|message| {
+            if message.contains("stand-in") {
+                Ok(())
+            } else {
+                Err(message)
+            }
+        })
     };
     check_limit(4096, "4097 values", |count| {
         send_schema(json!({"enum": vec![0; count - 2]}))
@@ -120,10 +115,8 @@ fn request_field_limits() {
     check_limit(128 << 10, "131073 bytes", |bytes| {
         send_schema(json!({"const": "a".repeat(bytes - r#"{"const":""}"#.len())}))
     });
-    check_limit(16 << 10, "16385 bytes of patterns", |bytes| {
-        send_schema(
-            json!({"patternProperties": {"a": {"anyOf": [{"pattern": "a".repeat(bytes - 1)}]}}}),
-        )
+    check_limit(16_383, "32768 nodes", |bytes| {
+        send_schema(json!({"pattern": "a".repeat(bytes)}))
     });
 
     check_limit(8191, "8192 tokens", |token_count| {
@@ -147,8 +140,7 @@ fn real_model_limits() {
         );
         test_box.config.model.thread_count = Some(1);
     });
-    // The deepest recursion that fits the limit of a schema's values.
-    check_limit(2046, "4098 values", |link_count| {
+    check_limit(255, "more than 256 schemas", |link_count| {
         let create_link = |index: usize| {
             (
                 index.to_string(),
@@ -156,13 +148,9 @@ fn real_model_limits() {
             )
         };
         let mut definitions: Value = (0..link_count - 1).map(create_link).collect();
-        definitions[(link_count - 1).to_string()] = json!({"type": "object", "title": ""});
+        definitions[(link_count - 1).to_string()] = json!({"type": "object"});
         let request = json!({"prompt": "Hello", "options": {"num_predict": 2}, "stream": false, "format": {"$ref": "#/$defs/0", "$defs": definitions}});
-        // The grammar compiles, and is then too large for the parser.
-        ignore_refusal(
-            convert_response(test_box.post_json("/api/generate", &request)),
-            "Parser Error",
-        )
+        convert_response(test_box.post_json("/api/generate", &request))
     });
     for (bytes, expected_text) in [
         (32 * 4096, "tokens, but the context"),
