@@ -57,11 +57,15 @@ random wipes at the revocation, and does not judge the revoked box while the mes
 Eight prompts of up to 120 KB of one repeated character did not crash or stall llama.cpp's tokenizer. Sampled answers to
 prompts of 2,120 and 3,920 tokens, beyond the probe's range, were equal when computed, half fetched and restored.
 
-## A relaxed check, reviewed
+## Relaxed checks, reviewed
 
 The lab's checker allows 60 s for catalogs after a power cut of the whole building. That is the stated requirement.
 It applies only if every node was off, and only to blocks from before the cut; it counts from the first node's start;
 and its test fails at 61 s. Accepted.
+
+Three more were accepted. The only node with its model needs no neighbor, since it can share nothing. The soak checks
+the growth of state files from 24 days instead of 6, on condition that such a run is made. The benchmark of
+advertisements requires 98 % of them after 50 s and all within an hour, which follows from gossip and touches no promise.
 
 ## Can the checker fail?
 
@@ -69,12 +73,28 @@ A build that ignored slice digests and shared 16 tokens too many gave 13 wrong a
 block files in 285. The first planted privacy violation went undetected, so the audit now relabels every
 private block instead of one.
 
+A later build had seven bugs at once, and one run of 150 s reported each:
+
+| Bug in the build | Check | Violations in trials |
+| --- | --- | --- |
+| Slice digests ignored | `identical` | 7 in 281 |
+| Private blocks enter the summary | `summary_bits` | 1,032 in 1,606 |
+| Deltas wait 45 s | `catalog_delay` | 262 in 2,916 |
+| No `[DONE]` | `framing` | 111 in 458 |
+| Revocations ignored | `revocation_delay`, `revoked_records` | 11 in 11, 2 in 2 |
+| A template is advertised after one use | `two_users` | 4 in 302 |
+| A change is confirmed without waiting for peers | `three_copies` | 1 in 36 |
+
+The last check is weak: on lossless links the copies usually arrive before the command has exited. The fuzzer
+checks the disks at the instant of the confirmation.
+
 The first settings (600 tokens/s on 20 Mbps) fetched for only 6 % of the answers. 250 tokens/s on 50 Mbps
 and fewer distinct texts raised that to 20 %.
 
 With a real model, 14 fixed conversations gave 1 answer with fetched state in 167, because every node soon had them
-all. 48 gave 4 in 59, because no node had them. Now a new conversation appears every 5 s and is repeated on
-other nodes for 40 s, and the engine is slowed to 43 tokens/s.
+all. 48 gave 4 in 59, because no node had them. A new conversation every 5 s gave 11 in 136: nodes
+computed it at the same time. Repeating only marked conversations that another node has finished gave 50 in 103.
+The engine is slowed to 43 tokens/s.
 
 ## Two nodes that exited
 
