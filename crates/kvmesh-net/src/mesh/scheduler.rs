@@ -16,7 +16,7 @@ use super::protocol::{
 use super::record::{Record, Topic};
 use super::record_set::RecordSet;
 use super::state::State;
-use super::{Mesh, Urgency};
+use super::{MemberTopic, Mesh, Urgency};
 
 /// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
 /// and is the only traffic of an idle mesh.
@@ -263,19 +263,18 @@ fn create_push(
         );
     }
     // A box that misses one push gets the record over its other links. Acknowledgements would
-    // double the packets, so only immediate records, and those that decide membership or templates,
-    // get them. A member's new address or fingerprint does if there are few other links.
+    // double the packets, so only the operator's records, new members and immediate records get them.
+    // Advertisements, and a member's new address or fingerprint, do only if there are few other links.
+    let has_few_links = link_count < REDUNDANT_LINK_COUNT;
     let is_essential = |record: &&Arc<Record>| match record.header.key.topic {
-        Topic::Membership => record.header.version == 1 || link_count < REDUNDANT_LINK_COUNT,
-        topic => topic.is_operator_topic(),
+        Topic::Membership => record.header.version == 1 || has_few_links,
+        Topic::Member(MemberTopic::TemplateAdvertisement) if !has_few_links => false,
+        topic => topic.is_operator_topic() || record.header.urgency == Urgency::Immediate,
     };
     if records.is_empty() {
         return None;
     }
     let needs_response = records.iter().any(is_essential)
-        || records
-            .iter()
-            .any(|record| record.header.urgency == Urgency::Immediate)
         || requests.len() > 1
         || link.last_receive_time.elapsed() > LINK_SILENCE_TIMEOUT;
     Some(if needs_response {

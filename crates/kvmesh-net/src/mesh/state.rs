@@ -30,6 +30,8 @@ const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
 const MEMBERSHIP_PUSH_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
 /// Membership records wait this much longer on a distant link, where they cost several hops.
 const DISTANT_DELAY_FACTOR: u32 = 4;
+/// A member's new fingerprint waits this much longer, so that the boxes of one upgrade share pushes.
+const UPDATE_DELAY_FACTOR: u32 = 2;
 /// The member list is stable after this many push delays without a new member.
 const STABLE_LIST_DELAY_FACTOR: u32 = 8;
 const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
@@ -256,7 +258,7 @@ impl State {
                 _ => {}
             }
         }
-        self.schedule_push(record, holders);
+        self.schedule_push(record, holders, !removed_records.is_empty());
         self.scheduler_wakeup.notify_one();
         match &record.content {
             Content::Membership(member) => {
@@ -306,7 +308,7 @@ impl State {
             .retain(|subscriber| subscriber.send(change.clone()).is_ok());
     }
 
-    fn schedule_push(&mut self, record: &Record, holders: &[NodeId]) {
+    fn schedule_push(&mut self, record: &Record, holders: &[NodeId], is_update: bool) {
         let urgency = record.header.urgency;
         let is_burst = urgency == Urgency::Normal
             && matches!(record.header.key.topic, Topic::Member(_))
@@ -342,6 +344,7 @@ impl State {
                     } else {
                         DISTANT_DELAY_FACTOR
                     };
+                    let factor = factor * if is_update { UPDATE_DELAY_FACTOR } else { 1 };
                     add_jitter(factor * self.get_membership_push_delay(), &mut self.rng)
                 }
                 Urgency::Normal if is_burst && !self.link_table.is_nearby(&peer) => {

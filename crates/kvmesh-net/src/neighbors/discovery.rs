@@ -29,6 +29,7 @@ struct Discovery {
     prober: Prober,
     /// Neighbors whose goodput this run has tried to measure.
     attempted_neighbors: BTreeSet<NodeId>,
+    attempted_minority_peers: BTreeSet<NodeId>,
     /// Whether the last search met peers that did not answer, or none has run since the start.
     may_have_missed_peers: bool,
     retry_delay: Duration,
@@ -40,6 +41,7 @@ pub async fn run_discovery(shared: Arc<Shared>) {
         prober: Prober::new(shared.clone()),
         shared,
         attempted_neighbors: BTreeSet::new(),
+        attempted_minority_peers: BTreeSet::new(),
         may_have_missed_peers: true,
         retry_delay: MIN_RETRY_DELAY,
         retry_time: None,
@@ -61,6 +63,9 @@ impl Discovery {
         let is_automatic = config.fixed_neighbors.is_none() && config.neighbor_count > 0;
         if is_automatic && self.needs_search() {
             self.search().await;
+        } else if is_automatic && let Some(peer) = self.choose_unmeasured_minority_peer() {
+            self.attempted_minority_peers.insert(peer);
+            self.prober.measure_peer(peer).await;
         } else if is_automatic && self.choose_proposal().is_some() {
             self.prober.wait_intervals(0.25).await;
             if let Some((peer, is_isolated)) = self.choose_proposal() {
@@ -119,7 +124,8 @@ impl Discovery {
         }
         let member_count = self.wait_for_stable_members().await;
         let fingerprint = self.shared.get_local_fingerprint();
-        if !self.has_regained_neighbors(member_count) {
+        if !self.has_only_changed_model(member_count) && !self.has_regained_neighbors(member_count)
+        {
             self.may_have_missed_peers = !search_peers(&mut self.prober).await;
         }
         let saved = &mut self.shared.state.lock().saved;
@@ -128,6 +134,36 @@ impl Discovery {
         for peer in saved.table.peers.values_mut() {
             peer.refusal_count = 0;
         }
+    }
+
+    /// Whether the measurements still hold, and `list_minority_peers` replaces a search.
+    fn has_only_changed_model(&self, member_count: usize) -> bool {
+        let fingerprint = self.shared.get_local_fingerprint();
+        let is_minority = self.list_minority_peers().is_some();
+        let saved = &self.shared.state.lock().saved;
+        is_minority
+            && fingerprint != saved.searched_fingerprint
+            && member_count as f64 <= saved.searched_member_count as f64 * SEARCH_GROWTH_RATIO
+    }
+
+    /// The members with this box's fingerprint, if they are few enough to measure them all.
+    fn list_minority_peers(&self) -> Option<Vec<NodeId>> {
+        let fingerprint = self.shared.get_local_fingerprint();
+        let (members, local_id) = (self.shared.mesh.get_members(), self.shared.mesh.local_id());
+        let neighbor_count = self.shared.config.neighbor_count;
+        let peers: Vec<_> = (members.iter())
+            .filter(|member| member.fingerprint == fingerprint && member.id != local_id)
+            .map(|member| member.id)
+            .take(neighbor_count + 1)
+            .collect();
+        let is_large_mesh = members.len() > MIN_MEMBERS_PER_SLOT_TO_SKIP_SEARCH * neighbor_count;
+        (is_large_mesh && peers.len() <= neighbor_count).then_some(peers)
+    }
+
+    fn choose_unmeasured_minority_peer(&self) -> Option<NodeId> {
+        (self.list_minority_peers()?.into_iter()).find(|id| {
+            !self.attempted_minority_peers.contains(id) && self.shared.get_measurement(id).is_none()
+        })
     }
 
     /// Whether this box lost its state, and enough former neighbors have linked again to do without

@@ -190,3 +190,24 @@ fn member_that_keeps_sending_measurements_causes_few_flash_writes() {
         );
     });
 }
+
+#[test]
+fn boxes_that_change_their_model_find_each_other_without_a_search() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(60), 6).await;
+        (10..13).for_each(|index| cluster.fingerprints[index] = Fingerprint([1; 32]));
+        let count_measured_peers = |cluster: &Cluster| {
+            let get_path = |index| cluster.nodes[10].neighbors.get_path(&cluster.get_id(index));
+            (0..10).chain(13..60).filter_map(get_path).count()
+        };
+        let expected_count = count_measured_peers(&cluster);
+        cluster.start_nodes(10..13).await;
+        sleep_seconds(120).await;
+        let neighbors = cluster.list_neighbors(10);
+        assert!(
+            neighbors.contains(&11) && neighbors.contains(&12),
+            "neighbors are {neighbors:?}"
+        );
+        assert_eq!(count_measured_peers(&cluster), expected_count);
+    });
+}
