@@ -75,6 +75,11 @@ Capping the advertised count does not bound the flash: a long template with a mo
 outbids the others. So the limit is on the resource, per advertiser: compute time, and stored tokens.
 A quarter of the flash was considered, but a 2,400-token template is 31 % of 32 MB. It is a half.
 
+The compute burst was 300 s at first, but an honest advertiser reached 78 % of it on `faults-building`
+(36 to 55 % on the peak and scale workloads). It is now 600 s, and the false trending templates take 516 s
+instead of 328 s; the test's bound moved with the limit. Honest peers use up to 31 % of their 16 neighbor
+admissions.
+
 ## Open invitations
 
 A count chosen by the operator would be best: an invitation for one flat should enrol one box. It must be

@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 
 use crate::shared::Shared;
 
-/// In seconds of engine time: a tenth of the background budget's rate.
+/// In seconds of engine time: a third of the background budget at once, and a tenth of its rate.
 const COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 300.0,
+    burst: 600.0,
     refill_per_s: 0.007,
 };
 /// A short job also costs a text pull, deltas and one of the box's few jobs.
