@@ -130,3 +130,31 @@ most; they decide only the control traffic.
 
 Not tried: copies striped over several near neighbors, knowledge of the links between neighbors, and
 a link-layer priority for long waits.
+
+## Fewer copies, for the control budget under faults
+
+After the changes of journal/tail-roofline.md, `faults-building` had 308 control packets/s, against a
+budget of 250. Wiped and changed boxes refill their flash, and each copy is a delta to 24 neighbors.
+Simulator, seeds 1 to 8 (6 or 7 in some rows), starting from a copy threshold of 2.5 times the evicted
+value, 3 copies at once and one per 100 s, and 6 extra reviews.
+
+| Change | `faults-building` packets/s | Its p99 | `peak-building` p99 |
+| --- | --- | --- | --- |
+| none | 308 | 19.0 | 12.8 |
+| Count the copies on unreachable neighbors | 307 | 18.5 | |
+| That, and 2 extra reviews | 298 | 19.2 | |
+| That, and one copy per 250 s | 292 | 18.9 | |
+| That, and 1 at once, one per 250 s, 3 reviews | 272 | 18.1 | 12.8 |
+| That, and a threshold of 4 | 264 | 18.5 | 13.0 |
+| Threshold 4, 2 at once, one per 250 s, 4 reviews | 246 | 18.4 | 13.0 |
+| Threshold 4, 2 at once, one per 200 s, whole copies of 700 tokens or more | 224 | 19.6 | |
+| Threshold 5, 2 at once, one per 200 s | 236 | 19.2 | 13.2 |
+| Threshold 4, 1 at once, one per 250 s | 237 | 19.6 | 13.2 |
+| **Threshold 4, 2 at once, one per 330 s, 3 reviews** | 235 | 18.1 | 12.8 |
+
+I expected the copies that replace those of unreachable neighbors to be the cause. They are not. The last
+five rows include other savings of control traffic, of a few packets/s.
+
+The price is a slower start: with the row of 246, `cold-start-building` went from 19.6 to 21.0 s and
+from 434 to 307 packets/s, and `peak-flat` from 8.0 to 8.3 s. A cache of 1 GB could not fill in a day at
+one copy per 330 s, so the rate grows with the square root of the budget, up to the earlier one.

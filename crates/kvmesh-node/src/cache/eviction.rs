@@ -14,10 +14,12 @@ use crate::shared::Shared;
 /// A new block must be this much more valuable than the one that it replaces. Every replacement
 /// costs flash writes and a delta to each neighbor.
 const REPLACEMENT_FACTOR: f64 = 2.5;
+/// The same for starting a copy, which also costs a text pull and compute time.
+const COPY_FACTOR: f64 = 4.0;
 /// The value per token that a copy of an advertised template needs when the flash is nearly full.
 /// It falls to 0 with the occupancy, so that the first templates do not take all of the flash.
 const RESERVE_PRICE: f64 = 2e-5;
-/// The budget at which [`RESERVE_PRICE`] was chosen: 48 MB of stand-in state.
+/// The budget at which the placement parameters were chosen: 48 MB of stand-in state.
 const REFERENCE_BUDGET_TOKENS: f64 = 11_700.0;
 /// A copy costs a delta to each neighbor whatever its size, so a box makes few and large ones.
 const MIN_COPY_TOKENS: usize = 500;
@@ -238,12 +240,16 @@ fn rank_by_recency(shared: &Shared, blocks: &[BlockId]) -> BTreeMap<KeyHash, f64
 }
 
 impl Shared {
+    /// The cache budget as a multiple of [`REFERENCE_BUDGET_TOKENS`].
+    pub fn get_relative_budget(&self) -> f64 {
+        self.convert_to_tokens(self.cache.budget_bytes.max(1) as f64) / REFERENCE_BUDGET_TOKENS
+    }
+
     fn get_reserve_price(&self) -> f64 {
         let occupancy = self.store.get_used_bytes() as f64 / self.cache.budget_bytes.max(1) as f64;
         // A value is per prompt of one box, so it falls with the number of templates that fit.
-        let scale =
-            REFERENCE_BUDGET_TOKENS / self.convert_to_tokens(self.cache.budget_bytes.max(1) as f64);
-        (RESERVE_PRICE * scale * scale * occupancy.sqrt()).max(f64::MIN_POSITIVE)
+        (RESERVE_PRICE / self.get_relative_budget().powi(2) * occupancy.sqrt())
+            .max(f64::MIN_POSITIVE)
     }
 
     /// Predicts whether [`plan_admission`] would save enough of `template` to be worth a job.
@@ -260,7 +266,7 @@ impl Shared {
         let mut held_blocks: BTreeSet<_> = template.key_hashes.iter().copied().collect();
         // The front of a short template is computed during the fetch, and is rarely worth a copy.
         let minimum_tokens = (new_blocks.values().sum::<usize>() / 2).clamp(1, MIN_COPY_TOKENS);
-        let price = REPLACEMENT_FACTOR * self.get_reserve_price().max(self.get_eviction_price());
+        let price = COPY_FACTOR * self.get_reserve_price().max(self.get_eviction_price());
         while new_blocks.values().sum::<usize>() >= minimum_tokens {
             let values = valuation
                 .evaluate_template(template, &held_blocks)

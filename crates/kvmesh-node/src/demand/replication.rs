@@ -19,18 +19,18 @@ use crate::cache::valuation::Valuation;
 use crate::shared::Shared;
 
 /// With each advertisement, this many other templates are reviewed, because the copies nearby change.
-const EXTRA_REVIEW_COUNT: usize = 6;
+const EXTRA_REVIEW_COUNT: usize = 3;
 /// The time for a saved copy to appear in its neighbors' summaries.
 const SUMMARY_DELAY_S: f64 = 5.0;
 /// A review waits for the running job, so that it decides on current summaries.
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Each copy costs a delta to every neighbor. After an edit of a base all boxes want many copies
-/// at once, and without this limit their deltas and text pulls congest the mesh.
-const JOB_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 3.0,
-    refill_per_s: 0.01,
-};
+/// Each copy costs a delta to every neighbor. After an edit of a base or an outage all boxes want
+/// many copies at once, and without a limit their deltas and text pulls congest the mesh.
+const JOB_BURST: f64 = 2.0;
+/// At the reference budget. A larger cache has more to fill, up to [`MAX_JOBS_PER_S`].
+const JOBS_PER_S: f64 = 0.003;
+const MAX_JOBS_PER_S: f64 = 0.01;
 
 #[derive(Default)]
 pub struct ReviewSchedule {
@@ -77,6 +77,13 @@ impl Shared {
         }
     }
 
+    fn get_job_limit(&self) -> BudgetLimit {
+        BudgetLimit {
+            burst: JOB_BURST,
+            refill_per_s: (JOBS_PER_S * self.get_relative_budget().sqrt()).min(MAX_JOBS_PER_S),
+        }
+    }
+
     pub fn is_replica_useful(&self, template_id: &TemplateId) -> bool {
         !self.select_useful_templates(&[*template_id]).is_empty()
     }
@@ -116,7 +123,7 @@ impl Shared {
             .reviews
             .job_budget
             .lock()
-            .spend(JOB_LIMIT, 1.0, self.get_uptime_s());
+            .spend(self.get_job_limit(), 1.0, self.get_uptime_s());
         // A neighbor with a copy probably has the text, and is several hops nearer than its advertiser.
         let holders: Vec<_> = template
             .key_hashes
@@ -169,7 +176,7 @@ pub async fn run_replication(shared: Arc<Shared>) {
             || reviews
                 .job_budget
                 .lock()
-                .is_exhausted(JOB_LIMIT, shared.get_uptime_s())
+                .is_exhausted(shared.get_job_limit(), shared.get_uptime_s())
         {
             tokio::time::sleep(BUSY_RETRY_INTERVAL).await;
             continue;
