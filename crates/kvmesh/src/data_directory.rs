@@ -1,7 +1,7 @@
 //! The lock on a data directory, and the file through which local commands find its server.
 
 use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
@@ -88,6 +88,18 @@ impl Endpoint {
         create_private_file(&temporary_path)?.write_all(&serde_json::to_vec(self)?)?;
         std::fs::rename(temporary_path, path)
     }
+}
+
+/// Durably deletes the subdirectories `names`. The caller holds the [`DirectoryLock`].
+pub(crate) fn erase_directories(data_directory: &Path, names: &[&str]) -> anyhow::Result<()> {
+    for name in names {
+        let path = data_directory.join(name);
+        match std::fs::remove_dir_all(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => result.with_context(|| format!("cannot delete {}", path.display()))?,
+        }
+    }
+    Ok(File::open(data_directory)?.sync_all()?)
 }
 
 fn create_private_file(path: &Path) -> std::io::Result<File> {

@@ -1,13 +1,10 @@
 //! `kvmesh reset`: erases what a box has learned from its resident.
 
-use std::fs::File;
-use std::io::ErrorKind;
-
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use clap::Args;
 
 use crate::cli::ConfigOptions;
-use crate::data_directory::DirectoryLock;
+use crate::data_directory::{DirectoryLock, erase_directories};
 use crate::shared_texts::RESIDENT_DIRECTORY;
 use crate::terminal::{Confirmation, Output, run_with_progress};
 
@@ -37,14 +34,9 @@ pub fn reset_box(options: ResetOptions, output: Output) -> anyhow::Result<()> {
         data_directory.display()
     );
     options.confirmation.require_answer(&question)?;
-    for name in ERASED_DIRECTORIES {
-        let path = data_directory.join(name);
-        match run_with_progress("Erasing", || std::fs::remove_dir_all(&path)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            result => result.with_context(|| format!("cannot delete {}", path.display()))?,
-        }
-    }
-    File::open(&data_directory)?.sync_all()?;
+    run_with_progress("Erasing", || {
+        erase_directories(&data_directory, &ERASED_DIRECTORIES)
+    })?;
     if config.http.api_key.is_some() {
         eprintln!(
             "warning: the former resident may know the API key; replace it with `kvmesh config set http.api_key=NEW_KEY`"

@@ -13,10 +13,11 @@ use serde_json::json;
 
 use super::invitation::InvitationFile;
 use crate::cli::ConfigOptions;
-use crate::data_directory::DirectoryLock;
+use crate::data_directory::{DirectoryLock, erase_directories};
 use crate::terminal::Output;
 use crate::text_file::read_text_file;
 
+const IDENTITY_DIRECTORY: &str = "identity";
 const JOIN_ADDRESSES_PATH: &str = "identity/join-addresses.json";
 /// In the data directory of an SD image.
 const IMAGE_INVITATION_FILE_NAME: &str = "invitation";
@@ -66,7 +67,7 @@ pub async fn join_mesh(options: JoinOptions, output: Output) -> anyhow::Result<(
         );
     }
     let earlier_label = earlier_credentials.map(|credentials| credentials.label().to_owned());
-    let credentials = enrol_box(&disk, &file, options.label.or(earlier_label)).await?;
+    let credentials = enrol_box(&data_directory, &file, options.label.or(earlier_label)).await?;
     let (id, label) = (credentials.key_pair.public_key(), credentials.label());
     let mut text = format!(
         "Enrolled the box {id:?} as {label:?}. It joins the mesh when it starts from {}.",
@@ -100,13 +101,13 @@ pub async fn enrol_from_image(data_directory: &Path) -> anyhow::Result<()> {
         None if label_path.exists() => Some(read_text_file(&label_path, MAX_LABEL_FILE_BYTES)?),
         None => None,
     };
-    let credentials = enrol_box(&disk, &file, label).await?;
+    let credentials = enrol_box(data_directory, &file, label).await?;
     tracing::info!("enrolled as {:?}", credentials.label());
     delete_invitation(&invitation_path)
 }
 
 async fn enrol_box(
-    disk: &dyn Disk,
+    data_directory: &Path,
     file: &InvitationFile,
     label: Option<String>,
 ) -> anyhow::Result<Credentials> {
@@ -117,6 +118,12 @@ async fn enrol_box(
         (1..=MAX_LABEL_BYTES).contains(&label.len()) && !label.contains(char::is_control),
         "the label {label:?} must have 1 to {MAX_LABEL_BYTES} bytes and no control characters"
     );
+    // After an earlier enrolment, the new key cannot find the old private blocks,
+    // and whoever had a leaked operator key could have vouched for wrong shared ones.
+    if data_directory.join(IDENTITY_DIRECTORY).exists() {
+        erase_directories(data_directory, &[kvmesh_store::BLOCK_DIRECTORY])?;
+    }
+    let disk = &OsDisk::new(data_directory);
     commit_file(
         disk,
         JOIN_ADDRESSES_PATH,

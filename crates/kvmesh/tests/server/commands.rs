@@ -301,3 +301,32 @@ fn logs_metrics_and_files_hold_no_prompt_text_and_files_are_private() {
         }
     }
 }
+
+#[test]
+fn enrolment_by_another_operator_keeps_the_label_and_erases_the_cache() {
+    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let text = create_text("rule", 600);
+    test_box.check_answer(&text, "question", true);
+    test_box.wait_until_saved(512);
+    test_box.stop_process(Signal::TERM);
+    let key_option = format!(
+        "--operator-key={}/new.key",
+        test_box.directory.path().display()
+    );
+    let operator = test_box.run_json_command(&["init", &key_option])["operator"].clone();
+    let invitation_path = test_box.config.data_directory.join("invitation");
+    test_box.run_json_command(&["invite", invitation_path.to_str().unwrap(), &key_option]);
+
+    test_box.start_process();
+    let membership = &test_box.get_json("/status")["membership"];
+    assert_eq!(
+        (&membership["label"], &membership["operator"]),
+        (&json!("1A"), &operator)
+    );
+    assert_eq!(
+        test_box
+            .check_answer(&text, "question", true)
+            .count_cached_tokens(),
+        0
+    );
+}
