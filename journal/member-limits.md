@@ -96,3 +96,8 @@ box dropped the revoked one after 0.3 to 30.3 s. The likely cause of the slow tr
 are all down, which waits until a predecessor in ID order has timed out on each dead box between them.
 Serving nobody until the first sync was rejected for boxes with an old disk: a sync with the revoked box
 would satisfy it, and an isolated part of the mesh would stop.
+
+The same 56 trials at 5aa9e57, where a revocation is also announced to other neighbors and distant pushes
+wait longer, took 0.2 to 12.7 s: the median rose, and the tail is gone. Boxes that restarted had the
+revocation within 7.6 s. The delays above 60 s that the fuzzer found need a partition or a first join,
+which these trials lack.
