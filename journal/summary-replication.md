@@ -3,6 +3,8 @@
 **Problem.** New blocks must reach 24 neighbors within 30 s under loss, partitions and restarts, in
 a mesh where 250 packets/s is flooding.
 
+The retry schedules below are those of 0.1.0. [Retries of summaries](summary-retries.md) replaces them.
+
 ## Protocol
 
 Each request and response states the version held of the other box and may carry an update. A

@@ -112,7 +112,8 @@ impl MemberTopic {
 pub enum Urgency {
     /// No delay.
     Immediate,
-    /// About 1 s, or about 20 s on a distant link during a burst of member records.
+    /// About 1 s, or about 20 s on a distant link during a burst of member records. In a large
+    /// mesh, a few boxes get an advertisement only with a later push or a repair.
     Normal,
     /// About an hour.
     Lazy,

@@ -23,7 +23,10 @@ const PART_TIMEOUT: Duration = Duration::from_secs(24);
 const RUNNING_PART_TIMEOUT: Duration = Duration::from_secs(48);
 /// The same for a neighbor that has timed out before, and is being pinged.
 const UNREACHABLE_PART_TIMEOUT: Duration = Duration::from_millis(750);
-/// At a retry factor of 1, a dead neighbor costs 9 attempts.
+/// Leaves 10 attempts without any evidence of loss. On a link that loses a quarter of the packets,
+/// they all fail for one delta in a million.
+const MAX_UNCONGESTED_INTERVAL: Duration = Duration::from_millis(2750);
+/// The base intervals, which the retry factor divides.
 const INITIAL_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(4);
 /// The least interval between attempts, and the period at which the retry factor is read again.
@@ -34,7 +37,7 @@ const RESPONSE_TIMEOUT: Duration = PART_TIMEOUT;
 const EXCHANGES_PER_ROUND_TRIP: u32 = 4;
 const MAX_EXCHANGE_GAP: Duration = Duration::from_millis(750);
 /// Between a box's retransmissions to all neighbors together, at a retry factor of 1. Many silent
-/// neighbors mean a partition or a power cut, and each gets fewer attempts.
+/// neighbors mean a partition or a power cut, and each gets fewer extra attempts.
 const RETRANSMISSION_GAP: Duration = Duration::from_millis(800);
 const MAX_SHARED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(7);
 /// A neighbor is running if it was heard from since this long before the first attempt.
@@ -141,7 +144,8 @@ impl Requester {
                 continue;
             }
             pacing_guard.take();
-            if attempt_wait >= self.compute_interval(attempt_count).div_f64(retry_factor) {
+            let part_count = self.part_count.load(Ordering::Relaxed);
+            if attempt_wait >= compute_attempt_interval(attempt_count, part_count, retry_factor) {
                 attempt_count += 1;
                 attempts.push(send_attempt(attempt_count));
                 attempt_wait = Duration::ZERO;
@@ -163,22 +167,35 @@ impl Requester {
         }
     }
 
-    /// Returns the wait after attempt number `attempt_count`, at a retry factor of 1.
-    fn compute_interval(&self, attempt_count: u32) -> Duration {
-        if attempt_count == 1 {
-            return INITIAL_ATTEMPT_INTERVAL;
-        }
-        let shared_interval = RETRANSMISSION_GAP * self.part_count.load(Ordering::Relaxed);
-        (INITIAL_ATTEMPT_INTERVAL * (attempt_count - 1))
-            .min(MAX_ATTEMPT_INTERVAL)
-            .max(shared_interval.min(MAX_SHARED_ATTEMPT_INTERVAL))
-    }
-
     /// The least interval between attempts. It leaves a box about two retransmissions per round trip
     /// for all neighbors together, which slows all boxes down as their queues grow.
     pub fn get_loss_timeout(&self) -> Duration {
         let part_count = self.part_count.load(Ordering::Relaxed);
         (self.transport.get_recent_round_trip_time() * (part_count / 2).max(2))
             .min(CONGESTED_ATTEMPT_INTERVAL.max(CONGESTED_RETRANSMISSION_GAP * part_count))
+    }
+}
+
+/// Returns the wait after attempt number `attempt_count`, while `part_count` datagrams are unanswered.
+fn compute_attempt_interval(attempt_count: u32, part_count: u32, retry_factor: f64) -> Duration {
+    let base_interval = match attempt_count {
+        1 => INITIAL_ATTEMPT_INTERVAL,
+        _ => (INITIAL_ATTEMPT_INTERVAL * (attempt_count - 1))
+            .min(MAX_ATTEMPT_INTERVAL)
+            .max(MAX_SHARED_ATTEMPT_INTERVAL.min(RETRANSMISSION_GAP * part_count)),
+    };
+    MAX_UNCONGESTED_INTERVAL.min(base_interval.div_f64(retry_factor))
+}
+
+#[test]
+fn silent_neighbor_gets_ten_attempts_however_many_others_are_silent() {
+    for part_count in 1..=27 {
+        let tenth_attempt_time: Duration = (1..10)
+            .map(|attempt_count| compute_attempt_interval(attempt_count, part_count, 1.0))
+            .sum();
+        assert!(
+            tenth_attempt_time < PART_TIMEOUT,
+            "part_count is {part_count}"
+        );
     }
 }
