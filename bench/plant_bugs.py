@@ -131,11 +131,11 @@ BUGS = [
         "(IS_PLANTED || ORIGINAL)",
     ),
     Bug(
-        "revocations spread lazily",
+        "revocations not passed on",
         "revocation_delay",
-        "kvmesh-net/src/mesh/operator.rs",
-        "topic == Topic::TemplateHistory",
-        "ORIGINAL || (IS_PLANTED && topic == Topic::Revocation)",
+        "kvmesh-net/src/mesh/state.rs",
+        "self.cancel_push(&peer, &record.id);",
+        "ORIGINAL if record.header.key.topic == Topic::Revocation && IS_PLANTED { continue; }",
     ),
 ]
 

@@ -30,6 +30,7 @@ The first 4,000 seeds had a confirmed change on one disk in 13 seeds, and lost i
 | A box whose directory sync failed before and after a restart counted a loaded revocation as saved (1 of 8,000 seeds) | Such records count as unsaved until they are written again |
 | A revocation took up to 82 s after a heal, because failed links were retried every 90 s | Links are retried sooner while a peer may lack one, and neighbors are reminded |
 | A joining box learned of a revocation only at its first sync, which waits 18 s twice for sampled members that are down (2 of 10,000 seeds) | A box announces its revocations in answer to a join |
+| That fix caused another defect (1 of 20,000 seeds): a joining box that had the revocation but not yet the join's response took itself for the last box of its mesh, and confirmed alone | The announcement carries the sender's membership record |
 | 600 nodes, a power cut, and 104 nodes at 0.5 Mbps: control traffic rose to 12,000 packets/s, and stayed there after all faults had ended. Summary retries were 60 % of it, and 6 % of handshakes arrived | Retransmissions follow the round-trip time ([summary-retries.md](summary-retries.md)) |
 | A failed removal left a block file outside the index and the budget until the next restart. The soak's drift check found it | The store sweeps its directory 10 minutes after a failure |
 
@@ -63,6 +64,8 @@ builds once, and the shipped code has no switch. The simulated disk's `ignores_s
 
 My first bug for `surviving_change`, choosing between versions by hash, was reported in 0 of 40 seeds: the
 box refuses such a change as superseded, so nothing confirmed is lost. It was replaced by one that loses data.
+Lazy revocations were reported in 2 of 40 seeds at first, and in none once reminders repaired them. That bug is
+now a box that drops revocations.
 
 ## Measuring the nodes' heap
 

@@ -16,6 +16,8 @@ use crate::transport::Datagram;
 
 /// With the longest labels, three membership records fit in one datagram.
 const JOIN_SAMPLE_COUNT: usize = 3;
+/// These fit in one datagram beside a membership record.
+const MAX_JOIN_REVOCATION_COUNT: usize = MAX_ANNOUNCEMENT_COUNT / 2;
 
 impl Mesh {
     pub(super) async fn serve_requests(self, mut datagrams: mpsc::Receiver<Datagram>) {
@@ -49,18 +51,31 @@ impl Mesh {
     fn announce_revocations(&self, peer: NodeId) {
         let state = self.lock_state();
         let revocations = state.records.iter_topic(Topic::Revocation);
-        let announcements: Vec<_> = (revocations.take(MAX_ANNOUNCEMENT_COUNT))
+        let announcements: Vec<_> = (revocations.take(MAX_JOIN_REVOCATION_COUNT))
             .map(|record| record.as_ref().into())
             .collect();
         let is_selected =
             (state.link_table.links.get(&peer)).is_some_and(|link| link.is_selected());
+        // The join's response may be lost. With a revocation and no other member, `peer` would take
+        // itself for the last box of its mesh.
+        let own_key = RecordKey {
+            topic: Topic::Membership,
+            signer: state.local_id,
+            slot: 0,
+        };
+        let own_record = state
+            .records
+            .get_by_key(&own_key)
+            .map(|record| record.encoded.clone());
         drop(state);
-        if !announcements.is_empty() {
+        if let Some(records) = own_record
+            && !announcements.is_empty()
+        {
             self.send_request(
                 peer,
                 &Request::Push {
                     is_selected,
-                    records: Bytes::new(),
+                    records,
                     announcements,
                 },
             );
