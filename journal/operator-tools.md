@@ -15,6 +15,9 @@ reports, 224 KB/s. The laptop is on the same Wi-Fi, where a 2 Mbps link carries 
 | Poll spacing 64 ms to 32 ms | Complete after 66.6 s, at 40 packets/s | 36.6 s, at 57 packets/s |
 | Problems grouped by kind, with one remedy | 200 dead boxes were 200 equal paragraphs | One paragraph |
 
+Two more runs on a new mesh filled the view in 36.5 and 36.6 s. The first, begun 150 s after the start while
+discovery still sent 58 packets/s, reached 77 packets/s. The old code was measured once, not alternately.
+
 The spacing had assumed 4 packets per poll. A poll rides in its handshake and takes 2. Halving it again
 would spend half of the 250 packets/s at which the mesh floods, to save 16 s; the visible rows are polled
 first instead. Compression was not tried: it would shrink the response, but keep it linear in the boxes.
