@@ -7,7 +7,7 @@ use clap::Args;
 use kvmesh_net::mesh::{HISTORY_LENGTH, MeshView, PublishedTemplate, TemplateEdit, ViewScope};
 use serde_json::{Value, json};
 
-use super::history::{UnconfirmedEdit, warn_if_unsaved};
+use super::history::{History, UnconfirmedEdit, warn_if_unsaved};
 use super::session::{ChangeOptions, Session, fetch_view};
 use super::template_preview::{format_diff, preview_cost};
 use crate::terminal::Output;
@@ -113,7 +113,7 @@ fn apply_action(
             edit.text
                 .map_or(TemplateEdit::Remove, TemplateEdit::Publish)
         }
-        _ => plan_edit(&view, name, &action, signed_version)?,
+        _ => plan_edit(&view, name, &action, history)?,
     };
     if latest_version == 0 {
         check_new_name(session, name)?;
@@ -179,6 +179,11 @@ fn apply_action(
     }
     warn_if_unsaved(history.save_signed_version(name, version));
     session.submit_change(&change)?;
+    let is_replaced = !matches!(edit, TemplateEdit::Stage(_))
+        && old_text.is_some_and(|old_text| new_text.is_none_or(|text| **text != *old_text));
+    if let Some(current) = current.filter(|_| is_replaced) {
+        warn_if_unsaved(history.save_replaced_version(name, current.version));
+    }
     if command.is_some() {
         warn_if_unsaved(history.save_unconfirmed_edit(name, None));
     }
@@ -208,8 +213,9 @@ fn plan_edit(
     view: &MeshView,
     name: &str,
     action: &Action,
-    signed_version: u64,
+    history: &History,
 ) -> anyhow::Result<TemplateEdit> {
+    let signed_version = history.load_signed_version(name);
     // An edit that copies a text from `view` would undo a change that the box's partition missed.
     let version = view.get_template_version(name);
     ensure!(
@@ -223,7 +229,9 @@ fn plan_edit(
         Action::Activate => {
             TemplateEdit::Publish(get_staged_text(get_template(view, name)?)?.into())
         }
-        Action::Rollback(version) => plan_rollback(view, name, *version)?,
+        Action::Rollback(version) => {
+            plan_rollback(view, name, *version, history.load_replaced_version(name))?
+        }
         Action::Remove => {
             // An unconfirmed removal, which has left its history, can be repeated.
             if view.get_history(name).is_empty() {
@@ -246,6 +254,7 @@ fn plan_rollback(
     view: &MeshView,
     name: &str,
     version: Option<u64>,
+    replaced_version: u64,
 ) -> anyhow::Result<TemplateEdit> {
     if let Some(template) = view
         .get_template(name)
@@ -257,6 +266,12 @@ fn plan_rollback(
             .map_or(TemplateEdit::Remove, TemplateEdit::Publish));
     }
     let history = view.get_history(name);
+    // The earlier text is a record of its own, which can reach a box after the edit that replaced it.
+    ensure!(
+        history.first().map_or(0, |revision| revision.version) >= replaced_version,
+        "the box lacks the text of version {replaced_version} of {name:?}; \
+         repeat the command, use another box, or publish a file"
+    );
     Ok(TemplateEdit::Publish(match version {
         Some(version) => find_text_of_version(view, name, version)?,
         None => (history.first().map(|revision| revision.text.clone()))

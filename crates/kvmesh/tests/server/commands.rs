@@ -215,6 +215,33 @@ fn repeating_an_unconfirmed_rollback_does_not_undo_it() {
 }
 
 #[test]
+fn rollback_is_refused_through_a_box_that_lacks_the_previous_text() {
+    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let key_option = test_box.write_operator_key();
+    for text in ["oldest text", "previous text", "current text"] {
+        let path = test_box.write_file("house.txt", text);
+        test_box.run_json_command(&["template", "publish", &path, "--yes", &key_option]);
+    }
+    test_box.stop_process(Signal::TERM);
+    // Invalidates the signatures of the records that contain the previous text.
+    for entry in std::fs::read_dir(test_box.config.data_directory.join("records")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut content = std::fs::read(&path).unwrap();
+        while let Some(offset) = content.windows(8).position(|bytes| bytes == b"previous") {
+            content[offset] ^= 1;
+        }
+        std::fs::write(path, content).unwrap();
+    }
+    test_box.start_process();
+
+    let output = test_box.run_command(&["template", "rollback", "house", "--yes", &key_option]);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("lacks the text of version 2"), "{message}");
+    let template = test_box.run_json_command(&["template", "show", "house"]);
+    assert_eq!(template["text"], "current text");
+}
+
+#[test]
 fn box_with_sharing_off_serves_nothing_but_receives_templates() {
     let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
     let second_box = TestBox::start_with(|test_box| {
