@@ -166,7 +166,10 @@ impl TestBox {
     }
 
     pub fn create_command(&self, arguments: &[&str]) -> Command {
-        let config_path = self.write_file("kvmesh.toml", &self.config.to_toml().unwrap());
+        // An earlier command may still be reading the file.
+        let temporary_path = self.write_file("kvmesh.tmp", &self.config.to_toml().unwrap());
+        let config_path = self.directory.path().join("kvmesh.toml");
+        std::fs::rename(temporary_path, &config_path).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_kvmesh"));
         command
             .args(arguments)
