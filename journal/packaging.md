@@ -26,7 +26,7 @@ installer had only met a mock of apt-get. Running each for real found these faul
 QEMU with KVM printed nothing for a minute on our VM, so the test uses software emulation. That computes about
 3 tokens per second of the real model, and a start takes over two minutes. The lifecycle stages therefore use the
 model's first two layers. With one layer every answer was eight newlines, which made equal answers meaningless.
-A prompt that fills the context would take hours there, so that RSS is measured natively.
+A prompt that fills the context would take too long there, so that RSS is measured natively.
 
 With one layer and a 99-token text, the requester once fetched nothing, with the right answer. The prefill
 took about a second, so the fetch was probably not worth its handshake; we did not confirm this. The text now

@@ -34,7 +34,7 @@ positions up to the next multiple of 256, which flash attention skips; that is p
 
 Alternating wall times put a cold prompt 18 % and 5 % above llama-server. CPU time alone was no better: the same
 prefill took 5.4 to 7.6 s, because other jobs share the core's sibling and its caches. The VM has no cycle
-counters. Running the candidates at once on one core gives them the same noise. CPU seconds of a bare prefill:
+counters, and an instruction count with Cachegrind was stopped after 40 minutes. Running the candidates at once on one core gives them the same noise. CPU seconds of a bare prefill:
 
 | Setting | Round 1 | 2 | 3 | Against the first row |
 | --- | --- | --- | --- | --- |
