@@ -90,8 +90,20 @@ are within the noise or unknown. Commit `57e2f50` has the losing designs and the
 - **Switching holders under contention** went down the list of neighbors, from 156 to 64 tokens/s,
   although the contention was at the requester.
 
-## Not tried
+## Restraining distant transfers
 
-- Pacing distant transfers at 60 %. By estimate it takes 15 prompts in 10,000 out of the tail, and makes
-  the longest waits 14 % longer.
-- Serving blocks from memory. It would be a cache beyond the budget.
+Since distant transfers push near ones into the tail, I expected that slowing them would gain about
+0.4 s. It loses: the prompts that depend on them are the longest waits already, and a slower transfer
+contends for longer. Each row is one change to the final code, on `peak-building`.
+
+| Change | p99 | p99.8 |
+| --- | --- | --- |
+| none | 12.8 | 19.2 |
+| Holders pace uploads to distant boxes at 20 tokens/s | 13.6 | 20.7 |
+| At 15 | 13.6 | 21.5 |
+| At 11 | 13.6 | 23.0 |
+| No distant transfer below 20 tokens/s | 13.2 | 25.5 |
+| None below 35 | 14.7 | 26.6 |
+
+These were a few lines each, and were not committed. Serving blocks from memory was not tried: it would
+be a cache beyond the budget.
