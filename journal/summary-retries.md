@@ -23,7 +23,8 @@ The five tests in `kvmesh-node/tests/catalog/recovery.rs` fail on the code of 0.
 Revocations had the same kind of fault: a failed record link was retried only every 45 to 135 s, and a box
 whose links were all dead did not notice. Such links are now retried every 10 s while the peer may lack a
 revocation, revocations are announced to 8 more neighbors, and a box with an empty disk tries its join
-address after 12 s.
+address after 12 s. The final sweep found a box that resumed after 27 minutes with no link left, so a box
+also announces its revocations to each neighbor that recovers.
 
 ## How many attempts
 
@@ -71,11 +72,12 @@ and made one seed late. That is why the repetition waits 40 s.
 
 ## Remaining
 
-- Seed 1 of 600 nodes still has three late pairs, by 10 to 14 s. With 104 boxes at 0.5 Mbps and repeated
+- Seed 1 of 600 nodes still has late catalogs, by 10 to 33 s in different runs. With 104 boxes at 0.5 Mbps and repeated
   restarts, the mesh stays at 4,000 to 5,000 packets/s until the links recover; half of that is summary
-  requests at their floor rate. Before these changes it reached 12,000 and never recovered. A floor that
-  decays after a minute of congestion is the next thing to try. Seeds 2, 4 to 7, 14, 15 and 17 had no late
+  requests at their floor rate. Before these changes it reached 12,000 and never recovered. Tripling the
+  interval for neighbors that had timed out did not lower that rate, and I reverted it. Seeds 2, 4 to 7, 14, 15 and 17 had no late
   catalog on the versions just before the last.
+- Small seed 9378 was 0.1 s late in the final sweep. I did not diagnose it.
 - The deadline is met with high probability, not with certainty: on a path that delivers a quarter of the
   packets, 50 attempts fail once in two million.
 - A snapshot in parts needs a round trip per part, so over several lossy hops a large one is late.

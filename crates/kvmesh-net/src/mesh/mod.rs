@@ -316,6 +316,10 @@ impl Mesh {
     /// Tells the mesh that `peer` restarted or is reachable again, so it may have missed records.
     pub fn report_peer_recovered(&self, peer: NodeId) {
         self.lock_state().schedule_sync(&peer);
+        // In a congested mesh, running peers seem to recover all the time.
+        if !self.transport().is_congested() {
+            self.announce_revocations(peer);
+        }
     }
 
     /// Writes state that is otherwise saved lazily.

@@ -47,8 +47,9 @@ impl Mesh {
     }
 
     /// A joining box would otherwise admit revoked ones until its first sync, which waits for
-    /// every sampled member that is down.
-    fn announce_revocations(&self, peer: NodeId) {
+    /// every sampled member that is down. So would one that resumes from a pause, and whose links
+    /// have replaced it.
+    pub(super) fn announce_revocations(&self, peer: NodeId) {
         let state = self.lock_state();
         let revocations = state.records.iter_topic(Topic::Revocation);
         let announcements: Vec<_> = (revocations.take(MAX_JOIN_REVOCATION_COUNT))
