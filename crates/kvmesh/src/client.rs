@@ -133,7 +133,7 @@ impl Client {
 
     fn check_response(&self, result: Result<Response<Body>, ureq::Error>) -> anyhow::Result<Body> {
         let (parts, mut body) = result
-            .map_err(|error| anyhow!("cannot reach the box at {}: {error}; check that it is running, and that its http.listen_address accepts this computer", self.url))?
+            .map_err(|error| anyhow!("cannot reach the box at {}: {error}; check that it is running, that the URL has its port (by default {DEFAULT_HTTP_PORT}), and that its http.listen_address accepts this computer", self.url))?
             .into_parts();
         if parts.status.is_success() {
             return Ok(body);

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::text_file::read_text_file;
 
+/// Neighbors and statistics.
+pub(crate) const STATE_DIRECTORY: &str = "state";
 const LOCK_FILE_NAME: &str = "kvmesh.lock";
 const ENDPOINT_FILE_NAME: &str = "endpoint.json";
 const MAX_ENDPOINT_BYTES: u64 = 4096;

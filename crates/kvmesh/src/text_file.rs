@@ -7,6 +7,8 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use kvmesh_net::mesh::MAX_TEMPLATE_BYTES;
 
+use crate::config::Config;
+use crate::data_directory::Endpoint;
 use crate::operator::SECRET_HEADERS;
 
 /// Reads a file of at most `max_bytes`, in UTF-8 unless its byte order mark says UTF-16.
@@ -62,6 +64,13 @@ pub fn read_template_file(path: &Path) -> anyhow::Result<String> {
         "{} contains the operator's key or an invitation, which must stay secret",
         path.display()
     );
+    let has_api_key =
+        toml::from_str::<Config>(&text).is_ok_and(|config| config.http.api_key.is_some());
+    ensure!(
+        !has_api_key && serde_json::from_str::<Endpoint>(&text).is_err(),
+        "{} contains a box's API key or owner token, which must stay secret",
+        path.display()
+    );
     ensure!(
         !text.starts_with("{\\rtf") && !text.starts_with("%PDF-"),
         "{} is a formatted document; save it as plain text",
@@ -93,6 +102,16 @@ mod tests {
         let utf8 = ["é\n\nb ", "é\n\nb \n", "é\r\rb \r", windows_text].map(str::as_bytes);
         for bytes in utf8.into_iter().chain([&utf16[..]]) {
             assert_eq!(read_template_bytes(bytes).unwrap(), "é\n\nb");
+        }
+    }
+
+    #[test]
+    fn secrets_of_a_box_are_refused() {
+        let endpoint =
+            r#"{"url": "", "address": "127.0.0.1:1", "pid": 1, "owner_token": "secret"}"#;
+        for text in ["[http]\napi_key = 'secret'", endpoint] {
+            let error = read_template_bytes(text.as_bytes()).unwrap_err();
+            assert!(error.to_string().contains("must stay secret"));
         }
     }
 

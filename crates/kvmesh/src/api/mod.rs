@@ -96,7 +96,10 @@ pub async fn create_router(
         .fallback(async |uri: Uri| {
             ApiError::new(
                 StatusCode::NOT_FOUND,
-                format!("no route for {}", uri.path()),
+                format!(
+                    "no route for {}; the OpenAI API is under /v1, and Ollama's under /api",
+                    uri.path()
+                ),
             )
         })
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {

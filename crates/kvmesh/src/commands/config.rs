@@ -1,6 +1,6 @@
 //! `kvmesh config`: shows and edits the configuration file.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use clap::Subcommand;
 use serde_json::json;
 use toml_edit::{DocumentMut, Item, Value};
@@ -31,6 +31,7 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
             let mut config = config_options.load_config()?;
             config.validate()?;
             config.http.api_key = config.http.api_key.map(|_| "(hidden)".to_owned());
+            eprintln!("A running box uses the configuration that it started with.");
             output.print_result(&config, config.to_toml()?.trim_end())
         }
         Command::Set {
@@ -72,7 +73,12 @@ fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<Strin
             toml::from_str::<Config>(&format!("{key} = {typed_value}")).is_ok()
         });
         let value = typed_value.unwrap_or_else(|| value.into());
-        toml::from_str::<Config>(&format!("{key} = {value}"))?;
+        toml::from_str::<Config>(&format!("{key} = {value}")).map_err(|error| {
+            anyhow!(
+                "{key}: {} (a switch is true or false, and a size is a number of bytes)",
+                error.message()
+            )
+        })?;
         let mut item = document.as_item_mut();
         for name in key.split('.') {
             if item.is_none() {

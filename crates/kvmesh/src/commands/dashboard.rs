@@ -24,6 +24,7 @@ impl ViewerOptions {
     pub fn connect(&self) -> anyhow::Result<(Client, bool)> {
         let client = self.client_options.connect()?;
         let status: LocalStatus = client.get_json("/status")?;
+        let is_enrolled = status.membership.is_some();
         let create_token = || {
             let operator = self.key_options.load_operator()?;
             let membership = status
@@ -41,6 +42,10 @@ impl ViewerOptions {
             // Residents have no key at the default path.
             Err(error) if self.key_options.operator_key.is_none() => {
                 if self.key_options.get_path().is_ok_and(|path| path.exists()) {
+                    // On the operator's computer, the resident's view is never what was meant.
+                    if self.client_options.url.is_some() && is_enrolled {
+                        return Err(error);
+                    }
                     eprintln!("warning: continuing without the operator's key: {error:#}");
                 }
                 return Ok((client, false));

@@ -4,12 +4,16 @@ use anyhow::ensure;
 use clap::Args;
 
 use crate::cli::ConfigOptions;
-use crate::data_directory::{DirectoryLock, erase_directories};
+use crate::data_directory::{DirectoryLock, STATE_DIRECTORY, erase_directories};
 use crate::shared_texts::RESIDENT_DIRECTORY;
 use crate::terminal::{Confirmation, Output, run_with_progress};
 
 /// Shared blocks and statistics are included, because they reveal which templates were used.
-const ERASED_DIRECTORIES: [&str; 3] = [kvmesh_store::BLOCK_DIRECTORY, "state", RESIDENT_DIRECTORY];
+const ERASED_DIRECTORIES: [&str; 3] = [
+    kvmesh_store::BLOCK_DIRECTORY,
+    STATE_DIRECTORY,
+    RESIDENT_DIRECTORY,
+];
 
 #[derive(Args)]
 pub struct ResetOptions {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use kvmesh_core::identity::KeyPair;
+use kvmesh_core::identity::{KeyPair, PublicKey};
 use kvmesh_net::mesh::{Credentials, MAX_LABEL_BYTES, MeshView};
 use kvmesh_platform::os::OsDisk;
 use kvmesh_platform::{Disk, commit_file};
@@ -13,11 +13,12 @@ use serde_json::json;
 
 use super::invitation::InvitationFile;
 use crate::cli::ConfigOptions;
-use crate::data_directory::{DirectoryLock, erase_directories};
+use crate::data_directory::{DirectoryLock, STATE_DIRECTORY, erase_directories};
 use crate::terminal::Output;
 use crate::text_file::read_text_file;
 
 const IDENTITY_DIRECTORY: &str = "identity";
+const FORMER_OPERATORS_PATH: &str = "identity/former-operators.json";
 const JOIN_ADDRESSES_PATH: &str = "identity/join-addresses.json";
 /// In the data directory of an SD image.
 const IMAGE_INVITATION_FILE_NAME: &str = "invitation";
@@ -66,13 +67,25 @@ pub async fn join_mesh(options: JoinOptions, output: Output) -> anyhow::Result<(
             options.file.display()
         );
     }
-    let earlier_label = earlier_credentials.map(|credentials| credentials.label().to_owned());
+    let earlier_label = earlier_credentials
+        .as_ref()
+        .map(|credentials| credentials.label().to_owned());
     let credentials = enrol_box(&data_directory, &file, options.label.or(earlier_label)).await?;
     let (id, label) = (credentials.key_pair.public_key(), credentials.label());
     let mut text = format!(
         "Enrolled the box {id:?} as {label:?}. It joins the mesh when it starts from {}.",
         data_directory.display()
     );
+    if let Some(earlier) =
+        earlier_credentials.filter(|earlier| earlier.operator() == credentials.operator())
+    {
+        text += &format!(
+            "\nUnless its old key is already revoked, the operator runs: kvmesh revoke {}",
+            earlier.key_pair.public_key()
+        );
+    } else if label == format!("box-{id:?}") {
+        text += "\nIt has no flat's name. Before you start it, repeat the command with --replace --label NAME.";
+    }
     if !options.keep_invitation {
         delete_invitation(&options.file)?;
         text += &format!("\nDeleted {}.", options.file.display());
@@ -95,11 +108,41 @@ pub async fn enrol_from_image(data_directory: &Path) -> anyhow::Result<()> {
     let label_path = data_directory.join(IMAGE_LABEL_FILE_NAME);
     let label = match Credentials::load(&disk).await? {
         Some(credentials) if credentials.operator() == file.invitation.operator() => {
+            tracing::warn!(
+                "ignoring the invitation, because the box is enrolled; `kvmesh join --replace` changes its key or label"
+            );
             return delete_invitation(&invitation_path);
         }
-        Some(credentials) => Some(credentials.label().to_owned()),
+        Some(credentials) => {
+            let (old_operator, new_operator) = (credentials.operator(), file.invitation.operator());
+            let content = disk.read(FORMER_OPERATORS_PATH).await.unwrap_or_default();
+            let mut former_operators: Vec<PublicKey> =
+                serde_json::from_slice(&content).unwrap_or_default();
+            // A key is replaced because it was lost or leaked, so an old invitation is a mistake.
+            ensure!(
+                !former_operators.contains(&new_operator),
+                "it is from the former operator {new_operator:?}; delete it, or run `kvmesh join --replace` to return to that mesh"
+            );
+            former_operators.push(old_operator);
+            commit_file(
+                &disk,
+                FORMER_OPERATORS_PATH,
+                vec![serde_json::to_vec(&former_operators)?.into()],
+            )
+            .await?;
+            tracing::warn!(
+                "leaving the mesh of the operator {old_operator:?} for that of {new_operator:?}, and erasing the cache"
+            );
+            Some(credentials.label().to_owned())
+        }
         None if label_path.exists() => Some(read_text_file(&label_path, MAX_LABEL_FILE_BYTES)?),
-        None => None,
+        None => {
+            tracing::warn!(
+                "{} does not exist, so the box is named after its ID",
+                label_path.display()
+            );
+            None
+        }
     };
     let credentials = enrol_box(data_directory, &file, label).await?;
     tracing::info!("enrolled as {:?}", credentials.label());
@@ -120,8 +163,12 @@ async fn enrol_box(
     );
     // After an earlier enrolment, the new key cannot find the old private blocks,
     // and whoever had a leaked operator key could have vouched for wrong shared ones.
+    // The saved neighbors are those of the old key.
     if data_directory.join(IDENTITY_DIRECTORY).exists() {
-        erase_directories(data_directory, &[kvmesh_store::BLOCK_DIRECTORY])?;
+        erase_directories(
+            data_directory,
+            &[kvmesh_store::BLOCK_DIRECTORY, STATE_DIRECTORY],
+        )?;
     }
     let disk = &OsDisk::new(data_directory);
     commit_file(

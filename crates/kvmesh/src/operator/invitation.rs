@@ -15,9 +15,10 @@ use super::history::{History, warn_if_unsaved};
 use super::key_file::{INVITATION_HEADER, read_secret_file, write_secret_file};
 use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
 use super::session::{ChangeOptions, Session, fetch_view};
-use crate::config::parse_join_address;
+use crate::config::{DEFAULT_HTTP_PORT, parse_join_address};
 use crate::label::create_sort_key;
-use crate::terminal::{Output, format_table, sanitize_text};
+use crate::status::local::LocalStatus;
+use crate::terminal::{Output, format_table, run_with_progress, sanitize_text};
 use crate::text_file::read_text_file;
 
 const MAX_KEEP_FILE_BYTES: u64 = 1 << 20;
@@ -75,10 +76,34 @@ pub fn run_invite(options: InviteOptions, output: Output) -> anyhow::Result<()> 
 fn create_invitation(path: &Path, options: &InviteOptions, output: Output) -> anyhow::Result<()> {
     ensure!(!path.exists(), "{} exists; name a new file", path.display());
     let key_options = &options.change_options.key_options;
+    let operator = key_options.load_operator()?;
+    // The command works offline, so a box that does not answer is no error.
+    let client_options = &options.change_options.client_options;
+    let fetch_status = || client_options.connect()?.get_json::<LocalStatus>("/status");
+    if client_options.url.is_some()
+        && let Ok(LocalStatus {
+            membership: Some(membership),
+            ..
+        }) = run_with_progress("Comparing the key with that of the box", fetch_status)
+        && membership.operator != operator.public_key()
+    {
+        eprintln!(
+            "warning: the box belongs to the operator {:?}, so a box that takes this invitation leaves that building; \
+             unless you are replacing a lost key, restore the building's with `kvmesh init --restore`",
+            membership.operator
+        );
+    }
+    if options
+        .join_address
+        .iter()
+        .any(|address| address.port() == DEFAULT_HTTP_PORT)
+    {
+        eprintln!(
+            "warning: {DEFAULT_HTTP_PORT} is the default HTTP port; without a port, a join address uses the mesh's"
+        );
+    }
     let file = InvitationFile {
-        invitation: key_options
-            .load_operator()?
-            .create_invitation(rand::random()),
+        invitation: operator.create_invitation(rand::random()),
         join_addresses: options.join_address.clone(),
     };
     let id = file.invitation.id();
@@ -199,6 +224,11 @@ fn close_invitation(
         }
     }
     let box_count = kept_ids.len();
+    if box_count == 0 && !view.is_invitation_closed(&id) {
+        eprintln!(
+            "warning: no box is listed with this invitation. One that has enrolled but is not yet in `kvmesh members` will be excluded"
+        );
+    }
     confirmation.require_answer(&format!(
         "Admit these boxes ({box_count}) and no others, permanently?"
     ))?;

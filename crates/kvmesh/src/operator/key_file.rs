@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
@@ -85,11 +85,22 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
     let is_new_key = !path.exists() && restore.is_none();
     // The backup comes first, so that the command can be repeated if its path is wrong.
     let paths: Vec<_> = backup.iter().chain([&path]).collect();
-    for path in &paths {
-        ensure!(
-            !path.exists() || read_secret_file(path, KEY_HEADER).ok() == Some(seed),
-            "{} exists with other content, and a key is never overwritten; if you mean to replace it, move it away first",
-            path.display()
+    for file in &paths {
+        if !file.exists() || read_secret_file(file, KEY_HEADER).ok() == Some(seed) {
+            continue;
+        }
+        let advice = if read_secret_file::<[u8; 32]>(file, KEY_HEADER).is_err() {
+            "name a new file"
+        } else if *file != &path {
+            "it holds another key, which --restore installs in place of --backup; for a new backup, name a new file"
+        } else if restore.is_some() {
+            "this computer has a different key; if you created that by mistake, rename it and repeat the command"
+        } else {
+            "this computer already has a key, and --backup FILE copies it"
+        };
+        bail!(
+            "{} exists, and a key is never overwritten; {advice}",
+            file.display()
         );
     }
     let operator = KeyPair::from_seed(seed).public_key();

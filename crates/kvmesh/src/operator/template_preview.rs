@@ -65,7 +65,9 @@ pub fn preview_cost(
         preview.token_count
     );
     if is_precomputed {
-        eprintln!("It was staged, so boxes that have computed it answer without a delay.");
+        eprintln!(
+            "It was staged, so the boxes that have computed it answer without a delay. `kvmesh template list --adoption` counts them."
+        );
     } else if let Some(compute_time_s) = preview.compute_time_s.filter(|time_s| *time_s >= 1.0) {
         eprintln!("Each box needs about {compute_time_s:.0} s to compute it.");
     }

@@ -63,9 +63,9 @@ impl ProblemKind {
             Self::NoStateReuse => ("Unsuitable model",
                 "Every prompt is computed in full. Choose another model."),
             Self::UnreachableNeighbors => ("Few neighbors reachable",
-                "Check the network, that the UDP port of mesh.listen_address is open, and run `kvmesh doctor` on the box."),
+                "Either they are off, or the network or the UDP port of mesh.listen_address is blocked. `kvmesh doctor` on the box lists them."),
             Self::FingerprintMismatch => ("Different model",
-                "State is shared only within one fingerprint. That is expected during a roll-out; otherwise use the others' model file, kvmesh version and CPU type."),
+                "State is shared only within one fingerprint. Answers are not affected. That is expected during a roll-out; otherwise the operator should use the others' model file, kvmesh version and CPU type."),
             Self::Unknown => ("Unknown problem", "Upgrade kvmesh on this computer."),
         }
     }

@@ -356,4 +356,17 @@ fn enrolment_by_another_operator_keeps_the_label_and_erases_the_cache() {
             .count_cached_tokens(),
         0
     );
+
+    test_box.stop_process(Signal::TERM);
+    let former_key_option = test_box.write_operator_key();
+    test_box.run_json_command(&[
+        "invite",
+        invitation_path.to_str().unwrap(),
+        &former_key_option,
+    ]);
+    test_box.start_process();
+    assert_eq!(
+        test_box.get_json("/status")["membership"]["operator"],
+        operator
+    );
 }

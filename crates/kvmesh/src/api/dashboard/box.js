@@ -1,7 +1,7 @@
 // The resident's view of this box.
 
 import {
-  ABSENT, createElement, createMessage, fetchJson, formatBytes, formatDuration, formatTemplateName, getElement,
+  createElement, createMessage, fetchJson, formatBytes, formatDuration, formatTemplateName, getElement,
   renderChildren, renderTable, renderTotals, sendRequest,
 } from "./page.js";
 
@@ -37,7 +37,7 @@ export async function refreshBox() {
       "The operator",
       `${template.saved_token_count} of ${template.token_count} tokens`,
     ]),
-    ...status.shared_texts.map((name) => [name, "You", ABSENT]),
+    ...status.shared_texts.map((name) => [name, report.is_sharing ? "You" : "Nobody, while sharing is off", "Not tracked"]),
   ]);
   renderTable("neighbors", ["Flat", "Answered when last contacted", "Link rate", "Same model"], status.neighbors.map((neighbor) => [
     neighbor.label,
@@ -70,7 +70,7 @@ function createSourceElements(finalLine) {
   for (const [source, label] of Object.entries(TOKEN_SOURCES)) {
     const tokenCount = finalLine.kvmesh[`${source}_tokens`];
     bar.appendChild(createElement("span", source)).style.flexGrow = tokenCount;
-    legend.append(createElement("span", "", createElement("span", `swatch ${source}`), `${tokenCount} tokens ${label}`));
+    legend.append(createElement("span", "", createElement("span", `swatch ${source}`), `${tokenCount} ${tokenCount === 1 ? "token" : "tokens"} ${label}`));
   }
   legend.append(createElement("span", "", `Answer began after ${formatDuration(finalLine.prompt_eval_duration / 1e9)}`));
   return [bar, legend];
