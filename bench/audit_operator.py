@@ -37,10 +37,12 @@ class Operator:
     def run_command(self, *arguments: str) -> Change:
         """Change the mesh through a random member, which may be down."""
         node, started_at = self.rng.choice(self.members), time.time()
-        command = [self.binary, *arguments, "--yes", "--url", self.nodes[node].url, "--operator-key", self.key_path]
+        command = [self.binary, *arguments, "--yes", "--json"]
+        command += ["--url", self.nodes[node].url, "--operator-key", self.key_path]
         result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
         error = result.stderr.splitlines()[-1] if result.returncode else None
-        self.record.changes.append(Change(node, list(arguments), started_at, time.time(), error))
+        version = None if error else json.loads(result.stdout).get("version")
+        self.record.changes.append(Change(node, list(arguments), started_at, time.time(), error, version))
         return self.record.changes[-1]
 
     def repeat_until_confirmed(self, *arguments: str) -> Change:
@@ -80,20 +82,28 @@ class Operator:
         current_text = self.texts[TEMPLATE_NAME]
         other_text = next(text for text in self.record.published_texts if text != current_text)
         action = self.rng.choice(["publish", "activate", "rollback"])
-        self.publish_text(TEMPLATE_NAME, other_text, *(["--stage"] if action == "activate" else []))
+        change = self.publish_text(TEMPLATE_NAME, other_text, *(["--stage"] if action == "activate" else []))
         if action != "publish":
-            self.repeat_until_confirmed("template", action, TEMPLATE_NAME)
+            change = self.repeat_until_confirmed("template", action, TEMPLATE_NAME)
         if action == "rollback":
             self.texts[TEMPLATE_NAME] = current_text
+        # The next edit would hide a wrong text. The node may be down by now, or have an old disk.
+        template = self.get_template(change.node, TEMPLATE_NAME)
+        if template and template["version"] == change.version:
+            observation = Observation("edited_text", change.node, 0, self.texts[TEMPLATE_NAME], template["text"])
+            self.record.observations.append(observation)
+
+    def get_template(self, index: int, name: str) -> dict[str, Any]:
+        """Return an empty dictionary if the node is down or lacks the template."""
+        command = [str(self.binary), "template", "show", name, "--json", "--url", self.nodes[index].url]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        return {} if result.returncode else dict(json.loads(result.stdout))
 
     def get_state(self, index: int) -> dict[str, Any]:
         """Return the node's member count and template texts."""
-        url, status = self.nodes[index].url, get_status(self.nodes[index].url)
-        state = {"member_count": status and status["membership"]["member_count"]}
-        for name in self.texts:
-            command = [str(self.binary), "template", "show", name, "--url", url]
-            state[name] = subprocess.run(command, capture_output=True, text=True, check=False).stdout.rstrip("\n")
-        return state
+        status = get_status(self.nodes[index].url)
+        texts = {name: self.get_template(index, name).get("text") for name in self.texts}
+        return {"member_count": status and status["membership"]["member_count"], **texts}
 
     def observe_members(self, promise: str, get_actual: Callable[[int], object], expected: object) -> None:
         started_at = time.time()

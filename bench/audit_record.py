@@ -58,6 +58,8 @@ class Change:
     ended_at: float
     # None if the change was confirmed.
     error: str | None
+    # The template's new version.
+    version: int | None = None
     # For a confirmed publication of a unique text: the nodes whose files then contained it.
     copy_nodes: list[int] | None = None
 
