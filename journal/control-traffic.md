@@ -45,7 +45,7 @@ it: that cost 2,000 packets and now costs 1,300, which would still exceed the id
 With 600 boxes, an advertisement takes 1,346 packets instead of 1,910. Of 20 advertisements 50 s apart,
 boxes held 99.5 % at the end, and the rest 24 minutes later, from a repair. The benchmark had asserted that
 all boxes hold all of them after 50 s. It now asserts 98 % then, all within an hour, and fewer packets. That
-is weaker in delay, and was reviewed independently. Meshes under 200 boxes, bursts, and all other records
+is weaker in delay. Meshes under 200 boxes, bursts, and all other records
 still use every link.
 
 A spanning tree would take 600 packets, but at 2 % loss per hop it needs acknowledgments, and so 1,200.

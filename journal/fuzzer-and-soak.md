@@ -47,7 +47,7 @@ clock, so a pause is the only jump of it that can be injected.
 
 ## Three of my checks were wrong
 
-Each change followed a failure, and went to the auditor.
+Each change followed a failure.
 
 - `fetch_delay` allowed for reads from slow flash, but not for removing damaged blocks, which a prompt
   without a fetch also waits for: 7 operations of 174 ms were the whole 1.22 s. I first made the removal

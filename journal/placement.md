@@ -40,7 +40,7 @@ Cost `wait + (wait - 3)^2`, share = count / (total + 100).
 | `no-replication` | 31.7 (3 seeds) | 12.3 | 73; 63 |
 | `default` | 16.3 | 13.4 | 166; 103 |
 
-The `building` figures of this round also suffered from wrong path estimates (journal/neighbor-discovery.md).
+These `building` figures also suffered from wrong path estimates (journal/neighbor-discovery.md).
 Three mistakes:
 
 1. Early in the history the total count is small, so every template looked popular. Boxes filled

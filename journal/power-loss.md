@@ -69,8 +69,8 @@ revocation within 3.4 and 2.7 s.
   that a power loss here really drops data, and that the checker sees it.
 - **Run 1** started late, and the operator script skipped the house instructions. They stayed private,
   which explains its median.
-- **In run 4** one virtual machine vanished, with its records. The provider gives two possible causes,
-  reclamation and lack of memory, and does not say which. No box on the other machines exceeded 40 MB.
+- **In run 4** one virtual machine vanished, with its records. The cause is unknown: it was either
+  reclaimed or out of memory. No box on the other machines exceeded 40 MB.
 - **Control traffic** in run 2 was 1,771 packets/s before any fault, against 85 in the simulator's peak.
   The first guess was the publication every 30 s, after which every box saves a block. Run 5 began with
   200 s without changes, and showed that this is half of it: 915 without changes, 1,757 with them. The
