@@ -49,6 +49,9 @@ pub struct InviteOptions {
     /// After a misuse, keep only the boxes in FILE: one label or ID per line
     #[arg(long, value_name = "FILE", requires = "close", conflicts_with_all = ["file", "list"])]
     keep: Option<PathBuf>,
+    /// Close the invitation even if it admits no box, such as an unused one
+    #[arg(long, requires = "close", conflicts_with_all = ["file", "list"])]
+    allow_empty: bool,
     #[command(flatten)]
     change_options: ChangeOptions,
 }
@@ -224,11 +227,12 @@ fn close_invitation(
         }
     }
     let box_count = kept_ids.len();
-    if box_count == 0 && !view.is_invitation_closed(&id) {
-        eprintln!(
-            "warning: no box is listed with this invitation. One that has enrolled but is not yet in `kvmesh members` will be excluded"
-        );
-    }
+    // A box enrols offline, so no timeout can distinguish an unused invitation from an unlisted box.
+    ensure!(
+        box_count > 0 || options.allow_empty || view.is_invitation_closed(&id),
+        "nothing was changed: closing the invitation {id:?} now would admit 0 boxes, and permanently exclude any that has just enrolled; \
+         wait until `kvmesh members` lists the box, or pass --allow-empty if no box needs this invitation"
+    );
     confirmation.require_answer(&format!(
         "Admit these boxes ({box_count}) and no others, permanently?"
     ))?;

@@ -8,4 +8,5 @@ mod commands;
 mod harness;
 mod known_faults;
 mod limits;
+mod operator_commands;
 mod trust;
