@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 pub const RESIDENT_DIRECTORY: &str = "resident";
-pub const MAX_TEXT_BYTES: usize = 60_000;
+pub const MAX_TEXT_BYTES: usize = kvmesh_core::template::MAX_TEMPLATE_TEXT_BYTES;
 const MAX_TEXT_COUNT: usize = 16;
 const MAX_NAME_BYTES: usize = 128;
 const FILE_PATH: &str = "resident/shared-texts.v1.json";

@@ -17,7 +17,7 @@ use super::view::{ViewScope, encode_view};
 use super::{Mesh, MeshError};
 
 /// The boxes that must have an operator change on flash before it is confirmed.
-pub(super) const REPLICA_COUNT: usize = 3;
+pub const REPLICA_COUNT: usize = 3;
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long one peer may take to download and save a change before another is asked.
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);

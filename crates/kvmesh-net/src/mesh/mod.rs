@@ -36,6 +36,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::transport::{Service, Transport};
+pub use administration::REPLICA_COUNT;
 pub use admission::MAX_BOXES_PER_OPEN_INVITATION;
 pub use credentials::{Credentials, Invitation, MAX_LABEL_BYTES};
 pub use known_members::KnownMembers;

@@ -4,7 +4,8 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_net::mesh::{
-    KnownMembers, MeshError, MeshView, Operator, SignedChange, TemplateEdit, ViewScope,
+    KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange, TemplateEdit,
+    ViewScope,
 };
 
 use super::KeyOptions;
@@ -13,8 +14,6 @@ use super::messages::{CHANGE_PATH, ChangeRequest, VIEW_PATH, ViewRequest, ViewRe
 use crate::client::{Client, ClientOptions};
 use crate::terminal::{Confirmation, run_with_progress};
 
-/// The boxes that confirm a change, in a mesh that has as many.
-const QUORUM_SIZE: usize = 3;
 const LOST_MEMBERS_ADVICE: &str = "it finds the others once its mesh.join_addresses has the address of one; \
     only if it already lists the whole building, pass --accept-members";
 
@@ -94,7 +93,7 @@ impl Session {
             || submit_change(&self.client, change),
         )?;
         let member_count = self.members_view.get_members().len();
-        if member_count < QUORUM_SIZE {
+        if member_count < REPLICA_COUNT {
             eprintln!(
                 "warning: copies of this change: only {member_count}, because no other box has joined"
             );
@@ -105,7 +104,7 @@ impl Session {
 
 /// A box with a new disk looks like the first box of a new mesh.
 fn is_possibly_blank(members_view: &MeshView) -> bool {
-    members_view.get_members().len() < QUORUM_SIZE && !members_view.has_operator_records()
+    members_view.get_members().len() < REPLICA_COUNT && !members_view.has_operator_records()
 }
 
 /// Adds the boxes of `members_view` to those that a box must list before it confirms a change.
