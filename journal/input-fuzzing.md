@@ -15,8 +15,14 @@ encryption, signatures and protocol state.
 | A member sends arbitrary bytes (`member_traffic`) | Kept. 100 to 140 runs/s and 20,000 edges, but it sends no responses |
 | Mutate the input of `codec::decode` in a simulated mesh (`messages`) | Chosen as the main target. 32,000 edges and all types, with one hook behind a feature. 8 to 13 runs/s with a flat profile, so its mutator adds up to 23 rules at once |
 
-Nearly every run of `messages` has new features, so coverage guides it only weakly. It also mutates
+With hit counts as features, nearly every run of `messages` was new. Its corpus grew to 3,000 inputs,
+and two timed runs only replayed it, which showed as an identical execution count. With edges alone,
+600 s from the seeds reach 33,080 edges, against 32,700 for all earlier runs together. It also mutates
 files after their checksum, which no disk fault can do.
+
+After the first 20 minutes, the corpora covered these shares of lines (`llvm-cov`): core 95 %, net 93 %,
+node 91 %, the API and answer parsers 91 %, llama 88 %, store 87 %. The gaps led to `stored_files`, and to
+grants and query strings as inputs. The operator's history files and `config set` have no target.
 
 cargo-fuzz did not install without `--locked` on this toolchain. Its flags work on stable, so
 `fuzz/run` passes them through a wrapper for the workspace's crates. That reuses the dependencies'
