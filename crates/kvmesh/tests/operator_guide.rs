@@ -308,7 +308,10 @@ fn guide_works_on_real_processes() {
     );
 
     for (script, expected_message) in [
-        ("kvmesh template publish house.txt", "pass --yes"),
+        (
+            "echo Edited > edit.txt; kvmesh template publish edit.txt --name house",
+            "pass --yes",
+        ),
         (
             "kvmesh template publish house.txt --name 'a b' --yes",
             "ASCII letters",

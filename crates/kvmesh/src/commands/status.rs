@@ -47,11 +47,20 @@ pub fn print_status(options: StatusOptions, output: Output) -> anyhow::Result<()
 
 /// Returns the building's status once every box has answered or timed out.
 pub fn poll_building(options: &ViewerOptions) -> anyhow::Result<BuildingStatus> {
+    poll_building_with_timeout(options, Duration::MAX)
+}
+
+/// After `timeout`, returns a status whose `pending_count` may exceed 0.
+pub fn poll_building_with_timeout(
+    options: &ViewerOptions,
+    timeout: Duration,
+) -> anyhow::Result<BuildingStatus> {
     let (client, _) = options.connect()?;
-    let mut progress_time = Instant::now();
+    let start_time = Instant::now();
+    let mut progress_time = start_time;
     loop {
         let status: BuildingStatus = client.get_json(&format!("{BUILDING_PATH}?limit=0"))?;
-        if status.pending_count == 0 {
+        if status.pending_count == 0 || start_time.elapsed() >= timeout {
             return client.get_json(BUILDING_PATH);
         }
         if progress_time.elapsed() >= PROGRESS_INTERVAL {

@@ -157,6 +157,15 @@ fn request_view(
     scope: ViewScope,
     requires_catch_up: bool,
 ) -> anyhow::Result<MeshView> {
+    Ok(request_view_with_records(client, scope, requires_catch_up)?.0)
+}
+
+/// Also returns the signed records of the view. Submitting them confirms them without a new version.
+pub fn request_view_with_records(
+    client: &Client,
+    scope: ViewScope,
+    requires_catch_up: bool,
+) -> anyhow::Result<(MeshView, Vec<u8>)> {
     let response: ViewResponse = client.exchange_json(
         VIEW_PATH,
         &ViewRequest {
@@ -164,10 +173,11 @@ fn request_view(
             requires_catch_up,
         },
     )?;
-    Ok(MeshView::decode(
-        response.operator,
-        &hex::decode(response.view_hex)?,
-    )?)
+    let mut encoded = hex::decode(response.view_hex)?;
+    let view = MeshView::decode(response.operator, &encoded)?;
+    // An encoded view is the box's ID, followed by the records.
+    let records = encoded.split_off(view.box_id.0.len());
+    Ok((view, records))
 }
 
 fn submit_change(client: &Client, change: &SignedChange) -> anyhow::Result<()> {

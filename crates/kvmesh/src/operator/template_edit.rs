@@ -1,16 +1,25 @@
 //! Plans, previews, signs and submits the edits of `kvmesh template`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use kvmesh_net::mesh::{HISTORY_LENGTH, MeshView, PublishedTemplate, TemplateEdit, ViewScope};
+use kvmesh_net::mesh::{
+    HISTORY_LENGTH, MeshView, PublishedTemplate, SignedChange, TemplateEdit, ViewScope,
+};
 use serde_json::{Value, json};
 
 use super::history::{History, UnconfirmedEdit, warn_if_unsaved};
-use super::session::{ChangeOptions, Session, fetch_view};
-use super::template_preview::{format_diff, preview_cost};
+use super::session::{ChangeOptions, Session, fetch_view, request_view_with_records};
+use super::template_preview::{format_diff, preview_adoption, preview_cost};
 use crate::terminal::Output;
+
+/// With `--yes`, no decision depends on the counts, so unreachable boxes must not delay the change.
+const UNATTENDED_POLL_TIMEOUT: Duration = Duration::from_secs(3);
+/// In hexadecimal, they must fit the request body limit of 1 MiB. Only a history of texts near the
+/// maximum size exceeds this, and a redundant edit then creates a new version.
+const MAX_RESUBMITTED_BYTES: usize = 500 << 10;
 
 #[derive(Args)]
 pub struct EditOptions {
@@ -99,9 +108,21 @@ fn apply_action(
         ..
     } = session;
     let confirmation = options.change_options.confirmation;
-    let view = fetch_view(client, ViewScope::Template(name.to_owned()))?;
+    let (view, records) =
+        request_view_with_records(client, ViewScope::Template(name.to_owned()), false)?;
     let signed_version = history.load_signed_version(name);
     let latest_version = signed_version.max(view.get_template_version(name));
+    // If this computer signed a later version, only a new version can supersede that one.
+    if latest_version == view.get_template_version(name)
+        && records.len() <= MAX_RESUBMITTED_BYTES
+        && is_redundant(&view, name, &action)
+    {
+        let change = SignedChange {
+            encoded: records.into(),
+            version: latest_version,
+        };
+        return confirm_current_version(session, name, &action, &change, options);
+    }
     let command = action.get_relative_command();
     // A second rollback would undo the first, so one that was not confirmed is repeated instead.
     let edit = match history.load_unconfirmed_edit(name) {
@@ -128,10 +149,11 @@ fn apply_action(
     let current = view.get_template(name);
     let old_text = current.and_then(|template| template.text.as_deref());
     let staged_text = current.and_then(|template| template.staged_text.as_ref());
+    let is_interactive = options.dry_run || !confirmation.is_given;
     let preview = match new_text {
         _ if is_republication => None,
         Some(text) => {
-            if options.dry_run || !confirmation.is_given {
+            if is_interactive {
                 eprint!("{}", format_diff(old_text, text));
             }
             Some(preview_cost(
@@ -149,13 +171,27 @@ fn apply_action(
             None
         }
     };
+    let mut adoption = None;
+    if staged_text.is_some() && staged_text == new_text && matches!(edit, TemplateEdit::Publish(_))
+    {
+        let timeout = if is_interactive {
+            Duration::MAX
+        } else {
+            UNATTENDED_POLL_TIMEOUT
+        };
+        adoption = preview_adoption(&options.change_options, name, timeout)
+            .inspect_err(|error| {
+                eprintln!("warning: cannot count the boxes that have computed it: {error:#}")
+            })
+            .ok();
+    }
     if staged_text.is_some() && staged_text != new_text {
         eprintln!("The text that is staged now will be dropped.");
     }
     let version = change.version;
     let json = json!({
         "name": name, "version": version, "action": verb.to_lowercase(),
-        "is_confirmed": !options.dry_run, "preview": preview,
+        "is_confirmed": !options.dry_run, "is_changed": true, "preview": preview, "adoption": adoption,
     });
     if options.dry_run {
         return Ok((json, "Nothing was changed.".to_owned()));
@@ -196,6 +232,47 @@ fn apply_action(
     Ok((json, text))
 }
 
+/// Returns whether `action` would change neither the texts of `name` nor the boxes that vouch for it.
+fn is_redundant(view: &MeshView, name: &str, action: &Action) -> bool {
+    match (action, view.get_template(name)) {
+        (Action::Publish(text), Some(template)) => {
+            template.text.as_ref() == Some(text)
+                && template.staged_text.is_none()
+                && template.trusted_boxes.contains(&view.box_id)
+        }
+        (Action::Remove, None) => view.get_template_version(name) > 0,
+        _ => false,
+    }
+}
+
+/// Submits `change`, the box's current records, because the edit that created them may be unconfirmed.
+fn confirm_current_version(
+    session: &Session,
+    name: &str,
+    action: &Action,
+    change: &SignedChange,
+    options: &EditOptions,
+) -> anyhow::Result<(Value, String)> {
+    let version = change.version;
+    if !options.dry_run {
+        session.submit_change(change)?;
+        warn_if_unsaved(session.history.save_signed_version(name, version));
+        warn_if_unsaved(session.history.save_unconfirmed_edit(name, None));
+    }
+    let (verb, outcome) = match action {
+        Action::Remove => ("remove", "removed"),
+        _ => ("publish", "in effect with this text"),
+    };
+    let json = json!({
+        "name": name, "version": version, "action": verb,
+        "is_confirmed": !options.dry_run, "is_changed": false, "preview": null, "adoption": null,
+    });
+    let text = format!(
+        "{name:?} is already {outcome} as of version {version}. No new version was created."
+    );
+    Ok((json, text))
+}
+
 /// A file name often differs from the template's name by mistake.
 fn check_new_name(session: &Session, name: &str) -> anyhow::Result<()> {
     let models: Value = session.client.get_json("/v1/models")?;
@@ -233,7 +310,7 @@ fn plan_edit(
             plan_rollback(view, name, *version, history.load_replaced_version(name))?
         }
         Action::Remove => {
-            // An unconfirmed removal, which has left its history, can be repeated.
+            // A removed template has a history, and a later unconfirmed edit may need superseding.
             if view.get_history(name).is_empty() {
                 get_template(view, name)?;
             }

@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use similar::{ChangeTag, TextDiff};
 
 use super::messages::{PREVIEW_PATH, Preview, PreviewRequest};
+use super::session::ChangeOptions;
 use crate::client::Client;
+use crate::commands::dashboard::ViewerOptions;
+use crate::commands::status::poll_building_with_timeout;
+use crate::status::building::TemplateAdoption;
 use crate::terminal::sanitize_text;
 
 const MAX_DIFF_LINE_COUNT: usize = 40;
@@ -44,7 +49,7 @@ pub fn preview_cost(
     name: &str,
     old_text: Option<&str>,
     new_text: &str,
-    is_precomputed: bool,
+    is_staged: bool,
 ) -> anyhow::Result<Preview> {
     let request = PreviewRequest {
         name: Some(name.to_owned()),
@@ -55,6 +60,7 @@ pub fn preview_cost(
     let comparison = match old_text {
         None => "No text of this name is in effect.".to_owned(),
         Some(old_text) if old_text == new_text => "It equals the text in effect.".to_owned(),
+        Some(_) if is_staged => "It is the staged text.".to_owned(),
         Some(_) => format!(
             "It keeps the state of {} tokens and invalidates that of {}.",
             preview.reused_token_count, preview.invalidated_token_count
@@ -64,14 +70,35 @@ pub fn preview_cost(
         "The text of {name:?} has {} tokens. {comparison}",
         preview.token_count
     );
-    if is_precomputed {
-        eprintln!(
-            "It was staged, so the boxes that have computed it answer without a delay. `kvmesh template list --adoption` counts them."
-        );
-    } else if let Some(compute_time_s) = preview.compute_time_s.filter(|time_s| *time_s >= 1.0) {
-        eprintln!("Each box needs about {compute_time_s:.0} s to compute it.");
+    if let Some(compute_time_s) = preview.compute_time_s.filter(|time_s| *time_s >= 1.0) {
+        eprintln!("A box that has not computed it needs about {compute_time_s:.0} s.");
     }
     Ok(preview)
+}
+
+/// Prints and returns the adoption of the staged text of `name`, after a poll of at most `timeout`.
+pub fn preview_adoption(
+    options: &ChangeOptions,
+    name: &str,
+    timeout: Duration,
+) -> anyhow::Result<TemplateAdoption> {
+    let viewer_options = ViewerOptions {
+        key_options: options.key_options.clone(),
+        client_options: options.client_options.clone(),
+    };
+    let building = poll_building_with_timeout(&viewer_options, timeout)?;
+    let adoption = (building.templates.into_iter())
+        .find(|adoption| adoption.name == name && adoption.is_staged)
+        .context("the box has not loaded the staged text yet")?;
+    let counts = adoption.describe_counts(building.totals.box_count);
+    eprintln!("The staged text was {counts}.");
+    if building.pending_count > 0 {
+        eprintln!(
+            "Boxes that have not responded yet: {}.",
+            building.pending_count
+        );
+    }
+    Ok(adoption)
 }
 
 #[cfg(test)]
