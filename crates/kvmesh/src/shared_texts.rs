@@ -10,13 +10,14 @@ use kvmesh_platform::{Disk, commit_file};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+pub const SHARED_TEXTS_PATH: &str = "/admin/shared-texts";
 pub const RESIDENT_DIRECTORY: &str = "resident";
 pub const MAX_TEXT_BYTES: usize = kvmesh_core::template::MAX_TEMPLATE_TEXT_BYTES;
 const MAX_TEXT_COUNT: usize = 16;
 const MAX_NAME_BYTES: usize = 128;
 const FILE_PATH: &str = "resident/shared-texts.v1.json";
 
-type TextsByName = BTreeMap<String, String>;
+pub type TextsByName = BTreeMap<String, String>;
 
 #[derive(Serialize, Deserialize)]
 pub struct SharedTextChange {
@@ -56,6 +57,10 @@ impl SharedTexts {
 
     pub async fn list_names(&self) -> Vec<String> {
         self.texts.lock().await.keys().cloned().collect()
+    }
+
+    pub async fn get_texts(&self) -> TextsByName {
+        self.texts.lock().await.clone()
     }
 
     /// Adds or replaces the text of `name`, or removes it if `text` is `None`. The change is durable.

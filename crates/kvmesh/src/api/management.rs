@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::access::Caller;
 use super::request::JsonBody;
 use super::{ApiError, Server};
-use crate::shared_texts::SharedTextChange;
+use crate::shared_texts::{SHARED_TEXTS_PATH, SharedTextChange, TextsByName};
 use crate::status::building::{BoxFilter, BuildingStatus};
 use crate::status::grant::PollGrant;
 use crate::status::local::LocalStatus;
@@ -40,7 +40,10 @@ pub fn create_router() -> Router<Arc<Server>> {
         .route("/status", get(get_local_status))
         .route(BUILDING_PATH, get(get_building_status))
         .route(GRANT_PATH, post(activate_grant))
-        .route("/admin/shared-texts", post(change_shared_text));
+        .route(
+            SHARED_TEXTS_PATH,
+            get(get_shared_texts).post(change_shared_text),
+        );
     DASHBOARD_FILES
         .into_iter()
         .fold(router, |router, (path, content_type, content)| {
@@ -138,18 +141,28 @@ async fn get_building_status(
     )))
 }
 
+fn require_owner(server: &Server, headers: &HeaderMap) -> Result<(), ApiError> {
+    if matches!(server.access_policy.identify_caller(headers), Caller::Owner) {
+        return Ok(());
+    }
+    let message = "only the box's owner may change what it shares, or read its shared texts; run `kvmesh template` on the box, without --url";
+    Err(ApiError::new(StatusCode::FORBIDDEN, message))
+}
+
+async fn get_shared_texts(
+    State(server): State<Arc<Server>>,
+    headers: HeaderMap,
+) -> Result<Json<TextsByName>, ApiError> {
+    require_owner(&server, &headers)?;
+    Ok(Json(server.shared_texts.get_texts().await))
+}
+
 async fn change_shared_text(
     State(server): State<Arc<Server>>,
     headers: HeaderMap,
     JsonBody(change): JsonBody<SharedTextChange>,
 ) -> Result<Json<Value>, ApiError> {
-    if !matches!(
-        server.access_policy.identify_caller(&headers),
-        Caller::Owner
-    ) {
-        let message = "only the box's owner may change what it shares; run `kvmesh template share` on the box";
-        return Err(ApiError::new(StatusCode::FORBIDDEN, message));
-    }
+    require_owner(&server, &headers)?;
     // A task of its own, so that a disconnect cannot separate the file from the node's state.
     let task =
         tokio::spawn(async move { server.shared_texts.set_text(change.name, change.text).await });

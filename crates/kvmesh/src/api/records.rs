@@ -39,7 +39,11 @@ fn convert_error(error: MeshError) -> ApiError {
         MeshError::Superseded => StatusCode::CONFLICT,
         _ => StatusCode::BAD_REQUEST,
     };
-    ApiError::new(status, error.to_string())
+    let advice = match error {
+        MeshError::NoQuorum { .. } => "; `kvmesh status --building` lists the boxes that are down",
+        _ => "",
+    };
+    ApiError::new(status, format!("{error}{advice}"))
 }
 
 async fn export_view(
@@ -118,4 +122,23 @@ async fn preview_edit(
                 / server.node.get_status().prefill_tokens_per_s,
         ),
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_quorum_error_names_the_status_command() {
+        let format_error = |error| convert_error(error).to_ollama_json().to_string();
+        let message = format_error(MeshError::NoQuorum {
+            reached_count: 2,
+            required_count: 3,
+        });
+        assert!(
+            message.contains("only 2 of the 3") && message.contains("`kvmesh status --building`"),
+            "{message}"
+        );
+        assert!(!format_error(MeshError::Superseded).contains("--building"));
+    }
 }

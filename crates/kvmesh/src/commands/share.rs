@@ -6,18 +6,16 @@ use clap::Args;
 use serde_json::json;
 
 use crate::client::ClientOptions;
-use crate::shared_texts::SharedTextChange;
+use crate::shared_texts::{SHARED_TEXTS_PATH, SharedTextChange, TextsByName};
 use crate::status::local::LocalStatus;
 use crate::terminal::{Confirmation, Output, sanitize_text};
 use crate::text_file::{choose_template_name, read_template_file};
-
-const ROUTE: &str = "/admin/shared-texts";
 
 #[derive(Args)]
 pub struct ShareOptions {
     /// A text file with the start of your system message
     file: PathBuf,
-    /// The name in `kvmesh status`; an earlier text of this name is replaced [default: the file's name]
+    /// The name in `kvmesh template list`; an earlier text of this name is replaced [default: the file's name]
     #[arg(long)]
     name: Option<String>,
     #[command(flatten)]
@@ -28,7 +26,7 @@ pub struct ShareOptions {
 
 #[derive(Args)]
 pub struct UnshareOptions {
-    /// The text's name in `kvmesh status`
+    /// The text's name in `kvmesh template list`
     name: String,
     #[command(flatten)]
     client_options: ClientOptions,
@@ -53,14 +51,14 @@ pub fn share_text(options: ShareOptions, output: Output) -> anyhow::Result<()> {
         name: name.clone(),
         text: Some(text),
     };
-    client.post_json(ROUTE, &change)?;
+    client.post_json(SHARED_TEXTS_PATH, &change)?;
     if !client.get_json::<LocalStatus>("/status")?.report.is_sharing {
         eprintln!("warning: this has no effect until the box is enrolled and mesh.sharing is true");
     }
     output.print_result(
         json!({"name": name, "is_shared": true}),
         &format!("Shared {name:?}. Prompts whose system message starts with it may use the neighbors' state. \
-             It is not a model name: your application still sends the text. `kvmesh status` lists it."),
+             It is not a model name: your application still sends the text. `kvmesh template list` lists it."),
     )
 }
 
@@ -73,11 +71,19 @@ pub fn unshare_text(options: UnshareOptions, output: Output) -> anyhow::Result<(
     options
         .client_options
         .connect()?
-        .post_json(ROUTE, &change)?;
+        .post_json(SHARED_TEXTS_PATH, &change)?;
     output.print_result(
         json!({"name": name, "is_shared": false}),
         &format!(
             "Later prompts treat {name:?} as private. What was already shared cannot be recalled."
         ),
     )
+}
+
+/// Returns no texts with `--url`, because only the box's owner may read them.
+pub fn fetch_shared_texts(options: &ClientOptions) -> anyhow::Result<TextsByName> {
+    match options.url {
+        Some(_) => Ok(TextsByName::new()),
+        None => options.connect()?.get_json(SHARED_TEXTS_PATH),
+    }
 }

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
+use anyhow::{Context, ensure};
 use clap::Subcommand;
-use kvmesh_net::mesh::ViewScope;
+use kvmesh_net::mesh::{MeshView, ViewScope};
 use serde_json::json;
 
 use super::session::fetch_view;
@@ -40,11 +41,14 @@ pub enum Command {
         #[command(flatten)]
         options: EditOptions,
     },
-    /// List the published templates
+    /// List the published templates and, on a box, the texts that you share
     List {
         /// Poll every box, and count those that have received and computed each text
         #[arg(long)]
         adoption: bool,
+        /// Include the texts that you share in the output of --json too
+        #[arg(long)]
+        shared: bool,
         #[command(flatten)]
         options: ViewerOptions,
     },
@@ -58,6 +62,9 @@ pub enum Command {
         /// Print the text that was in effect at this version
         #[arg(long, value_name = "VERSION", conflicts_with = "staged")]
         at: Option<u64>,
+        /// Print the text that you share, even if a published template has the same name
+        #[arg(long, conflicts_with_all = ["staged", "at"])]
+        shared: bool,
         #[command(flatten)]
         options: ClientOptions,
     },
@@ -110,12 +117,28 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         }
         Command::Remove { name, options } => edit_template(&name, Action::Remove, &options, output),
         Command::Republish(options) => republish_templates(&options, output),
-        Command::List { adoption, options } => list_templates(adoption, &options, output),
+        Command::List {
+            adoption,
+            shared,
+            options,
+        } => list_templates(adoption, shared, &options, output),
+        Command::Show {
+            name,
+            shared: true,
+            options,
+            ..
+        } => {
+            let text = share::fetch_shared_texts(&options)?.remove(&name).with_context(|| {
+                format!("no shared text is named {name:?}; run `kvmesh template list` on the box, without --url")
+            })?;
+            print_shared_text(&name, &text, output)
+        }
         Command::Show {
             name,
             staged,
             at,
             options,
+            ..
         } => show_template(&name, staged, at, &options, output),
         Command::Share(options) => share::share_text(options, output),
         Command::Unshare(options) => share::unshare_text(options, output),
@@ -124,6 +147,7 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
 
 fn list_templates(
     counts_adoption: bool,
+    includes_shared_json: bool,
     options: &ViewerOptions,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -171,7 +195,28 @@ fn list_templates(
             table.push(vec![name, version.to_string(), "removed".to_owned()]);
         }
     }
+    for (name, text) in share::fetch_shared_texts(&options.client_options)? {
+        // Programs written for 0.1.0 expect every entry to be a published template.
+        if includes_shared_json {
+            entries.push(
+                json!({"name": name, "version": null, "size_bytes": text.len(), "is_shared": true}),
+            );
+        }
+        table.push(vec![
+            name,
+            "-".to_owned(),
+            "shared by you".to_owned(),
+            text.len().to_string(),
+        ]);
+    }
     output.print_result(entries, &format_table(&table))
+}
+
+fn print_shared_text(name: &str, text: &str, output: Output) -> anyhow::Result<()> {
+    if !output.is_json {
+        eprintln!("Shared by you; not a published template.");
+    }
+    output.print_result(json!({"name": name, "text": text, "is_shared": true}), text)
 }
 
 fn show_template(
@@ -183,11 +228,13 @@ fn show_template(
 ) -> anyhow::Result<()> {
     let view = fetch_view(&options.connect()?, ViewScope::Template(name.to_owned()))?;
     if let Some(version) = version {
-        let text = find_text_of_version(&view, name, version)?;
-        return output.print_result(
-            json!({"name": name, "version": version, "text": text}),
-            &text,
-        );
+        return show_version(&view, name, version, output);
+    }
+    if !shows_staged
+        && view.get_template(name).is_none()
+        && let Some(text) = share::fetch_shared_texts(options)?.get(name)
+    {
+        return print_shared_text(name, text, output);
     }
     let template = get_template(&view, name)?;
     let history = view.get_history(name);
@@ -210,4 +257,31 @@ fn show_template(
     let mut json = serde_json::to_value(template)?;
     json["history"] = serde_json::to_value(history)?;
     output.print_result(json, text)
+}
+
+fn show_version(view: &MeshView, name: &str, version: u64, output: Output) -> anyhow::Result<()> {
+    let staging_template = (view.get_template(name))
+        .filter(|template| template.version == version && template.staged_text.is_some());
+    ensure!(
+        staging_template.is_none_or(|template| template.text.is_some()),
+        "version {version} of {name:?} was staged, and no text is in effect; --staged prints the staged text"
+    );
+    let (versions, text) = find_text_of_version(view, name, version)?;
+    if staging_template.is_some() {
+        eprintln!(
+            "warning: version {version} was staged. This is the text in effect; --staged prints the staged text"
+        );
+    } else if versions.start() != versions.end() {
+        // The history stores only texts that took effect, and not the action of each version.
+        eprintln!(
+            "warning: boxes store one text for versions {} to {}, the one that took effect. \
+             If version {version} was staged, this may differ from its staged text, which is not stored",
+            versions.start(),
+            versions.end()
+        );
+    }
+    output.print_result(
+        json!({"name": name, "version": version, "text": text}),
+        &text,
+    )
 }

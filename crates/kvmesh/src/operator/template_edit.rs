@@ -1,5 +1,6 @@
 //! Plans, previews, signs and submits the edits of `kvmesh template`.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -350,14 +351,19 @@ fn plan_rollback(
          repeat the command, use another box, or publish a file"
     );
     Ok(TemplateEdit::Publish(match version {
-        Some(version) => find_text_of_version(view, name, version)?,
+        Some(version) => find_text_of_version(view, name, version)?.1,
         None => (history.first().map(|revision| revision.text.clone()))
             .with_context(|| format!("{name:?} has no earlier text; see `kvmesh template list`"))?,
     }))
 }
 
-/// Returns the text that was in effect at `version`, or else the next that was.
-pub fn find_text_of_version(view: &MeshView, name: &str, version: u64) -> anyhow::Result<Arc<str>> {
+/// Returns the text that was in effect at `version`, or else the next that was, and the range of
+/// versions that select this text.
+pub fn find_text_of_version(
+    view: &MeshView,
+    name: &str,
+    version: u64,
+) -> anyhow::Result<(RangeInclusive<u64>, Arc<str>)> {
     // A revision carries the last version at which it was in effect. Staging makes that a later one.
     let mut texts: Vec<_> = (view.get_history(name).into_iter().rev())
         .map(|revision| (revision.version, revision.text))
@@ -375,13 +381,16 @@ pub fn find_text_of_version(view: &MeshView, name: &str, version: u64) -> anyhow
         .last()
         .with_context(|| format!("{name:?} has no stored text; see `kvmesh template list`"))?
         .0;
+    let range_start = (texts.iter().rev())
+        .find(|(last_version, _)| *last_version < version)
+        .map_or(first_version, |(last_version, _)| last_version + 1);
     let entry = texts
         .into_iter()
         .find(|(last_version, _)| (first_version..=*last_version).contains(&version));
-    let (_, text) = entry.with_context(|| {
+    let (range_end, text) = entry.with_context(|| {
         format!("the stored versions of {name:?} are {first_version} to {last_version}")
     })?;
-    Ok(text)
+    Ok((range_start..=range_end, text))
 }
 
 pub fn get_template<'a>(view: &'a MeshView, name: &str) -> anyhow::Result<&'a PublishedTemplate> {

@@ -174,3 +174,82 @@ fn repeated_unconfirmed_publication_waits_for_the_quorum() {
     let result = publish_text(&second_box, "new text", &[&key_option]);
     assert_eq!(result["version"], 3);
 }
+
+#[test]
+fn list_and_show_include_shared_texts_only_for_the_owner() {
+    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    publish_text(
+        &test_box,
+        "published text",
+        &[&test_box.write_operator_key()],
+    );
+    let path = test_box.write_file("shared.txt", "shared text");
+    for name in ["house", "recipes"] {
+        test_box.run_json_command(&["template", "share", &path, "--name", name, "--yes"]);
+    }
+    let (stdout, _) = run_text_command(&test_box, &["template", "list"]);
+    assert!(
+        stdout
+            .lines()
+            .any(|line| line.starts_with("recipes") && line.contains("shared by you")),
+        "{stdout}"
+    );
+    let show_text = |arguments: &[&str]| {
+        run_text_command(&test_box, &[&["template", "show"], arguments].concat()).0
+    };
+    assert_eq!(show_text(&["recipes"]), "shared text\n");
+    assert_eq!(show_text(&["house"]), "published text\n");
+    assert_eq!(show_text(&["house", "--shared"]), "shared text\n");
+
+    let count_entries = |arguments: &[&str]| {
+        test_box
+            .run_json_command(arguments)
+            .as_array()
+            .unwrap()
+            .len()
+    };
+    assert_eq!(count_entries(&["template", "list"]), 1);
+    assert_eq!(count_entries(&["template", "list", "--shared"]), 3);
+
+    let remote_list =
+        test_box.run_json_command(&["template", "list", "--shared", "--url", &test_box.url]);
+    assert_eq!(remote_list.as_array().unwrap().len(), 1);
+    assert_eq!(
+        test_box
+            .send_request("GET", "/admin/shared-texts", &[], "")
+            .status,
+        403
+    );
+}
+
+#[test]
+fn show_at_a_staged_version_reports_the_staging() {
+    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let key_option = test_box.write_operator_key();
+    let show_version =
+        |version| run_text_command(&test_box, &["template", "show", "house", "--at", version]);
+    publish_text(&test_box, "first text", &[&key_option, "--stage"]);
+    assert_failure(
+        &test_box,
+        &["template", "show", "house", "--at", "1"],
+        "was staged",
+    );
+    publish_text(&test_box, "second text", &[&key_option]);
+    publish_text(&test_box, "third text", &[&key_option]);
+    publish_text(&test_box, "fourth text", &[&key_option, "--stage"]);
+    let (stdout, stderr) = show_version("4");
+    assert_eq!(stdout, "third text\n");
+    assert!(stderr.contains("warning: version 4 was staged"), "{stderr}");
+
+    publish_text(&test_box, "fifth text", &[&key_option]);
+    let (stdout, stderr) = show_version("4");
+    assert_eq!(stdout, "third text\n");
+    assert!(
+        stderr.contains("versions 3 to 4") && stderr.contains("staged"),
+        "{stderr}"
+    );
+    assert_eq!(
+        show_version("5"),
+        ("fifth text\n".to_owned(), String::new())
+    );
+}
