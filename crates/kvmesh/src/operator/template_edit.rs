@@ -122,7 +122,15 @@ fn apply_action(
             encoded: records.into(),
             version: latest_version,
         };
-        return confirm_current_version(session, name, &action, &change, options);
+        let result = confirm_current_version(session, name, &action, &change, options)?;
+        // This may be the first confirmation of the edit that replaced that text.
+        if let Some(revision) = view.get_history(name).first()
+            && revision.version > history.load_replaced_version(name)
+            && !options.dry_run
+        {
+            warn_if_unsaved(history.save_replaced_version(name, revision.version));
+        }
+        return Ok(result);
     }
     let command = action.get_relative_command();
     // A second rollback would undo the first, so one that was not confirmed is repeated instead.

@@ -222,6 +222,16 @@ fn rollback_is_refused_through_a_box_that_lacks_the_previous_text() {
         let path = test_box.write_file("house.txt", text);
         test_box.run_json_command(&["template", "publish", &path, "--yes", &key_option]);
     }
+    let replaced_path = test_box
+        .config
+        .data_directory
+        .with_file_name("operator.key.replaced");
+    let expected_entries = std::fs::read(&replaced_path).unwrap();
+    // An unconfirmed edit writes no entry, so repeating it must.
+    std::fs::remove_file(&replaced_path).unwrap();
+    let path = test_box.write_file("house.txt", "current text");
+    test_box.run_json_command(&["template", "publish", &path, "--yes", &key_option]);
+    assert_eq!(std::fs::read(&replaced_path).unwrap(), expected_entries);
     test_box.stop_process(Signal::TERM);
     // Invalidates the signatures of the records that contain the previous text.
     for entry in std::fs::read_dir(test_box.config.data_directory.join("records")).unwrap() {
