@@ -30,6 +30,14 @@ Again, reading found most of them. Each was reproduced before it was fixed.
 | Repeating an unconfirmed `rollback`, as its error advised, confirmed the bad text again | One of three boxes cannot save | See the operator's guide |
 | The only join box, without its records, confirmed a change on 1 of 6 boxes | Found by the audit's wipes, and at the same time by the fuzzer. The box was still alone after 130 s | The box and the operator's computer remember members |
 
+The run on the frozen commit (`760541c`) found one more, in seeds 1 and 5 of 6. An edit and the text that it replaces are
+separate records. A rollback through a box that had the first but not yet the second took the entry before it, and confirmed
+the bad text again. The stored history showed this for seed 1; seed 5 has the same pattern, but its history was overwritten. The
+operator's computer now remembers which version it last replaced. In the final runs that refused 9 attempts for 57 rollbacks, so the race
+was common, and earlier runs had passed only because the next edit hid the wrong text. The audit now checks each edit at once.
+It does not cover another computer's edit: that needs a field in the template record, which 0.1.0 could not read.
+The other checks passed on that commit, with 2,344 answers of the stand-in and 334 of the real model, 159 of them with fetched state.
+
 The overflow took two attempts. With 96 imported tokens the attention weights, rounded to f16, add up to less
 than 1; with 125 they exceed it. Q8_0 weights keep activations in f32, so the default model cannot overflow this way.
 Rejecting large values at import was the other option, but smaller ones could still overflow a later layer.
@@ -63,7 +71,9 @@ The lab's checker allows 60 s for catalogs after a power cut of the whole buildi
 It applies only if every node was off, and only to blocks from before the cut; it counts from the first node's start;
 and its test fails at 61 s. Accepted.
 
-Three more were accepted. The only node with its model needs no neighbor, since it can share nothing. The soak checks
+Six more were accepted. The bound on a fetch's delay also allows for removing damaged blocks from slow flash, which a prompt without a
+fetch waits for too. The package test has a longer text, because a 99-token fetch may rightly be declined. An advertiser's
+bound follows its raised limit. The only node with its model needs no neighbor, since it can share nothing. The soak checks
 the growth of state files from 24 days instead of 6, on condition that such a run is made. The benchmark of
 advertisements requires 98 % of them after 50 s and all within an hour, which follows from gossip and touches no promise.
 
