@@ -37,6 +37,7 @@ operator's computer now remembers which version it last replaced. In the final r
 was common, and earlier runs had passed only because the next edit hid the wrong text. The audit now checks each edit at once.
 It does not cover another computer's edit: that needs a field in the template record, which 0.1.0 could not read.
 The other checks passed on that commit, with 2,344 answers of the stand-in and 334 of the real model, 159 of them with fetched state.
+Three more stand-in runs on `9d6537b`, after late changes to the commands, passed with 1,108 answers.
 
 The overflow took two attempts. With 96 imported tokens the attention weights, rounded to f16, add up to less
 than 1; with 125 they exceed it. Q8_0 weights keep activations in f32, so the default model cannot overflow this way.
