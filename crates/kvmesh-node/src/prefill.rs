@@ -1,18 +1,23 @@
 //! Brings the engine to the end of a token sequence from the cache, from peers and by computing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvmesh_core::block::{SLICE_TOKENS, VerifiedHeader, VerifiedSlice};
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::{EngineError, Sampling};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
 use crate::shared::Shared;
 use crate::transfer::{Fetch, Inbox};
 use crate::{FetchMode, TokenSources};
+
+/// A failing card can block a read for minutes. A working one takes under a second.
+const BLOCK_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a prompt adds to the prefill of background work.
 #[derive(Clone, Copy)]
@@ -28,7 +33,7 @@ pub struct Prefill<'a> {
     pub goal: Option<PromptGoal<'a>>,
     pub interrupt: &'a CancellationToken,
     pub sources: TokenSources,
-    /// The engine refused state, so all tokens are computed.
+    /// The engine refused state or flash timed out, so all remaining tokens are computed.
     pub has_import_failed: bool,
 }
 
@@ -109,7 +114,13 @@ impl Prefill<'_> {
         let Some(id) = id.flatten() else {
             return Ok(false);
         };
-        let Some(cached) = self.shared.read_cached_block(&id, allows_unaudited).await else {
+        let read = self.shared.read_cached_block(&id, allows_unaudited);
+        let Ok(cached) = timeout(BLOCK_READ_TIMEOUT, read).await else {
+            tracing::warn!("flash returned no block within {BLOCK_READ_TIMEOUT:?}; computing");
+            self.has_import_failed = true;
+            return Ok(false);
+        };
+        let Some(cached) = cached else {
             return Ok(false);
         };
         let slices = &cached.block.slices()[position % BLOCK_TOKENS / SLICE_TOKENS..];

@@ -135,3 +135,21 @@ fn published_text_beyond_the_flash_leaves_room_and_stops_computing() {
         }
     });
 }
+
+#[test]
+fn prompt_is_computed_when_flash_reads_hang() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(1, Settings::default()).await;
+        let request = create_request(&create_text("private", 700), 0);
+        let computed_ttft_s = mesh.ask(0, request.clone()).await.ttft_s;
+        sleep_seconds(5).await;
+        mesh.restart_node(0).await;
+        mesh.network.get_disk(0).set_faults(DiskFaults {
+            latency: Duration::from_secs(3600),
+            ..DiskFaults::default()
+        });
+        let answer = mesh.ask(0, request).await;
+        assert_eq!(answer.sources.local_tokens, 0);
+        assert!(answer.ttft_s < computed_ttft_s + 5.5, "{answer:?}");
+    });
+}
