@@ -78,6 +78,10 @@ of the tail after templates with one user.
 | Reports of the last block instead of complete copies | | 8.3 | No |
 | Short waits weighted 0.35 instead of 0.05, tolerated wait 7 s, yielding below 11 s | 12.8 | 8.1 | Yes |
 
+With all changes, the p99 became 11.9 and 7.8 on the held-out seeds, from 12.4 and 9.1. On one seed of a 100-box
+peak with real processes, the new code was slower in three alternated runs (16.6 to 19.3 against 15.7 to 16.2),
+although the simulator gives 15.8 against 15.6 there. I did not find the cause.
+
 Rows after the fifth build on it, and several changed two or three parameters, so their separate gains
 are within the noise or unknown. Commit `57e2f50` has the losing designs and the switches.
 
