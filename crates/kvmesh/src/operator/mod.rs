@@ -26,7 +26,7 @@ pub use session::publish_template;
 pub(crate) enum Command {
     /// Create the operator's key, which signs invitations, revocations and templates
     Init(key_file::InitOptions),
-    /// Create an invitation that enrols any number of boxes; or list or close invitations
+    /// Create an invitation that enrols many boxes; or list or close invitations
     Invite(invitation::InviteOptions),
     /// Enrol this box with an invitation; works offline
     Join(enrolment::JoinOptions),
