@@ -23,7 +23,6 @@ const FOLLOW_UP_FACTOR: f64 = 0.2;
 /// Added to the total demand, so that values rise as demand accumulates. Otherwise the first
 /// templates look popular, fill every box, and are replaced later at the cost of many deltas.
 const PRIOR_USES_PER_MEMBER: f64 = 2.0;
-
 /// A user's copy of a rare template is what rendezvous boxes name to the whole mesh.
 const SOLE_COPY_FACTOR: f64 = 4.0;
 /// No other box can supply a private preamble.

@@ -136,7 +136,7 @@ impl Shared {
             return Vec::new();
         }
         let templates = (self.demand.advertisements.lock()).list_with_blocks(&key_hashes);
-        let stored_blocks = self.list_stored_key_hashes();
+        let stored_blocks = LazyCell::new(|| self.list_stored_key_hashes());
         let create_holding = |template: Arc<Advertisement>| Holding {
             was_holder: template.is_within(&stored_blocks),
             template,

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::budget::{Budget, BudgetLimit};
-
 use kvmesh_core::template::{Advertisement, TemplateId, TemplateText, compute_rank};
 use parking_lot::Mutex;
 use rand::RngExt;

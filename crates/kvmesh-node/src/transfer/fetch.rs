@@ -10,15 +10,14 @@ use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateId;
 use kvmesh_core::trace::{Event, LookupId};
-
 use tokio::time::Instant;
 
 use super::Inbox;
 use super::download::{Download, DownloadError};
 use super::plan::{MIN_SAVING_S, Plan, Transfer};
+use crate::Node;
 use crate::shared::{Peers, Shared};
 use crate::trust::Verdict;
-use crate::{FetchMode, Node};
 
 /// A transfer's rate is measured over this time.
 const RATE_WINDOW: Duration = Duration::from_millis(1500);
@@ -38,8 +37,6 @@ struct Session<'a> {
     peers: &'a Peers,
     inbox: &'a Inbox,
     plan: Plan<'a>,
-
-    is_overlapped: bool,
 }
 
 impl Fetch<'_> {
@@ -52,14 +49,12 @@ impl Fetch<'_> {
             peers,
             inbox,
             plan: Plan::new(shared, self.layout, inbox),
-
-            is_overlapped: shared.policy.fetch_mode != FetchMode::Sequential,
         };
         session.apply_locator().await;
         session.run_transfers().await;
 
         // Another box may be computing the same blocks, and a holder that was slow or busy may recover.
-        while session.is_overlapped && session.plan.count_remaining_s() >= MIN_SAVING_S {
+        while session.plan.is_overlapped && session.plan.count_remaining_s() >= MIN_SAVING_S {
             if let Some(template_id) = self.template_id {
                 session.ask_rendezvous(template_id).await;
                 session.run_transfers().await;
@@ -144,7 +139,7 @@ impl Session<'_> {
                 continue;
             };
             // Without overlap the engine is waiting, and must start within 2 s (promise 2).
-            if self.record_error(&transfer, &block_id, error) && !self.is_overlapped {
+            if self.record_error(&transfer, &block_id, error) && !self.plan.is_overlapped {
                 return;
             }
         }
@@ -165,7 +160,7 @@ impl Session<'_> {
             error => {
                 let is_transient = matches!(error, DownloadError::Transport(_));
                 let failure_count = plan.record_failure(holder, is_transient);
-                if is_transient && (failure_count > 1 || !self.is_overlapped) {
+                if is_transient && (failure_count > 1 || !plan.is_overlapped) {
                     self.peers.neighbors.report_timeout(&holder);
                 }
                 shared.status.lock().failed_fetch_count += 1;
@@ -232,7 +227,7 @@ impl Session<'_> {
                 let rate = meter.record_tokens(slice.token_range().len());
                 slices.push(slice);
                 // A sequential fetch uses whole blocks only.
-                if self.is_overlapped || slice_index == slice_indexes.start {
+                if self.plan.is_overlapped || slice_index == slice_indexes.start {
                     for slice in slices.drain(..) {
                         self.inbox.insert_slice(slice, &header, needs_audit);
                     }

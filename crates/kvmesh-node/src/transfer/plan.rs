@@ -7,7 +7,6 @@ use kvmesh_core::block::{SLICE_TOKENS, count_slices, get_slice_range};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_core::layout::Layout;
-
 use tokio::time::Instant;
 
 use super::Inbox;
@@ -83,10 +82,9 @@ pub struct Plan<'a> {
     rates: BTreeMap<NodeId, f64>,
     /// The last measured rate of a neighbor, relative to its rate on an idle mesh.
     airtime_share: f64,
-
     busy_holders: BTreeSet<NodeId>,
     failure_counts: BTreeMap<NodeId, u32>,
-    is_overlapped: bool,
+    pub is_overlapped: bool,
     started_at: Instant,
 }
 
@@ -120,7 +118,6 @@ impl<'a> Plan<'a> {
             blocks,
             rates: BTreeMap::new(),
             airtime_share: 1.0,
-
             busy_holders: BTreeSet::new(),
             failure_counts: BTreeMap::new(),
             is_overlapped,
