@@ -7,7 +7,7 @@ from contextlib import closing
 from typing import Any
 
 from audit_record import Exchange, Messages
-from lab_mesh import TIMEOUT_S
+from harness.lab_mesh import TIMEOUT_S
 
 
 def send_request(

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from audit_checker import Findings, run_stand_in
 from audit_record import Messages
-from lab_mesh import run_process, send_chat, wait_until
+from harness.lab_mesh import run_process, send_chat, wait_until
 
 # The directory operations have other names on aarch64.
 RENAME_CALLS = "?rename,renameat,renameat2"

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from audit_checker import list_block_files
 from audit_record import ERASING_ACTIONS, NEVER, STOPPING_ACTIONS, Fault, Record
-from lab_mesh import Node, read_url, run_process, wait_until
+from harness.lab_mesh import Node, read_url, run_process, wait_until
 
 FAULT_WEIGHTS = {"kill": 3, "terminate": 1, "wipe": 1, "restore": 1, "pause": 3, "corrupt": 6, "delete": 3}
 ERASED_DIRECTORIES = ("blocks", "state", "records")

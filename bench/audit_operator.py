@@ -12,7 +12,7 @@ from typing import Any
 
 from audit_faults import FaultInjector
 from audit_record import NEVER, Change, Observation
-from lab_mesh import TIMEOUT_S, read_url
+from harness.lab_mesh import TIMEOUT_S, read_url
 
 # Prompts use this template, which alternates between the record's published_texts.
 TEMPLATE_NAME = "house"

@@ -24,7 +24,7 @@ from audit_faults import FaultInjector
 from audit_operator import TEMPLATE_NAME, Operator, get_status
 from audit_plants import list_undetected_violations
 from audit_record import Exchange, Messages, Record
-from lab_mesh import Node, run_process, send_chat, wait_until
+from harness.lab_mesh import Node, run_process, send_chat, wait_until
 
 WORDS = "the door lamp water key rule room open night floor café 温度 heat, guest. 22:00 bicycle window".split()  # noqa: SIM905
 KINDS = ["marked"] * 6 + ["marked_inside", "published", "published_part", "extended", "model", "private", "guess"]

@@ -15,7 +15,7 @@ import tempfile
 from pathlib import Path
 
 from compare_llama_server import BINARY_DIRECTORY, QUESTIONS, create_request, create_system_text, pin_process
-from lab_mesh import MODEL_PATH, Node, run_mesh, run_process, send_chat
+from harness.lab_mesh import MODEL_PATH, Node, run_mesh, run_process, send_chat
 
 PROMPT_TOKENS = 1222
 

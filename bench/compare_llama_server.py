@@ -21,7 +21,17 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from lab_mesh import MODEL_PATH, Answer, Node, read_peak_rss_mb, read_url, run_mesh, run_process, send_chat, wait_until
+from harness.lab_mesh import (
+    MODEL_PATH,
+    Answer,
+    Node,
+    read_peak_rss_mb,
+    read_url,
+    run_mesh,
+    run_process,
+    send_chat,
+    wait_until,
+)
 
 BINARY_DIRECTORY = Path(__file__).parent.parent / "target/release"
 CATALOG_DELAY_S = 30

@@ -6,11 +6,12 @@ import statistics
 from collections import defaultdict
 from pathlib import Path
 
-from estimate_ttft import Record, estimate_ttft, load_records
+from workload.records import Record, load_run
+from workload.ttft_model import PREFILL_S_PER_TOKEN, estimate_ttft
 
 
 def describe_cause(prompt: Record, result: Record, earlier_user_count: int) -> str:
-    compute_s = result["computed_tokens"] * 6 / 256
+    compute_s = result["computed_tokens"] * PREFILL_S_PER_TOKEN
     if result["ttft_s"] > compute_s + 3 and result["fetched_tokens"] == 0:
         return "queued behind another prompt"
     if prompt.get("private_tokens"):
@@ -21,8 +22,7 @@ def describe_cause(prompt: Record, result: Record, earlier_user_count: int) -> s
 
 def list_causes(directory: Path) -> list[tuple[float, str]]:
     """Return the excess TTFT and the cause for each answered prompt of a run."""
-    records = load_records(directory / "workload.jsonl")
-    results = {row["line"] - 1: row for row in load_records(directory / "prompts.jsonl")}
+    records, results = load_run(directory)
     ideal_ttfts = estimate_ttft(records, "ideal")
     users: dict[tuple[str, ...], set[int]] = defaultdict(set)
     causes = []

@@ -3,7 +3,7 @@
 
 import json
 
-from generate_workloads import Workload
+from workload.generator import Workload
 
 NODE_COUNT = 100
 PROMPTS_PER_HOUR = 2_250

@@ -15,10 +15,10 @@ from pathlib import Path
 from typing import Any
 
 from audit_checker import CANARY, Findings, run_stand_in
-from estimate_ttft import estimate_ttft
-from generate_workloads import Record
 from machines_workload import WorkloadFile
-from score_runs import compute_percentiles
+from workload.records import Record
+from workload.scoring import compute_percentiles
+from workload.ttft_model import estimate_ttft
 
 # A longer gap between a host's heartbeats is a pause.
 MIN_PAUSE_S = 3

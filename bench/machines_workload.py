@@ -6,8 +6,8 @@ import json
 from pathlib import Path
 
 from audit_checker import CANARY, Messages, run_stand_in
-from estimate_ttft import load_records
-from generate_workloads import PEAK_PROMPTS_PER_HOUR, Record, Workload
+from workload.generator import PEAK_PROMPTS_PER_HOUR, Workload
+from workload.records import Record, load_records
 
 
 class WorkloadFile:

@@ -17,7 +17,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from estimate_ttft import PREFILL_S_PER_TOKEN, Record, load_records
+from workload.records import Record, load_records
+from workload.ttft_model import PREFILL_S_PER_TOKEN
 
 BLOCK_TOKENS = 256
 MAX_CONTACTS = 3

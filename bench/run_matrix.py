@@ -17,7 +17,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from score_runs import score_runs
+from workload.reference import write_workloads
+from workload.scoring import score_runs
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 # kvmesh-lab's exit code for a run that could not be made or is invalid.
@@ -56,12 +57,6 @@ class Run:
 
 def get_workload_directory(root_directory: Path, seed: int) -> Path:
     return root_directory / "workloads" / str(seed)
-
-
-def generate_workloads(root_directory: Path, seed: int) -> None:
-    directory = get_workload_directory(root_directory, seed)
-    command = [sys.executable, str(BENCH_DIRECTORY / "generate_workloads.py"), str(directory)]
-    subprocess.run([*command, "--seed", str(seed)], check=True, stdout=subprocess.DEVNULL)
 
 
 def simulate_run(run: Run, lab_path: Path) -> int:
@@ -157,9 +152,9 @@ def main() -> int:
         for run in runs
         if not (arguments.resume and (run.output_directory / "report.json").exists())
     ]
-    seeds = {run.seed for run in pending_runs if not run.workload_path.exists()}
+    for seed in {run.seed for run in pending_runs if not run.workload_path.exists()}:
+        write_workloads(get_workload_directory(root_directory, seed), seed)
     with ThreadPoolExecutor(arguments.jobs) as threads:
-        list(threads.map(generate_workloads, itertools.repeat(root_directory), seeds))
         exit_codes = list(threads.map(simulate_run, pending_runs, itertools.repeat(arguments.lab)))
     with ProcessPoolExecutor(arguments.jobs) as processes:
         rows = processes.map(summarize_runs, groups.values(), itertools.repeat(arguments.tags))

@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 from conftest import BINARY_DIRECTORY
-from lab_mesh import MODEL_PATH, Answer, Node, read_peak_rss_mb, run_mesh, send_chat, wait_until
+from harness.lab_mesh import MODEL_PATH, Answer, Node, read_peak_rss_mb, run_mesh, send_chat, wait_until
 
 NODE_COUNT = 3
 PROMPT_COUNT = 50

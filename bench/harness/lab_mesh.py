@@ -1,4 +1,4 @@
-"""Drives the processes of `kvmesh-lab up`, for the real-model test and benchmark."""
+"""Drives the processes of `kvmesh-lab up`."""
 
 import json
 import os
@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-MODEL_PATH = Path(__file__).parent.parent / "models/SmolLM2-135M-Instruct-Q8_0.gguf"
+MODEL_PATH = Path(__file__).parents[2] / "models/SmolLM2-135M-Instruct-Q8_0.gguf"
 TIMEOUT_S = 300
 
 

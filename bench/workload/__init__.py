@@ -1,0 +1,1 @@
+"""Generates workloads, models their TTFT and scores their runs."""
