@@ -11,6 +11,7 @@ use kvmesh_core::key::{BlockId, Scope};
 use kvmesh_core::trace::Event;
 
 use super::Run;
+use super::holdings::Holding;
 
 const MAX_CATALOG_DELAY_S: f64 = 30.0;
 /// For the blocks from before a power cut of all nodes, after which every catalog is rebuilt at once.
@@ -38,19 +39,18 @@ impl NeighborView<'_> {
         }
     }
 
-    fn describe_arrival(&self, id: &BlockId, deadline_s: f64) -> String {
-        let arrival = self.summaries.iter().find(|(time_s, summary)| {
-            *time_s > deadline_s
-                && summary.is_some_and(|summary| summary.contains(id.key.to_key_hash()))
-        });
-        arrival.map_or("it never arrived".into(), |(time_s, _)| {
-            format!("it arrived {:.1} s late", time_s - deadline_s)
-        })
-    }
-
-    fn get_summary(&self, time_s: f64) -> Option<&BloomFilter> {
-        let count = (self.summaries).partition_point(|(update_s, _)| *update_s <= time_s);
-        self.summaries[..count].last()?.1
+    /// Returns since when the summary has had `id` at the end of `period`, but not a time before
+    /// its start. If it lacked `id` then, returns when `id` arrived afterwards.
+    fn find_arrival_s(&self, id: &BlockId, period: &Range<f64>) -> Option<f64> {
+        let has_block = |(_, summary): &&(f64, Option<&BloomFilter>)| {
+            summary.is_some_and(|summary| summary.contains(id.key.to_key_hash()))
+        };
+        let count_until = |time_s| (self.summaries).partition_point(|entry| entry.0 <= time_s);
+        let (earlier, later) = self.summaries.split_at(count_until(period.end));
+        let during = &earlier[count_until(period.start).saturating_sub(1)..];
+        let arrival = (during.iter().rev().take_while(has_block).last())
+            .or_else(|| later.iter().find(has_block));
+        arrival.map(|(time_s, _)| time_s.max(period.start))
     }
 }
 
@@ -103,11 +103,70 @@ fn list_connected_periods(
     run.timeline.subtract_outages([holder, receiver], periods)
 }
 
-fn compute_deadline_s(run: &Run, saved_s: f64, connected_s: f64) -> f64 {
-    (run.timeline.get_power_cuts().iter())
-        .filter(|cut| saved_s <= cut.start && cut.end <= connected_s)
-        .map(|cut| cut.end + MAX_POWER_CUT_RECOVERY_S)
-        .fold(saved_s.max(connected_s) + MAX_CATALOG_DELAY_S, f64::max)
+/// The time in which a block must reach a catalog.
+struct Allowance {
+    check_name: &'static str,
+    start_s: f64,
+    limit_s: f64,
+}
+
+impl Allowance {
+    fn new(run: &Run, saved_s: f64, connected_s: f64) -> Self {
+        let usual = Self {
+            check_name: "catalog_delay",
+            start_s: saved_s.max(connected_s),
+            limit_s: MAX_CATALOG_DELAY_S,
+        };
+        (run.timeline.get_power_cuts().iter())
+            .rfind(|cut| saved_s <= cut.start && cut.end <= connected_s)
+            .map(|cut| Self {
+                check_name: "power_cut_recovery",
+                start_s: cut.end,
+                limit_s: MAX_POWER_CUT_RECOVERY_S,
+            })
+            .filter(|recovery| recovery.get_deadline_s() > usual.get_deadline_s())
+            .unwrap_or(usual)
+    }
+
+    fn get_deadline_s(&self) -> f64 {
+        self.start_s + self.limit_s
+    }
+}
+
+/// Measures when `holding` reached `view` in a `connected_period`. Describes it if that was late.
+fn check_arrival(
+    run: &Run,
+    [holder, receiver]: [usize; 2],
+    view: &NeighborView,
+    connected_period: &Range<f64>,
+    holding: &Holding,
+) -> Option<String> {
+    let (saved_s, connected_s) = (holding.period.start, connected_period.start);
+    let allowance = Allowance::new(run, saved_s, connected_s);
+    let (start_s, deadline_s) = (allowance.start_s, allowance.get_deadline_s());
+    let owed_until_s = holding.period.end.min(connected_period.end);
+    if deadline_s >= owed_until_s {
+        return None;
+    }
+    run.count_cases("catalog_delay", 1);
+    let arrival_s = view.find_arrival_s(&holding.id, &(start_s..deadline_s));
+    let delay_s = arrival_s.unwrap_or(f64::INFINITY).min(owed_until_s) - start_s;
+    (run.worst_delays.borrow_mut()).record(
+        allowance.check_name,
+        delay_s,
+        allowance.limit_s,
+        || format!("node {holder} to {receiver}, from {start_s:.1} s"),
+    );
+    let outcome = match arrival_s {
+        Some(arrival_s) if arrival_s <= deadline_s => return None,
+        Some(arrival_s) => format!("it arrived {:.1} s late", arrival_s - deadline_s),
+        None => "it never arrived".into(),
+    };
+    Some(format!(
+        "at {deadline_s:.1} s, node {receiver}'s catalog lacked block {:?}, which its neighbor \
+         {holder} saved at {saved_s:.1} s; they were connected since {connected_s:.1} s; {outcome}",
+        holding.id.key
+    ))
 }
 
 /// Reports at most one block per pair of nodes and connected period.
@@ -127,23 +186,12 @@ pub(super) fn find_late_summaries(run: &Run) -> Vec<String> {
             };
             let pair_views = [holder_view, receiver_view];
             for period in list_connected_periods(run, [holder, receiver], pair_views) {
-                descriptions.extend(owed_holdings.iter().find_map(|holding| {
-                    let deadline_s = compute_deadline_s(run, holding.period.start, period.start);
-                    let is_due = deadline_s < holding.period.end.min(period.end);
-                    run.count_cases("catalog_delay", is_due.into());
-                    let is_late = is_due
-                        && !(receiver_view.get_summary(deadline_s))
-                            .is_some_and(|summary| summary.contains(holding.id.key.to_key_hash()));
-                    is_late.then(|| {
-                        let arrival = receiver_view.describe_arrival(&holding.id, deadline_s);
-                        format!(
-                            "at {deadline_s:.1} s, node {receiver}'s catalog lacked block {:?}, \
-                             which its neighbor {holder} saved at {:.1} s; they were connected \
-                             since {:.1} s; {arrival}",
-                            holding.id.key, holding.period.start, period.start
-                        )
+                let late_arrivals: Vec<_> = (owed_holdings.iter())
+                    .filter_map(|holding| {
+                        check_arrival(run, [holder, receiver], receiver_view, &period, holding)
                     })
-                }));
+                    .collect();
+                descriptions.extend(late_arrivals.into_iter().next());
             }
         }
     }

@@ -6,6 +6,7 @@
 
 mod answers;
 mod catalog;
+mod delays;
 mod durability;
 mod holdings;
 mod lookups;
@@ -24,6 +25,7 @@ use crate::cluster::ClusterSettings;
 use crate::evidence::{Evidence, Violation, ViolationKind};
 use crate::policy::LabPolicy;
 pub use answers::{FetchDelay, MAX_FETCH_DELAY_S};
+pub use delays::{WorstDelay, WorstDelays};
 use holdings::Holding;
 pub(crate) use summary_bits::MAX_PACKET_DELAY_S;
 pub(crate) use timeline::Timeline;
@@ -35,6 +37,7 @@ pub struct Verdict {
     /// In the order of their kinds.
     pub violations: Vec<Violation>,
     pub case_counts: CaseCounts,
+    pub worst_delays: WorstDelays,
     /// Of the prompts that abandoned a fetch.
     pub fetch_delays: Vec<FetchDelay>,
 }
@@ -47,6 +50,7 @@ struct Run<'a> {
     holdings: Vec<Vec<Holding>>,
     node_indexes: BTreeMap<NodeId, usize>,
     case_counts: RefCell<CaseCounts>,
+    worst_delays: RefCell<WorstDelays>,
 }
 
 impl Run<'_> {
@@ -70,6 +74,7 @@ pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> Verdic
         timeline,
         node_indexes: evidence.node_ids.iter().copied().zip(0..).collect(),
         case_counts: RefCell::default(),
+        worst_delays: RefCell::default(),
     };
     let check_kind = |kind| {
         let descriptions = match kind {
@@ -94,5 +99,6 @@ pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> Verdic
         violations,
         fetch_delays: answers::measure_fetch_delays(run),
         case_counts: run.case_counts.take(),
+        worst_delays: run.worst_delays.take(),
     }
 }

@@ -10,7 +10,7 @@ use clap::Args;
 use parking_lot::Mutex;
 
 use super::{PolicyOptions, VIOLATION_EXIT_CODE};
-use crate::checker::CaseCounts;
+use crate::checker::{CaseCounts, WorstDelays};
 use crate::fuzz::{Case, FuzzOutcome, generate_case, run_case};
 use crate::report::{write_file, write_trace};
 
@@ -45,6 +45,7 @@ struct Totals {
     failed_names: Vec<String>,
     fault_count: usize,
     case_counts: CaseCounts,
+    worst_delays: WorstDelays,
 }
 
 pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
@@ -72,7 +73,10 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
             totals.lock().run_count += 1;
             let failures = match run_named_case(&options, &name, &content) {
                 Ok(outcome) => {
-                    totals.lock().add_outcome(&outcome);
+                    totals.lock().add_outcome(&name, &outcome);
+                    if options.node_count.is_some() || options.seeds.is_none() {
+                        println!("seed {name}: worst delays: {}", outcome.worst_delays);
+                    }
                     outcome.failures
                 }
                 Err(error) => vec![format!("error: {error:#}")],
@@ -91,6 +95,7 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
     let mut totals = totals.into_inner();
     (totals.failed_names).sort_by_key(|name| (name.len(), name.clone()));
     print_case_counts(&totals.case_counts);
+    println!("worst delays: {}", totals.worst_delays);
     println!(
         "{} seeds, {} faults, {} failed seeds: [{}]",
         totals.run_count,
@@ -150,7 +155,9 @@ pub(super) fn write_failed_case(
 }
 
 impl Totals {
-    fn add_outcome(&mut self, outcome: &FuzzOutcome) {
+    fn add_outcome(&mut self, name: &str, outcome: &FuzzOutcome) {
+        self.worst_delays
+            .merge(&outcome.worst_delays, &format!("seed {name}, "));
         self.fault_count += outcome.evidence.faults.len();
         for (name, count) in &outcome.case_counts {
             *self.case_counts.entry(name).or_default() += count;

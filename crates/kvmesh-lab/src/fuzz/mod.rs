@@ -21,7 +21,7 @@ pub(crate) use case::{Action, CaseWriter, Edit};
 pub(crate) use cluster::FaultyCluster;
 pub use generator::generate_case;
 
-use crate::checker::{CaseCounts, FetchDelay, MAX_FETCH_DELAY_S, check_promises};
+use crate::checker::{CaseCounts, FetchDelay, MAX_FETCH_DELAY_S, WorstDelays, check_promises};
 use crate::cluster::ClusterSettings;
 use crate::evidence::Evidence;
 use crate::replay::Replay;
@@ -31,6 +31,7 @@ pub struct FuzzOutcome {
     /// One line per violation, beginning with its kind and a colon, in order of kind.
     pub failures: Vec<String>,
     pub case_counts: CaseCounts,
+    pub worst_delays: WorstDelays,
 }
 
 impl FuzzOutcome {
@@ -38,6 +39,8 @@ impl FuzzOutcome {
         self.failures.extend(findings.failures.into_inner());
         (self.failures).sort_by(|left, right| left.split(':').next().cmp(&right.split(':').next()));
         self.case_counts.extend(findings.case_counts.into_inner());
+        self.worst_delays
+            .merge(&findings.worst_delays.into_inner(), "");
     }
 }
 
@@ -46,6 +49,7 @@ impl FuzzOutcome {
 pub(crate) struct Findings {
     failures: RefCell<Vec<String>>,
     case_counts: RefCell<CaseCounts>,
+    worst_delays: RefCell<WorstDelays>,
 }
 
 impl Findings {
@@ -100,6 +104,7 @@ pub(crate) fn run_observed_case(
             evidence,
             failures: failures.collect(),
             case_counts: verdict.case_counts,
+            worst_delays: verdict.worst_delays,
         };
         outcome.add_findings(cluster.findings);
         Ok(outcome)
@@ -138,6 +143,12 @@ fn check_fetch_delays(
             .count();
         let operation_count = delay.prompt_tokens.div_ceil(BLOCK_TOKENS) + removal_count;
         let flash_s = operation_count as f64 * latency_ms as f64 / 1e3;
+        (findings.worst_delays.borrow_mut()).record(
+            "fetch_delay",
+            delay.delay_s - flash_s,
+            MAX_FETCH_DELAY_S,
+            || format!("node {}, from {:.1} s", delay.node, delay.period.start),
+        );
         findings.check(
             "fetch_delay",
             delay.delay_s - flash_s <= MAX_FETCH_DELAY_S,

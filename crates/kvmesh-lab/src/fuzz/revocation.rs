@@ -120,6 +120,18 @@ impl Revocation {
                     (deadline_s < period.end.min(end_s)).then_some((source, deadline_s))
                 }));
             }
+            for &(source, deadline_s) in &deadlines {
+                let start_s = deadline_s - MAX_REVOCATION_DELAY_S;
+                let arrival_s = (known_periods[receiver].iter())
+                    .find(|period| deadline_s < period.end)
+                    .map_or(end_s, |period| period.start.max(start_s));
+                (findings.worst_delays.borrow_mut()).record(
+                    "revocation_delay",
+                    arrival_s - start_s,
+                    MAX_REVOCATION_DELAY_S,
+                    || format!("node {source} to {receiver}, from {start_s:.1} s"),
+                );
+            }
             let missed_deadline = deadlines.iter().find(|(_, deadline_s)| {
                 !known_periods[receiver]
                     .iter()
