@@ -12,8 +12,9 @@ import signal
 import sys
 from pathlib import Path
 
-from audit_checker import Findings, run_stand_in
-from audit_record import Messages
+from audit.findings import Findings
+from audit.record import Messages
+from audit.stand_in import run_stand_in
 from harness.lab_mesh import run_process, send_chat, wait_until
 
 # The directory operations have other names on aarch64.

@@ -14,7 +14,9 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from audit_checker import CANARY, Findings, run_stand_in
+from audit.findings import Findings
+from audit.record import CANARY
+from audit.stand_in import run_stand_in
 from machines_workload import WorkloadFile
 from workload.records import Record
 from workload.scoring import compute_percentiles

@@ -16,7 +16,8 @@ from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
-from audit_checker import MASK, STATE_BYTES_PER_TOKEN, get_block_key
+from audit.file_checks import get_block_key
+from audit.stand_in import MASK, STATE_BYTES_PER_TOKEN
 from harness.lab_mesh import read_url, run_process, send_chat
 from machines_recorder import Recorder, create_parser
 from machines_workload import WorkloadFile

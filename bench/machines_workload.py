@@ -5,7 +5,8 @@ import argparse
 import json
 from pathlib import Path
 
-from audit_checker import CANARY, Messages, run_stand_in
+from audit.record import CANARY, Messages
+from audit.stand_in import run_stand_in
 from workload.generator import PEAK_PROMPTS_PER_HOUR, Workload
 from workload.records import Record, load_records
 

@@ -7,32 +7,35 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from pathlib import Path
 from typing import Any
 
-from audit_faults import FaultInjector
-from audit_record import NEVER, Change, Observation
-from harness.lab_mesh import TIMEOUT_S, read_url
+from harness.lab_mesh import TIMEOUT_S
+
+from audit.faults import MAX_LINK_FAULT_S, FaultInjector
+from audit.mesh import Mesh, run_kvmesh
+from audit.record import NEVER, Change, Observation
 
 # Prompts use this template, which alternates between the record's published_texts.
 TEMPLATE_NAME = "house"
 # Each version of this template has a unique text, which a search of the nodes' files can find.
 NOTICE_NAME = "notice"
 SPREAD_LIMIT_S = 60.0
-
-
-def get_status(url: str) -> dict[str, Any] | None:
-    body = read_url(f"{url}/status")
-    return json.loads(body) if body else None
+# Edits pause in every other such period, so that prompts have one expected text.
+EDIT_PERIOD_S = 40.0
 
 
 class Operator:
-    def __init__(self, binary: Path, key_path: Path, injector: FaultInjector, rng: random.Random) -> None:
-        self.binary, self.key_path, self.injector, self.rng = binary, key_path, injector, rng
-        self.record, self.nodes = injector.record, injector.nodes
+    def __init__(self, mesh: Mesh, injector: FaultInjector, rng: random.Random) -> None:
+        self.binary, self.record, self.nodes = mesh.binary, mesh.record, mesh.nodes
+        self.injector, self.rng = injector, rng
+        # Each path stands for one computer, because the files beside a key record what was signed with it.
+        self.key_path, self.other_key_path = mesh.key_path, mesh.key_path.with_stem("other-computer")
+        run_kvmesh(self.binary, "init", "--restore", self.key_path, "--operator-key", self.other_key_path)
         self.members = list(range(len(self.nodes)))
         # The last confirmed text of each template.
         self.texts: dict[str, str] = {}
+        # Published after every member had the revocation.
+        self.later_notices: list[str] = []
 
     def run_command(self, *arguments: str) -> Change:
         """Change the mesh through a random member, which may be down."""
@@ -48,7 +51,8 @@ class Operator:
     def repeat_until_confirmed(self, *arguments: str) -> Change:
         """Follows the operator's guide, which says to repeat a command that fails."""
         started_at = time.time()
-        while (change := self.run_command(*arguments)).error and time.time() < started_at + SPREAD_LIMIT_S:
+        deadline = started_at + MAX_LINK_FAULT_S + 2 * SPREAD_LIMIT_S
+        while (change := self.run_command(*arguments)).error and time.time() < deadline:
             time.sleep(0.5)
         observation = Observation("change_confirmed", change.node, time.time() - started_at, "", change.error or "")
         self.record.observations.append(observation)
@@ -78,20 +82,36 @@ class Operator:
                 # A compaction has moved the records to a new file.
                 continue
 
-    def edit_template(self) -> None:
+    def switch_computer(self) -> None:
+        self.key_path, self.other_key_path = self.other_key_path, self.key_path
+
+    def edit_template(self, uses_two_computers: bool) -> None:
         current_text = self.texts[TEMPLATE_NAME]
         other_text = next(text for text in self.record.published_texts if text != current_text)
-        action = self.rng.choice(["publish", "activate", "rollback"])
+        started_at, _, text = self.record.template_periods.pop()
+        self.record.template_periods.append((started_at, time.time(), text))
+        action = "rollback" if uses_two_computers else self.rng.choice(["publish", "activate", "rollback"])
         change = self.publish_text(TEMPLATE_NAME, other_text, *(["--stage"] if action == "activate" else []))
+        if uses_two_computers:
+            self.switch_computer()
         if action != "publish":
             change = self.repeat_until_confirmed("template", action, TEMPLATE_NAME)
         if action == "rollback":
             self.texts[TEMPLATE_NAME] = current_text
+        self.record.template_periods.append((time.time(), NEVER, self.texts[TEMPLATE_NAME]))
         # The next edit would hide a wrong text. The node may be down by now, or have an old disk.
         template = self.get_template(change.node, TEMPLATE_NAME)
         if template and template["version"] == change.version:
-            observation = Observation("edited_text", change.node, 0, self.texts[TEMPLATE_NAME], template["text"])
-            self.record.observations.append(observation)
+            promise = "other_computer_rollback" if uses_two_computers else "edited_text"
+            actual, expected = map(self.record.published_texts.index, (template["text"], self.texts[TEMPLATE_NAME]))
+            self.record.observations.append(Observation(promise, change.node, 0, expected, actual))
+
+    def edit_from_two_computers(self) -> None:
+        """Edits from two computers in different partitions may conflict, so the mesh is connected and converged."""
+        with self.injector.link_lock:
+            self.observe_state("changes_converge")
+            self.edit_template(uses_two_computers=True)
+            self.observe_state("changes_converge")
 
     def get_template(self, index: int, name: str) -> dict[str, Any]:
         """Return an empty dictionary if the node is down or lacks the template."""
@@ -99,11 +119,14 @@ class Operator:
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         return {} if result.returncode else dict(json.loads(result.stdout))
 
+    def get_member_count(self, index: int) -> int | None:
+        status = self.nodes[index].get_status()
+        return int(status["membership"]["member_count"]) if status else None
+
     def get_state(self, index: int) -> dict[str, Any]:
         """Return the node's member count and template texts."""
-        status = get_status(self.nodes[index].url)
         texts = {name: self.get_template(index, name).get("text") for name in self.texts}
-        return {"member_count": status and status["membership"]["member_count"], **texts}
+        return {"member_count": self.get_member_count(index), **texts}
 
     def observe_members(self, promise: str, get_actual: Callable[[int], object], expected: object) -> None:
         started_at = time.time()
@@ -119,38 +142,48 @@ class Operator:
     def observe_state(self, promise: str) -> None:
         self.observe_members(promise, self.get_state, {"member_count": len(self.members), **self.texts})
 
+    def publish_first_text(self) -> None:
+        self.publish_text(TEMPLATE_NAME, self.record.published_texts[0])
+        self.record.template_periods.append((time.time(), NEVER, self.texts[TEMPLATE_NAME]))
+        self.observe_state("changes_converge")
+
     def kill_mesh_after_change(self) -> None:
-        """Kill every node as soon as a change is confirmed, and wipe two of the nodes that have it."""
+        """Kill every node as soon as a change is confirmed, and wipe two of the nodes that have it.
+
+        Nodes that ran `--old-binary` restart with the current one.
+        """
         with ExitStack() as exit_stack:
-            for lock in self.injector.locks:
+            for lock in (self.injector.link_lock, *self.injector.locks):
                 exit_stack.enter_context(lock)
             change = self.publish_notice()
-            for period in self.record.revoked_periods[-1:]:
-                period[1] = time.time()
+            for node in self.nodes:
+                node.binary = self.binary
             self.injector.kill_mesh([change.node, *(set(change.copy_nodes or []) - {change.node})][:2])
             self.observe_state("change_survives")
-            if self.record.revoked_periods:
-                self.record.revoked_periods.append([time.time(), NEVER])
 
     def revoke_last_member(self) -> None:
+        """The revocation may fall into a partition. Its deadline then counts from the end of that."""
         self.record.revoked_node = index = self.members.pop()
         self.repeat_until_confirmed("revoke", self.record.node_ids[index])
-        # A member that loses the revocation with its disk treats the box as a member until its next sync.
-        self.injector.stop_erasing_disks()
-        self.observe_members("revocation_delay", lambda index: self.get_state(index)["member_count"], len(self.members))
-        self.record.revoked_periods.append([time.time(), NEVER])
+        with self.injector.link_lock:
+            self.observe_members("revocation_delay", self.get_member_count, len(self.members))
+            self.record.revoked_at = time.time()
 
     def run_changes(self, started_at: float, deadline: float) -> None:
         # By share of the run's duration.
-        steps = [(0.3, self.kill_mesh_after_change), (0.6, self.revoke_last_member), (0.8, self.kill_mesh_after_change)]
+        steps = [(0.3, self.kill_mesh_after_change), (0.5, self.revoke_last_member), (0.8, self.kill_mesh_after_change)]
         while time.time() < deadline or steps:
             if steps and time.time() > started_at + steps[0][0] * (deadline - started_at):
                 steps.pop(0)[1]()
-            if self.rng.random() < 0.3:
-                self.edit_template()
+            if (time.time() - started_at) // EDIT_PERIOD_S % 2 == 0 and self.rng.random() < 0.5:
+                if self.rng.random() < 0.5 and not self.injector.link_lock.locked():
+                    self.edit_from_two_computers()
+                else:
+                    self.edit_template(uses_two_computers=False)
                 continue
             self.publish_notice()
             time.sleep(self.rng.expovariate(0.5))
             if (index := self.record.revoked_node) is not None:
-                is_saved = self.has_saved_text(index, self.texts[NOTICE_NAME])
-                self.record.observations.append(Observation("revoked_records", index, 0, False, is_saved))
+                self.later_notices.append(self.texts[NOTICE_NAME])
+                saved_notices = [text for text in self.later_notices if self.has_saved_text(index, text)]
+                self.record.observations.append(Observation("revoked_records", index, 0, [], saved_notices))

@@ -6,8 +6,9 @@ import time
 from contextlib import closing
 from typing import Any
 
-from audit_record import Exchange, Messages
 from harness.lab_mesh import TIMEOUT_S
+
+from audit.record import Exchange, Messages
 
 
 def send_request(

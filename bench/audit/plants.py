@@ -4,9 +4,14 @@ import copy
 import dataclasses
 import json
 
-from audit_checker import CANARY, MAX_CONTACT_COUNT, MAX_RSS_BYTES, Findings, check_record, list_block_files
-from audit_client import parse_response
-from audit_record import Change, Fault, Record, Trace
+from audit.checker import check_record
+from audit.client import parse_response
+from audit.file_checks import MAX_RSS_BYTES, list_block_files
+from audit.findings import Findings
+from audit.packet_checks import CALLS_FILE_NAME, MAX_PAYLOAD_BYTES
+from audit.record import CANARY, Change, Fault, Record, Trace
+from audit.relay import write_packet
+from audit.trace_checks import MAX_CONTACT_COUNT
 
 # After all events of the run.
 PLANTED_AT = 1e10
@@ -22,7 +27,25 @@ def plant_in_exchanges(record: Record) -> None:
     record.exchanges.append(truncated)
     answered.kind, answered.text = "private", answered.text + "x"
     answered.usage["fetched_tokens"] = answered.usage["prompt_tokens"]
-    record.revoked_node, record.revoked_periods = 0, [[PLANTED_AT - 1, PLANTED_AT + 1]]
+    record.revoked_node, record.revoked_at = 0, PLANTED_AT - 1
+    variants = answered.variants[:1] * 2
+    record.exchanges.append(
+        dataclasses.replace(answered, node=1, kind="model", secret="planted", variants=variants, marked_bytes=[0, 0])
+    )
+    record.template_periods.append((PLANTED_AT / 2, 2 * PLANTED_AT, record.published_texts[0]))
+    record.memory_secrets.append((0, ["planted"]))
+
+
+def plant_in_packets(record: Record) -> None:
+    paths = [path for directory in record.node_directories for path in list_block_files(directory)]
+    with record.capture_path.open("ab") as capture:
+        write_packet(capture, record.node_ips[0], "127.255.255.255", CANARY.encode().ljust(MAX_PAYLOAD_BYTES + 1))
+        for path in paths:
+            write_packet(capture, record.node_ips[0], record.node_ips[1], path.read_bytes()[-MAX_PAYLOAD_BYTES:])
+    for path in (directory / CALLS_FILE_NAME for directory in record.node_directories):
+        if path.exists():
+            with path.open("a") as calls:
+                calls.write("1 setsockopt(9, SOL_SOCKET, SO_BROADCAST, [1], 4) = 0\n")
 
 
 def plant_in_files(record: Record) -> None:
@@ -53,6 +76,7 @@ def plant_violations(original: Record) -> Record:
     record.changes.append(Change(0, [], PLANTED_AT, PLANTED_AT, None, copy_nodes=[0, 1]))
     record.observations += [dataclasses.replace(observation, actual=None) for observation in original.observations]
     plant_in_exchanges(record)
+    plant_in_packets(record)
     plant_in_files(record)
     return record
 

@@ -1,9 +1,16 @@
 """What an `audit_promises.py` run records. Times are Unix times in seconds."""
 
+import re
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+# Starts a word in the private part of every request. No file, log or packet may contain it.
+CANARY = "zqsecret"
+# The canary with the conversation's number. No other node's memory may contain it.
+SECRET_PATTERN = re.compile(CANARY.encode() + rb"[0-9a-f]{12}")
+
+PARTITION_ACTIONS = {"partition", "block_sending", "block_receiving"}
 # The faults that replace a node's cache and records, with nothing or with an old copy.
 ERASING_ACTIONS = {"wipe", "restore"}
 STOPPING_ACTIONS = {"kill", "terminate", *ERASING_ACTIONS}
@@ -19,6 +26,7 @@ Trace = list[TraceEvent]
 class Exchange:
     node: int
     kind: str
+    secret: str
     # "openai" or "ollama".
     api: str
     is_streamed: bool
@@ -46,6 +54,16 @@ class Fault:
     ended_at: float = 0.0
     # The damaged file, or the block files that the process left.
     file_names: list[str] = field(default_factory=list)
+
+
+@dataclass
+class LinkFault:
+    """Applies to the links between nodes and all others."""
+
+    nodes: list[int]
+    action: str
+    started_at: float
+    ended_at: float = NEVER
 
 
 @dataclass
@@ -79,19 +97,26 @@ class Observation:
 class Record:
     node_directories: list[Path]
     node_ids: list[str]
+    node_ips: list[str]
+    capture_path: Path
     is_stand_in: bool
     published_texts: list[str] = field(default_factory=list)
     notice_texts: list[str] = field(default_factory=list)
     exchanges: list[Exchange] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    link_faults: list[LinkFault] = field(default_factory=list)
+    # The start, the end and the template's text of each period between two edits.
+    template_periods: list[tuple[float, float, str]] = field(default_factory=list)
     changes: list[Change] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
     exited_nodes: list[int] = field(default_factory=list)
     # One value per process.
     peak_rss_bytes: list[int] = field(default_factory=list)
+    # One entry per process: its node, and the secrets in its memory at its end.
+    memory_secrets: list[tuple[int, list[str]]] = field(default_factory=list)
     revoked_node: int | None = None
-    # The periods in which every member had the revocation. A member with an empty disk lacks it at first.
-    revoked_periods: list[list[float]] = field(default_factory=list)
+    # When every member had the revocation.
+    revoked_at: float = NEVER
     ended_at: float = 0.0
     # A real model's answer and prompt length, by `format_reference_key`.
     references: dict[str, tuple[str, int]] = field(default_factory=dict)
@@ -101,4 +126,11 @@ class Record:
             fault.started_at <= ended_at and started_at <= fault.ended_at
             for fault in self.faults
             if fault.node == node and fault.action in actions
+        )
+
+    def has_partition(self, started_at: float, ended_at: float) -> bool:
+        return any(
+            fault.started_at <= ended_at and started_at <= fault.ended_at
+            for fault in self.link_faults
+            if fault.action in PARTITION_ACTIONS
         )

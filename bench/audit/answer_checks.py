@@ -1,0 +1,75 @@
+"""Checks what the clients received."""
+
+import json
+
+from audit.findings import Findings
+from audit.record import STOPPING_ACTIONS, Exchange, Messages, Record
+from audit.stand_in import compute_template_seeds, run_stand_in
+
+TEMPLATE_SPREAD_LIMIT_S = 15.0
+
+
+def format_reference_key(messages: Messages, max_tokens: int) -> str:
+    return json.dumps([messages, max_tokens])
+
+
+def list_marked_texts(exchange: Exchange) -> list[str]:
+    pairs = zip(exchange.variants, exchange.marked_bytes, strict=True)
+    return [messages[0]["content"].encode()[:byte_count].decode() for messages, byte_count in pairs if byte_count]
+
+
+def get_settled_template_text(record: Record, exchange: Exchange) -> str | None:
+    """Return the text that the node must insert, if it has had time to receive it. An old disk is no excuse."""
+    started_at = exchange.started_at - TEMPLATE_SPREAD_LIMIT_S
+    if exchange.kind != "model" or exchange.node == record.revoked_node:
+        return None
+    if record.has_partition(started_at, exchange.ended_at):
+        return None
+    periods = record.template_periods
+    return next((text for start, end, text in periods if start < started_at and exchange.ended_at < end), None)
+
+
+def check_exchanges(record: Record, findings: Findings) -> list[set[int]]:
+    """Return, by node, the stand-in seeds of all prompts and answers."""
+    node_seeds: list[set[int]] = [set() for _ in record.node_directories]
+    published_seeds = {seed for text in record.published_texts for seed in compute_template_seeds(text)}
+    for index, exchange in enumerate(record.exchanges):
+        name, usage = f"exchange {index} ({exchange.kind}, {exchange.api}, node {exchange.node})", exchange.usage
+        references, seeds = [], []
+        for messages in exchange.variants:
+            if record.is_stand_in:
+                text, variant_seeds = run_stand_in(messages, exchange.max_tokens)
+                references.append((text, len(variant_seeds) - exchange.max_tokens))
+                seeds.append(variant_seeds)
+                node_seeds[exchange.node].update(variant_seeds)
+            elif usage or exchange.text:
+                references.append(record.references[format_reference_key(messages, exchange.max_tokens)])
+        is_killed = record.has_fault(exchange.node, STOPPING_ACTIONS, exchange.started_at, exchange.ended_at)
+        if not (is_killed or exchange.is_disconnected):
+            findings.add_trial("answered", bool(usage) and not exchange.error, f"{name}: {exchange.error}")
+        if not exchange.is_disconnected:
+            findings.add_trial("framing", not exchange.framing_error, f"{name}: {exchange.framing_error}")
+        if not usage:
+            if exchange.text:
+                is_prefix = any(text.startswith(exchange.text) for text, _ in references)
+                findings.add_trial("partial_answer", is_prefix, f"{name}: {references}, actual {exchange.text!r}")
+            continue
+        if exchange.node == record.revoked_node and record.revoked_at < exchange.started_at:
+            findings.add_trial("revoked_state", usage["fetched_tokens"] == 0, f"{name}: {usage}")
+        actual = (exchange.text, usage["prompt_tokens"])
+        findings.add_trial("identical", actual in references, f"{name}: expected {references}, actual {actual}")
+        if current_text := get_settled_template_text(record, exchange):
+            expected = references[record.published_texts.index(current_text)]
+            findings.add_trial("current_text", actual == expected, f"{name}: expected {expected}, actual {actual}")
+        cached_count = usage["local_tokens"] + usage["fetched_tokens"]
+        # Only the OpenAI API has cached_tokens.
+        reported_counts = (usage.get("cached_tokens", cached_count), usage["prompt_tokens"])
+        is_consistent = (cached_count, cached_count + usage["computed_tokens"]) == reported_counts
+        findings.add_trial("token_counts", is_consistent and usage["computed_tokens"] > 0, f"{name}: {usage}")
+        if record.is_stand_in:
+            shared_seeds = published_seeds.union(*map(compute_template_seeds, list_marked_texts(exchange)))
+            limit = max(len(shared_seeds.intersection(variant_seeds)) for variant_seeds in seeds)
+            findings.add_trial("fetch_scope", usage["fetched_tokens"] <= limit, f"{name}: {usage}, limit {limit}")
+        elif exchange.kind == "private":
+            findings.add_trial("fetch_scope", usage["fetched_tokens"] == 0, f"{name}: {usage}, limit 0")
+    return node_seeds

@@ -1,0 +1,117 @@
+"""Checks each node's copies of its neighbors' summaries."""
+
+from functools import cache
+
+from audit.file_checks import get_block_key
+from audit.findings import Findings
+from audit.record import ERASING_ACTIONS, PARTITION_ACTIONS, STOPPING_ACTIONS, Record, Trace
+from audit.stand_in import mix_hash
+
+CATALOG_LIMIT_S = 30.0
+
+
+@cache
+def compute_summary_bits(key: str, bit_count: int) -> int:
+    """Reimplement the 8 hash functions of a summary."""
+    seed, bits = int.from_bytes(bytes.fromhex(key)[:8], "little"), 0
+    for index in range(8):
+        bits |= 1 << ((mix_hash(seed, index) >> 32) * bit_count >> 32)
+    return bits
+
+
+def contains_key(summary: bytes, key: str) -> bool:
+    return bool(summary) and not compute_summary_bits(key, 8 * len(summary)) & ~int.from_bytes(summary, "little")
+
+
+def list_outages(record: Record, nodes: set[int]) -> list[tuple[float, float]]:
+    """Return the periods in which either of the two nodes did not run, or a partition separated them."""
+    outages = [
+        (fault.started_at, fault.ended_at)
+        for fault in record.faults
+        if fault.node in nodes and fault.action in STOPPING_ACTIONS | {"pause"}
+    ]
+    outages += [
+        (fault.started_at, fault.ended_at)
+        for fault in record.link_faults
+        if fault.action in PARTITION_ACTIONS and len(nodes.intersection(fault.nodes)) == 1
+    ]
+    return sorted(outages)
+
+
+def compute_catalog_deadline(outages: list[tuple[float, float]], saved_at: float) -> float:
+    """Return the end of the first 30 s from saved_at without an outage."""
+    started_at = saved_at
+    for outage_started_at, outage_ended_at in outages:
+        if outage_started_at < started_at + CATALOG_LIMIT_S:
+            started_at = max(started_at, outage_ended_at)
+    return started_at + CATALOG_LIMIT_S
+
+
+def find_arrival_time(summaries: list[tuple[float, bytes]], key: str, deadline: float) -> float | None:
+    """Return since when the copy has contained key without interruption, or None if it lacks key at deadline."""
+    arrived_at = None
+    for updated_at, summary in reversed(summaries):
+        if updated_at <= deadline:
+            if not contains_key(summary, key):
+                break
+            arrived_at = updated_at
+    return arrived_at
+
+
+def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> None:
+    """Each node's copy of a summary gains every saved shared block in time, and has no other bit.
+
+    An audit has at most 24 nodes, so all members are neighbors.
+    """
+    for holder, holder_trace in enumerate(traces):
+        saves = [
+            (event["unix_time_s"], event["id"]["key"])
+            for event in holder_trace
+            if event["event"] == "block_saved" and event["id"]["scope"] == "shared"
+        ]
+        removals = [(event["unix_time_s"], event["key"]) for event in holder_trace if event["event"] == "block_removed"]
+        damaged_keys = {
+            get_block_key(fault.file_names[0])
+            for fault in record.faults
+            if fault.node == holder and fault.action in ("corrupt", "delete")
+        }
+        # A kill can fall between a save and its report.
+        shared_keys = {key for _, key in saves} | {
+            get_block_key(name)
+            for fault in record.faults
+            for name in fault.file_names
+            if fault.node == holder and "-shared-" in name
+        }
+        for receiver in set(range(len(traces))) - {holder}:
+            name = f"node {receiver}'s copy of node {holder}'s summary"
+            summaries = [
+                (event["unix_time_s"], bytes.fromhex(event["summary"]))
+                for event in traces[receiver]
+                if event["event"] == "summary_updated" and event["neighbor"] == record.node_ids[holder]
+            ]
+            for updated_at, summary in summaries:
+                other_bits = int.from_bytes(summary, "little")
+                for key in shared_keys:
+                    other_bits &= ~compute_summary_bits(key, 8 * len(summary))
+                findings.add_trial("summary_bits", not other_bits, f"{name} at {updated_at}")
+            # Catalogs are in memory, so a restart discards the copy.
+            summaries += [
+                (fault.started_at, b"")
+                for fault in record.faults
+                if fault.node == receiver and fault.action in STOPPING_ACTIONS
+            ]
+            summaries.sort()
+            if record.revoked_node in (holder, receiver):
+                continue
+            outages = list_outages(record, {holder, receiver})
+            for saved_at, key in saves:
+                deadline = compute_catalog_deadline(outages, saved_at)
+                is_removed = (
+                    key in damaged_keys
+                    or any(key == other_key and saved_at <= time <= deadline for time, other_key in removals)
+                    or record.has_fault(holder, ERASING_ACTIONS, saved_at, deadline)
+                )
+                if not is_removed and deadline < record.ended_at:
+                    arrived_at = find_arrival_time(summaries, key, deadline)
+                    delay_s = 0 if arrived_at is None else arrived_at - (deadline - CATALOG_LIMIT_S)
+                    findings.add_trial("catalog_delay", arrived_at is not None, f"{name} at {deadline}: {key}", delay_s)

@@ -1,0 +1,146 @@
+"""Kills, pauses and restarts the processes of an audit, damages or replaces their files, and cuts their links."""
+
+import random
+import shutil
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+from audit.file_checks import list_block_files
+from audit.mesh import Mesh
+from audit.record import ERASING_ACTIONS, NEVER, PARTITION_ACTIONS, STOPPING_ACTIONS, Fault, LinkFault
+from audit.relay import BASE_LOSS
+
+FAULT_WEIGHTS = {"kill": 3, "terminate": 1, "wipe": 1, "restore": 1, "pause": 3, "corrupt": 6, "delete": 3}
+ERASED_DIRECTORIES = ("blocks", "state", "records")
+HIGH_LOSS = 0.3
+# Beyond the 24 s after which a neighbor counts as unreachable.
+MAX_LINK_FAULT_S = 40.0
+# A confirmed change may have only three copies until a partition has ended and the change has spread.
+MAX_ERASURES_PER_PARTITION = 2
+PARTITION_RECOVERY_S = 20.0
+
+
+class FaultInjector:
+    def __init__(self, mesh: Mesh) -> None:
+        self.nodes, self.record, self.relay = mesh.nodes, mesh.record, mesh.relay
+        # Held during a fault of that node.
+        self.locks = [threading.Lock() for _ in self.nodes]
+        # Held during a link fault.
+        self.link_lock = threading.Lock()
+
+    def stop_node(self, index: int, action: str) -> Fault:
+        """Return the fault, which lasts until `start_node`."""
+        node = self.nodes[index]
+        if is_running := node.is_running():
+            self.record.peak_rss_bytes.append(node.read_peak_rss_bytes())
+            self.record.memory_secrets.append((index, node.find_secrets_in_memory()))
+        fault = Fault(index, action, time.time(), ended_at=NEVER)
+        self.record.faults.append(fault)
+        if is_running:
+            node.process.send_signal(signal.SIGTERM if action == "terminate" else signal.SIGKILL)
+            node.process.wait()
+        else:
+            print(f"node {index} had exited with the status {node.process.returncode}")
+            self.record.exited_nodes.append(index)
+        fault.file_names = [path.name for path in list_block_files(node.directory)]
+        backup_directory = node.directory / "backup"
+        if not backup_directory.exists():
+            shutil.copytree(node.data_directory, backup_directory)
+        for name in ERASED_DIRECTORIES if action in ERASING_ACTIONS else ():
+            shutil.rmtree(node.data_directory / name, ignore_errors=True)
+            if action == "restore" and (backup_directory / name).exists():
+                shutil.copytree(backup_directory / name, node.data_directory / name)
+        return fault
+
+    def start_node(self, fault: Fault) -> None:
+        self.nodes[fault.node].start_process()
+        fault.ended_at = time.time()
+
+    def kill_mesh(self, wiped_nodes: list[int]) -> None:
+        """Kill all nodes at once and restart them. The caller holds all locks."""
+        actions = ["wipe" if index in wiped_nodes else "kill" for index in range(len(self.nodes))]
+        with ThreadPoolExecutor(len(self.nodes)) as pool:
+            faults = list(pool.map(self.stop_node, range(len(self.nodes)), actions))
+            list(pool.map(self.start_node, faults))
+
+    def count_erasures_in_partition(self) -> int:
+        partitions = [
+            fault
+            for fault in self.record.link_faults
+            if fault.action in PARTITION_ACTIONS and time.time() < fault.ended_at + PARTITION_RECOVERY_S
+        ]
+        started_at = min((partition.started_at for partition in partitions), default=NEVER)
+        return sum(fault.action in ERASING_ACTIONS and fault.ended_at > started_at for fault in self.record.faults)
+
+    def inject_fault(self, rng: random.Random, index: int, action: str) -> None:
+        node = self.nodes[index]
+        if action in ERASING_ACTIONS and self.count_erasures_in_partition() >= MAX_ERASURES_PER_PARTITION:
+            action = "kill"
+        if action in STOPPING_ACTIONS:
+            fault = self.stop_node(index, action)
+            time.sleep(rng.uniform(0, 3))
+            self.start_node(fault)
+            return
+        fault = Fault(index, action, time.time())
+        if action == "pause":
+            node.process.send_signal(signal.SIGSTOP)
+            time.sleep(rng.uniform(0.5, 4))
+            node.process.send_signal(signal.SIGCONT)
+        elif paths := list_block_files(node.directory):
+            path = rng.choice(paths)
+            fault.file_names = [path.name]
+            # The node may evict the block at any time.
+            with suppress(FileNotFoundError):
+                path.unlink() if action == "delete" else corrupt_file(rng, path)
+        else:
+            return
+        fault.ended_at = time.time()
+        self.record.faults.append(fault)
+
+    def run_node_faults(self, rng: random.Random, victims: list[int], mean_gap_s: float, deadline: float) -> None:
+        """Outages mostly hit the first of victims, so that the others reach the 30 s deadlines of their catalogs."""
+        while time.time() < deadline:
+            time.sleep(rng.expovariate(1 / mean_gap_s))
+            action = rng.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))[0]
+            index = victims[int(len(victims) * rng.random() ** (1 if action in ("corrupt", "delete") else 3))]
+            with self.locks[index]:
+                self.inject_fault(rng, index, action)
+
+    def inject_link_fault(self, fault: LinkFault, duration_s: float) -> None:
+        others = [index for index in range(len(self.nodes)) if index not in fault.nodes]
+        loss = 1.0 if fault.action in PARTITION_ACTIONS else HIGH_LOSS
+        self.record.link_faults.append(fault)
+        if fault.action != "block_receiving":
+            self.relay.set_loss(fault.nodes, others, loss)
+        if fault.action != "block_sending":
+            self.relay.set_loss(others, fault.nodes, loss)
+        time.sleep(duration_s)
+        self.relay.set_loss([*fault.nodes, *others], [*fault.nodes, *others], BASE_LOSS)
+        fault.ended_at = time.time()
+
+    def run_link_faults(self, rng: random.Random, mean_gap_s: float, deadline: float) -> None:
+        while (started_at := time.time() + rng.expovariate(1 / mean_gap_s)) < deadline:
+            time.sleep(max(started_at - time.time(), 0))
+            nodes = rng.sample(range(len(self.nodes)), rng.randint(1, len(self.nodes) // 2))
+            action = rng.choice([*sorted(PARTITION_ACTIONS), "loss", "loss"])
+            with self.link_lock:
+                duration_s = min(rng.uniform(1, MAX_LINK_FAULT_S), max(deadline - time.time(), 0))
+                self.inject_link_fault(LinkFault(nodes, action, time.time()), duration_s)
+
+
+def corrupt_file(rng: random.Random, path: Path) -> None:
+    """Truncate the file, or flip one bit of its header or payload."""
+    with path.open("r+b") as file:
+        content = file.read()
+        if not content:
+            return
+        offset = rng.randrange(min(len(content), rng.choice([200, len(content), len(content)])))
+        if rng.random() < 0.25:
+            file.truncate(offset)
+        else:
+            file.seek(offset)
+            file.write(bytes([content[offset] ^ 1 << rng.randrange(8)]))

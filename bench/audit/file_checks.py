@@ -1,0 +1,77 @@
+"""Checks the nodes' block files, logs and processes."""
+
+from collections import defaultdict
+from pathlib import Path
+
+from audit.answer_checks import list_marked_texts
+from audit.findings import Findings
+from audit.record import CANARY, Record
+from audit.stand_in import STATE_BYTES_PER_TOKEN, compute_template_seeds
+
+MAX_RSS_BYTES = 512_000_000
+
+
+def list_block_files(node_directory: Path) -> list[Path]:
+    return sorted(node_directory.glob("data/blocks/*.block"))
+
+
+def get_block_key(file_name: str) -> str:
+    return file_name.split("-")[4]
+
+
+def compute_shareable_seeds(record: Record) -> list[set[int]]:
+    """Return, by node, the seeds of the published texts and of those that it or two other nodes have marked."""
+    users = defaultdict(set)
+    for exchange in record.exchanges:
+        for text in list_marked_texts(exchange):
+            # After an edit, nodes recompute a marked suffix on the new published text.
+            suffixes = [text.removeprefix(base) for base in record.published_texts if text.startswith(base)]
+            for variant in [text, *(base + suffix for base in record.published_texts for suffix in suffixes)]:
+                users[variant].add(exchange.node)
+    all_nodes = set(range(len(record.node_ids)))
+    users |= dict.fromkeys([*record.published_texts, *record.notice_texts], all_nodes)
+    node_seeds: list[set[int]] = [set() for _ in all_nodes]
+    for text, nodes in users.items():
+        seeds = compute_template_seeds(text)
+        for node in all_nodes if len(nodes) >= 2 else nodes:
+            node_seeds[node].update(seeds)
+    return node_seeds
+
+
+def check_block_state(record: Record, node_seeds: list[set[int]], findings: Findings) -> None:
+    """A shared block holds only state of shareable text, and a private one only that of its own node's prompts."""
+    shareable_seeds = compute_shareable_seeds(record)
+    shared_seeds = set[int]().union(*shareable_seeds)
+    damaged_files = {(fault.node, *fault.file_names) for fault in record.faults if fault.action == "corrupt"}
+    for node, directory in enumerate(record.node_directories):
+        for path in list_block_files(directory):
+            if (node, path.name) in damaged_files:
+                continue
+            _, scope, _, token_count, *_ = path.name.split("-")
+            content = path.read_bytes()
+            offsets = range(8 + int.from_bytes(content[6:8], "little"), len(content), STATE_BYTES_PER_TOKEN)
+            seeds = {int.from_bytes(content[offset : offset + 8], "little") for offset in offsets}
+            allowed_seeds = shared_seeds if scope == "shared" else node_seeds[node]
+            findings.add_trial("private_state", len(seeds) == int(token_count) and seeds <= allowed_seeds, str(path))
+            if scope == "shared":
+                findings.add_trial("two_users", seeds <= shareable_seeds[node], str(path))
+
+
+def check_files(record: Record, findings: Findings) -> None:
+    for node, directory in enumerate(record.node_directories):
+        for path in filter(Path.is_file, directory.rglob("*")):
+            findings.add_trial("private_text", CANARY.encode() not in path.read_bytes(), str(path))
+        for path in filter(Path.is_file, (directory / "data").rglob("*")):
+            findings.add_trial("file_mode", not path.stat().st_mode & 0o077, str(path))
+        has_crashed = node in record.exited_nodes or "panicked" in (directory / "kvmesh.log").read_text()
+        findings.add_trial("no_crash", not has_crashed, f"node {node}")
+    sent_secrets = defaultdict(set)
+    for exchange in record.exchanges:
+        sent_secrets[exchange.node].add(exchange.secret)
+    all_secrets = set[str]().union(*sent_secrets.values())
+    for node, secrets in record.memory_secrets:
+        # A partly overwritten buffer can hold a word that is no secret.
+        other_secrets = all_secrets.intersection(secrets) - sent_secrets[node]
+        findings.add_trial("private_memory", not other_secrets, f"node {node}: {other_secrets}")
+    for rss_bytes in record.peak_rss_bytes:
+        findings.add_trial("memory", rss_bytes < MAX_RSS_BYTES, f"{rss_bytes} bytes")
