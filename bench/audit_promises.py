@@ -40,7 +40,7 @@ def run_load_with_faults(options: argparse.Namespace, mesh: Mesh) -> None:
         tasks = [pool.submit(load.run_client, index, deadline) for index in range(options.nodes)]
         for rng in map(create_rng, ("faults 0", "faults 1")):
             tasks.append(pool.submit(injector.run_node_faults, rng, victims, 6.0 if options.model else 0.5, deadline))
-        link_fault_gap_s = min(20.0, options.duration_s / 5)
+        link_fault_gap_s = min(15.0, options.duration_s / 5)
         tasks.append(pool.submit(injector.run_link_faults, create_rng("links"), link_fault_gap_s, deadline))
         operator.run_changes(started_at, deadline)
         for task in tasks:

@@ -98,13 +98,15 @@ class Operator:
             change = self.repeat_until_confirmed("template", action, TEMPLATE_NAME)
         if action == "rollback":
             self.texts[TEMPLATE_NAME] = current_text
-        self.record.template_periods.append((time.time(), NEVER, self.texts[TEMPLATE_NAME]))
         # The next edit would hide a wrong text. The node may be down by now, or have an old disk.
         template = self.get_template(change.node, TEMPLATE_NAME)
         if template and template["version"] == change.version:
             promise = "other_computer_rollback" if uses_two_computers else "edited_text"
             actual, expected = map(self.record.published_texts.index, (template["text"], self.texts[TEMPLATE_NAME]))
             self.record.observations.append(Observation(promise, change.node, 0, expected, actual))
+            # One wrong edit is one violation.
+            self.texts[TEMPLATE_NAME] = template["text"]
+        self.record.template_periods.append((time.time(), NEVER, self.texts[TEMPLATE_NAME]))
 
     def edit_from_two_computers(self) -> None:
         """Edits from two computers in different partitions may conflict, so the mesh is connected and converged."""
