@@ -11,9 +11,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from machines_host import ID_LENGTH
-from machines_recorder import Recorder, create_parser
-from machines_workload import WorkloadFile
+from machines.recorder import ID_LENGTH, Recorder, create_parser
+from machines.workload_file import WorkloadFile
 
 RETRY_INTERVAL_S = 1
 
@@ -39,6 +38,29 @@ def publish_template(recorder: Recorder, url: str, name: str, text: str) -> bool
     return is_confirmed
 
 
+def publish_workload_templates(recorder: Recorder, workload: WorkloadFile, url: str) -> None:
+    """Retry until each is confirmed. A marker file keeps a restart from publishing it again."""
+    for record in workload.publications:
+        marker_path = recorder.args.output_directory / f"{record['name']}.confirmed"
+        while not marker_path.exists():
+            if publish_template(recorder, url, record["name"], workload.join_texts(record)):
+                marker_path.touch()
+            else:
+                time.sleep(RETRY_INTERVAL_S)
+
+
+def build_schedule(
+    from_s: float, to_s: float, publication_interval_s: float, revoked_boxes: list[int]
+) -> list[tuple[float, str, int]]:
+    """Return the time, the kind and the index of the publication or box of each change, by time."""
+    duration_s = to_s - from_s
+    publication_count = math.ceil(duration_s / publication_interval_s)
+    schedule = [(from_s + index * publication_interval_s, "publication", index) for index in range(publication_count)]
+    for rank, box in enumerate(revoked_boxes):
+        schedule.append((from_s + (rank + 0.5) * duration_s / len(revoked_boxes), "revocation", box))
+    return sorted(schedule)
+
+
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--operator-key", type=Path, required=True)
@@ -48,23 +70,14 @@ def main() -> None:
     parser.add_argument("--changes-from-s", type=float, default=0, help="when publications and revocations begin")
     args = parser.parse_args()
     recorder, workload = Recorder(args, "operator"), WorkloadFile(args.workload)
-    duration_s, urls = workload.scenario["duration_s"] - args.changes_from_s, itertools.cycle(args.urls)
-    start_s = recorder.get_time_s() - args.changes_from_s
-    for record in workload.publications:
-        marker_path = args.output_directory / f"{record['name']}.confirmed"
-        while not marker_path.exists():
-            if publish_template(recorder, args.urls[0], record["name"], workload.join_texts(record)):
-                marker_path.touch()
-            else:
-                time.sleep(RETRY_INTERVAL_S)
-    publication_count = math.ceil(duration_s / args.publication_interval_s)
-    schedule = [(index * args.publication_interval_s, "publication", index) for index in range(publication_count)]
-    schedule += [
-        ((rank + 0.5) * duration_s / len(args.revoke), "revocation", box) for rank, box in enumerate(args.revoke)
-    ]
+    start_s, urls = recorder.get_time_s(), itertools.cycle(args.urls)
+    publish_workload_templates(recorder, workload, args.urls[0])
+    schedule = build_schedule(
+        args.changes_from_s, workload.scenario["duration_s"], args.publication_interval_s, args.revoke
+    )
     with ThreadPoolExecutor(len(schedule)) as executor:
-        for at_s, kind, index in sorted(change for change in schedule if change[0] >= start_s):
-            recorder.sleep_until(args.changes_from_s + at_s)
+        for at_s, kind, index in (change for change in schedule if change[0] >= start_s):
+            recorder.sleep_until(at_s)
             if kind == "publication":
                 text = f"Notice {index}: the laundry room is closed today."
                 executor.submit(publish_template, recorder, next(urls), f"notice-{index}", text)

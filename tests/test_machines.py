@@ -13,8 +13,10 @@ from pathlib import Path
 
 import pytest
 from conftest import API_KEY, BINARY_DIRECTORY, REPOSITORY, TIMEOUT_S, wait_until
-from machines_checker import Run, check_run, load_run, summarize_run
-from machines_host import verify_saved_blocks
+from machines.block_files import verify_saved_blocks
+from machines.checks import check_run
+from machines.figures import measure_control_rate, summarize_run
+from machines.records import HostRun, Run, load_run
 
 HOST_COUNT = 5
 REVOKED_BOX = 4
@@ -114,6 +116,17 @@ def test_checker_detects_planted_violation(run: Run, promise: str, plant_violati
     modified_run = copy.deepcopy(run)
     plant_violation(modified_run)
     assert list(check_run(modified_run, TIMEOUT_S).violations) == [promise]
+
+
+def test_control_rate_counts_restarts_and_omits_downtime(run: Run) -> None:
+    def create_host(start_s: float, *samples: tuple[float, int]) -> HostRun:
+        records = [
+            {"type": "sample", "box": 0, "at_s": at_s, "control_sent_packets_total": count} for at_s, count in samples
+        ]
+        return HostRun("host", [{"type": "start", "at_s": start_s, "boxes": [0]}, *records])
+
+    hosts = [create_host(-20, (-10, 5000), (10, 5200)), create_host(30, (31, 700), (51, 1100))]
+    assert measure_control_rate(Run(run.workload, hosts, [], {}), 0, 41) == round((100 + 700 + 200) / 41)
 
 
 def test_host_detects_missing_short_and_zeroed_blocks(run_directory: Path) -> None:

@@ -9,6 +9,9 @@ import uuid
 from pathlib import Path
 from typing import Any
 
+# The start of an ID identifies a box in the records.
+ID_LENGTH = 8
+
 
 def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
