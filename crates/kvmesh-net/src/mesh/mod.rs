@@ -20,6 +20,7 @@ mod server;
 mod state;
 mod storage;
 mod sync;
+mod template_history;
 mod view;
 
 use std::net::SocketAddr;
@@ -46,6 +47,7 @@ pub use record::{MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, RecordError};
 pub use record_set::InsertError;
 use state::State;
 use storage::Storage;
+pub use template_history::{HistoryError, TemplateHistory};
 pub use view::{MeshView, ViewScope};
 
 #[derive(Clone)]

@@ -209,7 +209,7 @@ impl Operator {
         })
     }
 
-    fn sign_record(
+    pub(super) fn sign_record(
         &self,
         topic: Topic,
         slot: u128,

@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use kvmesh_core::key::BLOCK_TOKENS;
-use kvmesh_net::mesh::{MAX_TEMPLATE_BYTES, Mesh, MeshError};
+use kvmesh_net::mesh::{MAX_TEMPLATE_BYTES, Mesh, MeshError, MeshView, ViewScope};
 use serde_json::{Value, json};
 
 use super::json_limits::check_count;
@@ -66,10 +66,15 @@ async fn submit_change(
 ) -> Result<Json<Value>, ApiError> {
     let records = hex::decode(request.records_hex)
         .map_err(|error| ApiError::bad_request(format!("records_hex: {error}")))?;
-    get_mesh(&server)?
-        .submit_change(&records)
-        .await
-        .map_err(convert_error)?;
+    let mesh = get_mesh(&server)?;
+    // No await separates this check from the insertion, so only one of two concurrent edits passes.
+    if let Some(base) = request.base {
+        let encoded = mesh.export_view(&ViewScope::Template(base.name.clone()));
+        let view = MeshView::decode(mesh.operator_key(), &encoded).map_err(convert_error)?;
+        base.check_current(view.get_template_version(&base.name))
+            .map_err(|error| ApiError::new(StatusCode::CONFLICT, error.to_string()))?;
+    }
+    mesh.submit_change(&records).await.map_err(convert_error)?;
     Ok(Json(json!({"is_confirmed": true})))
 }
 

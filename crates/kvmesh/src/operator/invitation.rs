@@ -11,7 +11,7 @@ use kvmesh_net::mesh::{Invitation, Member, MeshView, ViewScope};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::history::{History, warn_if_unsaved};
+use super::journal::{Journal, warn_if_unsaved};
 use super::key_file::{INVITATION_HEADER, read_secret_file, write_secret_file};
 use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
 use super::session::{ChangeOptions, Session, fetch_view};
@@ -116,7 +116,7 @@ fn create_invitation(path: &Path, options: &InviteOptions, output: Output) -> an
         );
     }
     write_secret_file(path, INVITATION_HEADER, &file)?;
-    warn_if_unsaved(History::new(&key_options.get_path()?).save_invitation(id, path));
+    warn_if_unsaved(Journal::new(&key_options.get_path()?).save_invitation(id, path));
     let text = format!(
         "Wrote the invitation {id:?} to {}, with the join addresses {:?}.\n\
          Anyone with this file can enrol a box until you run `kvmesh invite --close {id}`.",
@@ -126,9 +126,9 @@ fn create_invitation(path: &Path, options: &InviteOptions, output: Output) -> an
     output.print_result(json!({"invitation": id, "file": path}), &text)
 }
 
-/// Returns the number of boxes of each invitation that `view` or `history` knows.
-fn count_boxes(view: &MeshView, history: &History) -> BTreeMap<PublicKey, usize> {
-    let mut counts: BTreeMap<_, _> = history
+/// Returns the number of boxes of each invitation that `view` or `journal` knows.
+fn count_boxes(view: &MeshView, journal: &Journal) -> BTreeMap<PublicKey, usize> {
+    let mut counts: BTreeMap<_, _> = journal
         .load_invitations()
         .into_keys()
         .map(|id| (id, 0))
@@ -141,11 +141,11 @@ fn count_boxes(view: &MeshView, history: &History) -> BTreeMap<PublicKey, usize>
 
 fn list_invitations(options: &ChangeOptions, output: Output) -> anyhow::Result<()> {
     let view = fetch_view(&options.client_options.connect()?, ViewScope::Members)?;
-    let history = History::new(&options.key_options.get_path()?);
-    let paths = history.load_invitations();
+    let journal = Journal::new(&options.key_options.get_path()?);
+    let paths = journal.load_invitations();
     let mut table = vec![["ID", "STATE", "BOXES", "FILE"].map(String::from)];
     let mut entries = Vec::new();
-    for (id, box_count) in count_boxes(&view, &history) {
+    for (id, box_count) in count_boxes(&view, &journal) {
         let (is_closed, path) = (view.is_invitation_closed(&id), paths.get(&id));
         let state = if is_closed { "closed" } else { "open" };
         table.push([
@@ -168,7 +168,7 @@ fn find_invitation(file_or_id: &str, session: &Session) -> anyhow::Result<Public
     if Path::new(file_or_id).exists() {
         return Ok(InvitationFile::load(file_or_id.as_ref())?.invitation.id());
     }
-    let ids = count_boxes(&session.members_view, &session.history).into_keys();
+    let ids = count_boxes(&session.members_view, &session.journal).into_keys();
     match ids
         .filter(|id| matches_id_prefix(id, file_or_id))
         .collect::<Vec<_>>()[..]
@@ -236,7 +236,10 @@ fn close_invitation(
     confirmation.require_answer(&format!(
         "Admit these boxes ({box_count}) and no others, permanently?"
     ))?;
-    session.submit_change(&session.operator.sign_selective_closure(view, id, is_kept)?)?;
+    session.submit_change(
+        &session.operator.sign_selective_closure(view, id, is_kept)?,
+        None,
+    )?;
     output.print_result(
         json!({"invitation": id, "admitted_box_count": box_count}),
         &format!("Closed the invitation {id:?}. Boxes admitted: {box_count}."),

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use super::history::{History, warn_if_unsaved};
+use super::journal::{Journal, warn_if_unsaved};
 use crate::terminal::Output;
 use crate::text_file::read_text_file;
 
@@ -120,7 +120,7 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
         }
     }
     if is_new_key {
-        warn_if_unsaved(History::new(&path).start_new_mesh());
+        warn_if_unsaved(Journal::new(&path).start_new_mesh());
     }
     text += match backup.is_some() || restore.is_some() {
         true => "Keep the copy offline. Never put the key on a box or an SD image.",
@@ -137,7 +137,7 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
 /// Creates the file that `--operator-key` names, as `kvmesh init` does. Fails if `path` exists.
 pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> anyhow::Result<()> {
     write_secret_file(path, KEY_HEADER, seed)?;
-    History::new(path).start_new_mesh()
+    Journal::new(path).start_new_mesh()
 }
 
 /// Durably creates a one-line text file that only its owner can read. Fails if `path` exists.

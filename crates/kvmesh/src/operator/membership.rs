@@ -8,7 +8,7 @@ use kvmesh_core::identity::PublicKey;
 use kvmesh_net::mesh::{Member, MeshView, ViewScope};
 use serde_json::json;
 
-use super::history::History;
+use super::journal::Journal;
 use super::session::{ChangeOptions, Session, fetch_view, remember_members};
 use crate::commands::dashboard::ViewerOptions;
 use crate::label::{create_sort_key, find_duplicates};
@@ -44,7 +44,7 @@ pub fn list_members(options: &ViewerOptions, output: Output) -> anyhow::Result<(
     if (options.key_options.load_operator())
         .is_ok_and(|operator| operator.public_key() == view.operator)
     {
-        remember_members(&History::new(&options.key_options.get_path()?), &view);
+        remember_members(&Journal::new(&options.key_options.get_path()?), &view);
     }
     let mut members = view.get_members().to_vec();
     members.sort_by_cached_key(|member| create_sort_key(&member.label));
@@ -135,7 +135,7 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         .confirmation
         .require_answer(&question)?;
     session
-        .submit_change(&session.operator.sign_revocation(id)?)
+        .submit_change(&session.operator.sign_revocation(id)?, None)
         .map_err(|error| anyhow!("{error:#}; to repeat it, run `kvmesh revoke {id}`"))?;
     if let Some(member) = member
         .as_ref()

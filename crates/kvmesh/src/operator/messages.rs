@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 pub const VIEW_PATH: &str = "/admin/mesh/view";
 pub const CHANGE_PATH: &str = "/admin/mesh/changes";
 pub const PREVIEW_PATH: &str = "/admin/mesh/preview";
+/// Starts the message of a refused change that cannot take effect later.
+pub const UNCHANGED_PREFIX: &str = "nothing was changed";
 
 #[derive(Serialize, Deserialize)]
 pub struct ViewRequest {
@@ -24,6 +26,27 @@ pub struct ViewResponse {
 #[derive(Serialize, Deserialize)]
 pub struct ChangeRequest {
     pub records_hex: String,
+    /// The box refuses the change if it has another version of this template.
+    pub base: Option<TemplateVersion>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TemplateVersion {
+    pub name: String,
+    pub version: u64,
+}
+
+impl TemplateVersion {
+    /// Fails unless `actual_version` is this version.
+    pub fn check_current(&self, actual_version: u64) -> anyhow::Result<()> {
+        let Self { name, version } = self;
+        anyhow::ensure!(
+            actual_version == *version,
+            "{UNCHANGED_PREFIX}: another command has changed {name:?} from version {version} to {actual_version}; \
+             check `kvmesh template show {name}`, and repeat this command if it still applies"
+        );
+        Ok(())
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,15 +1,17 @@
 //! The operator's commands. They sign changes on the operator's machine, and hand them to any box.
 
 mod enrolment;
-mod history;
 mod invitation;
+mod journal;
 mod key_file;
 mod membership;
 pub(crate) mod messages;
 mod session;
 mod template;
 mod template_edit;
+mod template_plan;
 mod template_preview;
+mod template_view;
 
 use clap::Subcommand;
 

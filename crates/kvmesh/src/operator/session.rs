@@ -1,19 +1,27 @@
 //! The exchange with the box through which the operator changes the building.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
-use kvmesh_core::identity::PublicKey;
+use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_net::mesh::{
     KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange, TemplateEdit,
     ViewScope,
 };
 
 use super::KeyOptions;
-use super::history::{History, warn_if_unsaved};
-use super::messages::{CHANGE_PATH, ChangeRequest, VIEW_PATH, ViewRequest, ViewResponse};
+use super::journal::{Journal, warn_if_unsaved};
+use super::messages::{
+    CHANGE_PATH, ChangeRequest, TemplateVersion, UNCHANGED_PREFIX, VIEW_PATH, ViewRequest,
+    ViewResponse,
+};
+use super::template_view::TemplateView;
 use crate::client::{Client, ClientOptions};
 use crate::terminal::{Confirmation, run_with_progress};
 
+/// Above the 2.4 s in which an edit reaches the last of 1,000 simulated boxes.
+const PROPAGATION_TIME: Duration = Duration::from_secs(3);
 const LOST_MEMBERS_ADVICE: &str = "it finds the others once its mesh.join_addresses has the address of one; \
     only if it already lists the whole building, pass --accept-members";
 
@@ -34,26 +42,25 @@ pub struct ChangeOptions {
 pub struct Session {
     pub operator: Operator,
     pub client: Client,
-    pub history: History,
+    pub journal: Journal,
     pub members_view: MeshView,
     known_members: KnownMembers,
+    start_time: Instant,
 }
 
 impl Session {
     /// Fails if the box belongs to another operator, or would confirm changes with too few others.
     pub fn open(options: &ChangeOptions, requires_catch_up: bool) -> anyhow::Result<Self> {
         let operator = options.key_options.load_operator()?;
-        let history = History::new(&options.key_options.get_path()?);
+        let journal = Journal::new(&options.key_options.get_path()?);
         let client = options.client_options.connect()?;
-        let view = run_with_progress(
-            "Waiting up to 60 s until the box has compared its records with two others",
-            || request_view(&client, ViewScope::Members, requires_catch_up),
-        )?;
+        let start_time = Instant::now();
+        let (view, _) = fetch_records(&client, [ViewScope::Members], requires_catch_up)?;
         check_operator(view.operator, &operator)?;
-        let known_members = match history.load_known_members() {
+        let known_members = match journal.load_known_members() {
             _ if options.accept_members => {
                 warn_if_unsaved(
-                    history.update_known_members(|members| *members = KnownMembers::default()),
+                    journal.update_known_members(|members| *members = KnownMembers::default()),
                 );
                 KnownMembers::default()
             }
@@ -69,13 +76,14 @@ impl Session {
             }
         };
         known_members.check_quorum(&view).map_err(add_advice)?;
-        remember_members(&history, &view);
+        remember_members(&journal, &view);
         Ok(Self {
             operator,
             client,
-            history,
+            journal,
             members_view: view,
             known_members,
+            start_time,
         })
     }
 
@@ -87,10 +95,24 @@ impl Session {
         .map_err(add_advice)
     }
 
-    pub fn submit_change(&self, change: &SignedChange) -> anyhow::Result<()> {
+    /// Waits until a change that was confirmed before this session has had time to reach the box.
+    pub fn wait_for_propagation(&self) {
+        // In a smaller mesh, the boxes of a catch-up include one that saved the change.
+        if self.members_view.get_members().len() >= 2 * REPLICA_COUNT {
+            let delay = PROPAGATION_TIME.saturating_sub(self.start_time.elapsed());
+            std::thread::sleep(delay);
+        }
+    }
+
+    /// The box refuses `change` if `base` is no longer current.
+    pub fn submit_change(
+        &self,
+        change: &SignedChange,
+        base: Option<TemplateVersion>,
+    ) -> anyhow::Result<()> {
         run_with_progress(
             "Waiting up to 60 s until three boxes have saved the change; `kvmesh status --building` lists those that are off",
-            || submit_change(&self.client, change),
+            || submit_change(&self.client, change, base),
         )?;
         let member_count = self.members_view.get_members().len();
         if member_count < REPLICA_COUNT {
@@ -108,11 +130,11 @@ fn is_possibly_blank(members_view: &MeshView) -> bool {
 }
 
 /// Adds the boxes of `members_view` to those that a box must list before it confirms a change.
-pub fn remember_members(history: &History, members_view: &MeshView) {
-    if is_possibly_blank(members_view) && history.load_known_members().is_none() {
+pub fn remember_members(journal: &Journal, members_view: &MeshView) {
+    if is_possibly_blank(members_view) && journal.load_known_members().is_none() {
         return;
     }
-    warn_if_unsaved(history.update_known_members(|members| members.update(members_view)));
+    warn_if_unsaved(journal.update_known_members(|members| members.update(members_view)));
 }
 
 fn add_advice(error: MeshError) -> anyhow::Error {
@@ -138,54 +160,59 @@ pub async fn publish_template(
     let (client, operator) = (Client::new(url, None), operator.clone());
     let (name, edit) = (name.to_owned(), TemplateEdit::Publish(text.into()));
     let publish = move || {
-        let view = request_view(&client, ViewScope::Template(name.clone()), true)?;
-        submit_change(
-            &client,
-            &operator.sign_template_edit(&view, &name, edit, 0)?,
-        )
+        let view = TemplateView::fetch(&client, &name, true)?;
+        submit_change(&client, &view.sign_edit(&operator, edit, 0)?, None)
     };
     tokio::task::spawn_blocking(publish).await?
 }
 
 /// Returns the box's records as they are, which works while its peers are down.
 pub fn fetch_view(client: &Client, scope: ViewScope) -> anyhow::Result<MeshView> {
-    request_view(client, scope, false)
+    Ok(fetch_records(client, [scope], false)?.0)
 }
 
-fn request_view(
+/// Returns the view of all `scopes`, and its signed records.
+pub fn fetch_records(
     client: &Client,
-    scope: ViewScope,
-    requires_catch_up: bool,
-) -> anyhow::Result<MeshView> {
-    Ok(request_view_with_records(client, scope, requires_catch_up)?.0)
-}
-
-/// Also returns the signed records of the view. Submitting them confirms them without a new version.
-pub fn request_view_with_records(
-    client: &Client,
-    scope: ViewScope,
-    requires_catch_up: bool,
+    scopes: impl IntoIterator<Item = ViewScope>,
+    mut requires_catch_up: bool,
 ) -> anyhow::Result<(MeshView, Vec<u8>)> {
-    let response: ViewResponse = client.exchange_json(
-        VIEW_PATH,
-        &ViewRequest {
-            scope,
-            requires_catch_up,
-        },
-    )?;
-    let mut encoded = hex::decode(response.view_hex)?;
-    let view = MeshView::decode(response.operator, &encoded)?;
     // An encoded view is the box's ID, followed by the records.
-    let records = encoded.split_off(view.box_id.0.len());
-    Ok((view, records))
+    const ID_BYTES: usize = size_of::<NodeId>();
+    let (mut operator, mut encoded) = (None, Vec::new());
+    for scope in scopes {
+        let request = ViewRequest {
+            scope,
+            requires_catch_up: std::mem::take(&mut requires_catch_up),
+        };
+        let response: ViewResponse = if request.requires_catch_up {
+            run_with_progress(
+                "Waiting up to 60 s until the box has compared its records with two others",
+                || client.exchange_json(VIEW_PATH, &request),
+            )?
+        } else {
+            client.exchange_json(VIEW_PATH, &request)?
+        };
+        let skipped_bytes = if encoded.is_empty() { 0 } else { ID_BYTES };
+        encoded.extend(hex::decode(response.view_hex)?.iter().skip(skipped_bytes));
+        operator = Some(response.operator);
+    }
+    let view = MeshView::decode(operator.context("no scope was requested")?, &encoded)?;
+    Ok((view, encoded.split_off(ID_BYTES)))
 }
 
-fn submit_change(client: &Client, change: &SignedChange) -> anyhow::Result<()> {
+fn submit_change(
+    client: &Client,
+    change: &SignedChange,
+    base: Option<TemplateVersion>,
+) -> anyhow::Result<()> {
     let request = ChangeRequest {
         records_hex: hex::encode(&change.encoded),
+        base,
     };
-    let result = client.post_json(CHANGE_PATH, &request);
-    result
-        .map(drop)
-        .context("the change is not confirmed, but may still take effect")
+    match client.post_json(CHANGE_PATH, &request) {
+        Ok(_) => Ok(()),
+        Err(error) if error.to_string().starts_with(UNCHANGED_PREFIX) => Err(error),
+        Err(error) => Err(error.context("the change is not confirmed, but may still take effect")),
+    }
 }

@@ -4,14 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::Subcommand;
-use kvmesh_net::mesh::{MeshView, ViewScope};
+use kvmesh_net::mesh::ViewScope;
 use serde_json::json;
 
 use super::session::fetch_view;
-use super::template_edit::{
-    Action, EditOptions, edit_template, find_text_of_version, get_staged_text, get_template,
-    republish_templates,
-};
+use super::template_edit::{EditOptions, edit_template, republish_templates};
+use super::template_plan::Action;
+use super::template_view::TemplateView;
 use crate::client::ClientOptions;
 use crate::commands::dashboard::ViewerOptions;
 use crate::commands::share;
@@ -226,21 +225,21 @@ fn show_template(
     options: &ClientOptions,
     output: Output,
 ) -> anyhow::Result<()> {
-    let view = fetch_view(&options.connect()?, ViewScope::Template(name.to_owned()))?;
+    let view = TemplateView::fetch(&options.connect()?, name, false)?;
     if let Some(version) = version {
-        return show_version(&view, name, version, output);
+        return show_version(&view, version, output);
     }
     if !shows_staged
-        && view.get_template(name).is_none()
+        && view.get_template().is_none()
         && let Some(text) = share::fetch_shared_texts(options)?.get(name)
     {
         return print_shared_text(name, text, output);
     }
-    let template = get_template(&view, name)?;
-    let history = view.get_history(name);
+    let template = view.require_template()?;
+    let history = view.mesh_view.get_history(name);
     let text = match &template.text {
         Some(text) if !shows_staged => text,
-        _ => get_staged_text(template)?,
+        _ => view.require_staged_text()?,
     };
     if !output.is_json {
         let versions: Vec<_> = history.iter().map(|revision| revision.version).collect();
@@ -259,14 +258,17 @@ fn show_template(
     output.print_result(json, text)
 }
 
-fn show_version(view: &MeshView, name: &str, version: u64, output: Output) -> anyhow::Result<()> {
-    let staging_template = (view.get_template(name))
+fn show_version(view: &TemplateView, version: u64, output: Output) -> anyhow::Result<()> {
+    let name = &view.name;
+    let staging_template = (view.get_template())
         .filter(|template| template.version == version && template.staged_text.is_some());
     ensure!(
         staging_template.is_none_or(|template| template.text.is_some()),
         "version {version} of {name:?} was staged, and no text is in effect; --staged prints the staged text"
     );
-    let (versions, text) = find_text_of_version(view, name, version)?;
+    let (last_version, text) =
+        (view.history.find_text(version)).map_err(|error| view.describe_error(error, "--at"))?;
+    let versions = view.history.find_range(last_version);
     if staging_template.is_some() {
         eprintln!(
             "warning: version {version} was staged. This is the text in effect; --staged prints the staged text"

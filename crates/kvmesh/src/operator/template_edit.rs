@@ -1,19 +1,20 @@
-//! Plans, previews, signs and submits the edits of `kvmesh template`.
+//! Previews, signs and submits the edits of `kvmesh template`.
 
-use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use kvmesh_net::mesh::{
-    HISTORY_LENGTH, MeshView, PublishedTemplate, SignedChange, TemplateEdit, ViewScope,
-};
-use serde_json::{Value, json};
+use kvmesh_net::mesh::{SignedChange, TemplateEdit, ViewScope};
+use serde::Serialize;
+use serde_json::Value;
 
-use super::history::{History, UnconfirmedEdit, warn_if_unsaved};
-use super::session::{ChangeOptions, Session, fetch_view, request_view_with_records};
+use super::journal::{UnconfirmedEdit, warn_if_unsaved};
+use super::messages::Preview;
+use super::session::{ChangeOptions, Session, fetch_view};
+use super::template_plan::Action;
 use super::template_preview::{format_diff, preview_adoption, preview_cost};
+use super::template_view::TemplateView;
+use crate::status::building::TemplateAdoption;
 use crate::terminal::Output;
 
 /// With `--yes`, no decision depends on the counts, so unreachable boxes must not delay the change.
@@ -31,25 +32,18 @@ pub struct EditOptions {
     change_options: ChangeOptions,
 }
 
-pub enum Action {
-    Publish(Arc<str>),
-    Stage(Arc<str>),
-    Activate,
-    Rollback(Option<u64>),
-    Remove,
-    /// Keeps both texts, and makes the box of the command vouch for their state.
-    Republish,
-}
-
-impl Action {
-    /// Returns the command if running it twice would not give the same result as running it once.
-    fn get_relative_command(&self) -> Option<&'static str> {
-        match self {
-            Self::Activate => Some("activate"),
-            Self::Rollback(None) => Some("rollback"),
-            _ => None,
-        }
-    }
+/// The output of `--json`.
+#[derive(Serialize)]
+struct EditResult {
+    name: String,
+    version: u64,
+    action: &'static str,
+    is_confirmed: bool,
+    is_changed: bool,
+    preview: Option<Preview>,
+    adoption: Option<TemplateAdoption>,
+    #[serde(skip)]
+    message: String,
 }
 
 pub fn edit_template(
@@ -59,8 +53,8 @@ pub fn edit_template(
     output: Output,
 ) -> anyhow::Result<()> {
     let session = Session::open(&options.change_options, true)?;
-    let (json, text) = apply_action(&session, name, action, options)?;
-    output.print_result(json, &text)
+    let result = apply_action(&session, name, &action, options)?;
+    output.print_result(&result, &result.message)
 }
 
 pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Result<()> {
@@ -80,7 +74,7 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
             .confirmation
             .require_answer(&question)?;
     }
-    let (mut results, mut lines) = (Vec::new(), Vec::new());
+    let mut results = Vec::new();
     for (index, template) in templates.iter().enumerate() {
         eprintln!(
             "Template {} of {}: {}",
@@ -88,105 +82,116 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
             templates.len(),
             template.name
         );
-        let (json, text) = apply_action(&session, &template.name, Action::Republish, options)?;
-        results.push(json);
-        lines.push(text);
+        results.push(apply_action(
+            &session,
+            &template.name,
+            &Action::Republish,
+            options,
+        )?);
     }
-    output.print_result(results, &lines.join("\n"))
+    let lines: Vec<_> = results.iter().map(|result| &*result.message).collect();
+    output.print_result(&results, &lines.join("\n"))
 }
 
-/// Returns the result as JSON and as text.
 fn apply_action(
     session: &Session,
     name: &str,
-    action: Action,
+    action: &Action,
     options: &EditOptions,
-) -> anyhow::Result<(Value, String)> {
+) -> anyhow::Result<EditResult> {
     let Session {
-        operator,
-        client,
-        history,
-        ..
+        client, journal, ..
     } = session;
-    let confirmation = options.change_options.confirmation;
-    let (view, records) =
-        request_view_with_records(client, ViewScope::Template(name.to_owned()), false)?;
-    let signed_version = history.load_signed_version(name);
-    let latest_version = signed_version.max(view.get_template_version(name));
-    // If this computer signed a later version, only a new version can supersede that one.
-    if latest_version == view.get_template_version(name)
-        && records.len() <= MAX_RESUBMITTED_BYTES
-        && is_redundant(&view, name, &action)
-    {
-        let change = SignedChange {
-            encoded: records.into(),
-            version: latest_version,
-        };
-        let result = confirm_current_version(session, name, &action, &change, options)?;
-        // This may be the first confirmation of the edit that replaced that text.
-        if let Some(revision) = view.get_history(name).first()
-            && revision.version > history.load_replaced_version(name)
-            && !options.dry_run
-        {
-            warn_if_unsaved(history.save_replaced_version(name, revision.version));
-        }
-        return Ok(result);
+    if action.copies_text() {
+        session.wait_for_propagation();
     }
-    let command = action.get_relative_command();
-    // A second rollback would undo the first, so one that was not confirmed is repeated instead.
-    let edit = match history.load_unconfirmed_edit(name) {
-        Some(edit) if Some(&*edit.command) == command && edit.version >= latest_version => {
-            eprintln!(
-                "Repeating the unconfirmed change of version {}.",
-                edit.version
-            );
-            edit.text
-                .map_or(TemplateEdit::Remove, TemplateEdit::Publish)
-        }
-        _ => plan_edit(&view, name, &action, history)?,
-    };
+    let view = TemplateView::fetch(client, name, action.copies_text())?;
+    let latest_version = (journal.load_signed_version(name)).max(view.history.latest_version);
+    // If a later version was signed, only a new version can supersede that one.
+    if latest_version == view.history.version
+        && view.records.len() <= MAX_RESUBMITTED_BYTES
+        && action.is_redundant(&view)
+    {
+        return confirm_current_version(session, view, options);
+    }
+    let edit = action.plan_edit(&view, latest_version, journal.load_unconfirmed_edit(name))?;
     if latest_version == 0 {
         check_new_name(session, name)?;
     }
-    let change = operator.sign_template_edit(&view, name, edit.clone(), signed_version)?;
-    let (verb, outcome, new_text) = match &edit {
-        TemplateEdit::Publish(text) => ("Publish", "in effect", Some(text)),
-        TemplateEdit::Stage(text) => ("Stage", "staged", Some(text)),
-        TemplateEdit::Remove => ("Remove", "removed", None),
+    let change = view.sign_edit(&session.operator, edit.clone(), latest_version)?;
+    let version = change.version;
+    let (verb, action_name, outcome) = match &edit {
+        TemplateEdit::Publish(_) => ("Publish", "publish", "in effect"),
+        TemplateEdit::Stage(_) => ("Stage", "stage", "staged"),
+        TemplateEdit::Remove => ("Remove", "remove", "removed"),
     };
     let is_republication = matches!(action, Action::Republish);
-    let current = view.get_template(name);
-    let old_text = current.and_then(|template| template.text.as_deref());
-    let staged_text = current.and_then(|template| template.staged_text.as_ref());
-    let is_interactive = options.dry_run || !confirmation.is_given;
-    let preview = match new_text {
-        _ if is_republication => None,
-        Some(text) => {
-            if is_interactive {
-                eprint!("{}", format_diff(old_text, text));
-            }
-            Some(preview_cost(
-                client,
-                name,
-                old_text,
-                text,
-                staged_text == new_text,
-            )?)
-        }
-        None => {
-            eprintln!(
-                "Clients that use {name:?} as their model name will get an error. Boxes keep the text for a rollback."
-            );
-            None
-        }
+    let (preview, adoption) = match is_republication {
+        true => (None, None),
+        false => preview_edit(session, &view, &edit, options)?,
     };
-    let mut adoption = None;
-    if staged_text.is_some() && staged_text == new_text && matches!(edit, TemplateEdit::Publish(_))
-    {
-        let timeout = if is_interactive {
-            Duration::MAX
-        } else {
-            UNATTENDED_POLL_TIMEOUT
+    let mut result = EditResult {
+        name: name.to_owned(),
+        version,
+        action: action_name,
+        is_confirmed: !options.dry_run,
+        is_changed: true,
+        preview,
+        adoption,
+        message: "Nothing was changed.".to_owned(),
+    };
+    if options.dry_run {
+        return Ok(result);
+    }
+    if !is_republication {
+        let question = format!("{verb} {name:?} as version {version}?");
+        (options.change_options.confirmation).require_answer(&question)?;
+        // Another computer may have edited the template while the question was open.
+        let current_version = TemplateView::fetch(client, name, true)?.history.version;
+        view.get_version().check_current(current_version)?;
+    }
+    submit_edit(session, &view, action, edit, &change)?;
+    result.message = format!("{name:?} is {outcome} as of version {version}.");
+    if matches!(action, Action::Stage(_)) {
+        result.message += &format!(
+            "\nWhen `kvmesh template list --adoption` shows it computed, run `kvmesh template activate {name}`."
+        );
+    }
+    Ok(result)
+}
+
+/// Prints the effects of `edit`. Returns its cost and, if it activates a text, that text's adoption.
+fn preview_edit(
+    session: &Session,
+    view: &TemplateView,
+    edit: &TemplateEdit,
+    options: &EditOptions,
+) -> anyhow::Result<(Option<Preview>, Option<TemplateAdoption>)> {
+    let name = &view.name;
+    let is_interactive = options.dry_run || !options.change_options.confirmation.is_given;
+    let (mut preview, mut adoption, mut is_staged) = (None, None, false);
+    if let TemplateEdit::Publish(text) | TemplateEdit::Stage(text) = edit {
+        let old_text = view.get_text().map(|text| &**text);
+        if is_interactive {
+            eprint!("{}", format_diff(old_text, text));
+        }
+        is_staged = view.get_staged_text() == Some(text);
+        preview = Some(preview_cost(
+            &session.client,
+            name,
+            old_text,
+            text,
+            is_staged,
+        )?);
+    } else {
+        eprintln!(
+            "Clients that use {name:?} as their model name will get an error. Boxes keep the text for a rollback."
+        );
+    }
+    if is_staged && matches!(edit, TemplateEdit::Publish(_)) {
+        let timeout = match is_interactive {
+            true => Duration::MAX,
+            false => UNATTENDED_POLL_TIMEOUT,
         };
         adoption = preview_adoption(&options.change_options, name, timeout)
             .inspect_err(|error| {
@@ -194,27 +199,32 @@ fn apply_action(
             })
             .ok();
     }
-    if staged_text.is_some() && staged_text != new_text {
+    if view.get_staged_text().is_some() && !is_staged {
         eprintln!("The text that is staged now will be dropped.");
     }
-    let version = change.version;
-    let json = json!({
-        "name": name, "version": version, "action": verb.to_lowercase(),
-        "is_confirmed": !options.dry_run, "is_changed": true, "preview": preview, "adoption": adoption,
-    });
-    if options.dry_run {
-        return Ok((json, "Nothing was changed.".to_owned()));
-    }
-    if !is_republication {
-        confirmation.require_answer(&format!("{verb} {name:?} as version {version}?"))?;
-    }
+    Ok((preview, adoption))
+}
+
+/// Writes the journal first, because `change` can take effect even if this command fails.
+fn submit_edit(
+    session: &Session,
+    view: &TemplateView,
+    action: &Action,
+    edit: TemplateEdit,
+    change: &SignedChange,
+) -> anyhow::Result<()> {
+    let (journal, name) = (&session.journal, &view.name);
+    let command = action.get_relative_command();
     if let Some(command) = command {
         let edit = UnconfirmedEdit {
             command: command.to_owned(),
-            version,
-            text: new_text.cloned(),
+            version: change.version,
+            text: match edit {
+                TemplateEdit::Publish(text) | TemplateEdit::Stage(text) => Some(text),
+                TemplateEdit::Remove => None,
+            },
         };
-        let result = history.save_unconfirmed_edit(name, Some(edit));
+        let result = journal.save_unconfirmed_edit(name, Some(edit));
         // Repeating an activation can at worst fail.
         if matches!(action, Action::Rollback(_)) {
             result.context(
@@ -222,64 +232,43 @@ fn apply_action(
             )?;
         }
     }
-    warn_if_unsaved(history.save_signed_version(name, version));
-    session.submit_change(&change)?;
-    let is_replaced = !matches!(edit, TemplateEdit::Stage(_))
-        && old_text.is_some_and(|old_text| new_text.is_none_or(|text| **text != *old_text));
-    if let Some(current) = current.filter(|_| is_replaced) {
-        warn_if_unsaved(history.save_replaced_version(name, current.version));
-    }
+    warn_if_unsaved(journal.save_signed_version(name, change.version));
+    session.submit_change(change, Some(view.get_version()))?;
     if command.is_some() {
-        warn_if_unsaved(history.save_unconfirmed_edit(name, None));
+        warn_if_unsaved(journal.save_unconfirmed_edit(name, None));
     }
-    let mut text = format!("{name:?} is {outcome} as of version {version}.");
-    if matches!(action, Action::Stage(_)) {
-        text += &format!(
-            "\nWhen `kvmesh template list --adoption` shows it computed, run `kvmesh template activate {name}`."
-        );
-    }
-    Ok((json, text))
+    Ok(())
 }
 
-/// Returns whether `action` would change neither the texts of `name` nor the boxes that vouch for it.
-fn is_redundant(view: &MeshView, name: &str, action: &Action) -> bool {
-    match (action, view.get_template(name)) {
-        (Action::Publish(text), Some(template)) => {
-            template.text.as_ref() == Some(text)
-                && template.staged_text.is_none()
-                && template.trusted_boxes.contains(&view.box_id)
-        }
-        (Action::Remove, None) => view.get_template_version(name) > 0,
-        _ => false,
-    }
-}
-
-/// Submits `change`, the box's current records, because the edit that created them may be unconfirmed.
+/// Submits the box's current records, because the edit that created them may be unconfirmed.
 fn confirm_current_version(
     session: &Session,
-    name: &str,
-    action: &Action,
-    change: &SignedChange,
+    view: TemplateView,
     options: &EditOptions,
-) -> anyhow::Result<(Value, String)> {
-    let version = change.version;
-    if !options.dry_run {
-        session.submit_change(change)?;
-        warn_if_unsaved(session.history.save_signed_version(name, version));
-        warn_if_unsaved(session.history.save_unconfirmed_edit(name, None));
-    }
-    let (verb, outcome) = match action {
-        Action::Remove => ("remove", "removed"),
-        _ => ("publish", "in effect with this text"),
+) -> anyhow::Result<EditResult> {
+    let (action, outcome) = match view.get_template() {
+        Some(_) => ("publish", "in effect with this text"),
+        None => ("remove", "removed"),
     };
-    let json = json!({
-        "name": name, "version": version, "action": verb,
-        "is_confirmed": !options.dry_run, "is_changed": false, "preview": null, "adoption": null,
-    });
-    let text = format!(
-        "{name:?} is already {outcome} as of version {version}. No new version was created."
-    );
-    Ok((json, text))
+    let (name, version) = (view.name, view.history.version);
+    if !options.dry_run {
+        let encoded = view.records.into();
+        session.submit_change(&SignedChange { encoded, version }, None)?;
+        warn_if_unsaved(session.journal.save_signed_version(&name, version));
+        warn_if_unsaved(session.journal.save_unconfirmed_edit(&name, None));
+    }
+    Ok(EditResult {
+        message: format!(
+            "{name:?} is already {outcome} as of version {version}. No new version was created."
+        ),
+        name,
+        version,
+        action,
+        is_confirmed: !options.dry_run,
+        is_changed: false,
+        preview: None,
+        adoption: None,
+    })
 }
 
 /// A file name often differs from the template's name by mistake.
@@ -293,125 +282,4 @@ fn check_new_name(session: &Session, name: &str) -> anyhow::Result<()> {
         );
     }
     Ok(())
-}
-
-fn plan_edit(
-    view: &MeshView,
-    name: &str,
-    action: &Action,
-    history: &History,
-) -> anyhow::Result<TemplateEdit> {
-    let signed_version = history.load_signed_version(name);
-    // An edit that copies a text from `view` would undo a change that the box's partition missed.
-    let version = view.get_template_version(name);
-    ensure!(
-        version >= signed_version || matches!(action, Action::Publish(_) | Action::Remove),
-        "the box has version {version} of {name:?}, but this computer signed version {signed_version}; \
-         use another box, wait until it reconnects, or publish a file without --stage"
-    );
-    Ok(match action {
-        Action::Publish(text) => TemplateEdit::Publish(text.clone()),
-        Action::Stage(text) => TemplateEdit::Stage(text.clone()),
-        Action::Activate => {
-            TemplateEdit::Publish(get_staged_text(get_template(view, name)?)?.into())
-        }
-        Action::Rollback(version) => {
-            plan_rollback(view, name, *version, history.load_replaced_version(name))?
-        }
-        Action::Remove => {
-            // A removed template has a history, and a later unconfirmed edit may need superseding.
-            if view.get_history(name).is_empty() {
-                get_template(view, name)?;
-            }
-            TemplateEdit::Remove
-        }
-        Action::Republish => match get_template(view, name)? {
-            PublishedTemplate {
-                text: Some(text),
-                staged_text: None,
-                ..
-            } => TemplateEdit::Publish(text.clone()),
-            template => TemplateEdit::Stage(get_staged_text(template)?.into()),
-        },
-    })
-}
-
-fn plan_rollback(
-    view: &MeshView,
-    name: &str,
-    version: Option<u64>,
-    replaced_version: u64,
-) -> anyhow::Result<TemplateEdit> {
-    if let Some(template) = view
-        .get_template(name)
-        .filter(|template| template.staged_text.is_some() && version.is_none())
-    {
-        return Ok(template
-            .text
-            .clone()
-            .map_or(TemplateEdit::Remove, TemplateEdit::Publish));
-    }
-    let history = view.get_history(name);
-    // The earlier text is a record of its own, which can reach a box after the edit that replaced it.
-    ensure!(
-        history.first().map_or(0, |revision| revision.version) >= replaced_version,
-        "the box lacks the text of version {replaced_version} of {name:?}; \
-         repeat the command, use another box, or publish a file"
-    );
-    Ok(TemplateEdit::Publish(match version {
-        Some(version) => find_text_of_version(view, name, version)?.1,
-        None => (history.first().map(|revision| revision.text.clone()))
-            .with_context(|| format!("{name:?} has no earlier text; see `kvmesh template list`"))?,
-    }))
-}
-
-/// Returns the text that was in effect at `version`, or else the next that was, and the range of
-/// versions that select this text.
-pub fn find_text_of_version(
-    view: &MeshView,
-    name: &str,
-    version: u64,
-) -> anyhow::Result<(RangeInclusive<u64>, Arc<str>)> {
-    // A revision carries the last version at which it was in effect. Staging makes that a later one.
-    let mut texts: Vec<_> = (view.get_history(name).into_iter().rev())
-        .map(|revision| (revision.version, revision.text))
-        .collect();
-    let first_version = if texts.len() < HISTORY_LENGTH.into() {
-        1
-    } else {
-        texts[0].0
-    };
-    texts.extend(
-        view.get_template(name)
-            .and_then(|template| Some((template.version, template.text.clone()?))),
-    );
-    let last_version = texts
-        .last()
-        .with_context(|| format!("{name:?} has no stored text; see `kvmesh template list`"))?
-        .0;
-    let range_start = (texts.iter().rev())
-        .find(|(last_version, _)| *last_version < version)
-        .map_or(first_version, |(last_version, _)| last_version + 1);
-    let entry = texts
-        .into_iter()
-        .find(|(last_version, _)| (first_version..=*last_version).contains(&version));
-    let (range_end, text) = entry.with_context(|| {
-        format!("the stored versions of {name:?} are {first_version} to {last_version}")
-    })?;
-    Ok((range_start..=range_end, text))
-}
-
-pub fn get_template<'a>(view: &'a MeshView, name: &str) -> anyhow::Result<&'a PublishedTemplate> {
-    view.get_template(name)
-        .with_context(|| format!("no template is named {name:?}; see `kvmesh template list`"))
-}
-
-pub fn get_staged_text(template: &PublishedTemplate) -> anyhow::Result<&str> {
-    let create_message = || {
-        format!(
-            "{:?} has no staged text; see `kvmesh template publish --help`",
-            template.name
-        )
-    };
-    template.staged_text.as_deref().with_context(create_message)
 }

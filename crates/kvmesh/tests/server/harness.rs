@@ -146,6 +146,33 @@ impl TestBox {
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
+    /// Returns the standard output and the standard error of a command that succeeds.
+    #[track_caller]
+    pub fn run_text_command(&self, arguments: &[&str]) -> (String, String) {
+        let output = self.run_command(arguments);
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert!(output.status.success(), "{stderr}");
+        (stdout, stderr)
+    }
+
+    #[track_caller]
+    pub fn assert_failure(&self, arguments: &[&str], expected_message: &str) {
+        let output = self.run_command(arguments);
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && stderr.contains(expected_message),
+            "{stderr}"
+        );
+    }
+
+    /// Publishes `text` as the template "house".
+    #[track_caller]
+    pub fn publish_text(&self, text: &str, options: &[&str]) -> Value {
+        let path = self.write_file("house.txt", text);
+        self.run_json_command(&[&["template", "publish", &path, "--yes"], options].concat())
+    }
+
     pub fn write_file(&self, name: &str, content: &str) -> String {
         let path = self.directory.path().join(name);
         std::fs::write(&path, content).unwrap();
@@ -154,7 +181,12 @@ impl TestBox {
 
     /// Returns the option that names the key file.
     pub fn write_operator_key(&self) -> String {
-        let path = self.directory.path().join("operator.key");
+        self.write_operator_key_as("operator.key")
+    }
+
+    /// Each `file_name` has its own journal, as the key on another computer does.
+    pub fn write_operator_key_as(&self, file_name: &str) -> String {
+        let path = self.directory.path().join(file_name);
         kvmesh::operator::write_key_file(&path, &create_operator().key_pair().seed()).unwrap();
         format!("--operator-key={}", path.display())
     }

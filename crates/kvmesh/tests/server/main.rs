@@ -9,4 +9,5 @@ mod harness;
 mod known_faults;
 mod limits;
 mod operator_commands;
+mod template_races;
 mod trust;

@@ -16,7 +16,6 @@ use crate::text_file::{read_text_file, replace_text_file};
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
 const VERSIONS_EXTENSION: &str = "versions";
-const REPLACED_EXTENSION: &str = "replaced";
 const UNCONFIRMED_EXTENSION: &str = "unconfirmed";
 const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
@@ -30,11 +29,11 @@ pub struct UnconfirmedEdit {
     pub text: Option<Arc<str>>,
 }
 
-pub struct History {
+pub struct Journal {
     key_path: PathBuf,
 }
 
-impl History {
+impl Journal {
     pub fn new(key_path: &Path) -> Self {
         Self {
             key_path: key_path.to_owned(),
@@ -45,7 +44,6 @@ impl History {
     pub fn start_new_mesh(&self) -> anyhow::Result<()> {
         for extension in [
             VERSIONS_EXTENSION,
-            REPLACED_EXTENSION,
             UNCONFIRMED_EXTENSION,
             INVITATIONS_EXTENSION,
         ] {
@@ -61,15 +59,6 @@ impl History {
 
     pub fn save_signed_version(&self, name: &str, version: u64) -> anyhow::Result<()> {
         self.save_entry(VERSIONS_EXTENSION, name, Some(version))
-    }
-
-    /// Returns the version whose text this computer last replaced with a confirmed edit, or 0.
-    pub fn load_replaced_version(&self, name: &str) -> u64 {
-        self.load_entry(REPLACED_EXTENSION, name).unwrap_or(0)
-    }
-
-    pub fn save_replaced_version(&self, name: &str, version: u64) -> anyhow::Result<()> {
-        self.save_entry(REPLACED_EXTENSION, name, Some(version))
     }
 
     pub fn load_unconfirmed_edit(&self, name: &str) -> Option<UnconfirmedEdit> {

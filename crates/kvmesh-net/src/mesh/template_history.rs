@@ -1,0 +1,314 @@
+//! Resolves a version of a template to its text, or reports that the box may lack that text.
+//!
+//! A template and its earlier texts are separate records that arrive in any order, and some edits,
+//! such as staging, replace no text. So a gap in the versions is either a missing record or such
+//! an edit. The *index* tells them apart: it lists the versions that replaced no text. It is a
+//! history record under a name that no template can have, which every release stores and forwards.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::record::{Content, RecordError, Topic, derive_slot};
+use super::{HISTORY_LENGTH, MeshView, Operator, TemplateRevision, ViewScope};
+
+/// Older versions resolve only if a stored text has exactly their number.
+const MAX_INDEX_LENGTH: usize = 128;
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum HistoryError {
+    #[error("no earlier text is stored")]
+    Empty,
+    #[error("the stored versions are {} to {}", .0.start(), .0.end())]
+    OutOfRange(RangeInclusive<u64>),
+    #[error("the box may lack the text of version {version}; it has those of {stored_versions:?}")]
+    Incomplete {
+        version: u64,
+        stored_versions: Vec<u64>,
+    },
+}
+
+struct StoredText {
+    /// The last version in which `text` was in effect.
+    last_version: u64,
+    /// The version of the edit that replaced it.
+    replacing_version: u64,
+    slot_index: u8,
+    text: Arc<str>,
+}
+
+pub struct TemplateHistory {
+    name: String,
+    /// The version of the template's record, or 0.
+    pub version: u64,
+    /// Exceeds `version` if the box has only some records of a later edit.
+    pub latest_version: u64,
+    current_text: Option<Arc<str>>,
+    /// Oldest first.
+    earlier_texts: Vec<StoredText>,
+    /// The versions that are known to have replaced no text.
+    index: BTreeSet<u64>,
+}
+
+impl TemplateHistory {
+    /// Returns the scopes whose records [`Self::new`] needs in its view.
+    pub fn get_scopes(name: &str) -> [ViewScope; 2] {
+        [format_index_name(name), name.to_owned()].map(ViewScope::Template)
+    }
+
+    pub fn new(view: &MeshView, name: &str) -> Self {
+        let get_revision = |slot| {
+            let record = (view.records).get_operator_record(Topic::TemplateHistory, slot)?;
+            match &record.content {
+                Content::TemplateHistory(revision) => Some((record.header.version, revision)),
+                _ => None,
+            }
+        };
+        let mut earlier_texts: Vec<_> = (0..HISTORY_LENGTH)
+            .filter_map(|slot_index| {
+                let (replacing_version, revision) = get_revision(derive_slot(&(name, slot_index)))?;
+                Some(StoredText {
+                    last_version: revision.version,
+                    replacing_version,
+                    slot_index,
+                    text: revision.text.clone(),
+                })
+            })
+            .collect();
+        earlier_texts.sort_by_key(|stored| (stored.last_version, stored.replacing_version));
+        let index_record = get_revision(derive_slot(&format_index_name(name)));
+        let mut index: BTreeSet<u64> = match index_record {
+            Some((_, revision)) => revision.text.split(' ').flat_map(str::parse).collect(),
+            None => infer_index(&earlier_texts),
+        };
+        let (template, version) = (view.get_template(name), view.get_template_version(name));
+        if template.is_some_and(|template| template.staged_text.is_some()) {
+            index.insert(version);
+        }
+        let latest_version = (earlier_texts.iter().map(|stored| stored.replacing_version))
+            .chain(index_record.map(|(version, _)| version))
+            .fold(version, u64::max);
+        Self {
+            name: name.to_owned(),
+            version,
+            latest_version,
+            current_text: template.and_then(|template| template.text.clone()),
+            earlier_texts,
+            index,
+        }
+    }
+
+    /// Returns the text that was replaced last.
+    pub fn find_previous_text(&self) -> Result<Arc<str>, HistoryError> {
+        let stored = self.earlier_texts.last();
+        // Version 1 has no predecessor to replace.
+        let replacing_version = stored.map_or(1, |stored| stored.replacing_version);
+        self.check_unchanged(replacing_version, self.version)?;
+        Ok(stored.ok_or(HistoryError::Empty)?.text.clone())
+    }
+
+    /// Returns the text that was in effect at `version`, or else the next that was, and the last
+    /// version in which it was.
+    pub fn find_text(&self, version: u64) -> Result<(u64, Arc<str>), HistoryError> {
+        let first_version = match &self.earlier_texts[..] {
+            texts if texts.len() == usize::from(HISTORY_LENGTH) => texts[0].last_version,
+            _ => 1,
+        };
+        let (last_version, _) = self.iter_texts().last().ok_or(HistoryError::Empty)?;
+        let (last_version, text) = (self.iter_texts())
+            .find(|(last_version, _)| (first_version..=*last_version).contains(&version))
+            .ok_or(HistoryError::OutOfRange(first_version..=last_version))?;
+        self.check_unchanged(version, last_version)?;
+        Ok((last_version, text.clone()))
+    }
+
+    /// Returns the versions for which [`Self::find_text`] returns the text of `last_version`.
+    pub fn find_range(&self, last_version: u64) -> RangeInclusive<u64> {
+        let first_version = (2..=last_version).rfind(|version| !self.index.contains(version));
+        first_version.unwrap_or(1)..=last_version
+    }
+
+    /// Signs the index for the edit `version`. `new_text` is the text in effect after that edit.
+    pub fn sign_index(
+        &self,
+        operator: &Operator,
+        version: u64,
+        new_text: Option<&str>,
+    ) -> Result<Bytes, RecordError> {
+        let keeps_text = (self.current_text.as_deref()).is_none_or(|text| Some(text) == new_text);
+        let versions = (self.index.iter().copied()).chain(keeps_text.then_some(version));
+        let words: Vec<_> = (versions.rev().take(MAX_INDEX_LENGTH))
+            .map(|version| version.to_string())
+            .collect();
+        let revision = TemplateRevision {
+            name: format_index_name(&self.name),
+            version,
+            text: words.join(" ").into(),
+        };
+        let slot = derive_slot(&revision.name);
+        operator.sign_record(Topic::TemplateHistory, slot, version, &revision)
+    }
+
+    /// Yields each text with its last version, oldest first.
+    fn iter_texts(&self) -> impl Iterator<Item = (u64, &Arc<str>)> {
+        (self.earlier_texts.iter())
+            .map(|stored| (stored.last_version, &stored.text))
+            .chain(self.current_text.iter().map(|text| (self.version, text)))
+    }
+
+    /// Fails unless the edits after `first_version`, up to `last_version`, replaced no text.
+    fn check_unchanged(&self, first_version: u64, last_version: u64) -> Result<(), HistoryError> {
+        match (first_version..last_version).rfind(|version| !self.index.contains(&(version + 1))) {
+            None => Ok(()),
+            Some(version) => Err(HistoryError::Incomplete {
+                version,
+                stored_versions: self.iter_texts().map(|(version, _)| version).collect(),
+            }),
+        }
+    }
+}
+
+fn format_index_name(name: &str) -> String {
+    format!("{name}/index")
+}
+
+/// For a template that only 0.1.0 or 0.2.0 has edited. Texts take the slots in turn, so none is
+/// missing between two in consecutive slots, or before the first text of all.
+fn infer_index(earlier_texts: &[StoredText]) -> BTreeSet<u64> {
+    // In a history that has wrapped, slot 0 is the oldest only if the last slot is the newest.
+    let can_have_wrapped =
+        (earlier_texts.iter()).any(|stored| stored.slot_index == HISTORY_LENGTH - 1);
+    let first_gap = (earlier_texts.first())
+        .filter(|first| first.slot_index == 0 && !can_have_wrapped)
+        .map(|first| 2..=first.last_version);
+    let gaps = (earlier_texts.windows(2))
+        .filter(|pair| pair[1].slot_index == (pair[0].slot_index + 1) % HISTORY_LENGTH)
+        .map(|pair| pair[0].replacing_version + 1..=pair[1].last_version);
+    let versions = first_gap.into_iter().chain(gaps).flatten();
+    versions.rev().take(MAX_INDEX_LENGTH).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use kvmesh_core::identity::KeyPair;
+    use proptest::prelude::*;
+
+    use super::super::TemplateEdit;
+    use super::super::record::Record;
+    use super::*;
+
+    const NAME: &str = "house";
+
+    fn decode_view(operator: &Operator, records: &[Bytes]) -> MeshView {
+        let encoded = [vec![0; 32], records.concat()].concat();
+        MeshView::decode(operator.public_key(), &encoded).unwrap()
+    }
+
+    /// Returns the records of `edits`, and the text in effect at each version, starting at 0.
+    /// The first `unindexed_count` edits are signed as 0.2.0 did.
+    fn sign_edits(
+        operator: &Operator,
+        edits: &[TemplateEdit],
+        unindexed_count: usize,
+    ) -> (Vec<Bytes>, Vec<Option<Arc<str>>>) {
+        let (mut records, mut texts) = (Vec::new(), vec![None]);
+        for (edit_index, edit) in edits.iter().enumerate() {
+            let view = decode_view(operator, &records);
+            let change = (operator.sign_template_edit(&view, NAME, edit.clone(), 0)).unwrap();
+            let text = match edit {
+                TemplateEdit::Publish(text) => Some(text.clone()),
+                TemplateEdit::Stage(_) => texts[edit_index].clone(),
+                TemplateEdit::Remove => None,
+            };
+            if edit_index >= unindexed_count {
+                let history = TemplateHistory::new(&view, NAME);
+                records
+                    .push((history.sign_index(operator, change.version, text.as_deref())).unwrap());
+            }
+            let public_key = operator.public_key();
+            let signed = Record::verify_all(&public_key, &change.encoded);
+            records.extend(signed.map(|record| record.unwrap().encoded.clone()));
+            texts.push(text);
+        }
+        (records, texts)
+    }
+
+    fn generate_edits() -> impl Strategy<Value = Vec<TemplateEdit>> {
+        let generate_text = || (0..5).prop_map(|index| Arc::from(format!("text {index}")));
+        let edit = prop_oneof![
+            4 => generate_text().prop_map(TemplateEdit::Publish),
+            2 => generate_text().prop_map(TemplateEdit::Stage),
+            1 => Just(TemplateEdit::Remove),
+        ];
+        prop::collection::vec(edit, 1..24)
+    }
+
+    fn find_expected_previous_text(texts: &[Option<Arc<str>>]) -> Option<Arc<str>> {
+        let mut pairs = texts.windows(2);
+        pairs.rfind(|pair| pair[0].is_some() && pair[0] != pair[1])?[0].clone()
+    }
+
+    fn find_expected_text(texts: &[Option<Arc<str>>], version: u64) -> Option<Arc<str>> {
+        texts[version as usize..].iter().flatten().next().cloned()
+    }
+
+    proptest! {
+        #[test]
+        fn history_with_missing_records_never_returns_a_wrong_text(
+            edits in generate_edits(),
+            unindexed_count in 0..24usize,
+            missing_indexes in prop::collection::vec(any::<prop::sample::Index>(), 0..6),
+        ) {
+            let operator = Operator::new(KeyPair::from_seed([1; 32]));
+            let (mut records, texts) = sign_edits(&operator, &edits, unindexed_count);
+            let template_record = records.pop().unwrap();
+            for index in missing_indexes {
+                if !records.is_empty() {
+                    records.remove(index.index(records.len()));
+                }
+            }
+            records.push(template_record);
+            let history = TemplateHistory::new(&decode_view(&operator, &records), NAME);
+            if let Ok(text) = history.find_previous_text() {
+                prop_assert_eq!(Some(text), find_expected_previous_text(&texts));
+            }
+            for version in 1..=history.version {
+                if let Ok((_, text)) = history.find_text(version) {
+                    prop_assert_eq!(Some(text), find_expected_text(&texts, version));
+                }
+            }
+        }
+
+        #[test]
+        fn complete_history_resolves_every_stored_version(edits in generate_edits()) {
+            let operator = Operator::new(KeyPair::from_seed([1; 32]));
+            let (records, texts) = sign_edits(&operator, &edits, 0);
+            let history = TemplateHistory::new(&decode_view(&operator, &records), NAME);
+            let expected = find_expected_previous_text(&texts).ok_or(HistoryError::Empty);
+            prop_assert_eq!(history.find_previous_text(), expected);
+            for version in 1..=history.version {
+                let result = history.find_text(version);
+                prop_assert!(!matches!(result, Err(HistoryError::Incomplete { .. })), "{:?}", result);
+            }
+        }
+    }
+
+    #[test]
+    fn staged_versions_without_an_index_resolve_by_their_slots() {
+        let operator = Operator::new(KeyPair::from_seed([1; 32]));
+        let edits = ["a", "b", "c"].map(|text| {
+            [
+                TemplateEdit::Publish(text.into()),
+                TemplateEdit::Stage("next".into()),
+            ]
+        });
+        let (records, _) = sign_edits(&operator, edits.as_flattened(), usize::MAX);
+        let history = TemplateHistory::new(&decode_view(&operator, &records), NAME);
+        for (version, last_version, text) in [(1, 2, "a"), (3, 4, "b"), (5, 6, "c")] {
+            assert_eq!(history.find_text(version), Ok((last_version, text.into())));
+            assert_eq!(history.find_range(last_version), version..=last_version);
+        }
+    }
+}

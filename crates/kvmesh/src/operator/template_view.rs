@@ -1,0 +1,104 @@
+//! One template as a box has it: the texts in effect and staged, and the earlier ones.
+
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow};
+use kvmesh_net::mesh::{
+    HistoryError, MeshView, Operator, PublishedTemplate, SignedChange, TemplateEdit,
+    TemplateHistory,
+};
+
+use super::messages::TemplateVersion;
+use super::session::fetch_records;
+use crate::client::Client;
+
+pub struct TemplateView {
+    pub name: String,
+    pub mesh_view: MeshView,
+    pub history: TemplateHistory,
+    /// Submitting these signed records confirms them without a new version.
+    pub records: Vec<u8>,
+}
+
+impl TemplateView {
+    pub fn fetch(client: &Client, name: &str, requires_catch_up: bool) -> anyhow::Result<Self> {
+        let scopes = TemplateHistory::get_scopes(name);
+        let (mesh_view, records) = fetch_records(client, scopes, requires_catch_up)?;
+        Ok(Self {
+            name: name.to_owned(),
+            history: TemplateHistory::new(&mesh_view, name),
+            mesh_view,
+            records,
+        })
+    }
+
+    pub fn get_version(&self) -> TemplateVersion {
+        TemplateVersion {
+            name: self.name.clone(),
+            version: self.history.version,
+        }
+    }
+
+    /// Returns `None` if the template is removed or was never published.
+    pub fn get_template(&self) -> Option<&PublishedTemplate> {
+        self.mesh_view.get_template(&self.name)
+    }
+
+    pub fn get_text(&self) -> Option<&Arc<str>> {
+        self.get_template()?.text.as_ref()
+    }
+
+    pub fn get_staged_text(&self) -> Option<&Arc<str>> {
+        self.get_template()?.staged_text.as_ref()
+    }
+
+    pub fn require_template(&self) -> anyhow::Result<&PublishedTemplate> {
+        let name = &self.name;
+        self.get_template()
+            .with_context(|| format!("no template is named {name:?}; see `kvmesh template list`"))
+    }
+
+    pub fn require_staged_text(&self) -> anyhow::Result<&Arc<str>> {
+        let PublishedTemplate {
+            name, staged_text, ..
+        } = self.require_template()?;
+        staged_text.as_ref().with_context(|| {
+            format!("{name:?} has no staged text; see `kvmesh template publish --help`")
+        })
+    }
+
+    /// Adds the remedy to `error`. `option` is the command's option that selects a version.
+    pub fn describe_error(&self, error: HistoryError, option: &str) -> anyhow::Error {
+        let advice = match error {
+            HistoryError::Incomplete { .. } => format!(
+                "repeat the command in a few seconds, use another box, or pass one of these as {option}"
+            ),
+            _ => "see `kvmesh template list`".to_owned(),
+        };
+        anyhow!("template {:?}: {error}; {advice}", self.name)
+    }
+
+    /// The new version exceeds `signed_version` and every version that the box has a record of.
+    pub fn sign_edit(
+        &self,
+        operator: &Operator,
+        edit: TemplateEdit,
+        signed_version: u64,
+    ) -> anyhow::Result<SignedChange> {
+        let new_text = match &edit {
+            TemplateEdit::Publish(text) => Some(text.clone()),
+            TemplateEdit::Stage(_) => self.get_text().cloned(),
+            TemplateEdit::Remove => None,
+        };
+        let latest_version = signed_version.max(self.history.latest_version);
+        let SignedChange { encoded, version } =
+            operator.sign_template_edit(&self.mesh_view, &self.name, edit, latest_version)?;
+        let index = self
+            .history
+            .sign_index(operator, version, new_text.as_deref())?;
+        Ok(SignedChange {
+            encoded: [index, encoded].concat().into(),
+            version,
+        })
+    }
+}

@@ -1,0 +1,228 @@
+//! Template edits that overlap, or that go through a box with only some records of the last edit.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
+use serde_json::Value;
+
+use crate::harness::{TestBox, wait_until};
+
+fn get_text(test_box: &TestBox) -> Value {
+    test_box.run_json_command(&["template", "show", "house"])["text"].clone()
+}
+
+/// Restarts the box without the records that contain `word`, by invalidating their signatures.
+fn drop_records(test_box: &mut TestBox, word: &str) {
+    test_box.stop_process(Signal::TERM);
+    for entry in std::fs::read_dir(test_box.config.data_directory.join("records")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut content = std::fs::read(&path).unwrap();
+        while let Some(offset) =
+            (content.windows(word.len())).position(|bytes| bytes == word.as_bytes())
+        {
+            content[offset] ^= 1;
+        }
+        std::fs::write(path, content).unwrap();
+    }
+    test_box.start_process();
+}
+
+#[test]
+fn rollback_is_refused_through_a_box_that_lacks_the_previous_text() {
+    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let key_options = ["first.key", "second.key"].map(|name| test_box.write_operator_key_as(name));
+    for text in ["oldest text", "previous text", "current text"] {
+        test_box.publish_text(text, &[&key_options[0]]);
+    }
+    drop_records(&mut test_box, "previous");
+
+    let expected_message = "lack the text of version 2";
+    for key_option in key_options.iter().rev() {
+        let rollback = ["template", "rollback", "house", "--yes", key_option];
+        test_box.assert_failure(&rollback, expected_message);
+        test_box.assert_failure(&[&rollback[..], &["--to", "2"]].concat(), expected_message);
+    }
+    test_box.assert_failure(
+        &["template", "show", "house", "--at", "2"],
+        expected_message,
+    );
+    assert_eq!(get_text(&test_box), "current text");
+
+    // A later edit takes the missing text's slot, which must not hide the gap.
+    test_box.publish_text("next text", &[&key_options[1]]);
+    let rollback = ["template", "rollback", "house", "--yes", &key_options[1]];
+    test_box.assert_failure(&[&rollback[..], &["--to", "2"]].concat(), expected_message);
+    test_box.run_json_command(&rollback);
+    assert_eq!(get_text(&test_box), "current text");
+}
+
+#[test]
+fn rollback_skips_the_edits_of_another_computer_that_replaced_no_text() {
+    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let [first_key, second_key] =
+        ["first.key", "second.key"].map(|name| test_box.write_operator_key_as(name));
+    test_box.publish_text("good", &[&first_key]);
+    test_box.publish_text("bad", &[&first_key]);
+    test_box.run_json_command(&["template", "republish", "--yes", &first_key]);
+    test_box.publish_text("staged", &[&first_key, "--stage"]);
+    for expected_text in ["bad", "good"] {
+        test_box.run_json_command(&["template", "rollback", "house", "--yes", &second_key]);
+        assert_eq!(get_text(&test_box), expected_text);
+    }
+}
+
+#[test]
+fn edit_is_refused_through_a_box_that_has_only_the_history_of_the_last_edit() {
+    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let [first_key, second_key] =
+        ["first.key", "second.key"].map(|name| test_box.write_operator_key_as(name));
+    for text in ["oldest text", "previous text", "current text"] {
+        test_box.publish_text(text, &[&first_key]);
+    }
+    drop_records(&mut test_box, "current");
+
+    let path = test_box.write_file("house.txt", "next text");
+    for command in [&["rollback", "house"][..], &["publish", &path, "--stage"]] {
+        let arguments = [&["template"], command, &["--yes", &second_key]].concat();
+        test_box.assert_failure(&arguments, "signed version 3");
+    }
+    assert_eq!(
+        test_box.publish_text("next text", &[&second_key])["version"],
+        4
+    );
+}
+
+#[test]
+fn edit_is_refused_if_the_template_changes_while_its_question_is_open() {
+    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let [first_key, second_key] =
+        ["first.key", "second.key"].map(|name| test_box.write_operator_key_as(name));
+    let path = test_box.write_file("other.txt", "other text");
+    let commands = [
+        &["rollback", "house"][..],
+        &["activate", "house"],
+        &["remove", "house"],
+        &["publish", &path, "--name", "house"],
+        &["publish", &path, "--name", "house", "--stage"],
+    ];
+    for (index, command) in commands.into_iter().enumerate() {
+        test_box.publish_text("staged text", &[&first_key, "--stage"]);
+        let terminal = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
+        grantpt(&terminal).and(unlockpt(&terminal)).unwrap();
+        let device_path = ptsname(&terminal, Vec::new())
+            .unwrap()
+            .into_string()
+            .unwrap();
+        let mut process = test_box
+            .create_command(&[&["template"], command, &[&second_key]].concat())
+            .stdin(File::open(device_path).unwrap())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let (mut stderr, mut output) = (process.stderr.take().unwrap(), Vec::new());
+        while !output.ends_with(b"[y/N]") {
+            let mut byte = [0];
+            stderr.read_exact(&mut byte).unwrap();
+            output.extend(byte);
+        }
+        let expected_text = format!("concurrent text {index}");
+        test_box.publish_text(&expected_text, &[&first_key]);
+        let mut terminal = File::from(terminal);
+        terminal.write_all(b"y\n").unwrap();
+
+        let message = std::io::read_to_string(stderr).unwrap();
+        assert!(!process.wait().unwrap().success(), "{command:?}");
+        assert!(
+            message.contains("error: nothing was changed: another command"),
+            "{message}"
+        );
+        assert_eq!(get_text(&test_box), expected_text);
+    }
+}
+
+#[test]
+fn concurrent_publications_are_confirmed_under_different_versions() {
+    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let processes: Vec<_> = (0..8)
+        .map(|index| {
+            let key_option = test_box.write_operator_key_as(&format!("{index}.key"));
+            let path = test_box.write_file(&format!("{index}.txt"), &format!("text {index}"));
+            test_box.create_command(&[
+                "template",
+                "publish",
+                &path,
+                "--name=house",
+                "--yes",
+                "--json",
+                &key_option,
+            ])
+        })
+        .collect::<Vec<_>>()
+        .iter_mut()
+        .map(|command| {
+            command
+                .stdout(Stdio::piped())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap()
+        })
+        .collect();
+    let outputs: Vec<_> = processes
+        .into_iter()
+        .map(|process| process.wait_with_output().unwrap())
+        .collect();
+    assert!(outputs.iter().any(|output| output.status.success()));
+    for (index, output) in outputs.iter().enumerate() {
+        let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+        if let Some(error) = result["error"].as_str() {
+            assert!(error.starts_with("nothing was changed"), "{error}");
+        } else {
+            let version = result["version"].to_string();
+            let stored =
+                test_box.run_json_command(&["template", "show", "house", "--at", &version]);
+            assert_eq!(stored["text"], format!("text {index}"));
+        }
+    }
+}
+
+#[test]
+fn repeating_an_unconfirmed_rollback_does_not_undo_it() {
+    let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let second_box = TestBox::start_with(|test_box| test_box.enrol_box("1B", Some(&first_box)));
+    first_box.wait_for_members(2);
+    let key_option = first_box.write_operator_key();
+    for text in ["good", "bad"] {
+        first_box.publish_text(text, &[&key_option]);
+    }
+    // With a file in place of its directory, the second box cannot save records.
+    let records_path = second_box.config.data_directory.join("records");
+    let moved_path = records_path.with_extension("moved");
+    std::fs::rename(&records_path, &moved_path).unwrap();
+    std::fs::write(&records_path, "").unwrap();
+    let rollback = ["template", "rollback", "house", "--yes", &key_option];
+    let mut process = first_box.create_command(&rollback).spawn().unwrap();
+    wait_until("the first box has the change", || {
+        (get_text(&first_box) == "good").then_some(())
+    });
+    process.kill().unwrap();
+    assert!(!process.wait().unwrap().success());
+    std::fs::remove_file(&records_path).unwrap();
+    std::fs::rename(moved_path, records_path).unwrap();
+
+    first_box.run_json_command(&rollback);
+    assert_eq!(get_text(&first_box), "good");
+    first_box.run_json_command(&rollback);
+    assert_eq!(get_text(&first_box), "bad");
+
+    // Versions 1 to 5 were good, bad, good, good and bad.
+    let get_text_at = |version| {
+        first_box.run_json_command(&["template", "show", "house", "--at", version])["text"].clone()
+    };
+    assert_eq!(
+        ["1", "2", "3", "4", "5"].map(get_text_at),
+        ["good", "bad", "good", "good", "bad"]
+    );
+}

@@ -1,0 +1,52 @@
+# Editing a template from two computers
+
+## The problem
+
+A template and each of its earlier texts are separate records. `rollback` took the newest earlier text that the box
+had. 0.2.0 guarded that with a file on the operator's computer, so it did not cover another computer's edit, and the
+audit's journal said that a fix needed a new field in the template record, which older boxes cannot read. That was wrong.
+
+Checking the other commands showed four races. Each has a test in `template_races.rs` that fails with the
+binary of 0.2.0.
+
+| Race | Effect in 0.2.0 |
+| --- | --- |
+| The box has an edit, but not the text that it replaced | `rollback`, `rollback --to` and `show --at` use another text |
+| The box has the replaced text, but not the edit | `publish --stage` and `republish` sign the outdated text again |
+| Another edit is confirmed while the question is open | Both get the same version, and the records' hashes decide which stays |
+| Two commands submit the same version to one box | The same, within milliseconds |
+
+## Telling a missing record from an edit that replaced nothing
+
+Staging, republishing and publishing after a removal leave the same gap in the versions as a missing record.
+
+| Option | Why not |
+| --- | --- |
+| A field in the template record | Older boxes reject the record |
+| A digest of the history, disguised as a trusted box | Older commands print it and copy it into later edits |
+| A history entry for every edit | Staging would use up the eight texts, and an older `rollback` would restore the current one |
+| Sign the newest history entry again with every edit | Sends up to 64 KB more, and an edit through a box that lacks the entry would certify the wrong one |
+| Ask the box through which the edit was made | It may be off, or have a new card |
+| Check that the history slots are consecutive | Misses the newest entry, and one that an edit through an outdated box overwrote |
+| An index of the versions that replaced no text (chosen) | |
+
+The index is a history record under the name `NAME/index`, so every release stores and forwards it and older commands do
+not see it. It holds only positive facts: an outdated index makes a command refuse, and never choose another text. A
+rollback directly after a publication does not need it. For templates that only older releases have edited, consecutive
+slots stand in for it. What remains unprovable is an older release's last edit, if it replaced no text and staged none;
+`rollback` then asks for `--to`.
+
+A property test signs up to 23 random edits, some as 0.2.0 did, drops up to 5 records, and compares every lookup with a
+model. 8,000 cases gave no wrong text, and 8,000 complete histories no refusal. It does not model an older command
+that edits through an outdated box.
+
+## Acting on the latest version
+
+A command compares the version again after its question, with a new catch-up, and the box compares it once more in the
+same step as it inserts the records.
+
+A change is on three boxes and a catch-up reads three, so only in a mesh of up to five must the two sets meet. A majority
+of 600 would cost hundreds of packets per edit and stop all edits in a partition. A fixed set of boxes per template would
+stop them when those boxes are off. So in a larger mesh, a command that copies a text from the box first waits 3 s, above
+the 2.4 s in which an edit reaches 1,000 simulated boxes. That is a margin and no proof: across a partition, two
+computers can still confirm different edits.
