@@ -13,9 +13,6 @@ use kvmesh_lab::policy::LabPolicy;
 use kvmesh_lab::replay::Replay;
 use kvmesh_lab::simulation::SimulatedCluster;
 use kvmesh_lab::workload::parse_workload;
-use kvmesh_net::mesh::{Mesh, Operator};
-use kvmesh_net::neighbors::NeighborConfig;
-use kvmesh_node::Policy;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -36,16 +33,9 @@ struct Options {
 
 struct Experiment {
     cluster: SimulatedCluster,
-    operator: Operator,
-    node_count: usize,
 }
 
 impl Experiment {
-    fn get_mesh(&self, node: usize) -> Result<Mesh> {
-        let mesh = self.cluster.get_node(node)?.mesh().cloned();
-        mesh.context("the node is not enrolled")
-    }
-
     /// Returns the time until the last of `nodes` with a route to `origin` has dropped `revoked_id`.
     async fn wait_until_dropped(
         &self,
@@ -55,7 +45,7 @@ impl Experiment {
     ) -> Result<Duration> {
         let start_time = Instant::now();
         for &node in nodes {
-            let mesh = self.get_mesh(node)?;
+            let mesh = self.cluster.get_mesh(node)?;
             let route = (self.cluster.network())
                 .access_model(|model| model.compute_path_airtime(origin, node));
             while route.is_some()
@@ -75,14 +65,16 @@ impl Experiment {
         let end_time = Instant::now() + TRIAL_INTERVAL;
         members.shuffle(rng);
         let revoked_id = self
+            .cluster
             .get_mesh(members.pop().context("no members")?)?
             .local_id();
-        let (down, running) = members.split_at((DOWN_SHARE * self.node_count as f64) as usize);
+        let (down, running) =
+            members.split_at((DOWN_SHARE * self.cluster.count_nodes() as f64) as usize);
         for &node in down {
             self.cluster.stop_node(node, true).await?;
         }
-        let change = self.operator.sign_revocation(revoked_id)?;
-        let mesh = self.get_mesh(running[0])?;
+        let change = self.cluster.operator().sign_revocation(revoked_id)?;
+        let mesh = self.cluster.get_mesh(running[0])?;
         let submit = async move { mesh.submit_change(&change.encoded).await };
         let (confirmation, running_delay) = tokio::join!(
             self.cluster.network().run_on_node(running[0], submit),
@@ -104,17 +96,9 @@ async fn main() -> Result<()> {
     let options = Options::parse();
     let workload = parse_workload(&std::fs::read(&options.workload)?)?;
     let scenario = &workload.scenario;
-    let settings = ClusterSettings {
-        scenario: scenario.clone(),
-        policy: LabPolicy::Default,
-        node_policy: Policy::DEFAULT,
-        neighbor_count: NeighborConfig::default().neighbor_count,
-        node_port: kvmesh::config::DEFAULT_MESH_PORT,
-    };
+    let settings = ClusterSettings::new(scenario.clone(), LabPolicy::Default);
     let experiment = Experiment {
         cluster: SimulatedCluster::start(&settings, true).await?,
-        operator: Operator::new(settings.derive_operator_key()),
-        node_count: scenario.node_count,
     };
     let replay = Replay::new(&workload, &settings);
     replay.replay_history(&experiment.cluster).await?;

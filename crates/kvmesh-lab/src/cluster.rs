@@ -7,7 +7,10 @@ use anyhow::Result;
 use async_trait::async_trait;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::trace::Event;
+use kvmesh_engine::stand_in::StandInConfig;
 use kvmesh_engine::{Message, Prompt, Role};
+use kvmesh_net::mesh::{Credentials, Invitation, Operator};
+use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Policy, TokenSources};
 use kvmesh_platform::Disk;
 use serde::{Deserialize, Serialize};
@@ -38,6 +41,17 @@ pub struct ClusterSettings {
 }
 
 impl ClusterSettings {
+    /// With the product's neighbor count and port, and no overrides of `policy`.
+    pub fn new(scenario: Scenario, policy: LabPolicy) -> Self {
+        Self {
+            scenario,
+            policy,
+            node_policy: policy.to_node_policy(),
+            neighbor_count: NeighborConfig::default().neighbor_count,
+            node_port: kvmesh::config::DEFAULT_MESH_PORT,
+        }
+    }
+
     pub fn get_node_address(&self, node: usize) -> SocketAddr {
         SocketAddr::from((kvmesh_sim::get_node_ip(node), self.node_port))
     }
@@ -46,16 +60,24 @@ impl ClusterSettings {
         KeyPair::from_seed(self.derive_seed(&format!("node {node}")))
     }
 
-    pub fn derive_operator_key(&self) -> KeyPair {
-        KeyPair::from_seed(self.derive_operator_seed())
+    pub fn create_operator(&self) -> Operator {
+        Operator::new(KeyPair::from_seed(self.derive_operator_seed()))
+    }
+
+    /// Returns the invitation that enrols all nodes.
+    pub fn create_invitation(&self) -> Invitation {
+        (self.create_operator()).create_invitation(self.derive_seed("invitation"))
+    }
+
+    pub fn create_credentials(&self, node: usize, label: String) -> Credentials {
+        Credentials::enrol(&self.create_invitation(), self.derive_node_key(node), label)
     }
 
     pub fn derive_operator_seed(&self) -> [u8; 32] {
         self.derive_seed("operator")
     }
 
-    /// Returns a reproducible seed for `purpose`, such as `"invitation"`.
-    pub fn derive_seed(&self, purpose: &str) -> [u8; 32] {
+    fn derive_seed(&self, purpose: &str) -> [u8; 32] {
         blake3::hash(format!("kvmesh lab {} {purpose}", self.scenario.seed).as_bytes()).into()
     }
 }
@@ -65,6 +87,17 @@ impl ClusterSettings {
 pub struct ModelVariant {
     pub model_version: u32,
     pub tokenizer_version: u32,
+}
+
+impl ModelVariant {
+    /// Returns the settings of the calibrated stand-in engine.
+    pub fn to_stand_in_config(self) -> StandInConfig {
+        StandInConfig {
+            model_version: self.model_version,
+            tokenizer_version: self.tokenizer_version,
+            ..StandInConfig::default()
+        }
+    }
 }
 
 /// One streaming, greedy chat request.

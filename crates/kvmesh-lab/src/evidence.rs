@@ -38,6 +38,28 @@ pub struct Evidence {
     pub end_s: f64,
 }
 
+impl Evidence {
+    /// Moves the history on the time axis, whose origin is only known once the measured period begins.
+    pub fn shift_times(&mut self, offset_s: f64) {
+        fn shift_items<T>(items: &mut [Timed<T>], offset_s: f64) {
+            items.iter_mut().for_each(|item| item.time_s += offset_s);
+        }
+        for prompt in &mut self.prompts {
+            prompt.at_s += offset_s;
+            prompt.finished_s += offset_s;
+        }
+        for listing in &mut self.disk_listings {
+            listing.time_s += offset_s;
+        }
+        for trace in &mut self.traces {
+            shift_items(trace, offset_s);
+        }
+        shift_items(&mut self.publications, offset_s);
+        shift_items(&mut self.faults, offset_s);
+        shift_items(&mut self.corrupted_files, offset_s);
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Timed<T> {
     pub time_s: f64,
@@ -136,4 +158,10 @@ pub struct Violation {
     pub kind: ViolationKind,
     /// Names the node, the time and the values.
     pub description: String,
+}
+
+impl std::fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}: {}", self.kind.get_name(), self.description)
+    }
 }

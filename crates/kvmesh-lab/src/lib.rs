@@ -5,6 +5,7 @@ pub mod checker;
 pub mod cluster;
 pub mod commands;
 pub mod evidence;
+mod files;
 pub mod fuzz;
 pub mod links;
 pub mod policy;

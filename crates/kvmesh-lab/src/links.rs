@@ -1,20 +1,17 @@
 //! Conversions between the lab's types and the link model's, for the relay and the simulator.
 
 use kvmesh_net::transport::{TrafficClass, classify_packet};
-use kvmesh_sim::{Counters, LinkConfig, Topology};
+use kvmesh_sim::{Counters, LinkConfig};
 
 use crate::cluster::{NodeTraffic, TrafficCounters};
-use crate::workload::{LinkFault, Scenario, TopologyKind};
+use crate::workload::{LinkFault, Scenario};
 
 const CONTROL_CLASS: usize = 0;
 const BLOCK_CLASS: usize = 1;
 
 pub fn create_link_config(scenario: &Scenario) -> LinkConfig {
     LinkConfig {
-        topology: match scenario.topology {
-            TopologyKind::Building => Topology::Building,
-            TopologyKind::Flat => Topology::Flat,
-        },
+        topology: scenario.topology,
         node_count: scenario.node_count,
         link_mbps: scenario.link_mbps,
         loss: scenario.loss,

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 
+use crate::files::read_text_file;
+
 pub struct Requirements<'a> {
     pub directory: &'a Path,
     pub disk_bytes: u64,
@@ -50,7 +52,7 @@ pub fn check_resources(required: &Requirements) -> Result<()> {
 
 /// Returns, in bytes, a field that a file in `/proc` states in KiB.
 pub fn read_memory_field(path: &str, field_name: &str) -> Result<u64> {
-    let content = std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
+    let content = read_text_file(path.as_ref())?;
     let parse_line = |line: &str| {
         let value = line
             .strip_prefix(field_name)?

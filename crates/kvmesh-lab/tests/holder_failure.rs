@@ -7,7 +7,7 @@ use kvmesh_lab::checker::MAX_FETCH_DELAY_S;
 use kvmesh_lab::cluster::{Answer, ChatRequest, Cluster, ClusterSettings};
 use kvmesh_lab::policy::LabPolicy;
 use kvmesh_lab::simulation::SimulatedCluster;
-use kvmesh_lab::workload::{Scenario, TopologyKind, generate_text};
+use kvmesh_lab::workload::{Scenario, Topology, generate_text};
 use kvmesh_sim::{DiskFaults, LinkFault, SimNetwork, run_simulation};
 use tokio::time::{Instant, sleep};
 
@@ -69,11 +69,11 @@ fn run_trial(
     fault_delay: Duration,
     apply_fault: ApplyFault,
 ) -> Trial {
-    let settings = ClusterSettings {
-        scenario: Scenario {
+    let settings = ClusterSettings::new(
+        Scenario {
             name: "holder-failure".into(),
             node_count: 3,
-            topology: TopologyKind::Flat,
+            topology: Topology::Flat,
             link_mbps: [2.0, 8.0],
             loss: 0.02,
             flash_mb: 48.0,
@@ -81,10 +81,7 @@ fn run_trial(
             seed: fault_delay.as_millis() as u64,
         },
         policy,
-        node_policy: policy.to_node_policy(),
-        neighbor_count: 24,
-        node_port: 7400,
-    };
+    );
     let system_text = generate_text(0, "template", template_tokens);
     let request = ChatRequest {
         shared_prefix_bytes: system_text.len(),

@@ -12,14 +12,7 @@ use kvmesh_lab::soak::{generate_soak_case, run_soak};
 static ALLOCATOR: kvmesh_sim::CountingAllocator = kvmesh_sim::CountingAllocator;
 
 fn create_settings(case: &Case) -> ClusterSettings {
-    let policy = LabPolicy::Default;
-    ClusterSettings {
-        scenario: case.workload.scenario.clone(),
-        policy,
-        node_policy: policy.to_node_policy(),
-        neighbor_count: kvmesh_net::neighbors::NeighborConfig::default().neighbor_count,
-        node_port: kvmesh::config::DEFAULT_MESH_PORT,
-    }
+    ClusterSettings::new(case.workload.scenario.clone(), LabPolicy::Default)
 }
 
 fn run_content(content: &str) -> FuzzOutcome {

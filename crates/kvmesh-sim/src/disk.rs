@@ -13,9 +13,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use crate::heap::allocate_for;
-
-const MIN_POOLED_PART_BYTES: usize = 4096;
-const MIN_POOL_SWEEP_SIZE: usize = 1024;
+use crate::part_pool::PartPool;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskFaults {
@@ -27,41 +25,6 @@ pub struct DiskFaults {
     pub write_error_share: f64,
     /// A `write` beyond this total size fails with `StorageFull`.
     pub capacity_bytes: Option<u64>,
-}
-
-/// Keeps one copy of equal parts for all disks that share it.
-#[derive(Clone, Default)]
-pub struct PartPool(Arc<Mutex<PoolState>>);
-
-#[derive(Default)]
-struct PoolState {
-    /// Keyed by length and last bytes, which avoids hashing whole parts.
-    parts: BTreeMap<(usize, [u8; 32]), Bytes>,
-    next_sweep_size: usize,
-}
-
-impl PartPool {
-    fn intern_part(&self, part: &[u8]) -> Bytes {
-        let Some(&suffix) = part
-            .last_chunk()
-            .filter(|_| part.len() >= MIN_POOLED_PART_BYTES)
-        else {
-            return Bytes::copy_from_slice(part);
-        };
-        let mut state = self.0.lock();
-        if state.parts.len() >= state.next_sweep_size {
-            state.parts.retain(|_, part| !part.is_unique());
-            state.next_sweep_size = state.parts.len() * 5 / 4 + MIN_POOL_SWEEP_SIZE;
-        }
-        // A copy, because a slice would keep its whole buffer alive and never become unique.
-        let entry = state.parts.entry((part.len(), suffix));
-        let pooled = entry.or_insert_with(|| Bytes::copy_from_slice(part));
-        if *pooled == part {
-            pooled.clone()
-        } else {
-            Bytes::copy_from_slice(part)
-        }
-    }
 }
 
 #[derive(Clone)]
@@ -222,6 +185,14 @@ impl SimDisk {
             .keys()
             .filter(|path| path.starts_with(prefix))
             .cloned()
+            .collect()
+    }
+
+    /// The path and content of each file whose path starts with `prefix`, in order.
+    pub fn copy_files(&self, prefix: &str) -> Vec<(String, Bytes)> {
+        (self.0.lock().files.iter())
+            .filter(|(path, _)| path.starts_with(prefix))
+            .map(|(path, file)| (path.clone(), file.join_parts()))
             .collect()
     }
 

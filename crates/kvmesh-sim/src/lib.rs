@@ -18,20 +18,26 @@ mod disk;
 mod heap;
 pub mod link;
 mod network;
+mod part_pool;
 mod process;
 
 pub use address::{Destination, get_node_address, get_node_ip, resolve_destination};
-pub use disk::{DiskFaults, ExternalDisk, PartPool, SimDisk};
+pub use disk::{DiskFaults, ExternalDisk, SimDisk};
 pub use heap::{CountingAllocator, get_heap_bytes};
 pub use link::{Counters, LinkConfig, LinkFault, LinkModel, Topology};
 pub use network::{DeliveryFaults, SimNetwork, TracedEvent};
+pub use part_pool::PartPool;
 
-/// Runs `future` on a new single-threaded runtime whose clock advances only when all tasks wait.
-pub fn run_simulation<T>(future: impl Future<Output = T>) -> T {
+/// Returns a single-threaded runtime whose clock advances only when all tasks wait.
+pub fn create_simulation_runtime() -> tokio::runtime::Runtime {
     tokio::runtime::Builder::new_current_thread()
         .enable_time()
         .start_paused(true)
         .build()
         .expect("a runtime without an I/O driver acquires no resources")
-        .block_on(future)
+}
+
+/// Runs `future` on a new runtime from [`create_simulation_runtime`].
+pub fn run_simulation<T>(future: impl Future<Output = T>) -> T {
+    create_simulation_runtime().block_on(future)
 }

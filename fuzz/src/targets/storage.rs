@@ -22,11 +22,7 @@ static FILES: LazyLock<Vec<(String, Bytes)>> = LazyLock::new(|| {
         let request = "POST /admin/shared-texts\nAuthorization: Bearer owner\n\n{\"name\":\"a\",\"text\":\"garden\"}";
         send_request(&server.router, request.as_bytes()).await;
         use_box(&server).await;
-        let disk = network.get_disk(0);
-        files.extend(disk.list_paths("").into_iter().map(|path| {
-            let content = disk.get_file(&path).unwrap();
-            (path, content)
-        }));
+        files = network.get_disk(0).copy_files("");
     });
     for directory in ["blocks/", "identity/", "records/", "resident/", "state/"] {
         assert!(

@@ -7,7 +7,6 @@ mod full_resend;
 
 use std::sync::Arc;
 
-use kvmesh_net::mesh::Mesh;
 use kvmesh_node::{Node, NodeConfig};
 use kvmesh_platform::Platform;
 use tokio_util::sync::CancellationToken;
@@ -47,7 +46,7 @@ impl Baseline {
     }
 
     /// Called before the node starts.
-    pub fn configure_node(&self, config: &mut NodeConfig, platform: &Platform, _: Option<&Mesh>) {
+    pub fn configure_node(&self, config: &mut NodeConfig, platform: &Platform) {
         match &self.injection {
             Injection::Central(central) => central.configure_node(config),
             Injection::Flood => {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_core::Token;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, Scope, derive_shared_chain};
-use kvmesh_engine::stand_in::{StandInConfig, load_model};
+use kvmesh_engine::stand_in::load_model;
 
 use super::Run;
 use super::lookups::list_received_lookups;
@@ -84,11 +84,7 @@ fn derive_public_blocks(evidence: &Evidence) -> BTreeMap<BlockKey, (BlockId, Vec
 
     let mut blocks = BTreeMap::new();
     for variant in list_variants(evidence) {
-        let model = load_model(StandInConfig {
-            model_version: variant.model_version,
-            tokenizer_version: variant.tokenizer_version,
-            ..StandInConfig::default()
-        });
+        let model = load_model(variant.to_stand_in_config());
         for text in &texts {
             let tokens = model.tokenizer.encode_template(text).unwrap_or_default();
             let chain = derive_shared_chain(&model.info.fingerprint, &tokens);

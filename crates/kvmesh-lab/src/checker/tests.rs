@@ -16,7 +16,7 @@ use crate::evidence::{
     ViolationKind,
 };
 use crate::policy::LabPolicy;
-use crate::workload::{Fault, FaultAction, LinkFault, Scenario, TopologyKind};
+use crate::workload::{Fault, FaultAction, LinkFault, Scenario, Topology};
 
 const MARKED_TEXT: &str = "one two three four ";
 const PRIVATE_TEXT: &str = "one two three four my secret ";
@@ -57,22 +57,19 @@ struct Fixture {
 impl Fixture {
     /// `REQUESTER` receives the summary with the marked block at `summary_s`.
     fn with_summary_at(summary_s: f64) -> Self {
-        let settings = ClusterSettings {
-            scenario: Scenario {
+        let settings = ClusterSettings::new(
+            Scenario {
                 name: "test".into(),
                 node_count: NODE_COUNT,
-                topology: TopologyKind::Building,
+                topology: Topology::Building,
                 link_mbps: [2.0, 8.0],
                 loss: 0.0,
                 flash_mb: 48.0,
                 duration_s: 300.0,
                 seed: 1,
             },
-            policy: LabPolicy::Textbook,
-            node_policy: LabPolicy::Textbook.to_node_policy(),
-            neighbor_count: 24,
-            node_port: 1,
-        };
+            LabPolicy::Textbook,
+        );
         let blocks = [derive_block(MARKED_TEXT), derive_private_block()];
         let evidence = Evidence {
             node_ids: (0..NODE_COUNT)

@@ -7,7 +7,7 @@ use kvmesh_sim::LinkModel;
 
 use crate::evidence::{Evidence, Timed};
 use crate::links::create_link_config;
-use crate::workload::{FaultAction, LinkFault, Scenario, TopologyKind};
+use crate::workload::{FaultAction, LinkFault, Scenario, Topology};
 
 /// Links that lose or corrupt this share of frames count as disconnected.
 const MAX_CONNECTED_LOSS: f64 = 0.5;
@@ -186,7 +186,7 @@ impl Timeline {
 
 /// Labels the nodes that can reach each other without `failed_relays`. `None` if all can.
 fn find_components(scenario: &Scenario, failed_relays: &[usize]) -> Option<Vec<usize>> {
-    if failed_relays.is_empty() || scenario.topology == TopologyKind::Flat {
+    if failed_relays.is_empty() || scenario.topology == Topology::Flat {
         return None;
     }
     let mut model = LinkModel::new(&create_link_config(scenario));

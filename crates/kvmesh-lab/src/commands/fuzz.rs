@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 
 use super::{PolicyOptions, VIOLATION_EXIT_CODE};
 use crate::checker::{CaseCounts, WorstDelays};
+use crate::files::{create_directory, read_text_file, write_file};
 use crate::fuzz::{Case, FuzzOutcome, generate_case, run_case};
-use crate::report::{write_file, write_trace};
+use crate::report::write_trace;
 
 /// Per seed. A limit across kinds could hide a rare kind behind a frequent one.
 const MAX_PRINTED_FAILURES_PER_KIND: usize = 3;
@@ -50,12 +51,11 @@ struct Totals {
 
 pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
     if let Some(directory) = &options.output_directory {
-        super::run::create_directory(directory)?;
+        create_directory(directory)?;
     }
     let mut saved_cases = Vec::new();
     for path in &options.case_paths {
-        let content = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read {}", path.display()))?;
+        let content = read_text_file(path)?;
         Case::parse(&content).with_context(|| format!("invalid case {}", path.display()))?;
         let name = path.file_prefix().unwrap_or_default().display().to_string();
         saved_cases.push((name, content));

@@ -1,28 +1,28 @@
 //! `run` and `simulate`: replay a workload, check the promises and write the reports.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use tokio::runtime::{Builder, Runtime};
+use kvmesh_engine::stand_in::STATE_BYTES_PER_TOKEN;
+use kvmesh_sim::{create_simulation_runtime, run_simulation};
 use tokio::time::Instant;
 
 use super::{
     PolicyOptions, StopSignals, VIOLATION_EXIT_CODE, create_runtime, wait_until_mesh_is_idle,
 };
-use crate::checker::check_promises;
 use crate::cluster::{Cluster, ClusterSettings};
 use crate::evidence::Evidence;
+use crate::files::{create_directory, write_file};
 use crate::process::{EngineSettings, PortReservation, ProcessCluster};
 use crate::replay::Replay;
-use crate::report::{RESULT_FILE_NAMES, Report, write_file, write_trace};
+use crate::report::{RESULT_FILE_NAMES, Report, write_trace};
 use crate::resources::{Requirements, check_resources, release_free_memory};
 use crate::simulation::SimulatedCluster;
 use crate::workload::{EventKind, Workload, parse_workload};
 
-const STATE_BYTES_PER_TOKEN: u64 = 4096;
 const SIMULATED_NODE_MEMORY_BYTES: u64 = 2_000_000;
 const PROCESS_MEMORY_BYTES: u64 = 12_000_000;
 const OUTPUT_BYTES: u64 = 100_000_000;
@@ -58,19 +58,14 @@ pub fn simulate_workload(options: ReplayOptions) -> Result<ExitCode> {
         memory_bytes: workload.scenario.node_count as u64 * SIMULATED_NODE_MEMORY_BYTES,
         file_descriptor_count: 16,
     })?;
-    let evidence = create_simulation_runtime()?.block_on(async {
+    let evidence = run_simulation(async {
         let replay = Replay::new(&workload, &settings);
         let cluster = SimulatedCluster::start(&settings, true).await?;
         replay.replay_history(&cluster).await?;
         replay.replay_measured(&cluster, Instant::now()).await?;
         replay.finish().await
     })?;
-    let report = Report::new(
-        &workload,
-        &settings,
-        &evidence,
-        &check_promises(&settings, &evidence),
-    )?;
+    let report = Report::new(&workload, &settings, &evidence)?;
     finish_run(&options, &report, &evidence)
 }
 
@@ -97,7 +92,7 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
         |message: &str| eprintln!("[{:4.0} s] {message}", start_time.elapsed().as_secs_f64());
     log_progress("replaying the history in virtual time");
     let replay = Replay::new(&workload, &settings);
-    let simulation_runtime = create_simulation_runtime()?;
+    let simulation_runtime = create_simulation_runtime();
     let simulation = simulation_runtime.block_on(async {
         let simulation = SimulatedCluster::start(&settings, false).await?;
         replay.replay_history(&simulation).await?;
@@ -136,30 +131,13 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
         log_progress("checking the promises");
         replay.finish().await
     }))?;
-    let mut report = Report::new(
-        &workload,
-        &settings,
-        &evidence,
-        &check_promises(&settings, &evidence),
-    )?;
+    let mut report = Report::new(&workload, &settings, &evidence)?;
     let outcome = cluster.get_outcome();
     report.is_simulated = false;
     report.node_peak_rss_mb = outcome.peak_rss_bytes as f64 / 1e6;
     report.emulator_lag = Some(outcome.lag_description);
     report.invalid_reason = report.invalid_reason.or(outcome.invalid_reason);
     finish_run(&options, &report, &evidence)
-}
-
-fn create_simulation_runtime() -> Result<Runtime> {
-    Ok(Builder::new_current_thread()
-        .enable_time()
-        .start_paused(true)
-        .build()?)
-}
-
-pub(super) fn create_directory(path: &Path) -> Result<()> {
-    std::fs::create_dir_all(path)
-        .with_context(|| format!("cannot create the directory {}", path.display()))
 }
 
 /// Loads the workload and copies it to the output directory.
@@ -210,7 +188,8 @@ fn estimate_state_bytes(workload: &Workload, replicates: bool) -> u64 {
             .iter()
             .map(|text| text.split_whitespace().count())
             .sum();
-        (token_count as u64 * STATE_BYTES_PER_TOKEN).min(workload.scenario.get_cache_budget_bytes())
+        ((token_count * STATE_BYTES_PER_TOKEN) as u64)
+            .min(workload.scenario.get_cache_budget_bytes())
     };
     if replicates {
         compute_bytes(&texts_by_node.iter().flatten().copied().collect())

@@ -33,7 +33,7 @@ pub struct SoakOptions {
 
 pub fn soak_mesh(options: SoakOptions) -> Result<ExitCode> {
     if let Some(directory) = &options.output_directory {
-        super::run::create_directory(directory)?;
+        crate::files::create_directory(directory)?;
     }
     let content = generate_soak_case(options.seed, options.node_count.into(), options.day_count);
     let case = Case::parse(&content)?;

@@ -11,10 +11,10 @@ use serde_json::json;
 
 use super::{PolicyOptions, StopSignals, wait_until_mesh_is_idle};
 use crate::cluster::{Cluster, ModelVariant};
+use crate::files::{create_directory, write_file};
 use crate::process::{EngineSettings, PortReservation, ProcessCluster};
-use crate::report::write_file;
 use crate::resources::{Requirements, check_resources};
-use crate::workload::{Scenario, TopologyKind};
+use crate::workload::{Scenario, Topology};
 
 /// How soon a node that someone else killed stops being a zombie.
 const REAP_INTERVAL: Duration = Duration::from_millis(50);
@@ -64,8 +64,7 @@ fn parse_positive_number(text: &str) -> Result<f64> {
 pub async fn run_mesh(options: UpOptions) -> Result<ExitCode> {
     let mut signals = StopSignals::new()?;
     let output_directory = std::path::absolute(&options.output_directory)?;
-    std::fs::create_dir_all(&output_directory)
-        .with_context(|| format!("cannot create the directory {}", output_directory.display()))?;
+    create_directory(&output_directory)?;
     // Scripts wait for this file, so an earlier mesh's must not remain.
     let cluster_path = output_directory.join("cluster.json");
     let _ = std::fs::remove_file(&cluster_path);
@@ -110,7 +109,7 @@ pub async fn start_mesh(
     let scenario = Scenario {
         name: "up".into(),
         node_count,
-        topology: TopologyKind::Flat,
+        topology: Topology::Flat,
         link_mbps: [options.link_mbps; 2],
         loss: 0.0,
         flash_mb: options.flash_mb,

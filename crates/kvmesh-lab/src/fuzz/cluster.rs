@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Findings;
 use super::case::{Action, Case, Edit, Injection};
 use super::changes::{ChangeLog, Request, Subject};
+use super::final_state::check_final_state;
 use super::revocation::Revocation;
 use crate::checker::Timeline;
 use crate::cluster::{
@@ -94,10 +95,9 @@ impl<'a> FaultyCluster<'a> {
             }
             Action::CopyDisk { node } => {
                 let disk = network.get_disk(node);
-                let paths = RESTORED_PREFIXES
+                let files = RESTORED_PREFIXES
                     .iter()
-                    .flat_map(|prefix| disk.list_paths(prefix));
-                let files = paths.filter_map(|path| Some((path.clone(), disk.get_file(&path)?)));
+                    .flat_map(|prefix| disk.copy_files(prefix));
                 self.disk_copies.borrow_mut().insert(node, files.collect());
             }
             Action::RestoreDisk { node, is_empty } => self.restore_disk(node, is_empty),
@@ -243,51 +243,6 @@ impl<'a> FaultyCluster<'a> {
         revocation.check_isolation(evidence, &timeline, &self.findings);
     }
 
-    /// Every member has the confirmed changes, lists every other member, and has a neighbor.
-    fn check_final_state(&self) {
-        let revoked_node = self.revocation.get().map(|revocation| revocation.node);
-        let members: Vec<_> = (0..self.inner.count_nodes())
-            .filter(|node| Some(*node) != revoked_node)
-            .filter_map(|node| Some((node, self.inner.get_mesh(node).ok()?)))
-            .collect();
-        for (node, mesh) in &members {
-            self.change_log
-                .check_final_records(*node, mesh, &self.findings);
-            let missing_nodes: Vec<usize> = (members.iter())
-                .filter(|(_, other)| mesh.get_member(&other.local_id()).is_none())
-                .map(|(other_node, _)| *other_node)
-                .collect();
-            self.findings
-                .check("member_list", missing_nodes.is_empty(), || {
-                    format!("node {node} does not list the members {missing_nodes:?} at the end")
-                });
-            // Without neighbors it owes no summary, and `catalog_delay` cannot fail. The only node
-            // with its model needs none.
-            let fingerprint = mesh
-                .get_member(&mesh.local_id())
-                .map(|member| member.fingerprint);
-            let listed_members = mesh.get_members();
-            let same_model = listed_members
-                .iter()
-                .filter(|member| Some(member.fingerprint) == fingerprint);
-            if same_model.count() == 1 {
-                continue;
-            }
-            if let Some(neighbors) = self
-                .inner
-                .get_node(*node)
-                .ok()
-                .and_then(|node| node.neighbors().cloned())
-            {
-                self.findings.check(
-                    "has_neighbors",
-                    !neighbors.get_neighbors().is_empty(),
-                    || format!("node {node} has no neighbor at the end"),
-                );
-            }
-        }
-    }
-
     fn find_one_way_direction(&self) -> Option<bool> {
         self.case
             .injections
@@ -366,6 +321,7 @@ impl Cluster for FaultyCluster<'_> {
     }
 
     fn end_measurement(&self) {
-        self.check_final_state();
+        let revoked_node = self.revocation.get().map(|revocation| revocation.node);
+        check_final_state(&self.inner, revoked_node, &self.change_log, &self.findings);
     }
 }

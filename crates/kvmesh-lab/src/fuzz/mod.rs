@@ -3,6 +3,8 @@
 mod case;
 mod changes;
 mod cluster;
+mod fetch_delay;
+mod final_state;
 mod generator;
 mod revocation;
 
@@ -10,8 +12,6 @@ use std::cell::RefCell;
 use std::convert::Infallible;
 
 use anyhow::{Result, ensure};
-use kvmesh_core::key::BLOCK_TOKENS;
-use kvmesh_core::trace::Event;
 use kvmesh_node::FetchMode;
 use kvmesh_sim::run_simulation;
 use tokio::time::Instant;
@@ -21,7 +21,7 @@ pub(crate) use case::{Action, CaseWriter, Edit};
 pub(crate) use cluster::FaultyCluster;
 pub use generator::generate_case;
 
-use crate::checker::{CaseCounts, FetchDelay, MAX_FETCH_DELAY_S, WorstDelays, check_promises};
+use crate::checker::{CaseCounts, WorstDelays, check_promises};
 use crate::cluster::ClusterSettings;
 use crate::evidence::Evidence;
 use crate::replay::Replay;
@@ -96,10 +96,14 @@ pub(crate) fn run_observed_case(
         cluster.check_revocation(&evidence);
         let verdict = check_promises(settings, &evidence);
         if settings.node_policy.fetch_mode != FetchMode::Sequential {
-            check_fetch_delays(case, &evidence, &verdict.fetch_delays, &cluster.findings);
+            fetch_delay::check_fetch_delays(
+                case,
+                &evidence,
+                &verdict.fetch_delays,
+                &cluster.findings,
+            );
         }
-        let failures = (verdict.violations.iter())
-            .map(|violation| format!("{}: {}", violation.kind.get_name(), violation.description));
+        let failures = (verdict.violations.iter()).map(ToString::to_string);
         let mut outcome = FuzzOutcome {
             evidence,
             failures: failures.collect(),
@@ -109,54 +113,4 @@ pub(crate) fn run_observed_case(
         outcome.add_findings(cluster.findings);
         Ok(outcome)
     })
-}
-
-/// A prompt without a fetch would also wait for slow flash: to read each block, and to remove each
-/// damaged one.
-fn check_fetch_delays(
-    case: &Case,
-    evidence: &Evidence,
-    delays: &[FetchDelay],
-    findings: &Findings,
-) {
-    for delay in delays {
-        let mut latency_ms = 0;
-        for injection in &case.injections {
-            match injection.action {
-                Action::DiskFaults {
-                    node,
-                    latency_ms: new_ms,
-                    ..
-                } if node == delay.node => {
-                    if injection.at_s <= delay.period.start {
-                        latency_ms = new_ms;
-                    } else if injection.at_s <= delay.period.end {
-                        latency_ms = latency_ms.max(new_ms);
-                    }
-                }
-                _ => {}
-            }
-        }
-        let removal_count = (evidence.traces[delay.node].iter())
-            .filter(|event| delay.period.contains(&event.time_s))
-            .filter(|event| matches!(event.value, Event::BlockRemoved { .. }))
-            .count();
-        let operation_count = delay.prompt_tokens.div_ceil(BLOCK_TOKENS) + removal_count;
-        let flash_s = operation_count as f64 * latency_ms as f64 / 1e3;
-        (findings.worst_delays.borrow_mut()).record(
-            "fetch_delay",
-            delay.delay_s - flash_s,
-            MAX_FETCH_DELAY_S,
-            || format!("node {}, from {:.1} s", delay.node, delay.period.start),
-        );
-        findings.check(
-            "fetch_delay",
-            delay.delay_s - flash_s <= MAX_FETCH_DELAY_S,
-            || {
-                format!(
-                    "{delay:.2?} exceeds {MAX_FETCH_DELAY_S} s and {flash_s:.2} s of flash operations"
-                )
-            },
-        );
-    }
 }

@@ -14,6 +14,7 @@ use nix::sys::signal::Signal;
 
 use crate::baselines::Baseline;
 use crate::cluster::ClusterSettings;
+use crate::files::read_text_file;
 
 /// In the cluster's directory: the [`ClusterSettings`] as JSON.
 pub(super) const SETTINGS_FILE_NAME: &str = "settings.json";
@@ -56,15 +57,13 @@ pub struct ServeOptions {
 /// Runs `kvmesh serve` with the policy's baseline injected.
 pub fn serve_node(options: ServeOptions) -> Result<ExitCode> {
     let path = options.cluster_directory.join(SETTINGS_FILE_NAME);
-    let content =
-        std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let settings: ClusterSettings = serde_json::from_slice(&content)?;
+    let settings: ClusterSettings = serde_json::from_str(&read_text_file(&path)?)?;
     let baseline = Baseline::new(&settings, options.node);
     let history_end_path = options.cluster_directory.join(HISTORY_END_FILE_NAME);
     let customization = Customization {
         configure_node: Some(Box::new({
             let baseline = baseline.clone();
-            move |config, platform, mesh| baseline.configure_node(config, platform, mesh)
+            move |config, platform, _| baseline.configure_node(config, platform)
         })),
         on_start: Some(Box::new(move |node, platform| {
             baseline.start(node, platform);

@@ -3,10 +3,11 @@
 pub mod child;
 mod client;
 mod node;
+mod port;
 
 use std::cell::RefCell;
 use std::fs::DirBuilder;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::Ipv4Addr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use kvmesh::config::{Config, StandInSettings};
 use kvmesh_core::trace::Event;
-use kvmesh_net::mesh::{Credentials, Operator};
+use kvmesh_net::mesh::Operator;
 use kvmesh_platform::Disk;
 use kvmesh_platform::os::OsDisk;
 use nix::sys::signal::Signal;
@@ -25,40 +26,20 @@ use tokio::time::{Instant, sleep};
 
 use self::child::{HISTORY_END_FILE_NAME, SETTINGS_FILE_NAME};
 use self::node::NodeProcess;
+pub use self::port::PortReservation;
 use crate::cluster::{
     Answer, CACHE_DIRECTORIES, ChatRequest, Cluster, ClusterSettings, IDENTITY_DIRECTORIES,
     ModelVariant, QUEUE_CAPACITY, TrafficCounters,
 };
+use crate::files::write_file;
 use crate::policy::LabPolicy;
 use crate::relay::Relay;
-use crate::report::write_file;
 use crate::workload::{LinkFault, Publication};
 
 /// A node of a larger mesh is ready with this many neighbors. Its discovery continues.
 const MIN_NEIGHBOR_COUNT: usize = 8;
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(600);
 const DISCOVERY_POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Keeps other runs, and sockets on the wildcard address, off the UDP port of a run's nodes.
-pub struct PortReservation {
-    _socket: UdpSocket,
-    port: u16,
-}
-
-impl PortReservation {
-    pub fn new() -> Result<Self> {
-        let socket =
-            UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).context("cannot reserve a UDP port")?;
-        Ok(Self {
-            port: socket.local_addr()?.port(),
-            _socket: socket,
-        })
-    }
-
-    pub fn get_port(&self) -> u16 {
-        self.port
-    }
-}
 
 /// The default is the calibrated stand-in engine.
 #[derive(Default)]
@@ -103,7 +84,7 @@ impl ProcessCluster {
         let create_node = |node: usize| NodeProcess::new(directory.join(node.to_string()));
         Ok(Self {
             settings: settings.clone(),
-            operator: Operator::new(settings.derive_operator_key()),
+            operator: settings.create_operator(),
             engine,
             nodes: (0..settings.scenario.node_count)
                 .map(create_node)
@@ -116,15 +97,8 @@ impl ProcessCluster {
     }
 
     pub async fn enrol_nodes(&self) -> Result<()> {
-        let invitation = self
-            .operator
-            .create_invitation(self.settings.derive_seed("invitation"));
         for node in 0..self.nodes.len() {
-            let credentials = Credentials::enrol(
-                &invitation,
-                self.settings.derive_node_key(node),
-                format!("node-{node}"),
-            );
+            let credentials = (self.settings).create_credentials(node, format!("node-{node}"));
             credentials.save(&*self.get_disk(node)).await?;
         }
         Ok(())

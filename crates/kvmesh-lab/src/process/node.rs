@@ -16,6 +16,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::time::{Instant, sleep};
 
+use crate::files::create_directory;
 use crate::resources::read_memory_field;
 
 /// Allows for loading and checking a real model on a busy machine.
@@ -34,8 +35,7 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     pub fn new(directory: PathBuf) -> Result<Self> {
-        std::fs::create_dir_all(&directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
+        create_directory(&directory)?;
         Ok(Self {
             directory,
             child: RefCell::default(),

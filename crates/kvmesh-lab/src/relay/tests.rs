@@ -2,7 +2,7 @@ use std::net::UdpSocket;
 
 use super::*;
 use crate::policy::LabPolicy;
-use crate::workload::{Scenario, TopologyKind};
+use crate::workload::{Scenario, Topology};
 
 /// Returns a relay with links of 0.1 Mbps, and the sockets of its two nodes.
 fn start_relay() -> (Relay, [UdpSocket; 2]) {
@@ -15,20 +15,16 @@ fn start_relay() -> (Relay, [UdpSocket; 2]) {
     let scenario = Scenario {
         name: "relay".into(),
         node_count: 2,
-        topology: TopologyKind::Flat,
+        topology: Topology::Flat,
         link_mbps: [0.1, 0.1],
         loss: 0.0,
         flash_mb: 1.0,
         duration_s: 1.0,
         seed: 1,
     };
-    let policy = LabPolicy::Default;
     let settings = ClusterSettings {
-        scenario,
-        policy,
-        node_policy: policy.to_node_policy(),
-        neighbor_count: 24,
         node_port,
+        ..ClusterSettings::new(scenario, LabPolicy::Default)
     };
     (Relay::start(&settings).unwrap(), [first, second])
 }

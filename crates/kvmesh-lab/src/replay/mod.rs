@@ -2,6 +2,7 @@
 
 mod disk;
 mod faults;
+mod prompts;
 mod reference;
 #[cfg(test)]
 mod tests;
@@ -19,14 +20,12 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::cluster::{ChatRequest, Cluster, ClusterSettings, ModelVariant};
-use crate::evidence::{Evidence, PromptEvidence, PromptOutcome, Timed};
-use crate::workload::{EventKind, PromptEvent, Publication, Workload, WorkloadEvent};
+use crate::cluster::{Cluster, ClusterSettings, ModelVariant};
+use crate::evidence::{Evidence, Timed};
+use crate::workload::{EventKind, Publication, Workload, WorkloadEvent};
 
 /// Passes at calibrated speed between the history and time 0.
 const SETTLING_DURATION: Duration = Duration::from_secs(60);
-/// Far above the longest queue of any reference workload: only a hung node reaches it.
-const PROMPT_TIMEOUT: Duration = Duration::from_secs(1800);
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 const MIN_TRAFFIC_SAMPLE_INTERVAL_S: f64 = 5.0;
 /// A longer run is sampled less often.
@@ -88,7 +87,7 @@ impl<'a> Replay<'a> {
         phase.collect_traces()?;
         let mut evidence = self.evidence.borrow_mut();
         evidence.history_traffic = cluster.get_traffic();
-        shift_times(&mut evidence, -phase.get_time_s());
+        evidence.shift_times(-phase.get_time_s());
         Ok(())
     }
 
@@ -97,7 +96,7 @@ impl<'a> Replay<'a> {
         let phase = Phase::new(self, cluster, Instant::now());
         phase.record_power_cut();
         phase.stop_all_nodes().await?;
-        shift_times(&mut self.evidence.borrow_mut(), -phase.get_time_s());
+        self.evidence.borrow_mut().shift_times(-phase.get_time_s());
         Ok(())
     }
 
@@ -117,10 +116,9 @@ impl<'a> Replay<'a> {
             sleep(SETTLING_DURATION).await;
         }
         let phase = Phase::new(self, cluster, Instant::now());
-        shift_times(
-            &mut self.evidence.borrow_mut(),
-            phase.convert_time(history_end),
-        );
+        self.evidence
+            .borrow_mut()
+            .shift_times(phase.convert_time(history_end));
         cluster.begin_measurement();
         let sample_interval_s = (self.workload.scenario.duration_s / MAX_TRAFFIC_SAMPLE_COUNT)
             .max(MIN_TRAFFIC_SAMPLE_INTERVAL_S);
@@ -233,80 +231,6 @@ impl<'a> Phase<'a> {
         })
     }
 
-    fn start_prompt(self, event: &'a WorkloadEvent, prompt: &'a PromptEvent) -> Task<'a> {
-        let state = &self.replay.nodes.borrow()[prompt.node];
-        let (variant, outage, fault_lock) = (
-            state.variant,
-            state.outage.clone(),
-            state.fault_lock.clone(),
-        );
-        let conversation = prompt
-            .conversation
-            .clone()
-            .map_or_else(Arc::default, |name| {
-                self.replay
-                    .conversations
-                    .borrow_mut()
-                    .entry(name)
-                    .or_default()
-                    .clone()
-            });
-        Box::pin(async move {
-            let mut earlier_turns = conversation.lock().await;
-            let request = ChatRequest {
-                system_text: prompt.system_text.clone(),
-                shared_prefix_bytes: if prompt.is_marked {
-                    prompt.instruction_bytes
-                } else {
-                    0
-                },
-                turns: [&earlier_turns[..], std::slice::from_ref(&prompt.user_text)].concat(),
-                max_tokens: prompt.max_tokens,
-            };
-            let response = async {
-                drop(fault_lock.lock().await);
-                timeout(
-                    PROMPT_TIMEOUT,
-                    self.cluster.send_prompt(prompt.node, &request),
-                )
-                .await
-                .with_context(|| format!("no complete answer within {PROMPT_TIMEOUT:?}"))?
-            };
-            let outcome = tokio::select! {
-                biased;
-                () = outage.cancelled() => PromptOutcome::NodeDown,
-                result = response => match result {
-                    Ok(answer) => {
-                        earlier_turns.extend([prompt.user_text.clone(), answer.text.clone()]);
-                        PromptOutcome::Answered {
-                            text: answer.text,
-                            ttft_s: self.convert_time(answer.first_token_time) - event.at_s,
-                            sources: answer.sources,
-                            is_identical: false,
-                        }
-                    }
-                    Err(error) => PromptOutcome::Failed { cause: format!("{error:#}") },
-                },
-            };
-            self.replay
-                .evidence
-                .borrow_mut()
-                .prompts
-                .push(PromptEvidence {
-                    line: event.line,
-                    node: prompt.node,
-                    tag: prompt.tag.clone(),
-                    is_measured: event.at_s >= 0.0,
-                    at_s: event.at_s,
-                    finished_s: self.get_time_s(),
-                    variant,
-                    request,
-                    outcome,
-                });
-            Ok(())
-        })
-    }
-
     /// Returns the sample's time.
     fn sample_traffic(self) -> f64 {
         let sample = self.add_timestamp(self.cluster.get_traffic());
@@ -320,14 +244,8 @@ impl<'a> Phase<'a> {
     }
 
     fn collect_traces(self) -> Result<()> {
-        for (node, trace) in self
-            .replay
-            .evidence
-            .borrow_mut()
-            .traces
-            .iter_mut()
-            .enumerate()
-        {
+        let mut evidence = self.replay.evidence.borrow_mut();
+        for (node, trace) in evidence.traces.iter_mut().enumerate() {
             let events = self.cluster.take_trace_events(node)?.into_iter();
             trace.extend(events.map(|(time, value)| Timed {
                 time_s: self.convert_time(time),
@@ -347,40 +265,5 @@ impl<'a> Phase<'a> {
         .await?;
         try_join_all(node_indexes.map(|node| self.record_disk_listing(node))).await?;
         self.collect_traces()
-    }
-}
-
-/// Moves the history on the time axis, whose origin is only known once the measured period begins.
-fn shift_times(evidence: &mut Evidence, offset_s: f64) {
-    let times = (evidence.prompts.iter_mut())
-        .flat_map(|prompt| [&mut prompt.at_s, &mut prompt.finished_s])
-        .chain(
-            evidence
-                .publications
-                .iter_mut()
-                .map(|item| &mut item.time_s),
-        )
-        .chain(evidence.faults.iter_mut().map(|item| &mut item.time_s))
-        .chain(
-            evidence
-                .traces
-                .iter_mut()
-                .flatten()
-                .map(|item| &mut item.time_s),
-        )
-        .chain(
-            evidence
-                .disk_listings
-                .iter_mut()
-                .map(|item| &mut item.time_s),
-        )
-        .chain(
-            evidence
-                .corrupted_files
-                .iter_mut()
-                .map(|item| &mut item.time_s),
-        );
-    for time_s in times {
-        *time_s += offset_s;
     }
 }

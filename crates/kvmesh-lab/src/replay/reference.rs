@@ -1,7 +1,6 @@
 //! Compares answers with those of an engine that uses no cache.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kvmesh_engine::generate_uncached;
@@ -21,11 +20,8 @@ pub async fn compare_answers(prompts: &mut [PromptEvidence]) -> Result<()> {
         };
         let model = models.entry(prompt.variant).or_insert_with(|| {
             load_model(StandInConfig {
-                model_version: prompt.variant.model_version,
-                tokenizer_version: prompt.variant.tokenizer_version,
-                prefill_tokens_per_s: None,
-                decode_time: Duration::ZERO,
                 is_compact: true,
+                ..prompt.variant.to_stand_in_config().without_delay()
             })
         });
         let expected = generate_uncached(

@@ -4,7 +4,8 @@ use kvmesh_platform::Disk;
 use kvmesh_sim::SimDisk;
 
 use super::*;
-use crate::cluster::{Answer, TrafficCounters};
+use crate::cluster::{Answer, ChatRequest, TrafficCounters};
+use crate::evidence::PromptOutcome;
 use crate::policy::LabPolicy;
 use crate::workload::{FaultAction, LinkFault, parse_workload};
 
@@ -67,13 +68,7 @@ async fn replay_restart() -> Evidence {
 {"type":"fault","at_s":2,"action":"start","nodes":[0]}
 {"type":"prompt","at_s":2,"node":0,"instructions":[],"user_tokens":4,"max_tokens":2}"#;
     let workload = parse_workload(content).unwrap();
-    let settings = ClusterSettings {
-        scenario: workload.scenario.clone(),
-        policy: LabPolicy::Textbook,
-        node_policy: LabPolicy::Textbook.to_node_policy(),
-        neighbor_count: 24,
-        node_port: 1,
-    };
+    let settings = ClusterSettings::new(workload.scenario.clone(), LabPolicy::Textbook);
     let (replay, cluster) = (
         Replay::new(&workload, &settings),
         SlowStartCluster::default(),

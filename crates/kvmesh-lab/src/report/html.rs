@@ -1,7 +1,8 @@
 //! `report.html`: one page without scripts or external assets.
 
 use super::chart::render_chart;
-use super::{MeshRates, NodeLoad, Report, iterate_measured_prompts, sort_ttfts};
+use super::prompts::{iterate_measured_prompts, sort_ttfts};
+use super::{MeshRates, NodeLoad, Report};
 use crate::evidence::Evidence;
 
 const STYLE: &str = "\
@@ -148,13 +149,8 @@ fn render_load(nodes: &[NodeLoad]) -> String {
 }
 
 fn render_promises(report: &Report) -> String {
-    let rows = report.violations.iter().map(|(kind, count)| {
-        let name = serde_json::json!(kind);
-        vec![
-            name.as_str().unwrap_or_default().to_owned(),
-            count.to_string(),
-        ]
-    });
+    let rows =
+        (report.violations.iter()).map(|(kind, count)| vec![kind.get_name(), count.to_string()]);
     render_table(&["Kind", "Violations"], rows)
 }
 

@@ -2,29 +2,31 @@
 
 mod chart;
 mod html;
+mod load;
+mod prompts;
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{BufWriter, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use kvmesh_core::trace::Event;
-use kvmesh_node::{Policy, TokenSources};
+use kvmesh_node::Policy;
 use serde::Serialize;
-use serde_json::{Value, json};
 
-use crate::checker::{CaseCounts, Verdict};
-use crate::cluster::{ClusterSettings, TrafficCounters};
-use crate::evidence::{Evidence, PromptEvidence, PromptOutcome, Violation, ViolationKind};
+use crate::checker::{CaseCounts, check_promises};
+use crate::cluster::ClusterSettings;
+use crate::evidence::{Evidence, Violation, ViolationKind};
+use crate::files::{write_file, write_json_lines};
 use crate::policy::LabPolicy;
 use crate::workload::{Scenario, Workload};
+pub(crate) use load::{DAY_S, MAX_BACKGROUND_SHARE};
+use load::{HistoryShares, MeshRates, NodeLoad, compute_history_shares, compute_node_loads};
+use prompts::{
+    Percentiles, PromptTotals, format_prompt, iterate_measured_prompts, sum_prompts_by_tag,
+};
 
 /// The files that only a finished run has.
 pub const RESULT_FILE_NAMES: [&str; 3] = ["prompts.jsonl", "report.json", "report.html"];
-pub(crate) const DAY_S: f64 = 86_400.0;
-/// Of airtime and of compute, for the history's background work.
-pub(crate) const MAX_BACKGROUND_SHARE: f64 = 0.1;
 const MAX_EXAMPLES_PER_KIND: usize = 10;
 
 /// The content of `report.json`.
@@ -59,58 +61,14 @@ pub struct Report {
     pub nodes: Vec<NodeLoad>,
 }
 
-#[derive(Debug, Default, Serialize)]
-pub struct PromptTotals {
-    pub answered_count: usize,
-    pub node_down_count: usize,
-    pub failed_count: usize,
-    pub ttft_s: Option<Percentiles>,
-    #[serde(flatten)]
-    pub sources: TokenSources,
-}
-
-#[derive(Debug, Serialize)]
-pub struct Percentiles {
-    pub p50: f64,
-    pub p95: f64,
-    pub p99: f64,
-    pub max: f64,
-}
-
-#[derive(Debug, Serialize)]
-pub struct MeshRates {
-    pub packets_per_s: f64,
-    pub bytes_per_s: f64,
-    pub control_packets_per_s: f64,
-    pub control_bytes_per_s: f64,
-    /// The mean number of frames on the air.
-    pub airtime_s_per_s: f64,
-}
-
-/// Of the history's span, or of a day if that is longer, at the busiest node.
-#[derive(Debug, Serialize)]
-pub struct HistoryShares {
-    pub airtime_share: f64,
-    pub background_compute_share: f64,
-}
-
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct NodeLoad {
-    pub prompt_count: usize,
-    pub computed_tokens: usize,
-    pub received_lookup_count: usize,
-    pub saved_tokens: usize,
-    pub background_compute_s: f64,
-    pub sent_bytes: u64,
-}
-
 impl Report {
+    /// Checks the promises, and sums up the run.
     pub fn new(
         workload: &Workload,
         settings: &ClusterSettings,
         evidence: &Evidence,
-        verdict: &Verdict,
     ) -> Result<Self> {
+        let verdict = check_promises(settings, evidence);
         let violations = &verdict.violations;
         let [first, .., last] = &evidence.traffic_samples[..] else {
             anyhow::bail!("the evidence has fewer than 2 traffic samples");
@@ -198,39 +156,8 @@ impl Report {
             self.count_violations()
         ));
         let examples = self.violation_examples.iter();
-        lines.extend(
-            examples.map(|violation| format!("  {:?}: {}", violation.kind, violation.description)),
-        );
+        lines.extend(examples.map(|violation| format!("  {violation}")));
         lines.join("\n")
-    }
-}
-
-impl MeshRates {
-    fn new(start: &TrafficCounters, end: &TrafficCounters, duration_s: f64) -> Self {
-        let compute_rate = |get_count: fn(&TrafficCounters) -> u64| {
-            (get_count(end) - get_count(start)) as f64 / duration_s
-        };
-        Self {
-            packets_per_s: compute_rate(|counters| {
-                counters.control_packets + counters.block_packets
-            }),
-            bytes_per_s: compute_rate(|counters| counters.control_bytes + counters.block_bytes),
-            control_packets_per_s: compute_rate(|counters| counters.control_packets),
-            control_bytes_per_s: compute_rate(|counters| counters.control_bytes),
-            airtime_s_per_s: (end.airtime_s - start.airtime_s) / duration_s,
-        }
-    }
-}
-
-impl HistoryShares {
-    fn check_budgets(&self) -> Result<()> {
-        ensure!(
-            self.airtime_share.max(self.background_compute_share) < MAX_BACKGROUND_SHARE,
-            "the history's airtime_share {:.3} and background_compute_share {:.3} must be under {MAX_BACKGROUND_SHARE}",
-            self.airtime_share,
-            self.background_compute_share,
-        );
-        Ok(())
     }
 }
 
@@ -253,168 +180,4 @@ pub fn write_trace(evidence: &Evidence, path: &Path) -> Result<()> {
     }
     rows.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
     write_json_lines(path, rows)
-}
-
-pub fn write_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
-    std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))
-}
-
-fn write_json_lines(path: &Path, rows: impl IntoIterator<Item = impl Serialize>) -> Result<()> {
-    let write_rows = || {
-        let mut writer = BufWriter::new(File::create(path)?);
-        for row in rows {
-            serde_json::to_writer(&mut writer, &row)?;
-            writer.write_all(b"\n")?;
-        }
-        writer.flush()
-    };
-    write_rows().with_context(|| format!("cannot write {}", path.display()))
-}
-
-fn iterate_measured_prompts(evidence: &Evidence) -> impl Iterator<Item = &PromptEvidence> {
-    evidence.prompts.iter().filter(|prompt| prompt.is_measured)
-}
-
-fn format_prompt(prompt: &PromptEvidence) -> Value {
-    let (status, ttft_s, is_identical, sources) = match &prompt.outcome {
-        PromptOutcome::Answered {
-            ttft_s,
-            is_identical,
-            sources,
-            ..
-        } => (
-            "answered",
-            Some((ttft_s * 1e4).round() / 1e4),
-            Some(is_identical),
-            *sources,
-        ),
-        PromptOutcome::NodeDown => ("node_down", None, None, TokenSources::default()),
-        PromptOutcome::Failed { .. } => ("failed", None, None, TokenSources::default()),
-    };
-    let mut row = json!({
-        "line": prompt.line,
-        "node": prompt.node,
-        "status": status,
-        "ttft_s": ttft_s,
-        "is_identical": is_identical,
-        "prompt_tokens": sources.count_prompt_tokens(),
-        "local_tokens": sources.local_tokens,
-        "fetched_tokens": sources.fetched_tokens,
-        "computed_tokens": sources.computed_tokens,
-        "at_s": prompt.at_s,
-        "tag": prompt.tag,
-    });
-    if let PromptOutcome::Failed { cause } = &prompt.outcome {
-        row["cause"] = cause.as_str().into();
-    }
-    row
-}
-
-fn sort_ttfts<'a>(prompts: impl Iterator<Item = &'a PromptEvidence>) -> Vec<f64> {
-    let get_ttft = |prompt: &PromptEvidence| match prompt.outcome {
-        PromptOutcome::Answered { ttft_s, .. } => Some(ttft_s),
-        _ => None,
-    };
-    let mut ttfts_s: Vec<f64> = prompts.filter_map(get_ttft).collect();
-    ttfts_s.sort_by(f64::total_cmp);
-    ttfts_s
-}
-
-fn sum_prompts_by_tag(evidence: &Evidence) -> BTreeMap<String, PromptTotals> {
-    let mut groups = BTreeMap::from([(
-        "all",
-        iterate_measured_prompts(evidence).collect::<Vec<_>>(),
-    )]);
-    for prompt in iterate_measured_prompts(evidence) {
-        if let Some(tag) = prompt.tag.as_deref().filter(|tag| *tag != "all") {
-            groups.entry(tag).or_default().push(prompt);
-        }
-    }
-    groups
-        .into_iter()
-        .map(|(tag, prompts)| (tag.to_owned(), sum_prompts(&prompts)))
-        .collect()
-}
-
-fn sum_prompts(prompts: &[&PromptEvidence]) -> PromptTotals {
-    let ttfts_s = sort_ttfts(prompts.iter().copied());
-    // The nearest-rank method, as in bench/score_runs.py.
-    let get_percentile = |percent: usize| ttfts_s[(percent * ttfts_s.len()).div_ceil(100) - 1];
-    let mut totals = PromptTotals {
-        answered_count: ttfts_s.len(),
-        ttft_s: ttfts_s.last().map(|&max| Percentiles {
-            p50: get_percentile(50),
-            p95: get_percentile(95),
-            p99: get_percentile(99),
-            max,
-        }),
-        ..PromptTotals::default()
-    };
-    for prompt in prompts {
-        match &prompt.outcome {
-            PromptOutcome::Answered { sources, .. } => {
-                totals.sources.local_tokens += sources.local_tokens;
-                totals.sources.fetched_tokens += sources.fetched_tokens;
-                totals.sources.computed_tokens += sources.computed_tokens;
-            }
-            PromptOutcome::NodeDown => totals.node_down_count += 1,
-            PromptOutcome::Failed { .. } => totals.failed_count += 1,
-        }
-    }
-    totals
-}
-
-fn compute_history_shares(workload: &Workload, evidence: &Evidence) -> HistoryShares {
-    let available_s = workload
-        .events
-        .first()
-        .map_or(0.0, |event| -event.at_s)
-        .max(DAY_S);
-    let airtimes_s = evidence
-        .history_traffic
-        .nodes
-        .iter()
-        .map(|node| node.control_airtime_s);
-    let compute_times_s = evidence.traces.iter().map(|trace| {
-        let history = trace.iter().filter(|item| item.time_s < 0.0);
-        history.fold(0.0, |sum_s, item| match item.value {
-            Event::BackgroundCompute { duration_s, .. } => sum_s + duration_s,
-            _ => sum_s,
-        })
-    });
-    HistoryShares {
-        airtime_share: airtimes_s.fold(0.0, f64::max) / available_s,
-        background_compute_share: compute_times_s.fold(0.0, f64::max) / available_s,
-    }
-}
-
-fn compute_node_loads(
-    evidence: &Evidence,
-    start: &TrafficCounters,
-    end: &TrafficCounters,
-) -> Vec<NodeLoad> {
-    let mut loads = vec![NodeLoad::default(); evidence.traces.len()];
-    for prompt in iterate_measured_prompts(evidence) {
-        loads[prompt.node].prompt_count += 1;
-        if let PromptOutcome::Answered { sources, .. } = &prompt.outcome {
-            loads[prompt.node].computed_tokens += sources.computed_tokens;
-        }
-    }
-    for (node, load) in loads.iter_mut().enumerate() {
-        load.sent_bytes = end.nodes[node].sent_bytes - start.nodes[node].sent_bytes;
-        for item in evidence.traces[node]
-            .iter()
-            .filter(|item| item.time_s >= 0.0)
-        {
-            match &item.value {
-                Event::LookupReceived { .. } => load.received_lookup_count += 1,
-                Event::BlockSaved { id, .. } => load.saved_tokens += usize::from(id.token_count),
-                Event::BackgroundCompute { duration_s, .. } => {
-                    load.background_compute_s += duration_s
-                }
-                _ => {}
-            }
-        }
-    }
-    loads
 }

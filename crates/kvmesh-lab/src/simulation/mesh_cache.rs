@@ -66,13 +66,6 @@ async fn create_snapshot(settings: &ClusterSettings) -> Result<Snapshot> {
     cluster.enrol_nodes().await?;
     cluster.commission_nodes(INSTALLATION_INTERVAL).await?;
     cluster.flush_nodes().await;
-    let read_files = |node| {
-        let disk = cluster.network.get_disk(node);
-        let read_file = |path: String| disk.get_file(&path).map(|content| (path, content));
-        disk.list_paths("")
-            .into_iter()
-            .filter_map(read_file)
-            .collect()
-    };
+    let read_files = |node| cluster.network.get_disk(node).copy_files("");
     Ok((0..settings.scenario.node_count).map(read_files).collect())
 }

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::Sampling;
 use kvmesh_engine::stand_in::{self, StandInConfig};
-use kvmesh_net::mesh::{Credentials, Invitation, Mesh, MeshConfig, Operator};
+use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, TokenSources};
 use kvmesh_platform::Disk;
@@ -99,7 +99,7 @@ impl SimulatedCluster {
             settings: settings.clone(),
             is_compact,
             founding_nodes: (0..node_count).collect(),
-            operator: Operator::new(settings.derive_operator_key()),
+            operator: settings.create_operator(),
             network,
             epoch: Instant::now(),
             nodes: RefCell::new(vec![None; node_count]),
@@ -109,10 +109,8 @@ impl SimulatedCluster {
     }
 
     async fn enrol_nodes(&self) -> Result<()> {
-        let invitation = self.create_invitation();
-        for node in 0..self.settings.scenario.node_count {
-            let key_pair = self.settings.derive_node_key(node);
-            let credentials = Credentials::enrol(&invitation, key_pair, format!("flat {node}"));
+        for node in 0..self.count_nodes() {
+            let credentials = (self.settings).create_credentials(node, format!("flat {node}"));
             credentials.save(&self.network.get_disk(node)).await?;
         }
         Ok(())
@@ -137,9 +135,8 @@ impl SimulatedCluster {
         &self.operator
     }
 
-    /// Returns the invitation that enrols all nodes.
-    pub fn create_invitation(&self) -> Invitation {
-        (self.operator).create_invitation(self.settings.derive_seed("invitation"))
+    pub fn settings(&self) -> &ClusterSettings {
+        &self.settings
     }
 
     pub fn count_nodes(&self) -> usize {
@@ -249,10 +246,8 @@ impl Cluster for SimulatedCluster {
     async fn start_node(&self, node: usize, variant: ModelVariant) -> Result<()> {
         let platform = self.network.start_node(node);
         let model = stand_in::load_model(StandInConfig {
-            model_version: variant.model_version,
-            tokenizer_version: variant.tokenizer_version,
             is_compact: self.is_compact,
-            ..StandInConfig::default()
+            ..variant.to_stand_in_config()
         });
         let mut config = NodeConfig {
             key_pair: self.settings.derive_node_key(node),
@@ -281,7 +276,7 @@ impl Cluster for SimulatedCluster {
                 fingerprint: model.info.fingerprint,
             };
             let mesh = Mesh::start(&platform, mesh_config).await?;
-            baseline.configure_node(&mut config, &platform, Some(&mesh));
+            baseline.configure_node(&mut config, &platform);
             let running_node = Node::start(&platform, config, model, Some(mesh)).await;
             baseline.start(&running_node, &platform);
             Ok(running_node)

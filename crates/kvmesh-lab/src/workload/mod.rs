@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use kvmesh_sim::Topology;
 pub use parser::parse_workload;
 pub use text::generate_text;
 
@@ -31,20 +32,13 @@ impl Workload {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum TopologyKind {
-    Building,
-    Flat,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
     pub name: String,
     #[serde(rename = "nodes")]
     pub node_count: usize,
-    pub topology: TopologyKind,
+    pub topology: Topology,
     pub link_mbps: [f64; 2],
     pub loss: f64,
     /// Each node's cache budget in units of 10^6 bytes.

@@ -1,0 +1,58 @@
+//! Checks that a failed fetch delays a prompt little, with an allowance for slow flash.
+
+use kvmesh_core::key::BLOCK_TOKENS;
+use kvmesh_core::trace::Event;
+
+use super::{Action, Case, Findings};
+use crate::checker::{FetchDelay, MAX_FETCH_DELAY_S};
+use crate::evidence::Evidence;
+
+/// A prompt without a fetch would also wait for slow flash: to read each block, and to remove each
+/// damaged one.
+pub fn check_fetch_delays(
+    case: &Case,
+    evidence: &Evidence,
+    delays: &[FetchDelay],
+    findings: &Findings,
+) {
+    for delay in delays {
+        let mut latency_ms = 0;
+        for injection in &case.injections {
+            match injection.action {
+                Action::DiskFaults {
+                    node,
+                    latency_ms: new_ms,
+                    ..
+                } if node == delay.node => {
+                    if injection.at_s <= delay.period.start {
+                        latency_ms = new_ms;
+                    } else if injection.at_s <= delay.period.end {
+                        latency_ms = latency_ms.max(new_ms);
+                    }
+                }
+                _ => {}
+            }
+        }
+        let removal_count = (evidence.traces[delay.node].iter())
+            .filter(|event| delay.period.contains(&event.time_s))
+            .filter(|event| matches!(event.value, Event::BlockRemoved { .. }))
+            .count();
+        let operation_count = delay.prompt_tokens.div_ceil(BLOCK_TOKENS) + removal_count;
+        let flash_s = operation_count as f64 * latency_ms as f64 / 1e3;
+        (findings.worst_delays.borrow_mut()).record(
+            "fetch_delay",
+            delay.delay_s - flash_s,
+            MAX_FETCH_DELAY_S,
+            || format!("node {}, from {:.1} s", delay.node, delay.period.start),
+        );
+        findings.check(
+            "fetch_delay",
+            delay.delay_s - flash_s <= MAX_FETCH_DELAY_S,
+            || {
+                format!(
+                    "{delay:.2?} exceeds {MAX_FETCH_DELAY_S} s and {flash_s:.2} s of flash operations"
+                )
+            },
+        );
+    }
+}

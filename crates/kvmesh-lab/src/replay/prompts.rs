@@ -1,0 +1,95 @@
+//! Sends a workload's prompts, and records their outcomes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::time::timeout;
+
+use super::{Phase, Task};
+use crate::cluster::ChatRequest;
+use crate::evidence::{PromptEvidence, PromptOutcome};
+use crate::workload::{PromptEvent, WorkloadEvent};
+
+/// Far above the longest queue of any reference workload: only a hung node reaches it.
+const PROMPT_TIMEOUT: Duration = Duration::from_secs(1800);
+
+impl<'a> Phase<'a> {
+    pub(super) fn start_prompt(
+        self,
+        event: &'a WorkloadEvent,
+        prompt: &'a PromptEvent,
+    ) -> Task<'a> {
+        let state = &self.replay.nodes.borrow()[prompt.node];
+        let (variant, outage, fault_lock) = (
+            state.variant,
+            state.outage.clone(),
+            state.fault_lock.clone(),
+        );
+        let conversation = prompt
+            .conversation
+            .clone()
+            .map_or_else(Arc::default, |name| {
+                self.replay
+                    .conversations
+                    .borrow_mut()
+                    .entry(name)
+                    .or_default()
+                    .clone()
+            });
+        Box::pin(async move {
+            let mut earlier_turns = conversation.lock().await;
+            let request = ChatRequest {
+                system_text: prompt.system_text.clone(),
+                shared_prefix_bytes: if prompt.is_marked {
+                    prompt.instruction_bytes
+                } else {
+                    0
+                },
+                turns: [&earlier_turns[..], std::slice::from_ref(&prompt.user_text)].concat(),
+                max_tokens: prompt.max_tokens,
+            };
+            let response = async {
+                drop(fault_lock.lock().await);
+                timeout(
+                    PROMPT_TIMEOUT,
+                    self.cluster.send_prompt(prompt.node, &request),
+                )
+                .await
+                .with_context(|| format!("no complete answer within {PROMPT_TIMEOUT:?}"))?
+            };
+            let outcome = tokio::select! {
+                biased;
+                () = outage.cancelled() => PromptOutcome::NodeDown,
+                result = response => match result {
+                    Ok(answer) => {
+                        earlier_turns.extend([prompt.user_text.clone(), answer.text.clone()]);
+                        PromptOutcome::Answered {
+                            text: answer.text,
+                            ttft_s: self.convert_time(answer.first_token_time) - event.at_s,
+                            sources: answer.sources,
+                            is_identical: false,
+                        }
+                    }
+                    Err(error) => PromptOutcome::Failed { cause: format!("{error:#}") },
+                },
+            };
+            self.replay
+                .evidence
+                .borrow_mut()
+                .prompts
+                .push(PromptEvidence {
+                    line: event.line,
+                    node: prompt.node,
+                    tag: prompt.tag.clone(),
+                    is_measured: event.at_s >= 0.0,
+                    at_s: event.at_s,
+                    finished_s: self.get_time_s(),
+                    variant,
+                    request,
+                    outcome,
+                });
+            Ok(())
+        })
+    }
+}
