@@ -94,6 +94,9 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
                 for key in shared_keys:
                     other_bits &= ~compute_summary_bits(key, 8 * len(summary))
                 findings.add_trial("summary_bits", not other_bits, f"{name} at {updated_at}")
+            if receiver == record.revoked_node:
+                late_times = [updated_at for updated_at, _ in summaries if updated_at > record.revoked_at]
+                findings.add_trial("revoked_summaries", not late_times, f"{name} at {late_times}")
             # Catalogs are in memory, so a restart discards the copy.
             summaries += [
                 (fault.started_at, b"")

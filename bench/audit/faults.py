@@ -15,7 +15,7 @@ from audit.record import ERASING_ACTIONS, NEVER, PARTITION_ACTIONS, STOPPING_ACT
 from audit.relay import BASE_LOSS
 
 FAULT_WEIGHTS = {"kill": 3, "terminate": 1, "wipe": 1, "restore": 1, "pause": 3, "corrupt": 6, "delete": 3}
-ERASED_DIRECTORIES = ("blocks", "state", "records")
+WIPED_DIRECTORIES = ("blocks", "state", "records")
 HIGH_LOSS = 0.3
 # Beyond the 24 s after which a neighbor counts as unreachable.
 MAX_LINK_FAULT_S = 40.0
@@ -47,13 +47,15 @@ class FaultInjector:
             print(f"node {index} had exited with the status {node.process.returncode}")
             self.record.exited_nodes.append(index)
         fault.file_names = [path.name for path in list_block_files(node.directory)]
+        self.record.cache_sizes_bytes.append(sum(path.stat().st_size for path in node.data_directory.glob("blocks/*")))
         backup_directory = node.directory / "backup"
         if not backup_directory.exists():
             shutil.copytree(node.data_directory, backup_directory)
-        for name in ERASED_DIRECTORIES if action in ERASING_ACTIONS else ():
+        if action == "restore":
+            shutil.rmtree(node.data_directory)
+            shutil.copytree(backup_directory, node.data_directory)
+        for name in WIPED_DIRECTORIES if action == "wipe" else ():
             shutil.rmtree(node.data_directory / name, ignore_errors=True)
-            if action == "restore" and (backup_directory / name).exists():
-                shutil.copytree(backup_directory / name, node.data_directory / name)
         return fault
 
     def start_node(self, fault: Fault) -> None:

@@ -73,5 +73,7 @@ def check_files(record: Record, findings: Findings) -> None:
         # A partly overwritten buffer can hold a word that is no secret.
         other_secrets = all_secrets.intersection(secrets) - sent_secrets[node]
         findings.add_trial("private_memory", not other_secrets, f"node {node}: {other_secrets}")
+    for size_bytes in record.cache_sizes_bytes:
+        findings.add_trial("cache_budget", size_bytes <= record.cache_budget_bytes, f"{size_bytes} bytes")
     for rss_bytes in record.peak_rss_bytes:
         findings.add_trial("memory", rss_bytes < MAX_RSS_BYTES, f"{rss_bytes} bytes")

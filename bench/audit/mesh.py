@@ -91,6 +91,8 @@ class Mesh:
         run_kvmesh(self.binary, "init", "--operator-key", self.key_path)
         join_options = [f"--join-address={ip}:{mesh_port}" for ip in node_ips[:2]]
         run_kvmesh(self.binary, "invite", invitation_path, "--operator-key", self.key_path, *join_options)
+        # Small enough to cause evictions.
+        self.cache_budget_bytes = 150_000_000 if options.model else 40_000_000
         self.nodes = []
         for index, ip in enumerate(node_ips):
             binary = options.old_binary if options.old_binary and index % 2 == 0 else self.binary
@@ -107,21 +109,24 @@ class Mesh:
         )
         node_ids = [(node.get_status() or {})["membership"]["id"] for node in self.nodes]
         directories = [node.directory for node in self.nodes]
-        self.record = Record(directories, node_ids, node_ips, self.relay.capture_path, not options.model)
+        self.record = Record(
+            directories, node_ids, node_ips, self.relay.capture_path, not options.model, self.cache_budget_bytes
+        )
 
     def write_config(self, node: Node, mesh_address: str, model_path: Path | None) -> None:
         settings: dict[str, object] = {
             "data_directory": str(node.data_directory),
+            "cache.budget_bytes": self.cache_budget_bytes,
             "http.listen_address": node.url.removeprefix("http://"),
             "mesh.listen_address": mesh_address,
             "lab.relay_port": self.relay.port,
             "lab.trace_file": str(node.directory / "trace.jsonl"),
         }
-        # The engines are slow enough that fetching pays, and the caches small enough to evict.
+        # The engines are slow enough that fetching pays.
         if model_path:
             settings |= {"model.path": str(model_path.absolute()), "model.thread_count": 1}
-            settings |= {"lab.throttle_tokens_per_s": 43, "cache.budget_bytes": 150_000_000}
+            settings |= {"lab.throttle_tokens_per_s": 43}
         else:
-            settings |= {"lab.stand_in.prefill_tokens_per_s": 250, "cache.budget_bytes": 40_000_000}
+            settings |= {"lab.stand_in.prefill_tokens_per_s": 250}
         node.directory.mkdir()
         node.config_path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))

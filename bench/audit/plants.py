@@ -60,6 +60,7 @@ def plant_in_files(record: Record) -> None:
         {"event": "lookup_received", "requester": "planted", "lookup_id": 0, "keys": [PLANTED_KEY]},
         {"event": "fetch_abandoned", "lookup_id": 0},
         {"event": "summary_updated", "neighbor": record.node_ids[0], "summary": "ff" * 4096},
+        *({"event": "summary_updated", "neighbor": node_id, "summary": "00"} for node_id in record.node_ids[1:]),
     ]
     for directory in directories:
         with (directory / "trace.jsonl").open("a") as trace:
@@ -72,6 +73,7 @@ def plant_violations(original: Record) -> Record:
     record.ended_at = 2 * PLANTED_AT
     record.faults.append(Fault(0, "kill", record.ended_at, record.ended_at))
     record.exited_nodes.append(0)
+    record.cache_sizes_bytes.append(record.cache_budget_bytes + 1)
     record.peak_rss_bytes.append(MAX_RSS_BYTES)
     record.changes.append(Change(0, [], PLANTED_AT, PLANTED_AT, None, copy_nodes=[0, 1]))
     record.observations += [dataclasses.replace(observation, actual=None) for observation in original.observations]

@@ -100,6 +100,7 @@ class Record:
     node_ips: list[str]
     capture_path: Path
     is_stand_in: bool
+    cache_budget_bytes: int
     published_texts: list[str] = field(default_factory=list)
     notice_texts: list[str] = field(default_factory=list)
     exchanges: list[Exchange] = field(default_factory=list)
@@ -111,6 +112,7 @@ class Record:
     observations: list[Observation] = field(default_factory=list)
     exited_nodes: list[int] = field(default_factory=list)
     # One value per process.
+    cache_sizes_bytes: list[int] = field(default_factory=list)
     peak_rss_bytes: list[int] = field(default_factory=list)
     # One entry per process: its node, and the secrets in its memory at its end.
     memory_secrets: list[tuple[int, list[str]]] = field(default_factory=list)
