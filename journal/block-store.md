@@ -31,3 +31,31 @@ index now orders children by length and skips between lengths: 29 to 31 µs.
 | No fsync of the directory | Power cuts |
 | File lock released at once | Power cuts; overlapping operations |
 | Recovery deletes a dropped block that was saved again | Its own test; overlapping operations |
+
+## Verifying a large cache after a restart
+
+**Problem.** Promise 4 forbids advertising an unverified block, and a card at 20 MB/s needs 27 minutes for
+32 GB. 0.2.0 verified in order of position, at half speed after 20 s, and announced each block at once. It also
+saved no usage statistics until verification had ended.
+
+Simulator, `large_cache.rs`: 30,000 blocks, 24 neighbors, one disk operation of 50 ms at a time, one seed.
+
+| Measure | 0.2.0 | Now | Gained by |
+| --- | --- | --- | --- |
+| Blocks of the one used template in all catalogs after 30 s | 0 of 8 | 8 of 8 | Order by value |
+| Other blocks in all catalogs after 30 s | 483 | 394 | A loss: the batch at 20 s is the last in time |
+| Verified after | 2,982 s | 1,501 s | No pacing |
+| Summary updates per neighbor; packets | 498; 34,138 | 9; 8,660 | Batches |
+| TTFT added to a prompt that reads 8 blocks, early and late (1,500 blocks) | 0.38 s, 0.20 s | 0.03 s, 0.04 s | Waiting for reads and prompts |
+
+Rejected on paper:
+
+| Option | Objection |
+| --- | --- |
+| Advertise after checking only the header or the size | Breaks promise 4: a card can damage a completed write |
+| A filter sized for the whole cache, filled by deltas | A delta costs about 15 bytes a key, and a snapshot 3. Doubling snapshots cost 6 in all |
+| Always wait for whole prompts | A prompt can take 50 s, and a cache of 48 MB would then be late |
+| Count the first 30 s by the clock | A pause of the process would use them up, so they count only time spent reading |
+| Wait for saves too | They are off a prompt's path, and on slow flash they would make a small cache late |
+
+The price of batches: a block verified just after one waits for up to 640 s. Those are the least valuable.

@@ -75,13 +75,21 @@ pub async fn follow_mesh_changes(
 }
 
 pub async fn run_maintenance(shared: Arc<Shared>) {
-    shared.queue_published_jobs();
-    // Verification may find published blocks damaged.
-    shared.store.wait_until_verified().await;
+    shared
+        .platform
+        .spawn(supervise_verification(shared.clone()));
     loop {
         shared.queue_published_jobs();
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         shared.withdraw_expired_advertisements();
         shared.save_node_state().await;
     }
+}
+
+/// Verifying a large cache takes many minutes, so the most valuable blocks go first.
+async fn supervise_verification(shared: Arc<Shared>) {
+    (shared.store).prioritize_verification(&shared.rank_stored_blocks());
+    shared.store.wait_until_verified().await;
+    // Verification may have found published blocks damaged.
+    shared.queue_published_jobs();
 }

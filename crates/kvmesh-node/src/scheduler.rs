@@ -129,7 +129,10 @@ impl WorkQueue {
 pub async fn run_scheduler(shared: Arc<Shared>, mut context: Context) {
     loop {
         let has_failed = match shared.work.pop_work() {
-            Some(Work::Prompt(job)) => !answer_prompt(&shared, &mut context, job).await,
+            Some(Work::Prompt(job)) => {
+                let _deferral = shared.store.defer_verification();
+                !answer_prompt(&shared, &mut context, job).await
+            }
             Some(Work::Background(job, interrupt)) => {
                 match run_background_job(&shared, &mut context, &job, &interrupt).await {
                     Ok(is_finished) => {

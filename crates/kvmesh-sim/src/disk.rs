@@ -11,6 +11,7 @@ use kvmesh_platform::{Disk, FileEntry};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use tokio::time::Instant;
 
 use crate::heap::allocate_for;
 use crate::part_pool::PartPool;
@@ -63,6 +64,8 @@ struct State {
     /// For each directory entry that changed since its directory's last sync, the durable one.
     durable_entries: BTreeMap<String, Option<File>>,
     faults: DiskFaults,
+    /// On a serial disk, when the last operation that has begun will end.
+    queue_end_time: Option<Instant>,
     is_node_starting: bool,
     pool: Option<PartPool>,
     written_bytes: u64,
@@ -70,6 +73,15 @@ struct State {
 }
 
 impl State {
+    /// Returns the time until the operation ends.
+    fn enqueue_operation(&mut self) -> Duration {
+        let Some(end_time) = &mut self.queue_end_time else {
+            return self.faults.latency;
+        };
+        *end_time = Instant::now().max(*end_time) + self.faults.latency;
+        *end_time - Instant::now()
+    }
+
     fn inject_error(&mut self, share: f64, path: &str) -> io::Result<()> {
         if share > 0.0 && self.rng.random::<f64>() < share {
             return Err(io::Error::other(format!("injected I/O error on {path}")));
@@ -143,6 +155,7 @@ impl SimDisk {
             files: BTreeMap::new(),
             durable_entries: BTreeMap::new(),
             faults: DiskFaults::default(),
+            queue_end_time: None,
             is_node_starting: false,
             pool: None,
             written_bytes: 0,
@@ -152,6 +165,11 @@ impl SimDisk {
 
     pub fn set_faults(&self, faults: DiskFaults) {
         self.0.lock().faults = faults;
+    }
+
+    /// From now on, operations wait for each other's latency in order of arrival, as on an SD card.
+    pub fn serialize_operations(&self) {
+        self.0.lock().queue_end_time = Some(Instant::now());
     }
 
     /// While set, listings and reads of the identity succeed: a box cannot start without them.
@@ -240,9 +258,9 @@ impl SimDisk {
     }
 
     async fn wait_for_latency(&self) {
-        let latency = self.0.lock().faults.latency;
-        if !latency.is_zero() {
-            tokio::time::sleep(latency).await;
+        let delay = self.0.lock().enqueue_operation();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
         }
     }
 }

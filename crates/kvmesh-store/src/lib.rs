@@ -6,12 +6,14 @@ pub mod format;
 mod index;
 mod recovery;
 mod store;
+mod verification;
 
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::key::BlockId;
 
 pub use format::{BLOCK_DIRECTORY, verify_block_file};
 pub use store::Store;
+pub use verification::Deferral;
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {

@@ -1,23 +1,18 @@
-//! Rebuilding the index after a restart, and verifying the files in the background.
+//! Rebuilds the index after a restart, and deletes the files that it lacks.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::key::{BlockKey, Scope};
+use futures::future::join;
+use kvmesh_core::key::BlockKey;
 use kvmesh_core::trace::Event;
 use kvmesh_platform::{FileEntry, TEMPORARY_SUFFIX};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::StoredBlock;
 use crate::format::{BLOCK_DIRECTORY, FileName};
 use crate::store::Shared;
 
-/// The blocks that are verified in this time reach the neighbors' catalogs within the promised 30 s.
-const UNPACED_VERIFICATION_PERIOD: Duration = Duration::from_secs(20);
-/// A timer takes at least 1 ms, ten times as long as the verification of a small block.
-const MIN_VERIFICATION_GAP: Duration = Duration::from_millis(20);
-/// A pause of the process counts as verification time, and must not delay the next block as well.
-const MAX_VERIFICATION_GAP: Duration = Duration::from_millis(250);
 /// Leaves a failing disk time to recover.
 const SWEEP_DELAY: Duration = Duration::from_secs(600);
 
@@ -29,9 +24,9 @@ pub(crate) async fn start_recovery(store: &Arc<Shared>) {
         store.platform.spawn(sweep_on_request(store.clone()));
     }
     let (mut blocks, mut stale_paths) = classify_files(store, files.unwrap_or_default());
-    // Peers wait for shared blocks to be advertised, and a lowered budget keeps prefixes usable.
+    // A lowered budget then keeps prefixes usable.
     blocks.sort_by_key(|block| (block.id.index, block.id.scope));
-    let mut kept_keys = Vec::new();
+    let mut kept_ids = Vec::new();
     for block in blocks {
         let key = block.id.key;
         let mut index = store.index.lock();
@@ -42,19 +37,21 @@ pub(crate) async fn start_recovery(store: &Arc<Shared>) {
             stale_paths.push(store.get_path(block.id));
         } else {
             index.insert(block);
-            kept_keys.push((block.id.scope, key));
+            kept_ids.push(block.id);
         }
     }
-    kept_keys.sort_by_key(|(scope, _)| *scope == Scope::Private);
+    store.verifier.enqueue_blocks(kept_ids);
+    (store.platform).spawn(finish_recovery(store.clone(), stale_paths));
+}
 
-    let task_store = store.clone();
-    store.platform.spawn(async move {
-        for path in stale_paths {
-            remove_stale_file(&task_store, &path).await;
-        }
-        verify_blocks(&task_store, kept_keys.into_iter().map(|(_, key)| key)).await;
-        task_store.recovery_finished.cancel();
-    });
+/// A lowered budget can leave thousands of `stale_paths`, for which verification must not wait.
+async fn finish_recovery(store: Arc<Shared>, stale_paths: Vec<String>) {
+    join(
+        remove_stale_files(&store, stale_paths),
+        store.verifier.verify_blocks(&store),
+    )
+    .await;
+    store.recovery_finished.cancel();
 }
 
 async fn list_files(store: &Shared) -> Option<Vec<FileEntry>> {
@@ -86,9 +83,7 @@ async fn sweep_on_request(store: Arc<Shared>) {
         };
         let (blocks, stale_paths) = classify_files(&store, files);
         let block_paths = blocks.iter().map(|block| store.get_path(block.id));
-        for path in block_paths.chain(stale_paths) {
-            remove_stale_file(&store, &path).await;
-        }
+        remove_stale_files(&store, block_paths.chain(stale_paths).collect()).await;
     }
 }
 
@@ -111,29 +106,15 @@ fn classify_files(store: &Shared, files: Vec<FileEntry>) -> (Vec<StoredBlock>, V
     (blocks, stale_paths)
 }
 
-/// Removes `path`, unless a save since `open` has made it the file of a block again.
-async fn remove_stale_file(store: &Shared, path: &str) {
-    let name = path[BLOCK_DIRECTORY.len() + 1..].trim_end_matches(TEMPORARY_SUFFIX);
-    let key = FileName::parse(name).map_or_else(BlockKey::default, |name| name.id.key);
-    let _guard = store.lock_file(&key).await;
-    let entry = store.get_entry(&key);
-    if entry.is_none_or(|entry| store.get_path(entry.block.id) != path) {
-        store.remove_file(path).await;
-    }
-}
-
-/// After `UNPACED_VERIFICATION_PERIOD`, sleeps for as long as it works, which leaves half of the
-/// disk's and the CPU's time to prompts on any hardware.
-async fn verify_blocks(store: &Arc<Shared>, keys: impl Iterator<Item = BlockKey>) {
-    // `elapsed` is zero for a future time.
-    let mut batch_time = Instant::now() + UNPACED_VERIFICATION_PERIOD;
-    for key in keys {
-        if let Some(entry) = store.get_entry(&key).filter(|entry| !entry.is_verified) {
-            store.read_entry(entry).await;
-        }
-        if batch_time.elapsed() >= MIN_VERIFICATION_GAP {
-            sleep(batch_time.elapsed().min(MAX_VERIFICATION_GAP)).await;
-            batch_time = Instant::now();
+/// Removes each of `paths` that is not the file of an indexed block, as it is after a new save.
+async fn remove_stale_files(store: &Shared, paths: Vec<String>) {
+    for path in paths {
+        let name = path[BLOCK_DIRECTORY.len() + 1..].trim_end_matches(TEMPORARY_SUFFIX);
+        let key = FileName::parse(name).map_or_else(BlockKey::default, |name| name.id.key);
+        let _guard = store.lock_file(&key).await;
+        let entry = store.get_entry(&key);
+        if entry.is_none_or(|entry| store.get_path(entry.block.id) != path) {
+            store.remove_file(&path).await;
         }
     }
 }

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::format::{FileName, decode_block_file, encode_block_file};
 use crate::index::{Entry, Index};
+use crate::verification::{Deferral, Verifier};
 use crate::{StoreChange, StoreConfig, StoreError, StoredBlock, recovery};
 
 const FILE_LOCK_COUNT: usize = 32;
@@ -26,6 +27,7 @@ pub(crate) struct Shared {
     pub index: Mutex<Index>,
     /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
     file_locks: [AsyncMutex<()>; FILE_LOCK_COUNT],
+    pub verifier: Verifier,
     /// Cancelled once recovery has finished.
     pub recovery_finished: CancellationToken,
     /// Notified when a failed operation may have left a file that the index lacks.
@@ -41,6 +43,7 @@ impl Store {
             config,
             index: Mutex::default(),
             file_locks: Default::default(),
+            verifier: Verifier::default(),
             recovery_finished: CancellationToken::new(),
             sweep_request: Notify::new(),
         });
@@ -75,7 +78,11 @@ impl Store {
 
     /// Reads and verifies a block. A missing or damaged one is removed, and is a miss.
     pub async fn read(&self, key: &BlockKey) -> Option<VerifiedBlock> {
-        self.0.read_entry(self.0.get_entry(key)?).await
+        let entry = self.0.get_entry(key)?;
+        let _deferral = self.0.verifier.defer_for_read();
+        let block = self.0.read_entry(entry).await?;
+        self.0.index.lock().mark_verified(&entry);
+        Some(block)
     }
 
     /// Returns once the block is durable. Does nothing if the store has it.
@@ -96,6 +103,17 @@ impl Store {
     /// included: a subscriber that advertises blocks must check their scope.
     pub fn subscribe(&self) -> mpsc::UnboundedReceiver<StoreChange> {
         self.0.index.lock().subscribe()
+    }
+
+    /// Verifies the shared blocks among `keys` before the others that `open` found, in this order.
+    pub fn prioritize_verification(&self, keys: &[BlockKey]) {
+        self.0.verifier.prioritize_blocks(keys);
+    }
+
+    /// Leaves the disk and the CPU to a prompt, except in the first 30 s of verification, which
+    /// yields only to reads.
+    pub fn defer_verification(&self) -> Deferral {
+        self.0.verifier.defer_for_prompt()
     }
 
     /// Resolves once every block found by `open` has been verified or removed.
@@ -172,16 +190,14 @@ impl Shared {
         Ok(())
     }
 
+    /// Removes a block that is unreadable, but does not announce an intact one.
     pub async fn read_entry(self: &Arc<Self>, entry: Entry) -> Option<VerifiedBlock> {
         let id = entry.block.id;
         let result = (self.platform.disk.read(&self.get_path(id)).await).and_then(|content| {
             decode_block_file(content, &self.config.fingerprint, &id).map_err(io::Error::other)
         });
         match result {
-            Ok(block) => {
-                self.index.lock().mark_verified(&entry);
-                Some(block)
-            }
+            Ok(block) => Some(block),
             Err(error) => {
                 // A concurrent removal also fails the read, and is no damage.
                 if self.index.lock().is_current(&entry) {

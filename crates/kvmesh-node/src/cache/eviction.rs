@@ -245,6 +245,22 @@ impl Shared {
         self.convert_to_tokens(self.cache.budget_bytes.max(1) as f64) / REFERENCE_BUDGET_TOKENS
     }
 
+    /// The keys of the stored blocks, most valuable first.
+    pub fn rank_stored_blocks(&self) -> Vec<BlockKey> {
+        let blocks = self.store.list_blocks();
+        let values = Ranking::new(self, &blocks, BTreeSet::new()).values;
+        let get_value = |id: BlockId| {
+            values
+                .get(&id.key.to_key_hash())
+                .map_or(0.0, |value| *value)
+        };
+        let mut ranked: Vec<_> = (blocks.iter())
+            .map(|block| (get_value(block.id), block.id.index, block.id.key))
+            .collect();
+        ranked.sort_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)));
+        ranked.into_iter().map(|(.., key)| key).collect()
+    }
+
     fn get_reserve_price(&self) -> f64 {
         let occupancy = self.store.get_used_bytes() as f64 / self.cache.budget_bytes.max(1) as f64;
         // A value is per prompt of one box, so it falls with the number of templates that fit.

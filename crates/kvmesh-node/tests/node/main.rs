@@ -5,5 +5,6 @@ mod caching;
 mod exhaustion;
 mod fetching;
 mod harness;
+mod large_cache;
 mod replication;
 mod trust;

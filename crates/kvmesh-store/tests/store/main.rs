@@ -4,6 +4,7 @@ mod crashes;
 mod format;
 mod model;
 mod recovery;
+mod verification;
 
 use std::time::Duration;
 

@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_sim::run_simulation;
 use kvmesh_store::{StoreConfig, StoreError};
@@ -125,21 +123,5 @@ fn an_unusable_disk_is_an_empty_store() {
             Err(StoreError::Io(_))
         ));
         assert_eq!(store.get_used_bytes(), 0);
-    });
-}
-
-#[test]
-fn a_pause_during_verification_does_not_delay_the_remaining_blocks() {
-    kvmesh_sim::run_simulation(async {
-        let host = Host::new(1);
-        host.save_blocks(4).await;
-        let store = host.open_store(CONFIG).await;
-        tokio::task::yield_now().await;
-        host.network.pause_node(0);
-        tokio::time::sleep(Duration::from_secs(100)).await;
-        host.network.resume_node(0);
-        let verification =
-            tokio::time::timeout(Duration::from_secs(1), store.wait_until_verified());
-        assert!(verification.await.is_ok());
     });
 }

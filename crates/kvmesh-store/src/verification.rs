@@ -1,0 +1,148 @@
+//! Verifies the files that a restart found, at the disk's speed, and announces them in batches.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::key::{BlockId, BlockKey, Scope};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::index::Entry;
+use crate::store::Shared;
+
+/// The first batch precedes a box's first summary, which waits 3 s for it.
+const FIRST_BATCH_DELAY: Duration = Duration::from_millis(2500);
+/// The second batch is the last that reaches the neighbors' catalogs within the promised 30 s.
+const SECOND_BATCH_DELAY: Duration = Duration::from_secs(20);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_secs(640);
+/// A [`Deferral`] has no effect until verification has read for this long. A prompt can take longer
+/// than the promised 30 s, and would otherwise make even a small cache late.
+const UNDEFERRABLE_READ_TIME: Duration = Duration::from_secs(30);
+/// A longer read was a pause of the process, which must not use up `UNDEFERRABLE_READ_TIME`.
+const MAX_COUNTED_READ_TIME: Duration = Duration::from_secs(1);
+/// Exceeds the gap between two reads of one prompt.
+const FOREGROUND_IDLE_TIME: Duration = Duration::from_millis(100);
+/// Keeps a foreground read that hangs from stopping verification.
+const FOREGROUND_READ_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Makes verification wait until it is dropped.
+#[must_use]
+pub struct Deferral(watch::Sender<usize>);
+
+impl Deferral {
+    fn new(count: &watch::Sender<usize>) -> Self {
+        count.send_modify(|count| *count += 1);
+        Self(count.clone())
+    }
+}
+
+impl Drop for Deferral {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Verifier {
+    /// The blocks that remain, shared ones first.
+    queue: Mutex<VecDeque<(Scope, BlockKey)>>,
+    /// Verified, and not yet announced.
+    batch: Mutex<Vec<Entry>>,
+    foreground_read_count: watch::Sender<usize>,
+    deferral_count: watch::Sender<usize>,
+}
+
+impl Verifier {
+    pub fn enqueue_blocks(&self, ids: Vec<BlockId>) {
+        self.queue
+            .lock()
+            .extend(ids.iter().map(|id| (id.scope, id.key)));
+        self.prioritize_blocks(&[]);
+    }
+
+    /// Blocks that are not in `keys` follow those that are, in their previous order.
+    pub fn prioritize_blocks(&self, keys: &[BlockKey]) {
+        let ranks: BTreeMap<_, _> = keys.iter().zip(0..).collect();
+        (self.queue.lock().make_contiguous()).sort_by_cached_key(|(scope, key)| {
+            let rank = ranks.get(key).copied().unwrap_or(usize::MAX);
+            (*scope == Scope::Private, rank)
+        });
+    }
+
+    pub fn defer_for_read(&self) -> Deferral {
+        Deferral::new(&self.foreground_read_count)
+    }
+
+    pub fn defer_for_prompt(&self) -> Deferral {
+        Deferral::new(&self.deferral_count)
+    }
+
+    /// Returns once every queued block is announced or removed.
+    pub async fn verify_blocks(&self, store: &Arc<Shared>) {
+        tokio::select! {
+            biased;
+            () = self.read_queued_blocks(store) => self.announce_batch(store),
+            never = self.announce_periodically(store) => match never {},
+        }
+    }
+
+    async fn read_queued_blocks(&self, store: &Arc<Shared>) {
+        let mut foreground_read_count = self.foreground_read_count.subscribe();
+        let mut deferral_count = self.deferral_count.subscribe();
+        let mut read_time = Duration::ZERO;
+        while !self.queue.lock().is_empty() {
+            let idle = wait_until_idle(&mut foreground_read_count);
+            let _ = timeout(FOREGROUND_READ_TIMEOUT, idle).await;
+            if read_time >= UNDEFERRABLE_READ_TIME {
+                // The sender is a field, so the channel cannot close.
+                let _ = deferral_count.wait_for(|count| *count == 0).await;
+            }
+            let start_time = Instant::now();
+            self.read_next_block(store).await;
+            read_time += start_time.elapsed().min(MAX_COUNTED_READ_TIME);
+        }
+        self.queue.lock().shrink_to_fit();
+    }
+
+    async fn read_next_block(&self, store: &Arc<Shared>) -> Option<()> {
+        let (scope, key) = self.queue.lock().pop_front()?;
+        if scope == Scope::Private {
+            // The last shared blocks need not wait for the private ones.
+            self.announce_batch(store);
+        }
+        let entry = store.get_entry(&key).filter(|entry| !entry.is_verified)?;
+        store.read_entry(entry).await?;
+        self.batch.lock().push(entry);
+        Some(())
+    }
+
+    /// Each batch costs every neighbor a snapshot of the summary. Batches that double its size keep
+    /// the total at about twice the last snapshot.
+    async fn announce_periodically(&self, store: &Shared) -> Infallible {
+        let start_time = Instant::now();
+        sleep(FIRST_BATCH_DELAY).await;
+        self.announce_batch(store);
+        sleep(SECOND_BATCH_DELAY - FIRST_BATCH_DELAY).await;
+        loop {
+            self.announce_batch(store);
+            sleep(start_time.elapsed().min(MAX_BATCH_INTERVAL)).await;
+        }
+    }
+
+    fn announce_batch(&self, store: &Shared) {
+        let batch = std::mem::take(&mut *self.batch.lock());
+        let mut index = store.index.lock();
+        batch.iter().for_each(|entry| index.mark_verified(entry));
+    }
+}
+
+/// Returns at once if no read has begun or ended since the last call, and none is in progress.
+async fn wait_until_idle(read_count: &mut watch::Receiver<usize>) {
+    while read_count.has_changed().unwrap_or(false) || *read_count.borrow() > 0 {
+        let _ = read_count.wait_for(|count| *count == 0).await;
+        sleep(FOREGROUND_IDLE_TIME).await;
+    }
+}

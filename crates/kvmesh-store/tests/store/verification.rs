@@ -1,0 +1,75 @@
+use std::time::Duration;
+
+use kvmesh_core::block::VerifiedBlock;
+use kvmesh_sim::{DiskFaults, run_simulation};
+use kvmesh_store::Store;
+use tokio::time::{sleep, timeout};
+
+use crate::{CONFIG, Host, list_announced_blocks};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Reopens a store of `block_count` blocks, of which the disk reads one per second.
+async fn open_slow_store(host: &Host, block_count: u8) -> (Store, Vec<VerifiedBlock>) {
+    let blocks = host.save_blocks(block_count).await;
+    host.disk.set_faults(DiskFaults {
+        latency: SECOND,
+        ..DiskFaults::default()
+    });
+    (host.open_store(CONFIG).await, blocks)
+}
+
+#[test]
+fn prioritized_shared_blocks_are_verified_first() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let (store, blocks) = open_slow_store(&host, 10).await;
+        // Block 9 is private.
+        store.prioritize_verification(&[9, 8, 4, 6].map(|number| blocks[number].id().key));
+        sleep(3 * SECOND).await;
+        let expected = [*blocks[4].id(), *blocks[8].id()];
+        assert_eq!(list_announced_blocks(&store), expected);
+    });
+}
+
+#[test]
+fn block_removed_before_its_batch_is_not_announced() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let (store, blocks) = open_slow_store(&host, 10).await;
+        sleep(SECOND.mul_f64(1.2)).await;
+        store.remove(&blocks[0].id().key).await;
+        store.wait_until_verified().await;
+        let expected: Vec<_> = blocks[1..].iter().map(|block| *block.id()).collect();
+        assert_eq!(list_announced_blocks(&store), expected);
+    });
+}
+
+#[test]
+fn deferral_stops_verification_only_after_30_s_of_reads() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let (store, _) = open_slow_store(&host, 100).await;
+        let deferral = store.defer_verification();
+        sleep(200 * SECOND).await;
+        assert_eq!(list_announced_blocks(&store).len(), 30);
+        drop(deferral);
+        let verification = timeout(71 * SECOND, store.wait_until_verified());
+        assert!(verification.await.is_ok());
+    });
+}
+
+#[test]
+fn pause_during_verification_does_not_delay_the_remaining_blocks() {
+    run_simulation(async {
+        let host = Host::new(1);
+        host.save_blocks(4).await;
+        let store = host.open_store(CONFIG).await;
+        let _deferral = store.defer_verification();
+        tokio::task::yield_now().await;
+        host.network.pause_node(0);
+        sleep(100 * SECOND).await;
+        host.network.resume_node(0);
+        assert!(timeout(SECOND, store.wait_until_verified()).await.is_ok());
+    });
+}
