@@ -82,6 +82,7 @@ pub async fn run_maintenance(shared: Arc<Shared>) {
         shared.queue_published_jobs();
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         shared.withdraw_expired_advertisements();
+        shared.remove_expired_texts();
         shared.save_node_state().await;
     }
 }

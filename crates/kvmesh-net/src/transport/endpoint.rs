@@ -113,7 +113,7 @@ impl QuicEndpoint {
             endpoint,
             packet_sender,
             stream_sink,
-            pool: ConnectionPool::default(),
+            pool: ConnectionPool::new(platform),
             connect_locks: Mutex::default(),
             handshake_sources: Mutex::default(),
         });

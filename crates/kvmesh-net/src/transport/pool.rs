@@ -1,13 +1,17 @@
-//! The open QUIC connections of one endpoint, with least-recently-used eviction.
+//! The open QUIC connections of one endpoint, with idle expiry and least-recently-used eviction.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::Platform;
 use parking_lot::Mutex;
 use quinn::{Connection, Side};
 use tokio::time::Instant;
 
+/// QUIC then drops a connection on both sides without a packet. A longer timeout saves few
+/// handshakes, and lets idle connections fill the pool for days; see journal/flat-memory.md.
+pub(super) const CONNECTION_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Above this count, idle connections are closed. Each takes about 40 KB.
 const TARGET_CONNECTIONS: usize = 48;
 /// Above this count, busy connections are closed too.
@@ -30,6 +34,10 @@ impl PooledConnection {
         self.last_used_at.lock().elapsed()
     }
 
+    fn is_open(&self) -> bool {
+        self.connection.close_reason().is_none()
+    }
+
     /// Records that the peer was heard from.
     pub fn mark_used(&self) {
         *self.last_used_at.lock() = Instant::now();
@@ -37,25 +45,31 @@ impl PooledConnection {
 }
 
 /// A connection is busy while a stream holds a reference to it.
-#[derive(Default)]
 pub(super) struct ConnectionPool {
-    connections: Mutex<Vec<Arc<PooledConnection>>>,
+    platform: Platform,
+    connections: Arc<Mutex<Vec<Arc<PooledConnection>>>>,
 }
 
 impl ConnectionPool {
+    pub fn new(platform: &Platform) -> Self {
+        Self {
+            platform: platform.clone(),
+            connections: Arc::default(),
+        }
+    }
+
     /// Returns an open connection that this box initiated.
     pub fn find_outgoing(&self, peer: &NodeId) -> Option<Arc<PooledConnection>> {
         let is_usable = |entry: &&Arc<PooledConnection>| {
-            entry.peer == *peer
-                && entry.connection.side() == Side::Client
-                && entry.connection.close_reason().is_none()
+            entry.peer == *peer && entry.connection.side() == Side::Client && entry.is_open()
         };
         self.connections.lock().iter().find(is_usable).cloned()
     }
 
     pub fn insert(&self, peer: NodeId, connection: Connection) -> Arc<PooledConnection> {
+        self.remove_when_closed(connection.clone());
         let mut connections = self.connections.lock();
-        connections.retain(|entry| entry.connection.close_reason().is_none());
+        connections.retain(|entry| entry.is_open());
         connections.sort_by_key(|entry| *entry.last_used_at.lock());
         let is_sibling = |entry: &PooledConnection| {
             entry.peer == peer && entry.connection.side() == connection.side()
@@ -85,6 +99,15 @@ impl ConnectionPool {
         });
         connections.push(entry.clone());
         entry
+    }
+
+    /// A closed connection keeps its buffers until its last handle is dropped.
+    fn remove_when_closed(&self, connection: Connection) {
+        let connections = self.connections.clone();
+        self.platform.spawn(async move {
+            connection.closed().await;
+            connections.lock().retain(|entry| entry.is_open());
+        });
     }
 
     pub fn remove_peer(&self, peer: &NodeId) {

@@ -12,6 +12,7 @@ use quinn::{AckFrequencyConfig, EndpointConfig, TransportConfig};
 use quinn_proto::HashedConnectionIdGenerator;
 
 use super::TrafficClass;
+use super::pool::CONNECTION_IDLE_TIMEOUT;
 
 /// The packet kind takes one byte.
 const MTU: u16 = MAX_UDP_PAYLOAD_BYTES as u16 - 1;
@@ -42,9 +43,11 @@ pub(super) fn create_endpoint_config(key_pair: &KeyPair, rng_seed: [u8; 32]) -> 
 }
 
 pub(super) fn create_transport_config(class: TrafficClass) -> TransportConfig {
+    let idle_timeout =
+        (CONNECTION_IDLE_TIMEOUT.try_into()).expect("the timeout is within QUIC's limit");
     let mut config = TransportConfig::default();
     config
-        .max_idle_timeout(None)
+        .max_idle_timeout(Some(idle_timeout))
         .keep_alive_interval(None)
         .mtu_discovery_config(None)
         .initial_mtu(MTU)

@@ -52,6 +52,20 @@ fn short_exchanges_reuse_the_connection() {
 }
 
 #[test]
+fn idle_connections_expire_without_a_packet() {
+    run_simulation(async {
+        let (network, client, _server) = start_pair(LinkConfig::flat(2));
+        client.fetch_slices(1, Service::Blocks, 0).await.unwrap();
+        let handshake_packet_count = count_packets(&network).await;
+        sleep(3600 * SECOND).await;
+        assert_eq!(count_packets(&network).await, 0);
+        client.fetch_slices(1, Service::Blocks, 0).await.unwrap();
+        let packet_count = count_packets(&network).await;
+        assert!(packet_count.abs_diff(handshake_packet_count) <= 1);
+    });
+}
+
+#[test]
 fn concurrent_transfers_survive_loss_and_corruption() {
     for (seed, service) in (0..10).zip(SERVICES.into_iter().cycle()) {
         run_simulation(async {

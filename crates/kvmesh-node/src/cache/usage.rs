@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 /// Use counts halve after this many of the box's prompts: about a day of a typical flat.
 const HALF_LIFE_PROMPTS: f32 = 64.0;
+/// The entry of a block that is not stored is dropped below this count: after two half-lives if the
+/// block was used once.
+const MIN_USE_COUNT: f32 = 0.25;
 /// Entries kept beyond those of stored blocks, so that an evicted block's next use is a repeat.
 const SPARE_ENTRY_COUNT: usize = 1024;
 
@@ -28,6 +31,13 @@ pub struct Usage {
     pub is_reused: bool,
     pub last_prompt_number: u64,
     use_count: f32,
+}
+
+impl Usage {
+    fn decay_count(&self, prompt_count: u64) -> f32 {
+        let age_prompts = (prompt_count - self.last_prompt_number) as f32;
+        self.use_count * 0.5f32.powf(age_prompts / HALF_LIFE_PROMPTS)
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -56,7 +66,7 @@ impl UsageTable {
     /// The estimated share of this box's next prompts that use the block. A first use counts half,
     /// because most text is never seen again.
     pub fn estimate_share(&self, usage: &Usage) -> f64 {
-        let count = self.decay_count(usage) * if usage.is_reused { 1.0 } else { 0.5 };
+        let count = usage.decay_count(self.prompt_count) * if usage.is_reused { 1.0 } else { 0.5 };
         let window = (self.prompt_count as f32).min(HALF_LIFE_PROMPTS / std::f32::consts::LN_2);
         f64::from(count / (window + 2.0))
     }
@@ -91,15 +101,21 @@ impl UsageTable {
                     part_token_count: part_token_count as u32,
                     is_reused: previous.is_some(),
                     last_prompt_number: self.prompt_count,
-                    use_count: previous.map_or(0.0, |usage| self.decay_count(&usage)) + 1.0,
+                    use_count: previous.map_or(0.0, |usage| usage.decay_count(self.prompt_count))
+                        + 1.0,
                 };
                 self.entries.insert(key_hash, usage);
             }
         }
     }
 
-    /// Forgets the oldest entries of blocks that are not stored.
+    /// Of the entries of blocks that are not stored, forgets the decayed ones, and the oldest if
+    /// there are too many.
     pub fn prune_entries(&mut self, stored_count: usize, is_stored: impl Fn(&KeyHash) -> bool) {
+        let prompt_count = self.prompt_count;
+        self.entries.retain(|key_hash, usage| {
+            is_stored(key_hash) || usage.decay_count(prompt_count) >= MIN_USE_COUNT
+        });
         if self.entries.len() > stored_count + 2 * SPARE_ENTRY_COUNT {
             let mut spare: Vec<_> = (self
                 .entries
@@ -112,11 +128,6 @@ impl UsageTable {
                 self.entries.remove(key_hash);
             }
         }
-    }
-
-    fn decay_count(&self, usage: &Usage) -> f32 {
-        usage.use_count
-            * 0.5f32.powf((self.prompt_count - usage.last_prompt_number) as f32 / HALF_LIFE_PROMPTS)
     }
 }
 
@@ -136,4 +147,30 @@ fn use_after_the_last_prompt_is_inconsistent() {
     assert!(!table.is_consistent());
     table.start_prompt();
     assert!(table.is_consistent());
+}
+
+#[test]
+fn decayed_entries_are_pruned_unless_their_block_is_stored() {
+    let create_entry = |number, use_count| {
+        let usage = Usage {
+            role: BlockRole::Template,
+            part_token_count: 1,
+            is_reused: false,
+            last_prompt_number: 0,
+            use_count,
+        };
+        (KeyHash([number; 8]), usage)
+    };
+    let mut table = UsageTable {
+        prompt_count: 2 * HALF_LIFE_PROMPTS as u64 + 1,
+        entries: [
+            create_entry(0, 1.0),
+            create_entry(1, 1.0),
+            create_entry(2, 2.0),
+        ]
+        .into(),
+    };
+    table.prune_entries(1, |key_hash| key_hash.0[0] == 0);
+    let remaining: Vec<_> = table.entries.keys().map(|key_hash| key_hash.0[0]).collect();
+    assert_eq!(remaining, [0, 2]);
 }

@@ -13,10 +13,13 @@ use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use crate::shared::Shared;
 
 const RECENT_TEXT_COUNT: usize = 48;
+/// Spans the daily cycle of use. A box that lacks a text pulls it from the template's advertiser.
+const RECENT_TEXT_LIFETIME: Duration = Duration::from_secs(2 * 86_400);
 const COMPRESSION_LEVEL: u8 = 6;
 /// Leaves room for the fields beside the suffix.
 const MAX_ENCODED_TEXT_BYTES: usize = MAX_TEMPLATE_TEXT_BYTES + MAX_DATAGRAM_BYTES;
@@ -33,22 +36,27 @@ enum Request {
     },
 }
 
-/// The marked texts that this box used or copied last, oldest first.
+/// The marked texts that this box used or copied last, with the time of that, oldest first.
 #[derive(Default)]
-pub struct RecentTexts(VecDeque<(TemplateId, TemplateText)>);
+pub struct RecentTexts(VecDeque<(TemplateId, TemplateText, Instant)>);
 
 impl Shared {
     pub fn remember_text(&self, text: TemplateText) -> TemplateId {
         let template_id = text.derive_id(&self.key_space.fingerprint);
         let texts = &mut self.demand.recent_texts.lock().0;
-        texts.retain(|(other_id, _)| *other_id != template_id);
+        texts.retain(|(other_id, ..)| *other_id != template_id);
         if text.suffix.len() <= MAX_TEMPLATE_TEXT_BYTES {
-            texts.push_back((template_id, text));
+            texts.push_back((template_id, text, Instant::now()));
         }
         if texts.len() > RECENT_TEXT_COUNT {
             texts.pop_front();
         }
         template_id
+    }
+
+    pub fn remove_expired_texts(&self) {
+        let texts = &mut self.demand.recent_texts.lock().0;
+        texts.retain(|(.., use_time)| use_time.elapsed() < RECENT_TEXT_LIFETIME);
     }
 
     pub fn find_text(&self, template_id: &TemplateId) -> Option<TemplateText> {
@@ -58,8 +66,8 @@ impl Shared {
             .lock()
             .0
             .iter()
-            .find(|(other_id, _)| other_id == template_id)
-            .map(|(_, text)| text.clone());
+            .find(|(other_id, ..)| other_id == template_id)
+            .map(|(_, text, _)| text.clone());
         recent_text.or_else(|| self.demand.rendezvous_table.lock().get_text(template_id))
     }
 
