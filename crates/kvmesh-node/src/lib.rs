@@ -6,6 +6,7 @@ mod cache;
 mod context;
 mod demand;
 mod maintenance;
+mod mesh_records;
 mod node;
 mod policy;
 mod prefill;

@@ -7,7 +7,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, Scope};
 use kvmesh_core::trace::Event;
 
-use super::NodeSample;
+use super::sample::NodeSample;
 use crate::evidence::{Evidence, Timed};
 use crate::fuzz::Findings;
 

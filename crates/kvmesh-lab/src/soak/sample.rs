@@ -1,0 +1,48 @@
+//! What the soak reads from the running nodes once a day.
+
+use kvmesh_core::key::BlockId;
+use kvmesh_store::BLOCK_DIRECTORY;
+use kvmesh_store::format::FileName;
+
+use crate::cluster::Cluster;
+use crate::simulation::SimulatedCluster;
+
+/// One node at the end of a day.
+pub struct NodeSample {
+    pub heap_bytes: u64,
+    /// The size of all files but blocks.
+    pub state_file_bytes: u64,
+    /// Since the node was installed. Blocks count in their compact size.
+    pub written_bytes: u64,
+    /// Since the node was installed.
+    pub control_airtime_s: f64,
+    pub file_blocks: Vec<BlockId>,
+    pub indexed_blocks: Vec<BlockId>,
+}
+
+/// By node index.
+pub fn sample_nodes(cluster: &SimulatedCluster) -> Vec<NodeSample> {
+    // Nodes allocate this cache, but only in a simulation.
+    kvmesh_core::identity::reset_signature_cache();
+    let traffic = cluster.get_traffic();
+    let sample_node = |node| {
+        let disk = cluster.network().get_disk(node);
+        let (block_paths, state_paths): (Vec<_>, Vec<_>) =
+            (disk.list_paths("").into_iter()).partition(|path| path.starts_with(BLOCK_DIRECTORY));
+        let state_files = state_paths.iter().filter_map(|path| disk.get_file(path));
+        let blocks = cluster
+            .get_node(node)
+            .map(|node| node.store().list_blocks());
+        NodeSample {
+            heap_bytes: kvmesh_sim::get_heap_bytes(node),
+            state_file_bytes: state_files.map(|file| file.len() as u64).sum(),
+            written_bytes: disk.get_written_bytes(),
+            control_airtime_s: traffic.nodes[node].control_airtime_s,
+            file_blocks: (block_paths.iter())
+                .filter_map(|path| Some(FileName::parse(path.rsplit('/').next()?)?.id))
+                .collect(),
+            indexed_blocks: blocks.iter().flatten().map(|block| block.id).collect(),
+        }
+    };
+    (0..cluster.count_nodes()).map(sample_node).collect()
+}
