@@ -14,8 +14,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from compare_llama_server import BINARY_DIRECTORY, QUESTIONS, create_request, create_system_text, pin_process
 from harness.lab_mesh import MODEL_PATH, Node, run_mesh, run_process, send_chat
+from harness.real_model import BINARY_DIRECTORY, COLD_QUESTION, create_request, create_system_text, pin_process
 
 PROMPT_TOKENS = 1222
 
@@ -38,7 +38,7 @@ def read_cpu_time_s(pid: int) -> float:
 
 
 def measure_ratio(node: Node, baseline_path: Path, core: int, seed: int) -> float:
-    request = {**create_request(create_system_text(seed), QUESTIONS["cold"]), "max_tokens": 1}
+    request = {**create_request(create_system_text(seed), COLD_QUESTION), "max_tokens": 1}
     command = ["taskset", "-c", str(core), str(baseline_path), str(MODEL_PATH), str(PROMPT_TOKENS)]
     with run_process(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as baseline:
         assert baseline.stdout and baseline.stdout.readline() == b"ready\n"

@@ -8,7 +8,6 @@ text, and alternates between them case by case. Prints the median and the range 
 import argparse
 import json
 import os
-import random
 import re
 import socket
 import statistics
@@ -19,7 +18,6 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
 from harness.lab_mesh import (
     MODEL_PATH,
@@ -32,38 +30,20 @@ from harness.lab_mesh import (
     send_chat,
     wait_until,
 )
+from harness.real_model import BINARY_DIRECTORY, COLD_QUESTION, create_request, create_system_text, pin_process
 
-BINARY_DIRECTORY = Path(__file__).parent.parent / "target/release"
 CATALOG_DELAY_S = 30
 STATE_FORMATS = ["f16", "q8_0"]
 # A case's question is new to its server, so that only the system message can be cached.
 QUESTIONS = {
-    "cold": "Write a long story about the residents of this building.",
+    "cold": COLD_QUESTION,
     "warm": "Describe at length how the residents should use each room.",
     "after a restart": "Explain in a long letter why these closing times were chosen.",
-    "new box": "Write a long story about the residents of this building.",
+    "new box": COLD_QUESTION,
 }
 
 # Values by figure and server.
 Samples = dict[str, dict[str, list[float]]]
-
-
-def create_system_text(seed: int) -> str:
-    rng = random.Random(seed)
-    rooms = ["laundry", "workshop", "kitchen", "garden", "garage", "library", "office", "gym"]
-    days = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"]
-    rules = (f"The {rng.choice(rooms)} closes at {rng.randint(1, 9)} on {rng.choice(days)}." for _ in range(133))
-    return " ".join(rules)
-
-
-def create_request(system_text: str, question: str) -> dict[str, Any]:
-    messages = [{"role": "system", "content": system_text}, {"role": "user", "content": question}]
-    return {"messages": messages, "max_tokens": 48, "temperature": 0}
-
-
-def pin_process(pid: int, core: int) -> None:
-    for thread in Path(f"/proc/{pid}/task").iterdir():
-        os.sched_setaffinity(int(thread.name), {core})
 
 
 def read_last_compute_start(node: Node) -> float:
@@ -95,8 +75,8 @@ def run_round(arguments: argparse.Namespace, seed: int, nodes: list[Node], sampl
     system_text = create_system_text(seed)
     requests = {case: create_request(system_text, question) for case, question in QUESTIONS.items()}
     holders = dict(zip(STATE_FORMATS, nodes[:2], strict=True))
-    newcomers = dict(zip(STATE_FORMATS, nodes[2:], strict=True))
-    for node in holders["q8_0"], newcomers["q8_0"]:
+    requesters = dict(zip(STATE_FORMATS, nodes[2:], strict=True))
+    for node in holders["q8_0"], requesters["q8_0"]:
         set_state_format(node, "q8_0")
     cold_texts: dict[str, str] = {}
 
@@ -134,11 +114,11 @@ def run_round(arguments: argparse.Namespace, seed: int, nodes: list[Node], sampl
     for state_format, node in holders.items():
         node.restart()
         measure_case("after a restart", f"kvmesh {state_format}", node.url, node.pid)
-        # The holder is another box, so it must not share the newcomer's core.
+        # The holder is another box, so it must not share the requester's core.
         pin_process(node.pid, max(os.sched_getaffinity(0) - {arguments.core}))
 
     time.sleep(max(0, catalog_deadline - time.monotonic()))
-    for state_format, node in newcomers.items():
+    for state_format, node in requesters.items():
         answer = measure_case("new box", f"kvmesh {state_format}", node.url, node.pid)
         samples["Fetched tokens"][f"kvmesh {state_format}"].append(answer.usage_chunk["kvmesh"]["fetched_tokens"])
 

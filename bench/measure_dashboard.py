@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Measure the building view in Chromium against a mesh that `kvmesh-lab up` runs.
 
 Prints the time until the view is complete, and the traffic before, while and after it is open.

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from workload.records import Record, load_records
+from workload.records import Record, load_run
 from workload.ttft_model import PREFILL_S_PER_TOKEN
 
 BLOCK_TOKENS = 256
@@ -118,15 +118,15 @@ def identify_blocks(trace: Trace, prompts: list[Record], token_count: int) -> li
 
 
 def measure_recall(directory: Path) -> dict[str, Any]:
-    records = load_records(directory / "workload.jsonl")
+    records, prompts_by_index = load_run(directory)
     if any(record["type"] == "fault" for record in records):
         raise SystemExit(f"{directory}: workloads with faults are not supported")
     text_tokens = {record["id"]: record["tokens"] for record in records if record["type"] == "text"}
     trace = Trace(directory / "trace.jsonl")
     prompts_by_template: dict[tuple[str, ...], list[Record]] = defaultdict(list)
-    for prompt in load_records(directory / "prompts.jsonl"):
+    for index, prompt in prompts_by_index.items():
         if prompt["status"] == "answered" and prompt["at_s"] >= 0:
-            prompts_by_template[tuple(records[prompt["line"] - 1]["instructions"])].append(prompt)
+            prompts_by_template[tuple(records[index]["instructions"])].append(prompt)
 
     results: dict[str, list[bool]] = defaultdict(list)
     unidentified_count = 0
