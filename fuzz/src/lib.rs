@@ -41,6 +41,11 @@ pub const TARGETS: &[Target] = &[
     define_target("chat_template", llama::check_chat_template, replace_byte),
     define_target("configuration", files::check_configuration, replace_byte),
     define_target(
+        "configuration_edits",
+        files::check_configuration_edits,
+        replace_byte,
+    ),
+    define_target(
         "http_requests",
         requests::check_requests,
         replace_json_value,

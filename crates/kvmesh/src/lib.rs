@@ -18,5 +18,6 @@ pub mod text_file;
 
 pub use api::{check_expanded_size, create_router};
 pub use cli::{run_main, run_main_from};
+pub use commands::config::apply_assignments;
 pub use serve::Customization;
 pub use status::grant::Grant;

@@ -19,7 +19,12 @@ pub fn check_answer_text(input: &[u8]) {
     };
 
     let events = parse(usize::MAX, &[]);
-    if let (Ok(output), [AnswerEvent::Text(text)]) = (str::from_utf8(output), &events[..]) {
+    let text = match &events[..] {
+        [] => "",
+        [AnswerEvent::Text(text)] => text,
+        _ => panic!("without tools, the events are {events:?}"),
+    };
+    if let Ok(output) = str::from_utf8(output) {
         let rest = output
             .strip_prefix(text)
             .expect("without tools, the text is a prefix of the output");

@@ -40,6 +40,21 @@ pub fn check_configuration(input: &[u8]) {
     }
 }
 
+/// `input` is a configuration, a form feed, and one assignment of `kvmesh config set` per line. An
+/// accepted change must give a file that a box loads, and repeating it must change no value.
+pub fn check_configuration_edits(input: &[u8]) {
+    let input = String::from_utf8_lossy(input);
+    let (text, lines) = input.split_once('\x0c').unwrap_or(("", &input));
+    let assignments: Vec<String> = lines.lines().map(Into::into).collect();
+    let Ok(edited_text) = kvmesh::apply_assignments(text, &assignments) else {
+        return;
+    };
+    let directory = TempDir::new().unwrap();
+    let load_config = |text| Config::load(&write_file(&directory, "kvmesh.toml", text)).unwrap();
+    let repeated_text = kvmesh::apply_assignments(&edited_text, &assignments).unwrap();
+    assert_eq!(load_config(repeated_text), load_config(edited_text));
+}
+
 /// The first byte selects the file.
 pub fn check_local_files(input: &[u8]) {
     let Some((selector, content)) = input.split_first() else {

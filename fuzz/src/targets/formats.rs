@@ -7,6 +7,7 @@ use kvmesh_core::catalog::Catalog;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::{KeyPair, PublicKey};
 use kvmesh_core::key::KeyHash;
+use kvmesh_lab::fuzz::Case;
 use kvmesh_lab::workload::parse_workload;
 use kvmesh_net::mesh::{KnownMembers, MeshView, TemplateEdit};
 use kvmesh_store::format::{FileName, decode_block_file, encode_block_file};
@@ -142,10 +143,14 @@ fn take_chunk<'a>(input: &mut Unstructured<'a>) -> Result<&'a [u8]> {
     input.bytes(length.into())
 }
 
-/// An error names its line, and the events of a valid workload are in time order.
+/// `input` is a workload, or a case of `kvmesh-lab fuzz`. An error names its line,
+/// and the events of a valid workload are in time order.
 pub fn check_workload(input: &[u8]) {
     match parse_workload(input) {
         Ok(workload) => assert!(workload.events.is_sorted_by_key(|event| event.at_s)),
         Err(error) => assert!(error.to_string().starts_with("line "), "{error:#}"),
+    }
+    if let Ok(Err(error)) = str::from_utf8(input).map(Case::parse) {
+        assert!(error.to_string().starts_with("line "), "{error:#}");
     }
 }

@@ -60,7 +60,7 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
 }
 
 /// Keeps the comments and the order of `text`.
-fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<String> {
+pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<String> {
     let mut document: DocumentMut = text.parse()?;
     for assignment in assignments {
         let Some((key, value)) = assignment.split_once('=') else {
