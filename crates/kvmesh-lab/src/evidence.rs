@@ -46,6 +46,7 @@ impl Evidence {
         }
         for prompt in &mut self.prompts {
             prompt.at_s += offset_s;
+            prompt.sent_s += offset_s;
             prompt.finished_s += offset_s;
         }
         for listing in &mut self.disk_listings {
@@ -76,6 +77,8 @@ pub struct PromptEvidence {
     pub is_measured: bool,
     /// When the prompt was due. TTFT counts from here.
     pub at_s: f64,
+    /// Later than `at_s` if the prompt waited for its conversation, or for its node to start.
+    pub sent_s: f64,
     pub finished_s: f64,
     pub variant: ModelVariant,
     pub request: ChatRequest,

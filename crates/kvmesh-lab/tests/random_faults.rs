@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use kvmesh_lab::cluster::ClusterSettings;
-use kvmesh_lab::fuzz::{Case, FuzzOutcome, generate_case, run_case};
+use kvmesh_lab::fuzz::{Case, FuzzOutcome, count_faults, generate_case, run_case};
 use kvmesh_lab::policy::LabPolicy;
 use kvmesh_lab::soak::{generate_soak_case, run_soak};
 
@@ -21,10 +21,12 @@ fn run_content(content: &str) -> FuzzOutcome {
 }
 
 #[test]
-fn fixed_seeds_keep_every_promise_and_exercise_every_check() {
-    let mut exercised_checks = BTreeSet::new();
-    for seed in 0..12 {
-        let outcome = run_content(&generate_case(seed, None));
+fn fixed_seeds_keep_every_promise_and_exercise_every_check_and_fault() {
+    let (mut exercised_checks, mut injected_faults) = (BTreeSet::new(), BTreeSet::new());
+    for seed in 0..16 {
+        let content = generate_case(seed, None);
+        injected_faults.extend(count_faults(&Case::parse(&content).unwrap()).into_keys());
+        let outcome = run_content(&content);
         assert!(
             outcome.failures.is_empty(),
             "seed {seed}: {:#?}",
@@ -44,6 +46,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_check() {
         "peer_limit",
         "privacy_of_files",
         "privacy_of_requested_keys",
+        "prompt_delay",
         "revocation_delay",
         "revoked_contact",
         "revoked_fetch",
@@ -55,6 +58,34 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_check() {
         "wrong_answer_with_fetched_state",
     ];
     assert_eq!(exercised_checks, expected_checks.into());
+    let expected_faults = [
+        "clock_jump",
+        "corrupt_blocks",
+        "corrupt_frames",
+        "degraded_links",
+        "duplication",
+        "empty_disk",
+        "failing_reads",
+        "failing_writes",
+        "full_flash",
+        "kill",
+        "late_join",
+        "old_disk",
+        "one_way_partition",
+        "other_model",
+        "other_tokenizer",
+        "partition",
+        "pause",
+        "power_cut",
+        "power_off",
+        "read_only_flash",
+        "reordering",
+        "repeated_partition",
+        "revocation",
+        "slow_flash",
+        "wiped_blocks",
+    ];
+    assert_eq!(injected_faults, expected_faults.into());
 }
 
 /// Each file is a case that once failed, named after its cause.

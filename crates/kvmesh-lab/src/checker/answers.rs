@@ -10,19 +10,18 @@ use super::Run;
 use crate::evidence::{Evidence, PromptEvidence, PromptOutcome, Timed};
 
 const MAX_FALLBACK_DELAY_S: f64 = 2.0;
-/// A `start` fault is recorded when it begins, and the process accepts prompts only later.
-const MAX_START_DURATION_S: f64 = 30.0;
 
 /// A failed fetch may delay a prompt by this much against computing locally.
 pub const MAX_FETCH_DELAY_S: f64 = 0.5;
 
 /// How much later a prompt's first token came than if the node had computed all that it lacked.
 #[derive(Clone, Debug)]
-pub struct FetchDelay {
+pub struct PromptDelay {
     pub line: usize,
     pub node: usize,
     /// From the end of the wait behind earlier prompts to the first token.
     pub period: Range<f64>,
+    pub has_abandoned_fetch: bool,
     pub prompt_tokens: usize,
     pub delay_s: f64,
 }
@@ -57,7 +56,7 @@ pub(super) fn find_wrong_answers(run: &Run) -> Vec<String> {
 
 pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {
     let check_prompt = |prompt: &PromptEvidence| {
-        let period = prompt.at_s - MAX_START_DURATION_S..prompt.finished_s;
+        let period = prompt.at_s..prompt.finished_s;
         run.count_cases(
             "unanswered",
             (!matches!(prompt.outcome, PromptOutcome::NodeDown)).into(),
@@ -161,8 +160,8 @@ fn group_prompts_by_node(evidence: &Evidence) -> Vec<Vec<&PromptEvidence>> {
     prompts_by_node
 }
 
-/// Measures, on the client's clock, each prompt that abandoned a fetch on a node that was up.
-pub(super) fn measure_fetch_delays(run: &Run) -> Vec<FetchDelay> {
+/// Measures, on the client's clock, each answered prompt.
+pub(super) fn measure_prompt_delays(run: &Run) -> Vec<PromptDelay> {
     let mut delays = Vec::new();
     for (node, prompts) in group_prompts_by_node(run.evidence).into_iter().enumerate() {
         let abandon_times_s: Vec<f64> = (run.evidence.traces[node].iter())
@@ -172,7 +171,7 @@ pub(super) fn measure_fetch_delays(run: &Run) -> Vec<FetchDelay> {
         let mut previous_end_s = f64::NEG_INFINITY;
         for prompt in prompts {
             let start_s = prompt
-                .at_s
+                .sent_s
                 .max(std::mem::replace(&mut previous_end_s, prompt.finished_s));
             let PromptOutcome::Answered {
                 ttft_s, sources, ..
@@ -181,21 +180,14 @@ pub(super) fn measure_fetch_delays(run: &Run) -> Vec<FetchDelay> {
                 continue;
             };
             let period = start_s..prompt.at_s + ttft_s;
-            if abandon_times_s.iter().any(|time_s| period.contains(time_s))
-                && !run
-                    .timeline
-                    .was_down(node, &(start_s - MAX_START_DURATION_S..period.end))
-            {
-                delays.push(FetchDelay {
-                    line: prompt.line,
-                    node,
-                    prompt_tokens: sources.local_tokens
-                        + sources.fetched_tokens
-                        + sources.computed_tokens,
-                    delay_s: period.end - period.start - compute_local_ttft_s(sources),
-                    period,
-                });
-            }
+            delays.push(PromptDelay {
+                line: prompt.line,
+                node,
+                has_abandoned_fetch: abandon_times_s.iter().any(|time_s| period.contains(time_s)),
+                prompt_tokens: sources.count_prompt_tokens(),
+                delay_s: period.end - period.start - compute_local_ttft_s(sources),
+                period,
+            });
         }
     }
     delays

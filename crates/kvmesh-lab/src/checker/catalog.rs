@@ -1,4 +1,5 @@
-//! Promise 5: a saved block appears in the neighbors' copies of the summary within 30 s.
+//! Promise 5: a saved block appears in the neighbors' copies of the summary within 30 s, and
+//! stays in them.
 //!
 //! A summary is owed while two nodes list each other as neighbors, both run, and packets can travel
 //! between them. The 30 s count from the save, or from the start of such a period.
@@ -10,8 +11,8 @@ use kvmesh_core::filter::BloomFilter;
 use kvmesh_core::key::{BlockId, Scope};
 use kvmesh_core::trace::Event;
 
-use super::Run;
 use super::holdings::Holding;
+use super::{Intervals, Run};
 
 const MAX_CATALOG_DELAY_S: f64 = 30.0;
 /// For the blocks from before a power cut of all nodes, after which every catalog is rebuilt at once.
@@ -21,37 +22,47 @@ const MAX_POWER_CUT_RECOVERY_S: f64 = 60.0;
 #[derive(Default)]
 struct NeighborView<'a> {
     /// When the node listed the neighbor.
-    listed_periods: Vec<Range<f64>>,
+    listed_periods: Intervals,
     /// The node's copy of the neighbor's summary from each time on, in order of time.
     summaries: Vec<(f64, Option<&'a BloomFilter>)>,
 }
 
 impl NeighborView<'_> {
     fn set_listed(&mut self, time_s: f64, is_listed: bool) {
-        let last_period = self.listed_periods.last_mut();
-        match last_period.filter(|period| period.end.is_infinite()) {
-            Some(period) if !is_listed => {
-                period.end = time_s;
-                self.summaries.push((time_s, None));
-            }
-            None if is_listed => self.listed_periods.push(time_s..f64::INFINITY),
-            _ => {}
+        if !is_listed && self.listed_periods.is_active() {
+            self.summaries.push((time_s, None));
         }
+        self.listed_periods.set_active(time_s, is_listed);
+    }
+
+    fn count_updates_until(&self, time_s: f64) -> usize {
+        (self.summaries).partition_point(|(update_s, _)| *update_s <= time_s)
+    }
+
+    /// Returns the first time within `period` at which an update lacked `id`.
+    fn find_loss_s(&self, id: &BlockId, period: &Range<f64>) -> Option<f64> {
+        (self.summaries[self.count_updates_until(period.start)..].iter())
+            .take_while(|(time_s, _)| *time_s < period.end)
+            .find(|(_, summary)| !contains_block(*summary, id))
+            .map(|(time_s, _)| *time_s)
     }
 
     /// Returns since when the summary has had `id` at the end of `period`, but not a time before
     /// its start. If it lacked `id` then, returns when `id` arrived afterwards.
     fn find_arrival_s(&self, id: &BlockId, period: &Range<f64>) -> Option<f64> {
-        let has_block = |(_, summary): &&(f64, Option<&BloomFilter>)| {
-            summary.is_some_and(|summary| summary.contains(id.key.to_key_hash()))
-        };
-        let count_until = |time_s| (self.summaries).partition_point(|entry| entry.0 <= time_s);
-        let (earlier, later) = self.summaries.split_at(count_until(period.end));
-        let during = &earlier[count_until(period.start).saturating_sub(1)..];
+        let has_block = |(_, summary): &&(f64, Option<&BloomFilter>)| contains_block(*summary, id);
+        let (earlier, later) = self
+            .summaries
+            .split_at(self.count_updates_until(period.end));
+        let during = &earlier[self.count_updates_until(period.start).saturating_sub(1)..];
         let arrival = (during.iter().rev().take_while(has_block).last())
             .or_else(|| later.iter().find(has_block));
         arrival.map(|(time_s, _)| time_s.max(period.start))
     }
+}
+
+fn contains_block(summary: Option<&BloomFilter>, id: &BlockId) -> bool {
+    summary.is_some_and(|summary| summary.contains(id.key.to_key_hash()))
 }
 
 /// Returns the views of `node`, by the neighbor's index.
@@ -59,10 +70,14 @@ fn list_views<'a>(run: &Run<'a>, node: usize) -> BTreeMap<usize, NeighborView<'a
     let mut views = BTreeMap::<_, NeighborView>::new();
     let stops = run.timeline.get_stops(node).iter();
     let mut start_times_s = stops.map(|stop| stop.end).peekable();
+    // Set from a start until the process first reports its neighbors.
+    let mut restart_s = None;
     for event in &run.evidence.traces[node] {
         // A new process has no neighbors and no summaries until it reports them.
         while let Some(start_s) = start_times_s.next_if(|&start_s| start_s <= event.time_s) {
             (views.values_mut()).for_each(|view| view.set_listed(start_s, false));
+            // Before time 0, `run` launches all processes at once, which can take its machine minutes.
+            restart_s = (start_s >= 0.0).then_some(start_s);
         }
         match &event.value {
             Event::NeighborsChanged { neighbors } => {
@@ -71,8 +86,10 @@ fn list_views<'a>(run: &Run<'a>, node: usize) -> BTreeMap<usize, NeighborView<'a
                 for &neighbor in &indexes {
                     views.entry(neighbor).or_default();
                 }
+                // The time that a process takes to load its neighbors counts as delay.
+                let time_s = restart_s.take().unwrap_or(event.time_s);
                 for (neighbor, view) in &mut views {
-                    view.set_listed(event.time_s, indexes.contains(neighbor));
+                    view.set_listed(time_s, indexes.contains(neighbor));
                 }
             }
             Event::SummaryUpdated { neighbor, summary } => {
@@ -94,8 +111,8 @@ fn list_connected_periods(
     [holder_view, receiver_view]: [&NeighborView; 2],
 ) -> Vec<Range<f64>> {
     let mut periods = Vec::new();
-    for first in &holder_view.listed_periods {
-        for second in &receiver_view.listed_periods {
+    for first in holder_view.listed_periods.iter() {
+        for second in receiver_view.listed_periods.iter() {
             let end_s = first.end.min(second.end).min(run.evidence.end_s);
             periods.push(first.start.max(second.start)..end_s);
         }
@@ -133,7 +150,8 @@ impl Allowance {
     }
 }
 
-/// Measures when `holding` reached `view` in a `connected_period`. Describes it if that was late.
+/// Measures when `holding` reached `view` in a `connected_period`. Describes it if that was late,
+/// or if it left the view again while it was owed.
 fn check_arrival(
     run: &Run,
     [holder, receiver]: [usize; 2],
@@ -157,13 +175,19 @@ fn check_arrival(
         allowance.limit_s,
         || format!("node {holder} to {receiver}, from {start_s:.1} s"),
     );
-    let outcome = match arrival_s {
-        Some(arrival_s) if arrival_s <= deadline_s => return None,
-        Some(arrival_s) => format!("it arrived {:.1} s late", arrival_s - deadline_s),
-        None => "it never arrived".into(),
+    let (time_s, outcome) = match arrival_s {
+        Some(arrival_s) if arrival_s <= deadline_s => {
+            let loss_s = view.find_loss_s(&holding.id, &(deadline_s..owed_until_s))?;
+            (loss_s, "an update removed it".into())
+        }
+        Some(arrival_s) => (
+            deadline_s,
+            format!("it arrived {:.1} s late", arrival_s - deadline_s),
+        ),
+        None => (deadline_s, "it never arrived".into()),
     };
     Some(format!(
-        "at {deadline_s:.1} s, node {receiver}'s catalog lacked block {:?}, which its neighbor \
+        "at {time_s:.1} s, node {receiver}'s catalog lacked block {:?}, which its neighbor \
          {holder} saved at {saved_s:.1} s; they were connected since {connected_s:.1} s; {outcome}",
         holding.id.key
     ))

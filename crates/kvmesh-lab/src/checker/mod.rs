@@ -9,6 +9,7 @@ mod catalog;
 mod delays;
 mod durability;
 mod holdings;
+mod intervals;
 mod lookups;
 mod privacy;
 mod summary_bits;
@@ -24,9 +25,10 @@ use kvmesh_core::identity::NodeId;
 use crate::cluster::ClusterSettings;
 use crate::evidence::{Evidence, Violation, ViolationKind};
 use crate::policy::LabPolicy;
-pub use answers::{FetchDelay, MAX_FETCH_DELAY_S};
+pub use answers::{MAX_FETCH_DELAY_S, PromptDelay};
 pub use delays::{WorstDelay, WorstDelays};
 use holdings::Holding;
+pub(crate) use intervals::Intervals;
 pub(crate) use summary_bits::MAX_PACKET_DELAY_S;
 pub(crate) use timeline::Timeline;
 
@@ -38,8 +40,7 @@ pub struct Verdict {
     pub violations: Vec<Violation>,
     pub case_counts: CaseCounts,
     pub worst_delays: WorstDelays,
-    /// Of the prompts that abandoned a fetch.
-    pub fetch_delays: Vec<FetchDelay>,
+    pub prompt_delays: Vec<PromptDelay>,
 }
 
 /// The evidence, with the indexes that several checks share.
@@ -97,7 +98,7 @@ pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> Verdic
     violations.sort_by_key(|violation| violation.kind);
     Verdict {
         violations,
-        fetch_delays: answers::measure_fetch_delays(run),
+        prompt_delays: answers::measure_prompt_delays(run),
         case_counts: run.case_counts.take(),
         worst_delays: run.worst_delays.take(),
     }

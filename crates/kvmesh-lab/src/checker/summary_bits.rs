@@ -11,7 +11,7 @@ use kvmesh_core::trace::Event;
 
 use super::Run;
 use super::holdings::Holding;
-use super::timeline::overlaps;
+use super::intervals::overlaps;
 use crate::evidence::{Violation, ViolationKind};
 
 /// A removed block usually leaves the summary within this time. Older entries are legal, but

@@ -200,6 +200,7 @@ fn create_prompt() -> PromptEvidence {
         tag: None,
         is_measured: true,
         at_s: 100.0,
+        sent_s: 100.0,
         finished_s: 110.0,
         variant: ModelVariant::default(),
         request: ChatRequest {
@@ -232,6 +233,9 @@ fn only_an_injected_fault_excuses_a_missing_answer() {
     };
     fixture.assert_violations(&[Unanswered]);
     fixture.evidence.prompts[0].outcome = PromptOutcome::NodeDown;
+    fixture.assert_violations(&[Unanswered]);
+    fixture.add_fault(90.0, FaultAction::Pause, &[REQUESTER]);
+    fixture.add_fault(99.0, FaultAction::Resume, &[REQUESTER]);
     fixture.assert_violations(&[Unanswered]);
     fixture.add_fault(105.0, FaultAction::Pause, &[REQUESTER]);
     fixture.assert_violations(&[]);
@@ -440,4 +444,33 @@ fn a_repeated_model_change_excuses_no_lost_block() {
     fixture.add_fault(1.0, FaultAction::ChangeModel, &[HOLDER]);
     fixture.add_fault(250.0, FaultAction::ChangeModel, &[HOLDER]);
     fixture.assert_violations(&[Durability]);
+}
+
+#[test]
+fn a_block_that_leaves_a_summary_is_reported_unless_it_was_removed() {
+    let mut fixture = Fixture::new();
+    fixture.add_summary(200.0, &[]);
+    fixture.assert_violations(&[CatalogDelay]);
+    let key = derive_block(MARKED_TEXT).key;
+    fixture.add_event(199.0, HOLDER, Event::BlockRemoved { key });
+    fixture.assert_violations(&[]);
+}
+
+#[test]
+fn a_summary_is_due_30_s_after_a_start_however_late_the_node_lists_its_neighbors() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(150.0, FaultAction::Kill, &[REQUESTER]);
+    fixture.add_fault(200.0, FaultAction::Start, &[REQUESTER]);
+    fixture.add_neighbor(220.0, REQUESTER, HOLDER);
+    fixture.add_summary(231.0, &[derive_block(MARKED_TEXT)]);
+    fixture.assert_violations(&[CatalogDelay]);
+}
+
+#[test]
+fn the_worst_catalog_delay_is_measured_within_and_past_the_limit() {
+    for (summary_s, expected_s) in [(12.0, 2.0), (39.0, 29.0), (55.0, 45.0)] {
+        let fixture = Fixture::with_summary_at(summary_s);
+        let delays = check_promises(&fixture.settings, &fixture.evidence).worst_delays;
+        assert_eq!(delays.get("catalog_delay").unwrap().delay_s, expected_s);
+    }
 }

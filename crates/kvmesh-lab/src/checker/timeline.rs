@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kvmesh_sim::LinkModel;
 
+use super::intervals::Intervals;
 use crate::evidence::{Evidence, Timed};
 use crate::links::create_link_config;
 use crate::workload::{FaultAction, LinkFault, Scenario, Topology};
@@ -15,29 +16,6 @@ const MAX_CONNECTED_LOSS: f64 = 0.5;
 const MIN_CONNECTED_MBPS: f64 = 0.1;
 /// Longer than the link model's routes take to adapt.
 const ROUTE_CONVERGENCE_TIME: Duration = Duration::from_secs(60);
-
-/// Intervals of time. One that never ends has an infinite end.
-#[derive(Clone, Default)]
-struct Intervals(Vec<Range<f64>>);
-
-impl Intervals {
-    fn set_active(&mut self, time_s: f64, is_active: bool) {
-        match self.0.last_mut().filter(|last| last.end.is_infinite()) {
-            Some(open) if !is_active => open.end = time_s,
-            None if is_active => self.0.push(time_s..f64::INFINITY),
-            _ => {}
-        }
-    }
-
-    fn overlaps(&self, period: &Range<f64>) -> bool {
-        self.0.iter().any(|interval| overlaps(interval, period))
-    }
-}
-
-/// Touching ends count, because events of one virtual instant have equal times.
-pub(super) fn overlaps(left: &Range<f64>, right: &Range<f64>) -> bool {
-    left.start <= right.end && right.start <= left.end
-}
 
 #[derive(Clone, Default)]
 struct NodeTimeline {
@@ -124,7 +102,7 @@ impl Timeline {
 
     /// The periods in which all nodes were powered off.
     pub fn get_power_cuts(&self) -> &[Range<f64>] {
-        &self.power_cuts.0
+        &self.power_cuts
     }
 
     /// Whether `node` was stopped or paused at any time in `period`.
@@ -138,7 +116,7 @@ impl Timeline {
 
     /// The periods from a kill or power-off of `node` to its next start.
     pub fn get_stops(&self, node: usize) -> &[Range<f64>] {
-        &self.nodes[node].stopped.0
+        &self.nodes[node].stopped
     }
 
     /// When a wipe or another model invalidated the blocks of `node`.
@@ -167,10 +145,10 @@ impl Timeline {
         let node_outages = [first, second].into_iter().flat_map(|node| {
             let node = &self.nodes[node];
             [
-                &node.stopped.0,
-                &node.paused.0,
-                &node.disconnected.0,
-                &node.revoked.0,
+                &node.stopped,
+                &node.paused,
+                &node.disconnected,
+                &node.revoked,
             ]
         });
         let partitions = (self
@@ -180,7 +158,11 @@ impl Timeline {
             .chain(&self.routing_partitions.0))
         .filter(|partition| partition.components[first] != partition.components[second])
         .map(|partition| &partition.period);
-        node_outages.flatten().chain(partitions).cloned().collect()
+        node_outages
+            .flat_map(|intervals| intervals.iter())
+            .chain(partitions)
+            .cloned()
+            .collect()
     }
 }
 
@@ -209,7 +191,7 @@ fn find_components(scenario: &Scenario, failed_relays: &[usize]) -> Option<Vec<u
 
 impl NodeTimeline {
     fn is_forwarding(&self) -> bool {
-        !self.is_powered_off && !self.disconnected.overlaps(&(f64::INFINITY..f64::INFINITY))
+        !self.is_powered_off && !self.disconnected.is_active()
     }
 
     fn apply_fault(&mut self, time_s: f64, action: FaultAction) {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::{PolicyOptions, VIOLATION_EXIT_CODE};
 use crate::checker::{CaseCounts, WorstDelays};
 use crate::files::{create_directory, read_text_file, write_file};
-use crate::fuzz::{Case, FuzzOutcome, generate_case, run_case};
+use crate::fuzz::{Case, FaultCounts, FuzzOutcome, count_faults, generate_case, run_case};
 use crate::report::write_trace;
 
 /// Per seed. A limit across kinds could hide a rare kind behind a frequent one.
@@ -44,7 +44,7 @@ pub struct FuzzOptions {
 struct Totals {
     run_count: usize,
     failed_names: Vec<String>,
-    fault_count: usize,
+    fault_counts: FaultCounts,
     case_counts: CaseCounts,
     worst_delays: WorstDelays,
 }
@@ -72,8 +72,8 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
         for (name, content) in std::iter::from_fn(|| remaining_cases.lock().next()) {
             totals.lock().run_count += 1;
             let failures = match run_named_case(&options, &name, &content) {
-                Ok(outcome) => {
-                    totals.lock().add_outcome(&name, &outcome);
+                Ok((case, outcome)) => {
+                    totals.lock().add_outcome(&name, &case, &outcome);
                     if options.node_count.is_some() || options.seeds.is_none() {
                         println!("seed {name}: worst delays: {}", outcome.worst_delays);
                     }
@@ -94,12 +94,12 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
     });
     let mut totals = totals.into_inner();
     (totals.failed_names).sort_by_key(|name| (name.len(), name.clone()));
+    print_counts("injected faults", &totals.fault_counts);
     print_case_counts(&totals.case_counts);
     println!("worst delays: {}", totals.worst_delays);
     println!(
-        "{} seeds, {} faults, {} failed seeds: [{}]",
+        "{} seeds, {} failed seeds: [{}]",
         totals.run_count,
-        totals.fault_count,
         totals.failed_names.len(),
         totals.failed_names.join(", "),
     );
@@ -118,13 +118,17 @@ pub(super) fn print_failures(prefix: &str, failures: &[String]) {
 }
 
 pub(super) fn print_case_counts(case_counts: &CaseCounts) {
-    let counts: Vec<_> = (case_counts.iter())
-        .map(|(name, count)| format!("{name} {count}"))
-        .collect();
-    println!("checked cases: {}", counts.join(", "));
+    print_counts("checked cases", case_counts);
 }
 
-fn run_named_case(options: &FuzzOptions, name: &str, content: &str) -> Result<FuzzOutcome> {
+fn print_counts(heading: &str, counts: &CaseCounts) {
+    let counts: Vec<_> = (counts.iter())
+        .map(|(name, count)| format!("{name} {count}"))
+        .collect();
+    println!("{heading}: {}", counts.join(", "));
+}
+
+fn run_named_case(options: &FuzzOptions, name: &str, content: &str) -> Result<(Case, FuzzOutcome)> {
     let case = Case::parse(content)?;
     let settings = (options.policy_options).create_settings(
         case.workload.scenario.clone(),
@@ -138,7 +142,7 @@ fn run_named_case(options: &FuzzOptions, name: &str, content: &str) -> Result<Fu
     {
         write_failed_case(directory, name, content, result.as_ref().ok())?;
     }
-    result
+    Ok((case, result?))
 }
 
 pub(super) fn write_failed_case(
@@ -155,13 +159,17 @@ pub(super) fn write_failed_case(
 }
 
 impl Totals {
-    fn add_outcome(&mut self, name: &str, outcome: &FuzzOutcome) {
+    fn add_outcome(&mut self, name: &str, case: &Case, outcome: &FuzzOutcome) {
         self.worst_delays
             .merge(&outcome.worst_delays, &format!("seed {name}, "));
-        self.fault_count += outcome.evidence.faults.len();
-        for (name, count) in &outcome.case_counts {
-            *self.case_counts.entry(name).or_default() += count;
-        }
+        add_counts(&mut self.fault_counts, &count_faults(case));
+        add_counts(&mut self.case_counts, &outcome.case_counts);
+    }
+}
+
+fn add_counts(totals: &mut CaseCounts, counts: &CaseCounts) {
+    for (name, count) in counts {
+        *totals.entry(name).or_default() += count;
     }
 }
 

@@ -59,7 +59,7 @@ pub enum Action {
     Revoke { node: usize, revoked_node: usize },
     /// The operator closes, through `node`, the invitation that enrolled all nodes.
     CloseInvitation { node: usize },
-    /// Each revoked node asks members for blocks and records.
+    /// The revoked node asks members for blocks.
     ProbeRevoked,
 }
 

@@ -3,9 +3,10 @@
 mod case;
 mod changes;
 mod cluster;
-mod fetch_delay;
+mod fault_counts;
 mod final_state;
 mod generator;
+mod prompt_delay;
 mod revocation;
 
 use std::cell::RefCell;
@@ -19,6 +20,7 @@ use tokio::time::Instant;
 pub use case::Case;
 pub(crate) use case::{Action, CaseWriter, Edit};
 pub(crate) use cluster::FaultyCluster;
+pub use fault_counts::{FaultCounts, count_faults};
 pub use generator::generate_case;
 
 use crate::checker::{CaseCounts, WorstDelays, check_promises};
@@ -96,10 +98,10 @@ pub(crate) fn run_observed_case(
         cluster.check_revocation(&evidence);
         let verdict = check_promises(settings, &evidence);
         if settings.node_policy.fetch_mode != FetchMode::Sequential {
-            fetch_delay::check_fetch_delays(
+            prompt_delay::check_prompt_delays(
                 case,
                 &evidence,
-                &verdict.fetch_delays,
+                &verdict.prompt_delays,
                 &cluster.findings,
             );
         }

@@ -2,7 +2,6 @@
 //! revoked node.
 
 use std::cell::RefCell;
-use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -12,7 +11,7 @@ use kvmesh_core::trace::Event;
 
 use super::Findings;
 use super::changes::has_member_record;
-use crate::checker::{MAX_PACKET_DELAY_S, Timeline};
+use crate::checker::{Intervals, MAX_PACKET_DELAY_S, Timeline};
 use crate::evidence::Evidence;
 use crate::simulation::SimulatedCluster;
 
@@ -25,8 +24,8 @@ pub struct Revocation {
     pub node: usize,
     id: NodeId,
     record: Bytes,
-    /// By node index: when its process had the record. An open period has an infinite end.
-    known_periods: RefCell<Vec<Vec<Range<f64>>>>,
+    /// By node index: when its process had the record.
+    known_periods: RefCell<Vec<Intervals>>,
 }
 
 impl Revocation {
@@ -35,15 +34,12 @@ impl Revocation {
             node,
             id,
             record,
-            known_periods: RefCell::new(vec![Vec::new(); node_count]),
+            known_periods: RefCell::new(vec![Intervals::default(); node_count]),
         }
     }
 
     pub fn is_known_by(&self, node: usize) -> bool {
-        let periods = &self.known_periods.borrow()[node];
-        periods
-            .last()
-            .is_some_and(|period| period.end.is_infinite())
+        self.known_periods.borrow()[node].is_active()
     }
 
     pub fn list_members(&self) -> impl Iterator<Item = usize> {
@@ -56,18 +52,16 @@ impl Revocation {
             if cluster.get_mesh(node).is_ok_and(|mesh| {
                 mesh.get_member(&self.id).is_none() && has_member_record(&mesh, &self.record)
             }) {
-                self.known_periods.borrow_mut()[node].push(time_s..f64::INFINITY);
+                self.known_periods.borrow_mut()[node].set_active(time_s, true);
             }
         }
     }
 
     pub fn record_stop(&self, node: usize, time_s: f64) {
-        if let Some(period) = self.known_periods.borrow_mut()[node].last_mut() {
-            period.end = period.end.min(time_s);
-        }
+        self.known_periods.borrow_mut()[node].set_active(time_s, false);
     }
 
-    /// Makes the revoked node ask for blocks that members hold, and for their records.
+    /// Makes the revoked node ask for blocks that members hold.
     pub async fn probe_members(&self, cluster: &SimulatedCluster, findings: &Findings) {
         let Ok(revoked_node) = cluster.get_node(self.node) else {
             return;
@@ -108,7 +102,7 @@ impl Revocation {
             let mut deadlines = Vec::new();
             for source in self.list_members().filter(|source| *source != receiver) {
                 let mut periods =
-                    timeline.subtract_outages([source, receiver], known_periods[source].clone());
+                    timeline.subtract_outages([source, receiver], known_periods[source].to_vec());
                 for node in [source, receiver]
                     .into_iter()
                     .filter(|node| rejoining_nodes.contains(node))
@@ -143,7 +137,7 @@ impl Revocation {
                         "node {receiver} lacked the revocation of node {} at {deadline_s:.1} s, after \
                          {MAX_REVOCATION_DELAY_S} s of connection to node {source}, which had it; \
                          it had it in {:.0?}",
-                        self.node, known_periods[receiver]
+                        self.node, &*known_periods[receiver]
                     )
                 });
             }
@@ -161,7 +155,7 @@ impl Revocation {
                             if id == evidence.node_ids[sender])
                 })
             };
-            for period in periods {
+            for period in periods.iter() {
                 // An earlier packet may be in flight, or in the socket of a paused node.
                 let is_excused = |time_s: f64| {
                     let resumed_s = time_s - MAX_PACKET_DELAY_S;

@@ -49,8 +49,10 @@ impl<'a> Phase<'a> {
                 turns: [&earlier_turns[..], std::slice::from_ref(&prompt.user_text)].concat(),
                 max_tokens: prompt.max_tokens,
             };
+            let mut sent_s = event.at_s;
             let response = async {
                 drop(fault_lock.lock().await);
+                sent_s = self.get_time_s();
                 timeout(
                     PROMPT_TIMEOUT,
                     self.cluster.send_prompt(prompt.node, &request),
@@ -84,6 +86,7 @@ impl<'a> Phase<'a> {
                     tag: prompt.tag.clone(),
                     is_measured: event.at_s >= 0.0,
                     at_s: event.at_s,
+                    sent_s,
                     finished_s: self.get_time_s(),
                     variant,
                     request,

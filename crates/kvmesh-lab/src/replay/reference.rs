@@ -72,6 +72,7 @@ mod tests {
                     tag: None,
                     is_measured: true,
                     at_s: 0.0,
+                    sent_s: 0.0,
                     finished_s: 1.0,
                     variant: ModelVariant {
                         model_version,

@@ -78,6 +78,9 @@ impl Report {
                 .iter()
                 .filter(move |violation| violation.kind == kind)
         };
+        let fetch_delays_s = (verdict.prompt_delays.iter())
+            .filter(|delay| delay.has_abandoned_fetch)
+            .map(|delay| delay.delay_s);
         let history = compute_history_shares(workload, evidence);
         Ok(Self {
             scenario: workload.scenario.clone(),
@@ -92,10 +95,8 @@ impl Report {
                 .flat_map(|kind| select_kind(kind).take(MAX_EXAMPLES_PER_KIND).cloned())
                 .collect(),
             checked_cases: verdict.case_counts.clone(),
-            abandoning_prompt_count: verdict.fetch_delays.len(),
-            max_abandoned_fetch_delay_s: (verdict.fetch_delays.iter())
-                .map(|delay| delay.delay_s)
-                .reduce(f64::max),
+            abandoning_prompt_count: fetch_delays_s.clone().count(),
+            max_abandoned_fetch_delay_s: fetch_delays_s.reduce(f64::max),
             invalid_reason: history.check_budgets().err().map(|error| error.to_string()),
             measured_duration_s: evidence.end_s,
             prompts: sum_prompts_by_tag(evidence),

@@ -1,18 +1,18 @@
-//! Checks that a failed fetch delays a prompt little, with an allowance for slow flash.
+//! Checks that no prompt is much slower than computing locally, with an allowance for slow flash.
 
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::trace::Event;
 
 use super::{Action, Case, Findings};
-use crate::checker::{FetchDelay, MAX_FETCH_DELAY_S};
+use crate::checker::{MAX_FETCH_DELAY_S, PromptDelay};
 use crate::evidence::Evidence;
 
 /// A prompt without a fetch would also wait for slow flash: to read each block, and to remove each
 /// damaged one.
-pub fn check_fetch_delays(
+pub fn check_prompt_delays(
     case: &Case,
     evidence: &Evidence,
-    delays: &[FetchDelay],
+    delays: &[PromptDelay],
     findings: &Findings,
 ) {
     for delay in delays {
@@ -38,15 +38,20 @@ pub fn check_fetch_delays(
             .filter(|event| matches!(event.value, Event::BlockRemoved { .. }))
             .count();
         let operation_count = delay.prompt_tokens.div_ceil(BLOCK_TOKENS) + removal_count;
+        let check_name = if delay.has_abandoned_fetch {
+            "fetch_delay"
+        } else {
+            "prompt_delay"
+        };
         let flash_s = operation_count as f64 * latency_ms as f64 / 1e3;
         (findings.worst_delays.borrow_mut()).record(
-            "fetch_delay",
+            check_name,
             delay.delay_s - flash_s,
             MAX_FETCH_DELAY_S,
             || format!("node {}, from {:.1} s", delay.node, delay.period.start),
         );
         findings.check(
-            "fetch_delay",
+            check_name,
             delay.delay_s - flash_s <= MAX_FETCH_DELAY_S,
             || {
                 format!(
