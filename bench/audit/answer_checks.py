@@ -3,7 +3,7 @@
 import json
 
 from audit.findings import Findings
-from audit.record import STOPPING_ACTIONS, Exchange, Messages, Record
+from audit.record import PARTITION_ACTIONS, STOPPING_ACTIONS, Exchange, Messages, Record
 from audit.stand_in import compute_template_seeds, run_stand_in
 
 TEMPLATE_SPREAD_LIMIT_S = 15.0
@@ -29,6 +29,21 @@ def get_settled_template_text(record: Record, exchange: Exchange) -> str | None:
     return next((text for start, end, text in periods if start < started_at and exchange.ended_at < end), None)
 
 
+def is_template_unavailable(record: Record, exchange: Exchange) -> bool:
+    """Whether the node refused the template's name after losing its records, with no member to get them from."""
+    if exchange.kind != "model" or "status 404" not in (exchange.error or ""):
+        return False
+    started_at = exchange.started_at - TEMPLATE_SPREAD_LIMIT_S
+    periods = [
+        (fault.started_at - TEMPLATE_SPREAD_LIMIT_S, exchange.ended_at)
+        for fault in record.link_faults
+        if fault.action in PARTITION_ACTIONS and started_at < fault.ended_at and fault.started_at < exchange.ended_at
+    ]
+    if exchange.node == record.revoked_node:
+        periods += [(change.started_at, exchange.ended_at) for change in record.changes if "revoke" in change.arguments]
+    return any(record.has_fault(exchange.node, {"wipe"}, start, end) for start, end in periods if start < end)
+
+
 def check_exchanges(record: Record, findings: Findings) -> list[set[int]]:
     """Return, by node, the stand-in seeds of all prompts and answers."""
     node_seeds: list[set[int]] = [set() for _ in record.node_directories]
@@ -45,7 +60,7 @@ def check_exchanges(record: Record, findings: Findings) -> list[set[int]]:
             elif usage or exchange.text:
                 references.append(record.references[format_reference_key(messages, exchange.max_tokens)])
         is_killed = record.has_fault(exchange.node, STOPPING_ACTIONS, exchange.started_at, exchange.ended_at)
-        if not (is_killed or exchange.is_disconnected):
+        if not (is_killed or exchange.is_disconnected or is_template_unavailable(record, exchange)):
             findings.add_trial("answered", bool(usage) and not exchange.error, f"{name}: {exchange.error}")
         if not exchange.is_disconnected:
             findings.add_trial("framing", not exchange.framing_error, f"{name}: {exchange.framing_error}")
