@@ -1,7 +1,6 @@
 //! A box's part in an operator change: it shows the current records, and confirms new ones.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,8 +9,9 @@ use kvmesh_core::identity::NodeId;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::catch_up::CATCH_UP_TIMEOUT;
 use super::protocol::{Request, RetryPolicy};
-use super::record::{Record, RecordError, Topic};
+use super::record::{Record, RecordError};
 use super::record_set::InsertError;
 use super::view::{ViewScope, encode_view};
 use super::{Mesh, MeshError};
@@ -21,7 +21,6 @@ pub const REPLICA_COUNT: usize = 3;
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long one peer may take to download and save a change before another is asked.
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
-const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Each poll makes a peer that holds a newer version download the record again.
 const MAX_CONFIRM_INTERVAL: Duration = Duration::from_secs(2);
@@ -37,13 +36,24 @@ impl Mesh {
     /// Resolves once this process has synced with a peer, so that an old disk does not supply an
     /// outdated template. An isolated box must still answer, so the wait ends 10 s after the start.
     pub async fn wait_for_first_sync(&self) {
-        let deadline = self.inner.start_time + FIRST_SYNC_TIMEOUT;
+        let deadline = self.lock_state().catch_up.start_time + CATCH_UP_TIMEOUT;
         let is_pending = || {
             Instant::now() < deadline && self.get_quorum_size() > 1 && !self.lock_state().has_synced
         };
         if is_pending() {
             self.lock_state().select_links_now();
         }
+        while is_pending() {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Resolves once this box serves some peers after its start, or sends its summary regardless.
+    pub async fn wait_for_witness(&self) {
+        let is_pending = || {
+            let catch_up = &self.lock_state().catch_up;
+            !catch_up.is_complete() && !catch_up.has_witness() && !catch_up.is_overdue()
+        };
         while is_pending() {
             sleep(POLL_INTERVAL).await;
         }
@@ -158,10 +168,7 @@ impl Mesh {
 
     fn get_quorum_size(&self) -> usize {
         let state = self.lock_state();
-        // A box that has yet to join knows only itself, but is not alone.
-        let has_yet_to_join = !self.inner.join_addresses.is_empty()
-            && !self.inner.is_join_target.load(Ordering::Relaxed)
-            && state.records.iter_topic(Topic::Revocation).next().is_none();
+        let has_yet_to_join = state.catch_up.has_yet_to_join(&state.records);
         state
             .records
             .members()

@@ -1,7 +1,7 @@
 //! Publishes this box's membership record, and joins through an address.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 
 use super::links::add_jitter;
 use super::protocol::{JoinResponse, Request, RetryPolicy};
-use super::record::{MembershipBody, RecordKey, Topic};
+use super::record::{MembershipBody, Topic};
 use super::state::State;
 use super::{Mesh, Urgency};
 
@@ -58,9 +58,11 @@ impl Mesh {
             // After the loss of its state, a box knows three members, which may all be down.
             let is_unconnected = !has_joined && {
                 let state = self.lock_state();
-                !state.has_synced && !state.link_table.has_nearby_peers()
+                (!state.has_synced && !state.link_table.has_nearby_peers())
+                    || (state.catch_up.is_join_pending && !state.catch_up.is_complete())
             };
-            let is_overdue = is_unconnected && self.inner.start_time.elapsed() > FIRST_LINK_TIMEOUT;
+            let is_overdue = is_unconnected
+                && self.lock_state().catch_up.start_time.elapsed() > FIRST_LINK_TIMEOUT;
             let delay = if !is_overdue && !self.is_isolated() {
                 interval = MIN_JOIN_INTERVAL;
                 if is_unconnected {
@@ -93,12 +95,16 @@ impl Mesh {
             .identify_peer(address, IDENTIFY_TIMEOUT)
             .await?;
         if peer == self.local_id() {
-            self.inner.is_join_target.store(true, Ordering::Relaxed);
+            let state = &mut *self.lock_state();
+            state.catch_up.is_join_pending = false;
+            // The first box of a new mesh needs no witness.
+            (state.catch_up).add_witnesses(&BTreeSet::new(), &state.records);
             return None;
         }
         self.lock_state().is_joining = true;
         let result = self.request_join(peer).await;
         if result.is_some() {
+            self.lock_state().catch_up.is_join_pending = false;
             self.sample_members(peer).await;
         }
         let mut state = self.lock_state();
@@ -124,12 +130,11 @@ impl Mesh {
 
     /// Exchanges a few membership records with `peer`, which also measures the round trip.
     async fn request_join(&self, peer: NodeId) -> Option<()> {
-        let key = RecordKey {
-            topic: Topic::Membership,
-            signer: self.local_id(),
-            slot: 0,
+        let get_own_record = || {
+            let state = self.lock_state();
+            let record = state.records.get_membership_record(state.local_id)?;
+            Some(record.encoded.clone())
         };
-        let get_own_record = || Some(self.lock_state().records.get_by_key(&key)?.encoded.clone());
         // The first response can give this box its address, without which `peer` lists it uselessly.
         for _ in 0..2 {
             let record = get_own_record()?;

@@ -11,14 +11,13 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 use super::Member;
 use super::record::RecordId;
 
 /// Besides the successor. The members with the shortest round trips replace missing nearby peers.
-const NEARBY_LINK_COUNT: usize = 3;
+pub const NEARBY_LINK_COUNT: usize = 3;
 const FALLBACK_LINK_COUNT: usize = 2;
 /// A nearby link is kept while its peer is among this many nearest, which avoids churn.
 const NEARBY_CANDIDATE_COUNT: usize = 10;
@@ -46,9 +45,13 @@ pub struct Link {
     pub is_selected_by_peer: bool,
     /// Consecutive requests that timed out. Nothing is pushed over a failed link.
     pub failure_count: u32,
-    /// Whether the digests were equal at some time after the last revocation.
+    /// Whether both ends had the same revocations at some time after the last one.
     pub has_all_revocations: bool,
+    /// Whether the peer was heard from. Until then, `last_receive_time` is that of the selection.
+    pub has_contact: bool,
     pub last_receive_time: Instant,
+    /// Whether this box refused a request because it had not caught up.
+    pub has_refused_request: bool,
     pub pending_ids: BTreeSet<RecordId>,
     /// Records that were gossiped over other links, oldest first. The next push announces them.
     pub gossiped_ids: VecDeque<RecordId>,
@@ -64,7 +67,9 @@ impl Link {
             is_selected_by_peer: false,
             failure_count: 0,
             has_all_revocations: false,
+            has_contact: false,
             last_receive_time: Instant::now(),
+            has_refused_request: false,
             pending_ids: BTreeSet::new(),
             gossiped_ids: VecDeque::new(),
             push_deadline: None,
@@ -89,6 +94,14 @@ impl Link {
     }
 }
 
+/// Iterates over the other `members`, which are in ID order, from the successor of `local_id` on.
+pub fn iter_successors(members: &[Arc<Member>], local_id: NodeId) -> impl Iterator<Item = NodeId> {
+    let (earlier, later) = members.split_at(members.partition_point(|member| member.id < local_id));
+    (later.iter().chain(earlier))
+        .map(|member| member.id)
+        .filter(move |id| *id != local_id)
+}
+
 /// Sets `deadline` to `time` unless it is earlier already.
 pub fn advance_deadline(deadline: &mut Option<Instant>, time: Instant) {
     *deadline = Some(deadline.map_or(time, |deadline| deadline.min(time)));
@@ -110,11 +123,14 @@ pub struct LinkTable {
     /// Smoothed, of every peer that answered a request.
     pub round_trip_times: BTreeMap<NodeId, Duration>,
     nearby_peers: Vec<NodeId>,
+    /// Whether `nearby_peers` was set since the start, even if to none.
+    pub has_loaded_nearby_peers: bool,
 }
 
 impl LinkTable {
     /// Returns whether the candidates for links changed.
     pub fn set_nearby_peers(&mut self, peers: Vec<NodeId>) -> bool {
+        self.has_loaded_nearby_peers = true;
         let previous_peers = std::mem::replace(&mut self.nearby_peers, peers);
         !previous_peers
             .into_iter()
@@ -154,6 +170,21 @@ impl LinkTable {
 
     pub fn has_nearby_peers(&self) -> bool {
         !self.nearby_peers.is_empty()
+    }
+
+    /// Nearest first.
+    pub fn get_nearby_peers(&self) -> Vec<NodeId> {
+        self.nearby_peers.clone()
+    }
+
+    pub fn is_selected(&self, peer: &NodeId) -> bool {
+        self.links.get(peer).is_some_and(Link::is_selected)
+    }
+
+    /// Whether no link has carried a request or response to this box within `period`.
+    pub fn is_silent(&self, period: Duration) -> bool {
+        !(self.links.values())
+            .any(|link| link.has_contact && link.last_receive_time.elapsed() < period)
     }
 
     pub fn has_working_link(&self) -> bool {
@@ -207,14 +238,8 @@ impl LinkTable {
         // A successor is distant, and changes with the list: a new one waits until it is stable.
         let is_eligible =
             |id: &NodeId| !is_list_growing || get_reason(id) == Some(SelectionReason::Successor);
-        let (earlier, later) =
-            members.split_at(members.partition_point(|member| member.id <= local_id));
         select(
-            &mut later
-                .iter()
-                .chain(earlier)
-                .map(|member| member.id)
-                .filter(is_eligible),
+            &mut iter_successors(members, local_id).filter(is_eligible),
             1,
             SelectionReason::Successor,
         );
@@ -299,19 +324,20 @@ impl LinkTable {
         }
     }
 
-    /// Draws up to `count` nearby peers that are not links.
-    pub fn sample_unlinked_peers(&self, count: usize, rng: &mut StdRng) -> Vec<NodeId> {
-        let peers = self.nearby_peers.iter().copied();
-        (peers.filter(|peer| !self.links.contains_key(peer))).sample(rng, count)
+    pub fn record_equal_revocations(&mut self, peer: &NodeId) {
+        if let Some(link) = self.links.get_mut(peer) {
+            link.has_all_revocations = true;
+        }
     }
 
-    pub fn get_next_deadline(&self) -> Option<Instant> {
-        let get_deadlines = |link: &Link| {
+    /// Pushes wait while their peer fails `is_cleared`.
+    pub fn get_next_deadline(&self, is_cleared: impl Fn(&NodeId) -> bool) -> Option<Instant> {
+        let get_deadlines = |(peer, link): (&NodeId, &Link)| {
             [
-                link.push_deadline,
+                link.push_deadline.filter(|_| is_cleared(peer)),
                 link.sync_deadline.filter(|_| !link.is_syncing),
             ]
         };
-        self.links.values().flat_map(get_deadlines).flatten().min()
+        self.links.iter().flat_map(get_deadlines).flatten().min()
     }
 }

@@ -5,6 +5,7 @@
 
 mod administration;
 mod admission;
+mod catch_up;
 mod credentials;
 mod join;
 mod known_members;
@@ -15,17 +16,18 @@ mod pull;
 mod quota;
 mod record;
 mod record_set;
+mod revocations;
 mod scheduler;
 mod server;
 mod state;
 mod storage;
+mod survey;
 mod sync;
 mod template_history;
 mod view;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use kvmesh_core::digest::Fingerprint;
@@ -178,13 +180,10 @@ pub struct Mesh {
 struct Inner {
     platform: Platform,
     transport: Transport,
-    start_time: Instant,
     local_id: NodeId,
     operator_key: PublicKey,
     fingerprint: Fingerprint,
     join_addresses: Vec<SocketAddr>,
-    /// Whether one of `join_addresses` is this box's own.
-    is_join_target: AtomicBool,
     /// The transport locks it too, so it is never held during a call into the transport.
     state: Arc<Mutex<State>>,
     storage: tokio::sync::Mutex<Storage>,
@@ -194,13 +193,9 @@ struct Inner {
 impl Mesh {
     /// Loads the stored records and starts the transport. Joining continues in the background.
     pub async fn start(platform: &Platform, config: MeshConfig) -> Result<Self, MeshError> {
-        let MeshConfig {
-            credentials,
-            join_addresses,
-            fingerprint,
-        } = config;
+        let credentials = &config.credentials;
         let (storage, records) = Storage::load(&*platform.disk, &credentials.operator).await?;
-        let mut state = State::new(credentials.clone(), &records, platform.fork_rng());
+        let mut state = State::new(&config, &records, platform.fork_rng());
         if !storage.is_load_durable {
             // This box must not confirm them before it has written them again.
             let loaded_records = state.records.iter_after(None);
@@ -214,11 +209,9 @@ impl Mesh {
             platform: platform.clone(),
             transport: Transport::start(platform, &credentials.key_pair, state.clone()),
             local_id: credentials.key_pair.public_key(),
-            start_time: Instant::now(),
             operator_key: credentials.operator,
-            fingerprint,
-            join_addresses,
-            is_join_target: AtomicBool::new(false),
+            fingerprint: config.fingerprint,
+            join_addresses: config.join_addresses,
             state,
             storage: storage.into(),
             sync_lock: tokio::sync::Mutex::default(),
@@ -232,7 +225,8 @@ impl Mesh {
         platform.spawn(mesh.clone().serve_requests(datagrams));
         platform.spawn(mesh.clone().run_scheduler());
         platform.spawn(mesh.clone().keep_joined());
-        platform.spawn(mesh.clone().ensure_first_sync());
+        platform.spawn(mesh.clone().find_peers());
+        platform.spawn(mesh.clone().spread_revocations());
         Ok(mesh)
     }
 
@@ -320,8 +314,8 @@ impl Mesh {
     pub fn report_peer_recovered(&self, peer: NodeId) {
         self.lock_state().schedule_sync(&peer);
         // In a congested mesh, running peers seem to recover all the time.
-        if !self.transport().is_congested() {
-            self.announce_revocations(peer);
+        if !self.transport().is_congested() && self.lock_state().records.has_revocations() {
+            self.start_revocation_comparison(peer);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The datagrams of [`Service::Records`].
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -68,6 +69,22 @@ pub enum Request {
     Pull { ids: Vec<RecordId>, offset: u32 },
     /// Offers a record. The response is whether it is on the receiver's flash.
     Confirm(Announcement),
+    /// Asks for the revocations and invitation closures. The response is a [`ListResponse`], which
+    /// is empty if `digest` is that of the receiver's. Boxes before 0.3.0 do not respond.
+    ListRevocations {
+        digest: u64,
+        cursor: Option<RecordKey>,
+    },
+}
+
+impl Request {
+    pub fn create_announcement_push(is_selected: bool, announcements: Vec<Announcement>) -> Self {
+        Self::Push {
+            is_selected,
+            records: Bytes::new(),
+            announcements,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,10 +101,20 @@ pub struct CompareResponse {
     pub bucket_digests: Vec<[u8; 8]>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct ListResponse {
     pub announcements: Vec<Announcement>,
     pub next_cursor: Option<RecordKey>,
+}
+
+impl ListResponse {
+    pub fn create_page<'a>(records: impl Iterator<Item = &'a Arc<Record>>) -> Self {
+        let page: Vec<_> = records.take(MAX_ANNOUNCEMENT_COUNT).collect();
+        Self {
+            announcements: page.iter().map(|record| record.as_ref().into()).collect(),
+            next_cursor: (page.get(MAX_ANNOUNCEMENT_COUNT - 1)).map(|record| record.header.key),
+        }
+    }
 }
 
 /// How often a request is sent before its peer counts as unreachable.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kvmesh_core::identity::NodeId;
+use tokio::time::Instant;
 
 use super::Mesh;
 use super::links::LinkTable;
@@ -42,6 +43,8 @@ pub struct PullQueue {
     queues: BTreeMap<NodeId, VecDeque<RecordId>>,
     /// Peers whose download task has yet to be started.
     new_peers: Vec<NodeId>,
+    /// When each peer last failed to deliver records that it had announced.
+    failure_times: BTreeMap<NodeId, Instant>,
 }
 
 /// Records that fit in one chunk, or one larger record.
@@ -53,6 +56,10 @@ struct PullGroup {
 impl PullQueue {
     pub fn contains(&self, id: &RecordId) -> bool {
         self.missing_records.contains_key(id)
+    }
+
+    pub fn has_failed_since(&self, peer: &NodeId, time: Instant) -> bool {
+        (self.failure_times.get(peer)).is_some_and(|failure_time| *failure_time >= time)
     }
 
     /// Returns the peers that announced `id`.
@@ -232,7 +239,9 @@ impl Mesh {
             };
             if is_reachable && self.download_group(peer, &group).await.is_none() {
                 is_reachable = false;
-                self.lock_state().record_failure(&peer);
+                let mut state = self.lock_state();
+                state.pull_queue.failure_times.insert(peer, Instant::now());
+                state.record_failure(&peer);
             }
             for id in group.ids {
                 self.lock_state().pull_queue.remove_holder(&peer, id);

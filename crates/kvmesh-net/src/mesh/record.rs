@@ -38,6 +38,11 @@ impl Topic {
     pub fn is_operator_topic(self) -> bool {
         self < Self::Membership
     }
+
+    /// Whether a record of this topic can end a box's membership.
+    pub fn is_revocation_topic(self) -> bool {
+        self <= Self::InvitationClosure
+    }
 }
 
 pub struct TopicLimits {

@@ -14,8 +14,13 @@ use super::{Member, MemberTopic, PublishedTemplate};
 /// The digests of all buckets fit in one datagram, and a `u128` selects any subset.
 pub const BUCKET_COUNT: usize = 128;
 
-pub fn get_bucket_index(id: RecordId) -> usize {
+fn get_bucket_index(id: RecordId) -> usize {
     usize::from(id.0[0]) % BUCKET_COUNT
+}
+
+/// Whether `id` is in one of the buckets of `bucket_mask`.
+pub fn is_in_buckets(id: RecordId, bucket_mask: u128) -> bool {
+    bucket_mask >> get_bucket_index(id) & 1 == 1
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -189,6 +194,14 @@ impl RecordSet {
         })
     }
 
+    pub fn get_membership_record(&self, signer: NodeId) -> Option<&Arc<Record>> {
+        self.get_by_key(&RecordKey {
+            topic: Topic::Membership,
+            signer,
+            slot: 0,
+        })
+    }
+
     pub fn get_by_key(&self, key: &RecordKey) -> Option<&Arc<Record>> {
         self.records_by_key.get(key)
     }
@@ -203,6 +216,18 @@ impl RecordSet {
         self.records_by_key
             .range((start, Bound::Unbounded))
             .map(|(_, record)| record)
+    }
+
+    /// Iterates over the revocations and invitation closures after `cursor`, or over all.
+    pub fn iter_revocations(
+        &self,
+        cursor: Option<RecordKey>,
+    ) -> impl Iterator<Item = &Arc<Record>> {
+        (self.iter_after(cursor)).take_while(|record| record.header.key.topic.is_revocation_topic())
+    }
+
+    pub fn has_revocations(&self) -> bool {
+        self.iter_revocations(None).next().is_some()
     }
 
     pub fn iter_topic(&self, topic: Topic) -> impl Iterator<Item = &Arc<Record>> {
@@ -249,6 +274,11 @@ impl RecordSet {
 
     pub fn bucket_digests(&self) -> &[u64; BUCKET_COUNT] {
         &self.bucket_digests
+    }
+
+    pub fn compute_revocation_digest(&self) -> u64 {
+        (self.iter_revocations(None))
+            .fold(0, |digest, record| digest ^ u64::from_le_bytes(record.id.0))
     }
 
     pub fn compute_digest(&self) -> u64 {

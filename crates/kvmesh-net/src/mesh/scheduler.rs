@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
@@ -25,7 +24,6 @@ const REPAIR_INTERVAL: Duration = Duration::from_secs(1200);
 const LINK_SILENCE_TIMEOUT: Duration = Duration::from_secs(900);
 /// With this many working links, peers rarely miss all unacknowledged pushes of a record.
 const REDUNDANT_LINK_COUNT: usize = 4;
-const REMINDED_PEER_COUNT: usize = 8;
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 enum Action {
@@ -58,10 +56,11 @@ impl Mesh {
                 }
                 let actions = collect_due_actions(state);
                 let deadlines = [
-                    state.link_table.get_next_deadline(),
+                    state
+                        .link_table
+                        .get_next_deadline(|peer| state.is_cleared(peer)),
                     state.selection_deadline,
                     state.save_deadline,
-                    state.reminder_deadline,
                 ];
                 (
                     actions,
@@ -105,7 +104,6 @@ impl Mesh {
                 if let Some(link) = state.link_table.links.get_mut(&peer) {
                     link.is_syncing = false;
                 }
-                state.has_synced |= result.is_some();
                 if result.is_none() {
                     state.record_failure(&peer);
                 }
@@ -167,9 +165,6 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
     if take_expired(&mut state.save_deadline, now) {
         actions.push(Action::Save);
     }
-    if take_expired(&mut state.reminder_deadline, now) {
-        actions.extend(create_reminders(state));
-    }
     if take_expired(&mut state.selection_deadline, now) && !state.is_joining {
         let members = state.records.get_member_list();
         let is_list_growing = state.is_member_list_growing();
@@ -191,6 +186,10 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
     let links = state.link_table.links.values();
     let link_count = links.filter(|link| link.is_up()).count();
     for (&peer, link) in &mut state.link_table.links {
+        let is_cleared = state.catch_up.is_cleared(&peer, &state.records);
+        if is_cleared && std::mem::take(&mut link.has_refused_request) {
+            link.sync_deadline = Some(now);
+        }
         if !link.is_syncing && take_expired(&mut link.sync_deadline, now) {
             link.is_syncing = true;
             actions.push(Action::Sync(
@@ -202,21 +201,11 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
                 },
             ));
         }
-        if take_expired(&mut link.push_deadline, now) {
+        if is_cleared && take_expired(&mut link.push_deadline, now) {
             actions.extend(create_push(peer, link, link_count, &state.records));
         }
     }
     actions
-}
-
-fn create_reminders(state: &mut State) -> Vec<Action> {
-    let peers = (state.link_table).sample_unlinked_peers(REMINDED_PEER_COUNT, &mut state.rng);
-    let records = (state.reminder_ids.drain(..)).filter_map(|id| state.records.get_by_id(&id));
-    let remind_peers = |record: &Arc<Record>| {
-        let announcement = record.as_ref().into();
-        (peers.iter()).map(move |peer| Action::Send(*peer, Request::Confirm(announcement)))
-    };
-    records.flat_map(remind_peers).collect()
 }
 
 /// Sends the pending records inline if they fit in one datagram, and otherwise announces them, so
@@ -252,15 +241,10 @@ fn create_push(
             announcements,
         });
     } else {
-        requests.extend(
-            records
-                .chunks(MAX_ANNOUNCEMENT_COUNT)
-                .map(|chunk| Request::Push {
-                    is_selected,
-                    records: Bytes::new(),
-                    announcements: chunk.iter().map(|record| record.as_ref().into()).collect(),
-                }),
-        );
+        requests.extend(records.chunks(MAX_ANNOUNCEMENT_COUNT).map(|chunk| {
+            let announcements = chunk.iter().map(|record| record.as_ref().into()).collect();
+            Request::create_announcement_push(is_selected, announcements)
+        }));
     }
     // A box that misses one push gets the record over its other links. Acknowledgements would
     // double the packets, so only the operator's records, new members and immediate records get them.

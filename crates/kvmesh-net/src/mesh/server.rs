@@ -1,5 +1,7 @@
 //! Answers peers' requests.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use rand::seq::IndexedRandom;
@@ -7,17 +9,15 @@ use tokio::sync::mpsc;
 
 use super::Mesh;
 use super::protocol::{
-    CompareResponse, JoinResponse, ListResponse, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request,
-    decode_message, encode_message,
+    CompareResponse, JoinResponse, ListResponse, MAX_CHUNK_BYTES, Request, decode_message,
+    encode_message,
 };
-use super::record::{RecordId, RecordKey, Topic};
-use super::record_set::{RecordSet, get_bucket_index};
+use super::record::{Record, RecordId, Topic};
+use super::record_set::{RecordSet, is_in_buckets};
 use crate::transport::Datagram;
 
 /// With the longest labels, three membership records fit in one datagram.
 const JOIN_SAMPLE_COUNT: usize = 3;
-/// These fit in one datagram beside a membership record.
-const MAX_JOIN_REVOCATION_COUNT: usize = MAX_ANNOUNCEMENT_COUNT / 2;
 
 impl Mesh {
     pub(super) async fn serve_requests(self, mut datagrams: mpsc::Receiver<Datagram>) {
@@ -30,57 +30,54 @@ impl Mesh {
             let Some(request) = decode_message(&payload) else {
                 continue;
             };
-            let mut state = self.lock_state();
-            if state.record_contact(&peer) {
-                state.schedule_sync(&peer);
+            if self.is_withheld(peer, &request) {
+                self.refuse_request(peer, &request);
+                continue;
             }
-            drop(state);
-            let is_join = matches!(request, Request::Join { .. });
+            // A box that has not caught up sends this request, and would refuse a sync.
+            if !matches!(request, Request::ListRevocations { .. }) {
+                let mut state = self.lock_state();
+                if state.record_contact(&peer) {
+                    state.schedule_sync(&peer);
+                }
+            }
             let response = self.handle_request(peer, request);
             if let Some(responder) = responder {
                 responder.respond(&response);
             }
-            if is_join {
-                self.announce_revocations(peer);
-            }
         }
     }
 
-    /// A joining box would otherwise admit revoked ones until its first sync, which waits for
-    /// every sampled member that is down. So would one that resumes from a pause, and whose links
-    /// have replaced it.
-    pub(super) fn announce_revocations(&self, peer: NodeId) {
+    /// Until `peer` is cleared, it gets only revocations and this box's membership record.
+    fn is_withheld(&self, peer: NodeId, request: &Request) -> bool {
         let state = self.lock_state();
-        let revocations = state.records.iter_topic(Topic::Revocation);
-        let announcements: Vec<_> = (revocations.take(MAX_JOIN_REVOCATION_COUNT))
-            .map(|record| record.as_ref().into())
-            .collect();
-        let is_selected =
-            (state.link_table.links.get(&peer)).is_some_and(|link| link.is_selected());
-        // The join's response may be lost. With a revocation and no other member, `peer` would take
-        // itself for the last box of its mesh.
-        let own_key = RecordKey {
-            topic: Topic::Membership,
-            signer: state.local_id,
-            slot: 0,
+        let is_public = |record: &Arc<Record>| {
+            let key = record.header.key;
+            key.topic.is_revocation_topic()
+                || (key.topic, key.signer) == (Topic::Membership, state.local_id)
         };
-        let own_record = state
-            .records
-            .get_by_key(&own_key)
-            .map(|record| record.encoded.clone());
-        drop(state);
-        if let Some(records) = own_record
-            && !announcements.is_empty()
-        {
-            self.send_request(
-                peer,
-                &Request::Push {
-                    is_selected,
-                    records,
-                    announcements,
-                },
-            );
+        !state.is_cleared(&peer)
+            && match request {
+                Request::Compare { .. } | Request::List { .. } => true,
+                Request::Pull { ids, .. } => {
+                    !(ids.iter().filter_map(|id| state.records.get_by_id(id))).all(is_public)
+                }
+                _ => false,
+            }
+    }
+
+    /// Sends no response, because `peer` would take a partial one for a complete sync. The
+    /// revocations that the sync would have exchanged travel in a comparison instead.
+    fn refuse_request(&self, peer: NodeId, request: &Request) {
+        let mut state = self.lock_state();
+        if let Request::Compare { is_selected, .. } = request {
+            state.link_table.set_selected_by_peer(peer, *is_selected);
         }
+        if let Some(link) = state.link_table.links.get_mut(&peer) {
+            link.has_refused_request = true;
+        }
+        drop(state);
+        self.start_revocation_comparison(peer);
     }
 
     fn handle_request(&self, peer: NodeId, request: Request) -> Vec<u8> {
@@ -135,11 +132,15 @@ impl Mesh {
             Request::List {
                 bucket_mask,
                 cursor,
-            } => encode_message(&list_records(
-                &self.lock_state().records,
-                bucket_mask,
-                cursor,
-            )),
+            } => {
+                let state = self.lock_state();
+                let records = (state.records.iter_after(cursor))
+                    .filter(|record| is_in_buckets(record.id, bucket_mask));
+                encode_message(&ListResponse::create_page(records))
+            }
+            Request::ListRevocations { digest, cursor } => {
+                encode_message(&self.lock_state().list_revocations(&peer, digest, cursor))
+            }
             Request::Pull { ids, offset } => encode_message(&read_chunk(
                 &self.lock_state().records,
                 &ids,
@@ -160,39 +161,24 @@ impl Mesh {
         let state = &mut *self.lock_state();
         let members = state.records.get_member_list();
         let local_id = state.local_id;
+        let sample_count = if state.is_cleared(&joining_peer) {
+            JOIN_SAMPLE_COUNT
+        } else {
+            1
+        };
         let others = members
             .sample(&mut state.rng, JOIN_SAMPLE_COUNT + 2)
             .filter(|member| {
                 ![joining_peer, local_id].contains(&member.id)
                     && !member.address.ip().is_unspecified()
             });
-        let keys = std::iter::once(local_id)
+        let records = std::iter::once(local_id)
             .chain(others.map(|member| member.id))
-            .map(|signer| RecordKey {
-                topic: Topic::Membership,
-                signer,
-                slot: 0,
-            });
-        let records = keys
-            .filter_map(|key| state.records.get_by_key(&key))
-            .take(JOIN_SAMPLE_COUNT);
+            .filter_map(|id| state.records.get_membership_record(id))
+            .take(sample_count);
         records
             .flat_map(|record| record.encoded.iter().copied())
             .collect()
-    }
-}
-
-fn list_records(records: &RecordSet, bucket_mask: u128, cursor: Option<RecordKey>) -> ListResponse {
-    let page: Vec<_> = records
-        .iter_after(cursor)
-        .filter(|record| bucket_mask >> get_bucket_index(record.id) & 1 == 1)
-        .take(MAX_ANNOUNCEMENT_COUNT)
-        .collect();
-    ListResponse {
-        announcements: page.iter().map(|record| record.as_ref().into()).collect(),
-        next_cursor: page
-            .get(MAX_ANNOUNCEMENT_COUNT - 1)
-            .map(|record| record.header.key),
     }
 }
 

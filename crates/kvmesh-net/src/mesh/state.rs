@@ -16,13 +16,17 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::admission::{Admission, is_invitation_full};
+use super::catch_up::CatchUp;
 use super::credentials::Certificate;
-use super::links::{LinkTable, add_jitter, advance_deadline};
+use super::links::{Link, LinkTable, add_jitter, advance_deadline};
 use super::pull::PullQueue;
 use super::record::{Content, Header, MAX_MEMBER_COUNT, Record, RecordId, RecordKey, Topic};
 use super::record_set::{InsertError, RecordSet};
-use super::{Credentials, MemberRecord, MemberTopic, MeshChange, MeshError, Urgency};
-use crate::transport::PeerDirectory;
+use super::revocations::COMPARISON_LIMIT;
+use super::survey::PeerSearch;
+use super::{Credentials, MemberRecord, MemberTopic, MeshChange, MeshConfig, MeshError, Urgency};
+use crate::rate_limiter::RateLimiter;
+use crate::transport::{PeerDirectory, Service};
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
 /// The delay of a membership record grows with the member count, so that the rate of pushes stays
@@ -53,10 +57,8 @@ const BURST_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(20);
 const GOSSIP_FANOUT: usize = 2;
 /// In a smaller mesh, every link is affordable, and the next push may be hours away.
 const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
-/// A box whose links are all dead does not notice, and replacing them takes over a minute. So a
-/// revocation is also announced to some other neighbors, once the pushes have had their time.
-const REMINDER_DELAY: Duration = Duration::from_secs(12);
-const MAX_REMINDER_COUNT: usize = 4;
+/// A box has lost its links if one fails and none was heard from for this long.
+const LINK_LOSS_SILENCE: Duration = Duration::from_secs(15);
 const MEMBERSHIP_SAVE_DELAY: Duration = Duration::from_secs(10);
 const MEMBER_RECORD_SAVE_DELAY: Duration = Duration::from_secs(300);
 const LINK_SELECTION_DELAY: Duration = Duration::from_secs(5);
@@ -79,9 +81,11 @@ pub struct State {
     pub unsaved_ids: BTreeSet<RecordId>,
     pub save_deadline: Option<Instant>,
     pub selection_deadline: Option<Instant>,
-    /// The latest revocations, to be announced to neighbors at `reminder_deadline`.
-    pub reminder_ids: VecDeque<RecordId>,
-    pub reminder_deadline: Option<Instant>,
+    pub catch_up: CatchUp,
+    pub peer_search: PeerSearch,
+    pub comparison_limiter: RateLimiter<NodeId>,
+    /// Wakes the task that spreads a new revocation.
+    pub revocation_wakeup: Arc<Notify>,
     /// Wakes the task that acts on the deadlines.
     pub scheduler_wakeup: Arc<Notify>,
     pub subscribers: Vec<mpsc::UnboundedSender<MeshChange>>,
@@ -102,14 +106,18 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(credentials: Credentials, stored_records: &[Arc<Record>], rng: StdRng) -> Self {
+    pub fn new(config: &MeshConfig, stored_records: &[Arc<Record>], rng: StdRng) -> Self {
+        let credentials = config.credentials.clone();
         let mut records = RecordSet::new(credentials.operator);
         for record in stored_records {
             // Segments also contain outdated records.
             let _ = records.insert(record);
         }
+        let local_id = credentials.key_pair.public_key();
+        let is_join_pending =
+            !config.join_addresses.is_empty() && records.members().keys().all(|id| *id == local_id);
         Self {
-            local_id: credentials.key_pair.public_key(),
+            local_id,
             credentials,
             records,
             link_table: LinkTable::default(),
@@ -120,8 +128,10 @@ impl State {
             unsaved_ids: BTreeSet::new(),
             save_deadline: None,
             selection_deadline: None,
-            reminder_ids: VecDeque::new(),
-            reminder_deadline: None,
+            catch_up: CatchUp::new(local_id, is_join_pending),
+            peer_search: PeerSearch::new(),
+            comparison_limiter: RateLimiter::new(COMPARISON_LIMIT),
+            revocation_wakeup: Arc::default(),
             scheduler_wakeup: Arc::default(),
             subscribers: Vec::new(),
             removed_peers: Vec::new(),
@@ -274,10 +284,7 @@ impl State {
             Content::TemplateHistory(_) => {}
             Content::Revocation(_) | Content::InvitationClosure(_) => {
                 self.link_table.record_revocation(&mut self.rng);
-                self.reminder_ids.truncate(MAX_REMINDER_COUNT - 1);
-                self.reminder_ids.push_front(record.id);
-                let delay = add_jitter(REMINDER_DELAY, &mut self.rng);
-                advance_deadline(&mut self.reminder_deadline, now + delay);
+                self.revocation_wakeup.notify_one();
                 for (peer, invitation) in self.unlisted_peers.clone() {
                     if !self.records.is_admitted(&peer, &invitation) {
                         self.remove_peer(peer);
@@ -421,7 +428,7 @@ impl State {
         let Some(link) = self.link_table.links.get_mut(peer) else {
             return false;
         };
-        link.last_receive_time = Instant::now();
+        (link.has_contact, link.last_receive_time) = (true, Instant::now());
         let had_failed = std::mem::take(&mut link.failure_count) > 0;
         if had_failed {
             self.schedule_link_selection();
@@ -430,10 +437,18 @@ impl State {
     }
 
     pub fn record_failure(&mut self, peer: &NodeId) {
-        let has_revocation = self.records.iter_topic(Topic::Revocation).next().is_some();
-        self.link_table
-            .record_failure(peer, has_revocation, &mut self.rng);
+        let was_up = self.link_table.links.get(peer).is_some_and(Link::is_up);
+        let has_revocation = self.records.has_revocations();
+        (self.link_table).record_failure(peer, has_revocation, &mut self.rng);
+        if was_up && self.link_table.is_silent(LINK_LOSS_SILENCE) {
+            self.peer_search.record_link_loss();
+        }
         self.select_links_now();
+    }
+
+    /// Whether `peer` gets records other than revocations.
+    pub fn is_cleared(&self, peer: &NodeId) -> bool {
+        self.catch_up.is_cleared(peer, &self.records)
     }
 }
 
@@ -463,6 +478,11 @@ impl PeerDirectory for Mutex<State> {
             state.unlisted_peers.insert(*peer, certificate.invitation);
         }
         is_member
+    }
+
+    fn may_serve(&self, peer: &NodeId, service: Service) -> bool {
+        let state = self.lock();
+        state.catch_up.may_serve(peer, service, &state.records)
     }
 
     fn get_address(&self, peer: &NodeId) -> Option<SocketAddr> {

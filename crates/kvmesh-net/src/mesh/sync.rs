@@ -4,48 +4,31 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Mesh;
 use super::protocol::{CompareResponse, ListResponse, Request, RetryPolicy};
-use super::record_set::get_bucket_index;
+use super::record::{RecordId, RecordKey};
+use super::record_set::is_in_buckets;
 
 /// Bounds the memory and the requests of one sync, at about 60,000 records.
 const MAX_PAGE_COUNT: usize = 512;
 /// A peer that answers slowly must not keep a box from getting a revocation from another.
 const SYNC_LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The links get this long for the first sync after a start.
-const FIRST_SYNC_CHECK_INTERVAL: Duration = Duration::from_secs(9);
 
 impl Mesh {
-    /// A box with an old or empty disk may have all its links, and its join address, across a
-    /// partition. It then gets the records, such as revocations, from any member that it hears.
-    pub(super) async fn ensure_first_sync(self) {
-        let (mut tried_time, mut tried_peer) = (None, None);
-        loop {
-            tokio::time::sleep(FIRST_SYNC_CHECK_INTERVAL).await;
-            if self.lock_state().has_synced {
-                return;
-            }
-            let Some((time, sender)) = self.transport().find_latest_sender() else {
-                continue;
-            };
-            if self.is_catching_up() || tried_time.replace(time) == Some(time) {
-                continue;
-            }
-            // Across a one-way partition, the busiest senders do not hear this box.
-            let responder = (self.transport().get_latest_responder())
-                .filter(|responder| tried_peer != Some(*responder));
-            let peer = *tried_peer.insert(responder.unwrap_or(sender));
-            let result = self.sync_with_peer(peer, RetryPolicy::NORMAL).await;
-            self.lock_state().has_synced |= result.is_some();
-        }
-    }
-
     /// Downloads the records that only `peer` has, and offers it those that it lacks.
     /// Returns `None` if `peer` is unreachable.
     pub(super) async fn sync_with_peer(&self, peer: NodeId, policy: RetryPolicy) -> Option<()> {
+        self.exchange_records(peer, policy).await?;
+        let mut state = self.lock_state();
+        state.has_synced = true;
+        state.peer_search.record_sync(peer);
+        Some(())
+    }
+
+    async fn exchange_records(&self, peer: NodeId, policy: RetryPolicy) -> Option<()> {
         let mut bucket_mask = self.compare_digests(peer, policy).await?;
         if bucket_mask == 0 {
             return Some(());
@@ -65,37 +48,19 @@ impl Mesh {
             return Some(());
         }
 
-        let mut peer_ids = BTreeSet::new();
-        let mut cursor = None;
-        for _ in 0..MAX_PAGE_COUNT {
-            let request = Request::List {
-                bucket_mask,
-                cursor,
-            };
-            let page: ListResponse = self.call_peer(peer, &request, RetryPolicy::NORMAL).await?;
-            self.receive_announcements(peer, &page.announcements);
-            peer_ids.extend(
-                page.announcements
-                    .iter()
-                    .map(|announcement| announcement.id),
-            );
-            cursor = page.next_cursor;
-            if cursor.is_none() {
-                break;
-            }
-        }
+        let create_request = |cursor| Request::List {
+            bucket_mask,
+            cursor,
+        };
+        let page = (self.call_peer(peer, &create_request(None), RetryPolicy::NORMAL)).await?;
         // Downloading first keeps an old disk from offering its outdated records.
-        for id in &peer_ids {
-            while self.lock_state().pull_queue.contains(id) {
-                tokio::time::sleep(DOWNLOAD_POLL_INTERVAL).await;
-            }
-        }
+        let peer_ids = self.download_listing(peer, page, create_request).await?;
         let mut state = self.lock_state();
         let missing_ids: Vec<_> = state
             .records
             .iter_after(None)
             .map(|record| record.id)
-            .filter(|id| bucket_mask >> get_bucket_index(*id) & 1 == 1 && !peer_ids.contains(id))
+            .filter(|id| is_in_buckets(*id, bucket_mask) && !peer_ids.contains(id))
             .collect();
         for id in missing_ids {
             state.queue_push(&peer, id, Duration::ZERO);
@@ -104,17 +69,42 @@ impl Mesh {
         Some(())
     }
 
+    /// Downloads the records of `page` and of the later pages, and returns their IDs. Returns
+    /// `None` if `peer` became unreachable, so that this box may still lack some.
+    pub(super) async fn download_listing(
+        &self,
+        peer: NodeId,
+        mut page: ListResponse,
+        create_request: impl Fn(Option<RecordKey>) -> Request,
+    ) -> Option<BTreeSet<RecordId>> {
+        let start_time = Instant::now();
+        let mut ids = BTreeSet::new();
+        for page_count in 1.. {
+            self.receive_announcements(peer, &page.announcements);
+            ids.extend((page.announcements.iter()).map(|announcement| announcement.id));
+            if page.next_cursor.is_none() || page_count == MAX_PAGE_COUNT {
+                break;
+            }
+            let request = create_request(page.next_cursor);
+            page = self.call_peer(peer, &request, RetryPolicy::NORMAL).await?;
+        }
+        for id in &ids {
+            while self.lock_state().pull_queue.contains(id) {
+                sleep(DOWNLOAD_POLL_INTERVAL).await;
+            }
+        }
+        let state = self.lock_state();
+        let is_complete = !state.pull_queue.has_failed_since(&peer, start_time)
+            || ids.iter().all(|id| state.records.get_by_id(id).is_some());
+        is_complete.then_some(ids)
+    }
+
     /// Returns a bit for each bucket that differs.
     async fn compare_digests(&self, peer: NodeId, policy: RetryPolicy) -> Option<u128> {
         let request = {
             let state = self.lock_state();
-            let is_selected = state
-                .link_table
-                .links
-                .get(&peer)
-                .is_some_and(|link| link.is_selected());
             Request::Compare {
-                is_selected,
+                is_selected: state.link_table.is_selected(&peer),
                 digest: state.records.compute_digest(),
             }
         };
@@ -122,8 +112,8 @@ impl Mesh {
         self.publish_membership(Some(peer).zip(response.observed_address));
         let mut state = self.lock_state();
         state.record_contact(&peer);
-        if let Some(link) = state.link_table.links.get_mut(&peer) {
-            link.has_all_revocations |= response.bucket_digests.is_empty();
+        if response.bucket_digests.is_empty() {
+            state.link_table.record_equal_revocations(&peer);
         }
         let pairs = state
             .records

@@ -43,12 +43,15 @@ pub struct Datagram {
 pub struct Responder {
     layer: Weak<DatagramLayer>,
     peer: NodeId,
+    request_header: u8,
     request_id: RequestId,
 }
 
 impl Responder {
     pub fn respond(self, payload: &[u8]) {
-        if let Some(layer) = self.layer.upgrade() {
+        if let Some(layer) = self.layer.upgrade()
+            && layer.may_serve(&self.peer, self.request_header)
+        {
             layer.send_payload(self.peer, RESPONSE, &self.request_id, payload);
         }
     }
@@ -57,6 +60,7 @@ impl Responder {
 pub(super) struct DatagramLayer {
     local_id: NodeId,
     spawner: Arc<dyn Spawner>,
+    directory: Arc<dyn PeerDirectory>,
     limiter: Arc<PeerLimiter>,
     pub sessions: Mutex<SessionTable>,
     pub round_trip_times: Mutex<RoundTripTimes>,
@@ -78,6 +82,7 @@ impl DatagramLayer {
         Self {
             local_id: key_pair.public_key(),
             spawner: platform.spawner.clone(),
+            directory: directory.clone(),
             limiter,
             next_request_id: Mutex::new(rng.random()),
             sessions: Mutex::new(SessionTable::new(key_pair, socket, directory, rng)),
@@ -101,9 +106,19 @@ impl DatagramLayer {
     fn send_message(self: &Arc<Self>, peer: NodeId, message: Bytes) {
         if peer == self.local_id {
             self.dispatch_message(peer, message);
-        } else if self.admit_message(peer, &message) {
+        } else if (message.first()).is_some_and(|header| self.may_serve(&peer, *header))
+            && self.admit_message(peer, &message)
+        {
             self.sessions.lock().send_message(peer, message);
         }
+    }
+
+    /// Whether `peer` may get a message with `header`, or the response to such a request.
+    fn may_serve(&self, peer: &NodeId, header: u8) -> bool {
+        *peer == self.local_id
+            || matches!(header & TYPE_MASK, RESPONSE | PING)
+            || Service::from_code(header & !TYPE_MASK)
+                .is_some_and(|service| self.directory.may_serve(peer, service))
     }
 
     fn admit_message(&self, peer: NodeId, message: &[u8]) -> bool {
@@ -183,6 +198,7 @@ impl DatagramLayer {
                 Some(Responder {
                     layer: Arc::downgrade(self),
                     peer,
+                    request_header: header,
                     request_id,
                 })
             }

@@ -265,6 +265,8 @@ impl QuicEndpoint {
         if let Ok(Some(service_code)) =
             tokio::time::timeout(ACCEPT_TIMEOUT, stream.read_service_code()).await
             && (service_code == Service::Blocks as u8) == (self.class == TrafficClass::Block)
+            && Service::from_code(service_code)
+                .is_some_and(|service| self.directory.may_serve(&stream.peer(), service))
             && (self.stream_sink.limiter).admit_message(stream.peer(), Some(service_code))
         {
             self.stream_sink.queues.try_push(service_code, stream);

@@ -64,6 +64,26 @@ pub enum Service {
     Extension = 8,
 }
 
+impl Service {
+    const ALL: [Self; SERVICE_COUNT] = [
+        Self::Records,
+        Self::Join,
+        Self::Neighbors,
+        Self::Summaries,
+        Self::Blocks,
+        Self::Rendezvous,
+        Self::Texts,
+        Self::Status,
+        Self::Extension,
+    ];
+
+    fn from_code(service_code: u8) -> Option<Self> {
+        Self::ALL
+            .into_iter()
+            .find(|service| *service as u8 == service_code)
+    }
+}
+
 const SERVICE_COUNT: usize = Service::Extension as usize + 1;
 
 /// One bounded queue per service. It buffers from the start, before the service takes its receiver.
@@ -105,6 +125,12 @@ pub trait PeerDirectory: Send + Sync {
 
     /// Whether `peer` is a member, by the member list or by `credential` (which may be empty).
     fn authorize_peer(&self, peer: &NodeId, credential: &[u8]) -> bool;
+
+    /// Whether this box may send anything of `service` to the member `peer`. If not, the transport
+    /// drops those messages and responses, and refuses streams in both directions.
+    fn may_serve(&self, _peer: &NodeId, _service: Service) -> bool {
+        true
+    }
 
     /// The listed address. The transport prefers the source of a peer's last authenticated packet.
     fn get_address(&self, peer: &NodeId) -> Option<SocketAddr>;
@@ -241,6 +267,9 @@ impl Transport {
                 self.datagrams.call(peer, None, &[], 3, timeout).await?;
             }
             let fail = |cause| TransportError::Failed { peer, cause };
+            if !self.directory.may_serve(&peer, service) {
+                return Err(fail("this box has yet to catch up".to_owned()));
+            }
             let address = self.datagrams.sessions.lock().get_address(&peer);
             let address = address.ok_or_else(|| fail("no address is known".to_owned()))?;
             let endpoint = if service == Service::Blocks {
@@ -286,17 +315,9 @@ impl Transport {
         self.datagrams.sessions.lock().get_receive_time(peer)
     }
 
-    /// The peer that last answered a call of one attempt.
-    pub fn get_latest_responder(&self) -> Option<NodeId> {
-        self.datagrams
-            .round_trip_times
-            .lock()
-            .get_latest_responder()
-    }
-
-    /// The time and the sender of the last authenticated datagram.
-    pub fn find_latest_sender(&self) -> Option<(tokio::time::Instant, NodeId)> {
-        self.datagrams.sessions.lock().find_latest_sender()
+    /// The peers whose last authenticated datagram arrived at or after `time`.
+    pub fn list_senders_since(&self, time: tokio::time::Instant) -> Vec<NodeId> {
+        self.datagrams.sessions.lock().list_senders_since(time)
     }
 
     /// Whether a datagram to `peer` is sent without a handshake first.

@@ -56,10 +56,6 @@ impl RoundTripTimes {
         }
     }
 
-    pub fn get_latest_responder(&self) -> Option<NodeId> {
-        self.samples.front().map(|sample| sample.peer)
-    }
-
     pub fn compute_estimate(&self) -> Duration {
         let mut times: Vec<_> = (self.samples.iter())
             .filter(|sample| sample.response_time.elapsed() < SAMPLE_LIFETIME)

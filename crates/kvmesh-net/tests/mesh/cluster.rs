@@ -114,6 +114,13 @@ impl Cluster {
             .await
     }
 
+    /// Revokes the box `revoked_index` through the box `index`.
+    pub async fn revoke_box(&self, index: usize, revoked_index: usize) {
+        let change = self.operator.sign_revocation(self.get_id(revoked_index));
+        let encoded = change.unwrap().encoded;
+        self.meshes[index].submit_change(&encoded).await.unwrap();
+    }
+
     pub async fn close_invitation(&self) {
         let view = self
             .operator

@@ -48,11 +48,7 @@ fn operator_refuses_a_box_with_a_new_disk_but_not_a_mesh_that_has_shrunk() {
         let mut cluster = Cluster::start(LinkConfig::flat(3), 3).await;
         let (mut known_members, invitation) = (KnownMembers::default(), cluster.invitation.id());
         known_members.update(&get_member_view(&cluster, 1));
-        let revocation = cluster.operator.sign_revocation(cluster.get_id(2)).unwrap();
-        cluster.meshes[1]
-            .submit_change(&revocation.encoded)
-            .await
-            .unwrap();
+        cluster.revoke_box(1, 2).await;
         let view = get_member_view(&cluster, 1);
         known_members.check_quorum(&view).unwrap();
         known_members.check_closure(&view, &invitation).unwrap();

@@ -1,9 +1,11 @@
 //! Membership and record replication in virtual time.
 
 mod addresses;
+mod catch_up;
 mod cluster;
 mod dishonest_member;
 mod lost_records;
+mod partitions;
 mod scale;
 mod traffic;
 
@@ -215,11 +217,7 @@ fn revoked_box_loses_its_records_and_receives_nothing() {
         cluster
             .wait_until(0..5, 10, |mesh| has_record_body(mesh, "revoked"))
             .await;
-        let change = cluster.operator.sign_revocation(cluster.get_id(5)).unwrap();
-        cluster.meshes[0]
-            .submit_change(&change.encoded)
-            .await
-            .unwrap();
+        cluster.revoke_box(0, 5).await;
         cluster
             .wait_until(0..5, 60, |mesh| {
                 mesh.get_members().len() == 5 && mesh.get_records(TOPIC).is_empty()

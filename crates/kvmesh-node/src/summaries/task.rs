@@ -147,6 +147,8 @@ impl SyncTask {
             self.publication_time = None;
             self.replica.lock().local.publish();
         }
+        // Until then, the transport would drop every summary.
+        self.mesh.wait_for_witness().await;
         loop {
             let due_times = self
                 .schedules

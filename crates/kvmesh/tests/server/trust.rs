@@ -129,13 +129,20 @@ fn wrong_state_of_a_published_template_changes_no_answer() {
             > 0
     );
 
-    // Leaves the dishonest box as the only holder.
+    // Leaves the dishonest box as the only holder. Restarted boxes catch up with a third one.
+    let witness = start_member("witness", Some(&office), Policy::LOCAL_ONLY);
+    for test_box in [&witness, &victim, &dishonest] {
+        test_box.wait_for_members(5);
+    }
     victim.stop_process(Signal::TERM);
     drop((control, office));
+    for test_box in [&victim, &dishonest] {
+        std::fs::remove_file(test_box.config.lab.trace_file.as_ref().unwrap()).unwrap();
+    }
     replace_state(&mut dishonest);
-    std::fs::remove_file(victim.config.lab.trace_file.as_ref().unwrap()).unwrap();
     victim.start_process();
     wait_for_summary(&victim, DISHONEST_LABEL, &blocks);
+    wait_for_summary(&dishonest, "victim", &[]);
     assert_eq!(
         victim.check_answer(&text, "question", false).fetched_tokens,
         0

@@ -159,10 +159,10 @@ impl SessionTable {
         self.peers.get(peer)?.receive_time
     }
 
-    pub fn find_latest_sender(&self) -> Option<(Instant, NodeId)> {
+    pub fn list_senders_since(&self, time: Instant) -> Vec<NodeId> {
         (self.peers.iter())
-            .filter_map(|(peer, entry)| Some((entry.receive_time?, *peer)))
-            .max()
+            .filter_map(|(peer, entry)| (entry.receive_time? >= time).then_some(*peer))
+            .collect()
     }
 
     pub fn has_session(&self, peer: &NodeId) -> bool {

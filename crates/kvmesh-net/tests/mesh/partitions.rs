@@ -1,0 +1,92 @@
+//! Revocations within one side of a partition that cuts the links of its boxes.
+
+use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
+use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+
+use crate::cluster::{Cluster, sleep_seconds};
+
+const BOX_COUNT: usize = 200;
+const GROUP_SIZE: usize = 20;
+const REVOKED: usize = BOX_COUNT - 1;
+/// Half of the promised minute.
+const DEADLINE_S: u64 = 30;
+
+async fn start_settled_cluster() -> Cluster {
+    let cluster = Cluster::start(LinkConfig::flat(BOX_COUNT), BOX_COUNT).await;
+    cluster.set_nearby_groups(GROUP_SIZE);
+    sleep_seconds(120).await;
+    cluster
+}
+
+fn has_revocation(mesh: &Mesh) -> bool {
+    mesh.get_members().len() < BOX_COUNT
+}
+
+/// Does not wait for the confirmation, which may need longer than the spread.
+fn start_revocation(cluster: &Cluster, index: usize) {
+    let change = cluster.operator.sign_revocation(cluster.get_id(REVOKED));
+    let mesh = cluster.meshes[index].clone();
+    tokio::spawn(async move { mesh.submit_change(&change.unwrap().encoded).await });
+}
+
+#[test]
+fn revocation_reaches_every_box_of_a_scattered_or_lopsided_side() {
+    let one_per_group = || (0..BOX_COUNT).step_by(GROUP_SIZE);
+    let sides: [Vec<usize>; 3] = [
+        vec![0, 100],
+        one_per_group().collect(),
+        (1..GROUP_SIZE).chain(one_per_group().step_by(2)).collect(),
+    ];
+    for side in sides {
+        run_simulation(async {
+            let cluster = start_settled_cluster().await;
+            (cluster.network).apply_fault(&LinkFault::Partition(side.clone()));
+            start_revocation(&cluster, 0);
+            let delay = (cluster.wait_until(side.clone(), DEADLINE_S, has_revocation)).await;
+            println!("the revocation reached {} boxes in {delay:?}", side.len());
+        });
+    }
+}
+
+#[test]
+fn box_that_loses_its_links_gets_a_revocation_that_has_finished_spreading() {
+    run_simulation(async {
+        let cluster = start_settled_cluster().await;
+        let group: Vec<_> = (0..GROUP_SIZE).collect();
+        cluster.network.apply_fault(&LinkFault::Partition(group));
+        cluster.revoke_box(100, REVOKED).await;
+        sleep_seconds(120).await;
+        assert!(!has_revocation(&cluster.meshes[0]));
+        let side = vec![0, 50, 90, 130, 170];
+        cluster.network.apply_fault(&LinkFault::Partition(side));
+        // A push shows the box that its links are dead.
+        let topic = MemberTopic::Evidence;
+        (cluster.meshes[0].publish_record(topic, 0, "body".into(), Urgency::Immediate)).unwrap();
+        cluster.wait_until([0], DEADLINE_S, has_revocation).await;
+    });
+}
+
+#[test]
+fn survey_is_cheap_in_a_healthy_mesh_and_ends_on_an_isolated_box() {
+    run_simulation(async {
+        let mut cluster = start_settled_cluster().await;
+        cluster.network.take_counters();
+        cluster.revoke_box(0, REVOKED).await;
+        cluster.network.power_off_node(REVOKED);
+        sleep_seconds(60).await;
+        let packet_count = cluster.network.take_counters().count_packets();
+        assert!(
+            packet_count < 30 * BOX_COUNT as u64,
+            "packet_count is {packet_count}"
+        );
+
+        (0..BOX_COUNT).for_each(|index| cluster.network.power_off_node(index));
+        cluster.start_box(1).await;
+        sleep_seconds(600).await;
+        cluster.network.take_counters();
+        sleep_seconds(600).await;
+        // The retries of failed links and of the join address remain.
+        let packet_count = cluster.network.take_counters().count_packets();
+        assert!(packet_count < 1200, "packet_count is {packet_count}");
+    });
+}
