@@ -1,8 +1,10 @@
 """The official openai client."""
 
+import enum
 import json
 
 import openai
+import pydantic
 import pytest
 from conftest import API_KEY
 from request_shapes import (
@@ -71,6 +73,31 @@ def test_required_tool_choice_constrains_a_real_model(model_url: str) -> None:
     [call] = completion.choices[0].message.tool_calls or []
     assert call.type == "function" and call.function.name == "HassTurnOn"
     assert json.loads(call.function.arguments)["name"] in ("Lamp 1", "Lamp 2")
+
+
+class Room(enum.StrEnum):
+    HALL = "hall"
+    BATH = "bath"
+
+
+class Heat(pydantic.BaseModel):
+    room: Room
+
+
+class Ventilate(pydantic.BaseModel):
+    rooms: list[Room] = pydantic.Field(min_length=1, max_length=2)
+
+
+@pytest.mark.parametrize("models", [[Heat], [Ventilate, Heat]])
+def test_required_tools_may_have_definitions(model_url: str, models: list[type[pydantic.BaseModel]]) -> None:
+    completion = create_client(model_url).chat.completions.parse(
+        model="assistant",
+        messages=[{"role": "user", "content": "Heat the hall."}],
+        tools=[openai.pydantic_function_tool(model) for model in models],
+        tool_choice="required",
+    )
+    [call] = completion.choices[0].message.tool_calls or []
+    assert type(call.function.parsed_arguments) in models
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")

@@ -71,6 +71,28 @@ pub struct Sampling {
     pub format: OutputFormat,
 }
 
+impl Sampling {
+    /// Fails with [`EngineError::InvalidRequest`] if a parameter is outside its range.
+    pub fn validate(&self) -> Result<(), EngineError> {
+        for (name, value, range) in [
+            ("temperature", Some(self.temperature), 0.0..=100.0),
+            ("top_p", self.top_p, 0.0..=1.0),
+            ("min_p", self.min_p, 0.0..=1.0),
+            ("repeat_penalty", self.repeat_penalty, 0.01..=100.0),
+            ("frequency_penalty", self.frequency_penalty, -2.0..=2.0),
+            ("presence_penalty", self.presence_penalty, -2.0..=2.0),
+        ] {
+            if let Some(value) = value.filter(|value| !range.contains(value)) {
+                let (min, max) = range.into_inner();
+                return Err(EngineError::InvalidRequest(format!(
+                    "{name} is {value}, but must be from {min} to {max}"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GeneratedToken {
     pub token: Token,

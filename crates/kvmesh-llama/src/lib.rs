@@ -31,7 +31,7 @@ use crate::tokenizer::LlamaTokenizer;
 const FINGERPRINT_CONTEXT: &str = "kvmesh llama.cpp 0.1.161 fingerprint 1";
 /// Small models gain little from more threads, and a box has four cores.
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
-const MAX_THREAD_COUNT: usize = 256;
+pub const MAX_THREAD_COUNT: usize = 256;
 
 /// The data type of the keys and values. Boxes share state only if their formats are equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

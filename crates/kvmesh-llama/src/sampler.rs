@@ -24,34 +24,7 @@ impl Sampler {
         sampling: &Sampling,
         grammar: Option<Matcher>,
     ) -> Result<Self, EngineError> {
-        for (name, value, range) in [
-            ("temperature", Some(sampling.temperature), 0.0..=100.0),
-            ("top_p", sampling.top_p, 0.0..=1.0),
-            ("min_p", sampling.min_p, 0.0..=1.0),
-            // 0 disables the penalty.
-            (
-                "repeat_penalty",
-                sampling.repeat_penalty.filter(|&value| value != 0.0),
-                0.01..=100.0,
-            ),
-            (
-                "frequency_penalty",
-                sampling.frequency_penalty,
-                -100.0..=100.0,
-            ),
-            (
-                "presence_penalty",
-                sampling.presence_penalty,
-                -100.0..=100.0,
-            ),
-        ] {
-            if let Some(value) = value.filter(|value| !range.contains(value)) {
-                let (min, max) = range.into_inner();
-                return Err(InvalidRequest(format!(
-                    "{name} is {value}, but must be between {min} and {max}"
-                )));
-            }
-        }
+        sampling.validate()?;
         let chain = SamplerChain::new(sampling, weights.vocabulary_size());
         Ok(Self {
             weights,

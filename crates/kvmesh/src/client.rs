@@ -47,6 +47,7 @@ pub struct Client {
 
 /// Accepts a host without a scheme, and then also without a port.
 fn parse_url(text: &str) -> anyhow::Result<String> {
+    let text = text.trim();
     let url: Uri = text.parse()?;
     match (url.scheme_str(), url.port()) {
         (Some("http"), _) => Ok(text.to_owned()),
@@ -59,7 +60,9 @@ fn parse_url(text: &str) -> anyhow::Result<String> {
 impl ClientOptions {
     pub fn connect(&self) -> anyhow::Result<Client> {
         if let Some(url) = &self.url {
-            return Ok(Client::new(url, self.api_key.clone()));
+            // A variable that was set from a file with CRLF ends in a carriage return.
+            let api_key = self.api_key.as_deref().map(|key| key.trim().to_owned());
+            return Ok(Client::new(url, api_key));
         }
         let data_directory = self.config_options.load_config()?.data_directory;
         let advice = "on a box, start `kvmesh serve` and run this command with sudo or with its --data-directory; \

@@ -195,7 +195,7 @@ impl Config {
             (
                 "model.thread_count",
                 self.model.thread_count.map(|count| count as f64),
-                1.0..=512.0,
+                1.0..=kvmesh_llama::MAX_THREAD_COUNT as f64,
             ),
             (
                 "model.default_temperature",

@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,8 @@ pub(crate) const STATE_DIRECTORY: &str = "state";
 const LOCK_FILE_NAME: &str = "kvmesh.lock";
 const ENDPOINT_FILE_NAME: &str = "endpoint.json";
 const MAX_ENDPOINT_BYTES: u64 = 4096;
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Excludes other processes from the data directory until it is dropped or the process ends.
 pub struct DirectoryLock {
@@ -50,8 +53,21 @@ impl DirectoryLock {
                     data_directory.display()
                 )
             })?;
-        match file.try_lock() {
-            Ok(()) => Ok(Self { _file: file }),
+        // `is_held` takes the lock for an instant, which must not fail a starting server.
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        let result = loop {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    std::thread::sleep(LOCK_RETRY_INTERVAL)
+                }
+                result => break result,
+            }
+        };
+        match result {
+            Ok(()) => {
+                sync_ancestors(data_directory);
+                Ok(Self { _file: file })
+            }
             Err(TryLockError::WouldBlock) => bail!(
                 "another kvmesh process is using the data directory {}; stop it first, as with `sudo systemctl stop kvmesh`",
                 data_directory.display()
@@ -104,6 +120,14 @@ pub(crate) fn erase_directories(data_directory: &Path, names: &[&str]) -> anyhow
     Ok(File::open(data_directory)?.sync_all()?)
 }
 
+/// Makes the path to `directory` durable. An ancestor that cannot be opened was not written either.
+fn sync_ancestors(directory: &Path) {
+    let path = directory.canonicalize().unwrap_or_default();
+    for ancestor in path.ancestors().skip(1) {
+        let _ = File::open(ancestor).and_then(|file| file.sync_all());
+    }
+}
+
 fn create_private_file(path: &Path) -> std::io::Result<File> {
     OpenOptions::new()
         .write(true)
@@ -111,4 +135,24 @@ fn create_private_file(path: &Path) -> std::io::Result<File> {
         .truncate(true)
         .mode(0o600)
         .open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn concurrent_checks_of_the_lock_do_not_fail_its_acquisition() {
+        let directory = tempfile::TempDir::new().unwrap();
+        drop(DirectoryLock::acquire(directory.path()).unwrap());
+        // The state in the middle of `is_held`.
+        let file = File::open(directory.path().join(LOCK_FILE_NAME)).unwrap();
+        file.lock_shared().unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(2 * LOCK_RETRY_INTERVAL);
+            drop(file);
+        });
+        let _lock = DirectoryLock::acquire(directory.path()).unwrap();
+        assert!(DirectoryLock::is_held(directory.path()));
+    }
 }

@@ -60,6 +60,6 @@ mod tests {
         stream.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
         // A reset also ends the read.
         let _ = stream.read_to_end(&mut Vec::new()).await;
-        assert!(start_time.elapsed() >= HEADER_TIMEOUT);
+        assert_eq!(start_time.elapsed().as_secs(), 30);
     }
 }

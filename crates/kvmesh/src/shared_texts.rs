@@ -29,44 +29,34 @@ pub struct SharedTextChange {
 pub struct SharedTexts {
     node: Node,
     disk: Arc<dyn Disk>,
-    texts: Mutex<TextsByName>,
+    /// `None` after a read error, when a change must not overwrite the file.
+    texts: Mutex<Option<TextsByName>>,
 }
 
 impl SharedTexts {
     /// An unreadable file shares nothing, which is the safe outcome.
     pub async fn load(node: Node, disk: Arc<dyn Disk>) -> Self {
-        let result: anyhow::Result<TextsByName> = async {
-            let texts = match disk.read(FILE_PATH).await {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(TextsByName::new()),
-                bytes => serde_json::from_slice(&bytes?)?,
-            };
-            apply_texts(&node, &texts)?;
-            Ok(texts)
-        }
-        .await;
-        let texts = result.unwrap_or_else(|error| {
-            tracing::warn!("cannot load {FILE_PATH}; run `kvmesh template share` again: {error}");
-            TextsByName::new()
-        });
+        let texts = (read_texts(&*disk).await)
+            .inspect(|texts| apply_texts(&node, texts))
+            .inspect_err(|error| tracing::warn!("no text is shared: {error:#}"));
         Self {
             node,
             disk,
-            texts: Mutex::new(texts),
+            texts: Mutex::new(texts.ok()),
         }
     }
 
-    pub async fn list_names(&self) -> Vec<String> {
-        self.texts.lock().await.keys().cloned().collect()
-    }
-
     pub async fn get_texts(&self) -> TextsByName {
-        self.texts.lock().await.clone()
+        self.texts.lock().await.clone().unwrap_or_default()
     }
 
     /// Adds or replaces the text of `name`, or removes it if `text` is `None`. The change is durable.
     pub async fn set_text(&self, name: String, text: Option<String>) -> anyhow::Result<()> {
         let mut current_texts = self.texts.lock().await;
-        let mut texts = current_texts.clone();
+        let mut texts = match &*current_texts {
+            Some(texts) => texts.clone(),
+            None => read_texts(&*self.disk).await?,
+        };
         match text {
             Some(text) => {
                 ensure!(
@@ -87,7 +77,7 @@ impl SharedTexts {
             }
             None => ensure!(
                 texts.remove(&name).is_some(),
-                "no shared text is named {name:?}; `kvmesh status` lists them"
+                "no shared text is named {name:?}; `kvmesh template list` lists them"
             ),
         }
         commit_file(
@@ -97,11 +87,33 @@ impl SharedTexts {
         )
         .await
         .with_context(|| format!("cannot save {FILE_PATH}"))?;
-        *current_texts = texts;
-        apply_texts(&self.node, &current_texts)
+        apply_texts(&self.node, current_texts.insert(texts));
+        Ok(())
     }
 }
 
-fn apply_texts(node: &Node, texts: &TextsByName) -> anyhow::Result<()> {
-    Ok(node.set_resident_templates(&texts.values().cloned().collect::<Vec<_>>())?)
+async fn read_texts(disk: &dyn Disk) -> anyhow::Result<TextsByName> {
+    let bytes = match disk.read(FILE_PATH).await {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(TextsByName::new()),
+        result => result.with_context(|| format!("cannot read {FILE_PATH}"))?,
+    };
+    // The error of serde_json could quote a text.
+    Ok(serde_json::from_slice(&bytes).unwrap_or_else(|_| {
+        tracing::warn!("{FILE_PATH} is damaged; run `kvmesh template share` again");
+        TextsByName::new()
+    }))
+}
+
+/// Skips a text that the model rejects, as after a change to a smaller `model.context_tokens`.
+fn apply_texts(node: &Node, texts: &TextsByName) {
+    let is_accepted = |text: &&String| {
+        let result = node.tokenizer().encode_template(text);
+        result
+            .inspect_err(|error| tracing::warn!("a shared text has no effect: {error}"))
+            .is_ok()
+    };
+    let texts: Vec<_> = texts.values().filter(is_accepted).cloned().collect();
+    if let Err(error) = node.set_resident_templates(&texts) {
+        tracing::warn!("no text is shared: {error}");
+    }
 }

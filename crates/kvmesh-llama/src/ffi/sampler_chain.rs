@@ -26,10 +26,7 @@ impl SamplerChain {
             add_sampler(sys::llama_sampler_init_penalties(
                 vocabulary_size as i32,
                 PENALTY_WINDOW_TOKENS,
-                sampling
-                    .repeat_penalty
-                    .filter(|&penalty| penalty > 0.0)
-                    .unwrap_or(1.0),
+                sampling.repeat_penalty.unwrap_or(1.0),
                 sampling.frequency_penalty.unwrap_or(0.0),
                 sampling.presence_penalty.unwrap_or(0.0),
             ));

@@ -1,12 +1,15 @@
 //! A data directory in the operating system's file system.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::add_path;
 use crate::{Disk, FileEntry};
@@ -17,12 +20,17 @@ const MAX_FILE_BYTES: u64 = 80 << 20;
 #[derive(Clone, Debug)]
 pub struct OsDisk {
     root: PathBuf,
+    /// A directory that exists may not be durable: its creator may have died before the fsync.
+    synced_directories: Arc<Mutex<BTreeSet<PathBuf>>>,
 }
 
 impl OsDisk {
     /// `root` is created by the first write.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into() }
+        Self {
+            root: root.into(),
+            synced_directories: Arc::default(),
+        }
     }
 
     /// Runs `operation` on the absolute form of `path`, on a thread that may block.
@@ -46,8 +54,17 @@ impl Disk for OsDisk {
     }
 
     async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
-        self.run_blocking(path, move |path| write_file(path, &parts, sync))
-            .await
+        let synced_directories = self.synced_directories.clone();
+        self.run_blocking(path, move |path| {
+            let directory = get_parent(path);
+            if !(directory.exists() && synced_directories.lock().contains(directory)) {
+                synced_directories.lock().remove(directory);
+                create_directory(directory)?;
+                synced_directories.lock().insert(directory.to_owned());
+            }
+            write_file(path, &parts, sync)
+        })
+        .await
     }
 
     async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {
@@ -82,7 +99,6 @@ fn read_file(path: &Path) -> io::Result<Bytes> {
 }
 
 fn write_file(path: &Path, parts: &[Bytes], sync: bool) -> io::Result<()> {
-    create_directory(get_parent(path))?;
     let mut file = OpenOptions::new()
         .write(true)
         .create(true)
@@ -100,13 +116,12 @@ fn get_parent(path: &Path) -> &Path {
     }
 }
 
-/// Creates `directory` and its ancestors, and syncs each new entry.
+/// Creates `directory` and its ancestors if needed, and syncs its entry and each new one.
 fn create_directory(directory: &Path) -> io::Result<()> {
-    if directory.exists() || directory == Path::new(".") {
-        return Ok(());
-    }
     let parent = get_parent(directory);
-    create_directory(parent)?;
+    if !parent.exists() && parent != directory {
+        create_directory(parent)?;
+    }
     match DirBuilder::new().mode(0o700).create(directory) {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
         _ => sync_directory(parent),

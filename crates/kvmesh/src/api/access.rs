@@ -11,8 +11,8 @@ use axum::response::{IntoResponse, Response};
 use kvmesh_core::digest::Digest;
 use kvmesh_net::mesh::Mesh;
 
-use super::ApiError;
-use super::management::{BUILDING_PATH, DASHBOARD_FILES, GRANT_PATH};
+use super::management::{BUILDING_PATH, GRANT_PATH};
+use super::{ApiError, dashboard};
 use crate::config::HttpConfig;
 use crate::status::grant::Grant;
 
@@ -113,7 +113,7 @@ impl AccessPolicy {
     fn check_api_key(&self, request: &Request) -> Result<(), ApiError> {
         let path = request.uri().path();
         // These reveal nothing about the box or its use.
-        let is_public = path == "/healthz" || DASHBOARD_FILES.iter().any(|file| file.0 == path);
+        let is_public = path == "/healthz" || dashboard::is_file_path(path);
         if self.config.api_key.is_none() || is_public {
             return Ok(());
         }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use axum::http::{HeaderMap, StatusCode};
 use kvmesh_engine::{Message, OutputFormat, Prompt, Role};
 use kvmesh_node::CompletionRequest;
-use serde_json::{Value, json};
 
 use super::json_limits::check_schema;
-use super::request::SamplingOptions;
+use super::sampling::SamplingOptions;
+use super::tools::{ToolChoice, create_tool_call_format, get_tool_names};
 use super::{ApiError, Server};
 use crate::answer::Answer;
 
@@ -25,14 +25,6 @@ pub struct Generation {
     pub options: SamplingOptions,
     pub format: OutputFormat,
     pub tool_choice: ToolChoice,
-}
-
-pub enum ToolChoice {
-    Auto,
-    /// The answer must call one of the tools.
-    Required,
-    /// The answer must call the tool of this name.
-    Named(String),
 }
 
 impl Server {
@@ -188,48 +180,5 @@ fn insert_template(messages: &mut Vec<Message>, text: &str) -> usize {
             messages.insert(0, Message::new(Role::System, text));
             text.len()
         }
-    }
-}
-
-fn get_tool_names(tools: &[Value]) -> Result<Vec<String>, ApiError> {
-    let get_name = |(index, tool): (usize, &Value)| {
-        let name = tool["function"]["name"].as_str().map(str::to_owned);
-        name.ok_or_else(|| {
-            ApiError::bad_request(format!("tools[{index}].function.name must be a string"))
-        })
-    };
-    tools.iter().enumerate().map(get_name).collect()
-}
-
-/// Constrains the answer to a call in bare JSON, of the tool `required_name` or of any tool.
-fn create_tool_call_format(
-    tools: &[Value],
-    required_name: Option<&str>,
-) -> Result<OutputFormat, ApiError> {
-    let mut schemas: Vec<Value> = tools
-        .iter()
-        .map(|tool| &tool["function"])
-        .filter(|function| required_name.is_none_or(|name| function["name"] == name))
-        .map(|function| {
-            let parameters = function
-                .get("parameters")
-                .filter(|parameters| parameters.is_object());
-            json!({
-                "type": "object",
-                "properties": {
-                    "name": {"const": function["name"]},
-                    "arguments": parameters.unwrap_or(&json!({"type": "object"})),
-                },
-                "required": ["name", "arguments"],
-                "additionalProperties": false,
-            })
-        })
-        .collect();
-    match schemas.len() {
-        0 => Err(ApiError::bad_request(
-            "tool_choice matches no entry of tools",
-        )),
-        1 => Ok(OutputFormat::JsonSchema(schemas.remove(0))),
-        _ => Ok(OutputFormat::JsonSchema(json!({"anyOf": schemas}))),
     }
 }

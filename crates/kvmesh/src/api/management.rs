@@ -1,17 +1,17 @@
-//! The dashboard's files, and the routes behind it and the local commands.
+//! The routes behind the dashboard and the local commands.
 
 use std::sync::Arc;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::access::Caller;
-use super::request::JsonBody;
+use super::body::JsonBody;
 use super::{ApiError, Server};
 use crate::shared_texts::{SHARED_TEXTS_PATH, SharedTextChange, TextsByName};
 use crate::status::building::{BoxFilter, BuildingStatus};
@@ -21,39 +21,16 @@ use crate::status::probe::ProbeResult;
 
 pub const BUILDING_PATH: &str = "/admin/building";
 pub const GRANT_PATH: &str = "/admin/grant";
-/// Path, content type and content.
-#[rustfmt::skip]
-pub const DASHBOARD_FILES: [(&str, &str, &str); 6] = [
-    ("/", "text/html; charset=utf-8", include_str!("dashboard/index.html")),
-    ("/dashboard.css", "text/css; charset=utf-8", include_str!("dashboard/dashboard.css")),
-    ("/dashboard.js", JAVASCRIPT_TYPE, include_str!("dashboard/dashboard.js")),
-    ("/page.js", JAVASCRIPT_TYPE, include_str!("dashboard/page.js")),
-    ("/box.js", JAVASCRIPT_TYPE, include_str!("dashboard/box.js")),
-    ("/building.js", JAVASCRIPT_TYPE, include_str!("dashboard/building.js")),
-];
-const JAVASCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
-const CONTENT_SECURITY_POLICY: &str =
-    "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'";
 
 pub fn create_router() -> Router<Arc<Server>> {
-    let router = Router::new()
+    Router::new()
         .route("/status", get(get_local_status))
         .route(BUILDING_PATH, get(get_building_status))
         .route(GRANT_PATH, post(activate_grant))
         .route(
             SHARED_TEXTS_PATH,
             get(get_shared_texts).post(change_shared_text),
-        );
-    DASHBOARD_FILES
-        .into_iter()
-        .fold(router, |router, (path, content_type, content)| {
-            let headers = [
-                (header::CONTENT_TYPE, content_type),
-                (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
-                (header::CACHE_CONTROL, "no-cache"),
-            ];
-            router.route(path, get((headers, content)))
-        })
+        )
 }
 
 #[derive(Deserialize)]
@@ -79,7 +56,7 @@ async fn get_local_status(
         }
         false => None,
     };
-    let shared_texts = server.shared_texts.list_names().await;
+    let shared_texts = server.shared_texts.get_texts().await.into_keys().collect();
     Ok(Json(LocalStatus::collect(
         &server.reporter,
         shared_texts,

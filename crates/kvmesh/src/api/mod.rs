@@ -2,17 +2,21 @@
 //! [`generation::Generation`] and render the events of its answer.
 
 mod access;
+mod body;
+mod dashboard;
 mod error;
 mod generation;
 mod json_limits;
 mod management;
+mod messages;
 mod metrics;
 mod ollama;
 mod openai;
 mod records;
-mod request;
+mod sampling;
 mod schema_size;
 mod streaming;
+mod tools;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -89,6 +93,7 @@ pub async fn create_router(
         .route("/metrics", get(metrics::get_metrics))
         .merge(openai::create_router())
         .merge(ollama::create_router())
+        .merge(dashboard::create_router())
         .merge(management::create_router())
         .merge(records::create_router())
         .with_state(server);

@@ -14,11 +14,12 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::generation::{Generation, NamedModel, ToolChoice};
-use super::request::{
-    JsonBody, RequestMessage, SamplingOptions, convert_messages, parse_object, reject_images,
-};
+use super::body::{JsonBody, parse_object};
+use super::generation::{Generation, NamedModel};
+use super::messages::{RequestMessage, convert_messages, reject_images};
+use super::sampling::SamplingOptions;
 use super::streaming::{StreamFormat, encode_json_line, stream_answer};
+use super::tools::ToolChoice;
 use super::{ApiError, Server};
 use crate::answer::{AnswerEvent, AnswerSummary};
 

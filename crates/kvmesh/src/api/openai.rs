@@ -12,11 +12,11 @@ use kvmesh_node::FinishReason;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::generation::{Generation, NamedModel, ToolChoice};
-use super::request::{
-    Integer, JsonBody, RequestMessage, StringList, convert_messages, parse_object,
-};
+use super::body::{Integer, JsonBody, StringList, parse_object};
+use super::generation::{Generation, NamedModel};
+use super::messages::{RequestMessage, convert_messages};
 use super::streaming::{StreamFormat, encode_json_line, stream_answer};
+use super::tools::ToolChoice;
 use super::{ApiError, Server};
 use crate::answer::{AnswerEvent, AnswerSummary, CompleteAnswer};
 

@@ -10,8 +10,8 @@ use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_net::mesh::{MAX_TEMPLATE_BYTES, Mesh, MeshError, MeshView, ViewScope};
 use serde_json::{Value, json};
 
+use super::body::JsonBody;
 use super::json_limits::check_count;
-use super::request::JsonBody;
 use super::{ApiError, Server};
 use crate::operator::messages::{
     CHANGE_PATH, ChangeRequest, PREVIEW_PATH, Preview, PreviewRequest, VIEW_PATH, ViewRequest,

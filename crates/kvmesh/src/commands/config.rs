@@ -72,7 +72,7 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
         let typed_value = (candidates.into_iter().flatten()).find(|typed_value: &Value| {
             toml::from_str::<Config>(&format!("{key} = {typed_value}")).is_ok()
         });
-        let value = typed_value.unwrap_or_else(|| value.into());
+        let mut value = typed_value.unwrap_or_else(|| value.into());
         toml::from_str::<Config>(&format!("{key} = {value}")).map_err(|error| {
             anyhow!(
                 "{key}: {} (a switch is true or false, and a size is a number of bytes)",
@@ -87,6 +87,9 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
             item = item
                 .get_mut(name)
                 .with_context(|| format!("the parent of {name:?} in {key} is not a table"))?;
+        }
+        if let Some(old_value) = item.as_value() {
+            *value.decor_mut() = old_value.decor().clone();
         }
         *item = Item::Value(value);
     }
@@ -108,7 +111,7 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
 mod tests {
     use super::*;
 
-    const TEXT: &str = "# Comment\n[mesh]\nsharing = true\n";
+    const TEXT: &str = "# Comment\n[mesh]\nsharing = true # Reason\n";
 
     fn apply_to_text(assignments: &[&str]) -> anyhow::Result<String> {
         let assignments: Vec<_> = assignments.iter().map(|text| text.to_string()).collect();
@@ -125,7 +128,7 @@ mod tests {
             "cache.budget_bytes = 2_000",
         ])
         .unwrap();
-        assert!(text.starts_with("# Comment\n"));
+        assert!(text.starts_with("# Comment\n[mesh]\nsharing = false # Reason\n"));
         let config: Config = toml::from_str(&text).unwrap();
         assert!(!config.mesh.sharing);
         assert_eq!(config.mesh.join_addresses.len(), 1);
@@ -138,6 +141,7 @@ mod tests {
         for (assignment, expected_message) in [
             ("mesh.shareing=false", "unknown field `shareing`"),
             ("mesh.sharing=off", "expected a boolean"),
+            ("model.thread_count=257", "from 1 to 256"),
             ("mesh.sharing", "KEY=VALUE"),
             ("http.listen_address=0.0.0.0:11435", "http.api_key"),
             ("model.path=absent.gguf", "not a file"),

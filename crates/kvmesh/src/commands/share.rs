@@ -26,7 +26,7 @@ pub struct ShareOptions {
 
 #[derive(Args)]
 pub struct UnshareOptions {
-    /// The text's name in `kvmesh template list`
+    /// The text's name in `kvmesh template list`, or the file that you shared
     name: String,
     #[command(flatten)]
     client_options: ClientOptions,
@@ -63,7 +63,10 @@ pub fn share_text(options: ShareOptions, output: Output) -> anyhow::Result<()> {
 }
 
 pub fn unshare_text(options: UnshareOptions, output: Output) -> anyhow::Result<()> {
-    let name = options.name;
+    let name = match fetch_shared_texts(&options.client_options)?.contains_key(&options.name) {
+        true => options.name,
+        false => choose_template_name(None, options.name.as_ref()),
+    };
     let change = SharedTextChange {
         name: name.clone(),
         text: None,

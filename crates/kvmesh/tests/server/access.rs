@@ -34,6 +34,8 @@ fn api_key_is_required_on_all_but_public_routes() {
             200
         );
     }
+    let url_option = format!("--url={}/\r", test_box.url);
+    test_box.run_json_command(&["status", &url_option, "--api-key=0123456789abcdef\r"]);
     assert_eq!(get_status_code(&test_box, "/healthz", &[]), 200);
     assert_eq!(get_status_code(&test_box, "/", &[]), 200);
     assert_eq!(

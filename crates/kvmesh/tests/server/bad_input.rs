@@ -111,6 +111,12 @@ fn invalid_fields_are_named() {
         (CHAT_PATH, "temperature", json!(-1), "temperature is -1"),
         (CHAT_PATH, "temperature", json!(1e300), "temperature is inf"),
         (CHAT_PATH, "top_p", json!("high"), "top_p: invalid type"),
+        (
+            "/api/chat",
+            "options",
+            json!({"repeat_penalty": 0.001}),
+            "repeat_penalty is 0.001",
+        ),
         (CHAT_PATH, "n", json!(2), "n is 2"),
         (CHAT_PATH, "stop", json!(vec!["x"; 33]), "stop is limited"),
         (

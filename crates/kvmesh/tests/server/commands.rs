@@ -73,8 +73,50 @@ fn shared_text_applies_after_confirmation_and_survives_a_restart() {
     let status = test_box.get_json("/status");
     assert_eq!(status["shared_texts"], json!(["rules"]));
     assert!(status["node"]["shared_block_count"].as_u64().unwrap() >= 2);
-    test_box.run_json_command(&["template", "unshare", "rules"]);
+    test_box.run_json_command(&["template", "unshare", &path]);
     assert_eq!(test_box.get_json("/status")["shared_texts"], json!([]));
+}
+
+#[test]
+fn sharing_a_text_keeps_those_that_were_unreadable_at_the_start() {
+    let mut test_box = TestBox::start_default();
+    let path = test_box.write_file("rules.txt", "Be brief.");
+    test_box.run_json_command(&["template", "share", &path, "--yes"]);
+    test_box.stop_process(Signal::TERM);
+    // With a file in place of its directory, reading the texts fails.
+    let resident_path = test_box.config.data_directory.join("resident");
+    let moved_path = resident_path.with_extension("moved");
+    std::fs::rename(&resident_path, &moved_path).unwrap();
+    std::fs::write(&resident_path, "").unwrap();
+    test_box.start_process();
+    std::fs::remove_file(&resident_path).unwrap();
+    std::fs::rename(moved_path, resident_path).unwrap();
+
+    test_box.run_json_command(&["template", "share", &path, "--yes", "--name=other"]);
+    assert_eq!(
+        test_box.get_json("/status")["shared_texts"],
+        json!(["other", "rules"])
+    );
+}
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_model_with_a_smaller_context_keeps_the_shared_texts() {
+    let mut test_box = TestBox::start_with(TestBox::use_real_model);
+    let share_text = |test_box: &TestBox, file_name, text: &str| {
+        let path = test_box.write_file(file_name, text);
+        test_box.run_json_command(&["template", "share", &path, "--yes"]);
+    };
+    share_text(&test_box, "long.txt", &"Be brief. ".repeat(1000));
+    share_text(&test_box, "short.txt", "Be brief.");
+    test_box.stop_process(Signal::TERM);
+    test_box.config.model.context_tokens = 256;
+    test_box.start_process();
+    share_text(&test_box, "new.txt", "Be kind.");
+    assert_eq!(
+        test_box.get_json("/status")["shared_texts"],
+        json!(["long", "new", "short"])
+    );
 }
 
 #[test]

@@ -95,6 +95,16 @@ impl TestBox {
         self.config.lab.stand_in.as_mut().unwrap()
     }
 
+    pub fn use_real_model(&mut self) {
+        let path = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../../models/SmolLM2-135M-Instruct-Q8_0.gguf"
+        );
+        self.config.lab.stand_in = None;
+        self.config.model.path = Some(path.into());
+        self.config.model.thread_count = Some(1);
+    }
+
     pub fn enrol_box(&mut self, label: &str, first_box: Option<&Self>) {
         let credentials = create_credentials(label);
         std::fs::create_dir_all(&self.config.data_directory).unwrap();

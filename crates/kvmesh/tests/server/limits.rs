@@ -129,17 +129,7 @@ fn request_field_limits() {
 #[test]
 #[ignore = "requires scripts/get-model.sh"]
 fn real_model_limits() {
-    let test_box = TestBox::start_with(|test_box| {
-        test_box.config.lab.stand_in = None;
-        test_box.config.model.path = Some(
-            concat!(
-                env!("CARGO_MANIFEST_DIR"),
-                "/../../models/SmolLM2-135M-Instruct-Q8_0.gguf"
-            )
-            .into(),
-        );
-        test_box.config.model.thread_count = Some(1);
-    });
+    let test_box = TestBox::start_with(TestBox::use_real_model);
     check_limit(255, "more than 256 schemas", |link_count| {
         let create_link = |index: usize| {
             (
@@ -223,27 +213,6 @@ fn incomplete_bodies_take_at_most_32_mib() {
             .find(|stream| read_status(stream) == Err("HTTP/1.1 429".into()))
     });
     assert_eq!(send_body(), 200);
-}
-
-#[test]
-#[ignore = "takes 30 s"]
-fn header_and_body_timeouts() {
-    let test_box = TestBox::start_default();
-    let body_request = "POST /api/show HTTP/1.1\r\nContent-Length: 2\r\n\r\n";
-    let mut streams = [HEALTH_REQUEST, HEALTH_REQUEST, body_request, body_request]
-        .map(|request| send_raw_request(&test_box, request));
-    std::thread::sleep(Duration::from_secs(28));
-    streams[0].write_all(b"\r\n").unwrap();
-    streams[2].write_all(b"{}").unwrap();
-    let start_time = Instant::now();
-    let expected = [
-        Ok(()),
-        Err("UnexpectedEof".into()),
-        Ok(()),
-        Err("HTTP/1.1 408".into()),
-    ];
-    assert_eq!(streams.each_ref().map(read_status), expected);
-    assert!(start_time.elapsed() < Duration::from_secs(10));
 }
 
 #[test]

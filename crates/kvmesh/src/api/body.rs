@@ -1,0 +1,161 @@
+//! Reads a request's JSON body within its limits. Unknown fields are ignored, and null is absent.
+
+use std::time::Duration;
+
+use axum::extract::{FromRequest, Request};
+use axum::http::StatusCode;
+use futures::StreamExt;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Number, Value};
+use tokio::sync::Semaphore;
+
+use super::ApiError;
+use super::json_limits::{MAX_VALUE_COUNT, check_count, count_values};
+
+/// About 250,000 tokens of text.
+const MAX_BODY_BYTES: usize = 1 << 20;
+/// An oversized body is discarded up to this size, because a client that is still sending sees a
+/// connection reset instead of the error.
+const MAX_DISCARDED_BYTES: usize = 64 << 20;
+/// For the bodies that are arriving on all connections.
+const MAX_BUFFERED_BYTES: usize = 32 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A JSON object, whatever the `Content-Type`: Ollama's documented `curl` commands send none.
+pub struct JsonBody<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        let bytes = tokio::time::timeout(BODY_TIMEOUT, read_body(request))
+            .await
+            .map_err(|_| {
+                ApiError::new(
+                    StatusCode::REQUEST_TIMEOUT,
+                    format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
+                )
+            })??;
+        check_count(
+            "the request body",
+            count_values(&bytes),
+            MAX_VALUE_COUNT,
+            "JSON values",
+        )?;
+        // `curl -d @FILE` sends the byte order mark that some editors write.
+        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+        let value: Value = serde_json::from_slice(json).map_err(|error| {
+            ApiError::bad_request(format!("the request body is not valid JSON: {error}"))
+        })?;
+        parse_object(&value).map(Self)
+    }
+}
+
+/// Deserializes `value`. The error names the path of the invalid field.
+pub fn parse_object<T: DeserializeOwned>(value: &Value) -> Result<T, ApiError> {
+    if !value.is_object() {
+        return Err(ApiError::bad_request(
+            "the request body must be a JSON object",
+        ));
+    }
+    serde_path_to_error::deserialize(value)
+        .map_err(|error| ApiError::bad_request(format!("invalid request: {error}")))
+}
+
+async fn read_body(request: Request) -> Result<Vec<u8>, ApiError> {
+    static FREE_BYTES: Semaphore = Semaphore::const_new(MAX_BUFFERED_BYTES);
+    let mut reserved_bytes = FREE_BYTES
+        .try_acquire_many(0)
+        .expect("the semaphore is never closed");
+    let mut chunks = request.into_body().into_data_stream();
+    let mut bytes = Vec::new();
+    let mut received_bytes = 0;
+    while received_bytes <= MAX_DISCARDED_BYTES
+        && let Some(chunk) = chunks.next().await
+    {
+        let chunk = chunk.map_err(|error| {
+            ApiError::bad_request(format!("cannot read the request body: {error}"))
+        })?;
+        received_bytes += chunk.len();
+        if received_bytes <= MAX_BODY_BYTES {
+            reserved_bytes.merge(FREE_BYTES.try_acquire_many(chunk.len() as u32).map_err(|_| {
+                let message = format!("the request bodies that are arriving exceed {MAX_BUFFERED_BYTES} bytes in all; retry later");
+                ApiError::new(StatusCode::TOO_MANY_REQUESTS, message)
+            })?);
+            bytes.extend_from_slice(&chunk);
+        }
+    }
+    if received_bytes > MAX_BODY_BYTES {
+        let message = format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes");
+        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+    }
+    Ok(bytes)
+}
+
+/// Also accepts a float without a fraction, because Home Assistant sends `8192.0`.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "Number")]
+pub struct Integer(pub i128);
+
+impl TryFrom<Number> for Integer {
+    type Error = String;
+
+    fn try_from(number: Number) -> Result<Self, String> {
+        number
+            .as_i128()
+            .or_else(|| {
+                number
+                    .as_f64()
+                    .filter(|float| float.fract() == 0.0)
+                    .map(|float| float as i128)
+            })
+            .map(Self)
+            .ok_or_else(|| format!("expected an integer, found {number}"))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected a string or an array of strings")]
+pub enum StringList {
+    One(String),
+    Many(Vec<String>),
+}
+
+impl StringList {
+    pub fn into_vec(self) -> Vec<String> {
+        match self {
+            Self::One(text) => vec![text],
+            Self::Many(texts) => texts,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use axum::response::IntoResponse;
+
+    use super::*;
+
+    /// Returns the status of a request whose `body` arrives after `delay_s`.
+    async fn send_body(body: &'static str, delay_s: u64) -> StatusCode {
+        let chunks = futures::stream::once(async move {
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
+            std::io::Result::Ok(body)
+        });
+        let result = JsonBody::<Value>::from_request(Request::new(Body::from_stream(chunks)), &());
+        result.await.map(drop).into_response().status()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn body_must_arrive_within_30_s() {
+        assert_eq!(send_body("{}", 29).await, StatusCode::OK);
+        assert_eq!(send_body("{}", 31).await, StatusCode::REQUEST_TIMEOUT);
+    }
+
+    #[tokio::test]
+    async fn byte_order_mark_and_line_endings_are_accepted() {
+        assert_eq!(send_body("\u{feff}{\r\n}\r\n", 0).await, StatusCode::OK);
+    }
+}

@@ -1,0 +1,124 @@
+//! The chat messages of a request, in the shapes of both APIs.
+
+use kvmesh_engine::{Message, Role, ToolCall};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::Value;
+
+use super::ApiError;
+use super::json_limits::{MAX_VALUE_COUNT, check_count, count_values};
+
+const TEXT_ONLY_MESSAGE: &str = "this server accepts only text, not images, audio or files";
+
+#[derive(Deserialize)]
+pub struct RequestMessage {
+    role: RequestRole,
+    content: Option<Content>,
+    images: Option<Vec<IgnoredAny>>,
+    tool_calls: Option<Vec<RequestToolCall>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum RequestRole {
+    System,
+    Developer,
+    User,
+    Assistant,
+    Tool,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected a string or an array of content parts")]
+enum Content {
+    Text(String),
+    Parts(Vec<ContentPart>),
+}
+
+#[derive(Deserialize)]
+struct ContentPart {
+    #[serde(rename = "type")]
+    part_type: String,
+    text: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct RequestToolCall {
+    function: RequestFunctionCall,
+}
+
+#[derive(Deserialize)]
+struct RequestFunctionCall {
+    name: String,
+    #[serde(default)]
+    arguments: Value,
+}
+
+pub fn convert_messages(messages: Vec<RequestMessage>) -> Result<Vec<Message>, ApiError> {
+    // Arguments in a string are parsed as JSON of their own.
+    let calls = messages
+        .iter()
+        .flat_map(|message| message.tool_calls.iter().flatten());
+    let value_count = calls
+        .filter_map(|call| call.function.arguments.as_str())
+        .map(|arguments| count_values(arguments.as_bytes()))
+        .sum();
+    check_count(
+        "the text of all tool_calls' arguments",
+        value_count,
+        MAX_VALUE_COUNT,
+        "JSON values",
+    )?;
+    messages.into_iter().map(convert_message).collect()
+}
+
+pub fn reject_images(images: Option<&[IgnoredAny]>) -> Result<(), ApiError> {
+    match images {
+        Some([_, ..]) => Err(ApiError::bad_request(format!(
+            "images: {TEXT_ONLY_MESSAGE}"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn convert_message(message: RequestMessage) -> Result<Message, ApiError> {
+    reject_images(message.images.as_deref())?;
+    let role = match message.role {
+        RequestRole::System | RequestRole::Developer => Role::System,
+        RequestRole::User => Role::User,
+        RequestRole::Assistant => Role::Assistant,
+        RequestRole::Tool => Role::Tool,
+    };
+    let content = match message.content {
+        None => String::new(),
+        Some(Content::Text(text)) => text,
+        Some(Content::Parts(parts)) => parts
+            .into_iter()
+            .map(get_part_text)
+            .collect::<Result<Vec<_>, _>>()?
+            .join("\n"),
+    };
+    let tool_calls = message
+        .tool_calls
+        .into_iter()
+        .flatten()
+        .map(|call| crate::answer::create_tool_call(call.function.name, call.function.arguments))
+        .collect::<Vec<ToolCall>>();
+    Ok(Message {
+        role,
+        content,
+        tool_calls,
+    })
+}
+
+fn get_part_text(part: ContentPart) -> Result<String, ApiError> {
+    match (part.part_type.as_str(), part.text) {
+        ("text", Some(text)) => Ok(text),
+        ("text", None) => Err(ApiError::bad_request(
+            "a content part of type \"text\" has no text field",
+        )),
+        (part_type, _) => Err(ApiError::bad_request(format!(
+            "content part of type {part_type:?}: {TEXT_ONLY_MESSAGE}"
+        ))),
+    }
+}
