@@ -13,6 +13,7 @@ use crate::config::{Config, DEFAULT_CONFIG_PATH};
 use crate::operator;
 use crate::serve::{Customization, ServeOptions, run_server};
 use crate::terminal::Output;
+use crate::viewer::ViewerOptions;
 
 /// File I/O is the only blocking work, and an SD card gains nothing from more parallelism.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
@@ -43,7 +44,7 @@ enum Command {
     /// Check neighbors, link rates, fingerprints and flash; exits with 1 if it finds a problem
     Doctor(ClientOptions),
     /// Print a link to the dashboard; with the operator's key, the building view includes usage
-    Dashboard(dashboard::ViewerOptions),
+    Dashboard(ViewerOptions),
     /// Erase the cache and all other traces of use from a stopped box, as at a move-out
     Reset(reset::ResetOptions),
     /// Show or change the configuration of this box

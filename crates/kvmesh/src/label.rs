@@ -2,6 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::ensure;
+use kvmesh_net::mesh::MAX_LABEL_BYTES;
+
+/// Returns `text` without surrounding whitespace, if that is a valid label.
+pub fn parse_label(text: &str) -> anyhow::Result<&str> {
+    let label = text.trim();
+    ensure!(
+        (1..=MAX_LABEL_BYTES).contains(&label.len()) && !label.contains(char::is_control),
+        "the label {label:?} must have 1 to {MAX_LABEL_BYTES} bytes and no control characters"
+    );
+    Ok(label)
+}
+
 /// Sorts numbers by value, so that 2B precedes 10A.
 pub fn create_sort_key(label: &str) -> Vec<(usize, Vec<u8>)> {
     let runs =

@@ -9,12 +9,14 @@ pub mod config;
 pub mod data_directory;
 mod http_server;
 mod label;
+mod model;
 pub mod operator;
 mod serve;
 mod shared_texts;
 mod status;
 mod terminal;
 pub mod text_file;
+mod viewer;
 
 pub use api::{check_expanded_size, create_router};
 pub use cli::{run_main, run_main_from};

@@ -69,13 +69,23 @@ impl Confirmation {
 
 /// Runs `operation`, and prints `message` with the elapsed time for as long as it blocks.
 pub fn run_with_progress<T>(message: &str, operation: impl FnOnce() -> T) -> T {
+    run_with_progress_details(message, || None, operation)
+}
+
+/// Like [`run_with_progress`], and appends the result of `fetch_details` to each line.
+pub fn run_with_progress_details<T>(
+    message: &str,
+    mut fetch_details: impl FnMut() -> Option<String> + Send,
+    operation: impl FnOnce() -> T,
+) -> T {
     std::thread::scope(|scope| {
         let (_completion_sender, completion) = mpsc::channel::<()>();
         scope.spawn(move || {
             let start_time = Instant::now();
             let mut delay = FIRST_PROGRESS_DELAY;
             while completion.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
-                eprintln!("{message} ({} s)", start_time.elapsed().as_secs());
+                let details = fetch_details().unwrap_or_default();
+                eprintln!("{message} ({} s){details}", start_time.elapsed().as_secs());
                 delay = PROGRESS_INTERVAL;
             }
         });
@@ -109,6 +119,27 @@ pub fn format_table(rows: &[impl AsRef<[String]>]) -> String {
     };
     let lines: Vec<_> = rows.iter().map(|row| format_row(row.as_ref())).collect();
     lines.join("\n")
+}
+
+/// Pairs of a heading and a value.
+#[derive(Default)]
+pub struct Rows(Vec<[String; 2]>);
+
+impl Rows {
+    pub fn push(&mut self, heading: &str, value: impl Into<String>) {
+        self.0.push([heading.to_owned(), value.into()]);
+    }
+
+    pub fn format_text(&self) -> String {
+        format_table(&self.0)
+    }
+}
+
+pub fn format_bytes(bytes: u64) -> String {
+    match bytes {
+        ..1_000_000_000 => format!("{:.1} MB", bytes as f64 / 1e6),
+        _ => format!("{:.1} GB", bytes as f64 / 1e9),
+    }
 }
 
 #[cfg(test)]

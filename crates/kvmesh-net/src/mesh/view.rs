@@ -127,6 +127,11 @@ impl MeshView {
         self.records.is_invitation_closed(invitation)
     }
 
+    /// Whether the box `id` is neither revoked nor left out of the closure of `invitation`.
+    pub fn is_admitted(&self, id: &NodeId, invitation: &PublicKey) -> bool {
+        self.records.is_admitted(id, invitation)
+    }
+
     pub fn get_templates(&self) -> Vec<PublishedTemplate> {
         self.records.get_templates()
     }

@@ -7,15 +7,13 @@ use axum::http::header;
 use axum::response::IntoResponse;
 
 use super::Server;
+use crate::status::list_neighbors;
 
 pub async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse {
     let node = &server.node;
     let status = node.get_status();
     let sources = status.token_sources;
-    let neighbors = node
-        .neighbors()
-        .map(|neighbors| neighbors.get_neighbors())
-        .unwrap_or_default();
+    let neighbors = list_neighbors(node);
     let reachable_count = neighbors
         .iter()
         .filter(|neighbor| neighbor.is_reachable)

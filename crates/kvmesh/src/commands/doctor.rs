@@ -4,13 +4,13 @@ use std::process::ExitCode;
 
 use serde_json::json;
 
-use super::status::{Rows, format_bytes, list_identity_rows};
+use super::status::list_identity_rows;
 use crate::client::ClientOptions;
 use crate::data_directory::DirectoryLock;
 use crate::label::create_sort_key;
 use crate::status::local::{LocalStatus, NeighborStatus};
 use crate::status::{Problem, ProblemKind};
-use crate::terminal::{Output, run_with_progress};
+use crate::terminal::{Output, Rows, format_bytes, run_with_progress};
 
 pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<ExitCode> {
     let (mut rows, mut json) = (

@@ -1,16 +1,13 @@
 //! `kvmesh status`.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use clap::Args;
 
-use super::dashboard::ViewerOptions;
-use crate::api::BUILDING_PATH;
 use crate::status::building::BuildingStatus;
 use crate::status::local::LocalStatus;
-use crate::terminal::{Output, PROGRESS_INTERVAL, format_table};
-
-const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+use crate::terminal::{Output, Rows, format_bytes};
+use crate::viewer::ViewerOptions;
 
 #[derive(Args)]
 pub struct StatusOptions {
@@ -21,57 +18,14 @@ pub struct StatusOptions {
     viewer_options: ViewerOptions,
 }
 
-/// Pairs of a heading and a value.
-#[derive(Default)]
-pub struct Rows(Vec<[String; 2]>);
-
-impl Rows {
-    pub fn push(&mut self, heading: &str, value: impl Into<String>) {
-        self.0.push([heading.to_owned(), value.into()]);
-    }
-
-    pub fn format_text(&self) -> String {
-        format_table(&self.0)
-    }
-}
-
 pub fn print_status(options: StatusOptions, output: Output) -> anyhow::Result<()> {
     if options.building {
-        let status = poll_building(&options.viewer_options)?;
+        let status = options.viewer_options.poll_building(Duration::MAX)?;
         return output.print_result(&status, &format_building(&status));
     }
     let client = options.viewer_options.client_options.connect()?;
     let status: LocalStatus = client.get_json("/status")?;
     output.print_result(&status, &format_status(&status))
-}
-
-/// Returns the building's status once every box has answered or timed out.
-pub fn poll_building(options: &ViewerOptions) -> anyhow::Result<BuildingStatus> {
-    poll_building_with_timeout(options, Duration::MAX)
-}
-
-/// After `timeout`, returns a status whose `pending_count` may exceed 0.
-pub fn poll_building_with_timeout(
-    options: &ViewerOptions,
-    timeout: Duration,
-) -> anyhow::Result<BuildingStatus> {
-    let (client, _) = options.connect()?;
-    let start_time = Instant::now();
-    let mut progress_time = start_time;
-    loop {
-        let status: BuildingStatus = client.get_json(&format!("{BUILDING_PATH}?limit=0"))?;
-        if status.pending_count == 0 || start_time.elapsed() >= timeout {
-            return client.get_json(BUILDING_PATH);
-        }
-        if progress_time.elapsed() >= PROGRESS_INTERVAL {
-            progress_time = Instant::now();
-            eprintln!(
-                "Waiting for {} of {} boxes",
-                status.pending_count, status.totals.box_count
-            );
-        }
-        std::thread::sleep(REFRESH_INTERVAL * (1 + status.pending_count as u32 / 100));
-    }
 }
 
 fn format_status(status: &LocalStatus) -> String {
@@ -223,11 +177,4 @@ fn format_template_name(name: &str, version: u64, is_staged: bool) -> String {
         "{name} (version {version}{})",
         if is_staged { ", staged" } else { "" }
     )
-}
-
-pub fn format_bytes(bytes: u64) -> String {
-    match bytes {
-        ..1_000_000_000 => format!("{:.1} MB", bytes as f64 / 1e6),
-        _ => format!("{:.1} GB", bytes as f64 / 1e9),
-    }
 }

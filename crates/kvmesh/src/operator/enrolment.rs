@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_net::mesh::{Credentials, MAX_LABEL_BYTES, MeshView};
+use kvmesh_net::mesh::{Credentials, MeshView};
 use kvmesh_platform::os::OsDisk;
 use kvmesh_platform::{Disk, commit_file};
 use serde_json::json;
@@ -14,6 +14,7 @@ use serde_json::json;
 use super::invitation::InvitationFile;
 use crate::cli::ConfigOptions;
 use crate::data_directory::{DirectoryLock, STATE_DIRECTORY, erase_directories};
+use crate::label::parse_label;
 use crate::terminal::Output;
 use crate::text_file::read_text_file;
 
@@ -52,7 +53,7 @@ pub async fn join_mesh(options: JoinOptions, output: Output) -> anyhow::Result<(
     let disk = OsDisk::new(&data_directory);
     let earlier_credentials = match Credentials::load(&disk).await {
         Ok(Some(credentials)) if !options.replace => bail!(
-            "this box is already enrolled as {:?}; pass --replace to enrol it with a new key",
+            "this box is already enrolled as {:?}; run `kvmesh relabel` to change that, or pass --replace to enrol it with a new key",
             credentials.label()
         ),
         Err(error) if !options.replace => return Err(error.into()),
@@ -84,7 +85,7 @@ pub async fn join_mesh(options: JoinOptions, output: Output) -> anyhow::Result<(
             earlier.key_pair.public_key()
         );
     } else if label == format!("box-{id:?}") {
-        text += "\nIt has no flat's name. Before you start it, repeat the command with --replace --label NAME.";
+        text += "\nIt has no flat's name. `kvmesh relabel` gives it one.";
     }
     if !options.keep_invitation {
         delete_invitation(&options.file)?;
@@ -109,7 +110,7 @@ pub async fn enrol_from_image(data_directory: &Path) -> anyhow::Result<()> {
     let label = match Credentials::load(&disk).await? {
         Some(credentials) if credentials.operator() == file.invitation.operator() => {
             tracing::warn!(
-                "ignoring the invitation, because the box is enrolled; `kvmesh join --replace` changes its key or label"
+                "ignoring the invitation, because the box is enrolled; `kvmesh relabel` changes its label, and `kvmesh join --replace` its key"
             );
             return delete_invitation(&invitation_path);
         }
@@ -156,11 +157,7 @@ async fn enrol_box(
 ) -> anyhow::Result<Credentials> {
     let key_pair = KeyPair::from_seed(rand::random());
     let label = label.unwrap_or_else(|| format!("box-{:?}", key_pair.public_key()));
-    let label = label.trim();
-    ensure!(
-        (1..=MAX_LABEL_BYTES).contains(&label.len()) && !label.contains(char::is_control),
-        "the label {label:?} must have 1 to {MAX_LABEL_BYTES} bytes and no control characters"
-    );
+    let label = parse_label(&label)?;
     // After an earlier enrolment, the new key cannot find the old private blocks,
     // and whoever had a leaked operator key could have vouched for wrong shared ones.
     // The saved neighbors are those of the old key.

@@ -12,14 +12,15 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::journal::{Journal, warn_if_unsaved};
-use super::key_file::{INVITATION_HEADER, read_secret_file, write_secret_file};
 use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
+use super::secret_file::{INVITATION_HEADER, read_secret_file, write_secret_file};
 use super::session::{ChangeOptions, Session, fetch_view};
 use crate::config::{DEFAULT_HTTP_PORT, parse_join_address};
 use crate::label::create_sort_key;
 use crate::status::local::LocalStatus;
 use crate::terminal::{Output, format_table, run_with_progress, sanitize_text};
 use crate::text_file::read_text_file;
+use crate::viewer::ViewerOptions;
 
 const MAX_KEEP_FILE_BYTES: u64 = 1 << 20;
 
@@ -72,16 +73,16 @@ pub fn run_invite(options: InviteOptions, output: Output) -> anyhow::Result<()> 
     match (&options.file, &options.close) {
         (Some(path), _) => create_invitation(path, &options, output),
         (_, Some(file_or_id)) => close_invitation(file_or_id, &options, output),
-        _ => list_invitations(&options.change_options, output),
+        _ => list_invitations(&options.change_options.viewer_options, output),
     }
 }
 
 fn create_invitation(path: &Path, options: &InviteOptions, output: Output) -> anyhow::Result<()> {
     ensure!(!path.exists(), "{} exists; name a new file", path.display());
-    let key_options = &options.change_options.key_options;
+    let key_options = &options.change_options.viewer_options.key_options;
     let operator = key_options.load_operator()?;
     // The command works offline, so a box that does not answer is no error.
-    let client_options = &options.change_options.client_options;
+    let client_options = &options.change_options.viewer_options.client_options;
     let fetch_status = || client_options.connect()?.get_json::<LocalStatus>("/status");
     if client_options.url.is_some()
         && let Ok(LocalStatus {
@@ -139,7 +140,7 @@ fn count_boxes(view: &MeshView, journal: &Journal) -> BTreeMap<PublicKey, usize>
     counts
 }
 
-fn list_invitations(options: &ChangeOptions, output: Output) -> anyhow::Result<()> {
+fn list_invitations(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
     let view = fetch_view(&options.client_options.connect()?, ViewScope::Members)?;
     let journal = Journal::new(&options.key_options.get_path()?);
     let paths = journal.load_invitations();
@@ -236,6 +237,11 @@ fn close_invitation(
     confirmation.require_answer(&format!(
         "Admit these boxes ({box_count}) and no others, permanently?"
     ))?;
+    // A second closure with another list would replace the first at random.
+    ensure!(
+        view.is_invitation_closed(&id) || !session.fetch_members()?.is_invitation_closed(&id),
+        "nothing was changed: another command has closed the invitation {id:?}; check `kvmesh members`"
+    );
     session.submit_change(
         &session.operator.sign_selective_closure(view, id, is_kept)?,
         None,

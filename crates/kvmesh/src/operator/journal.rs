@@ -52,6 +52,13 @@ impl Journal {
         self.update_known_members(|members| *members = KnownMembers::default())
     }
 
+    /// For a restored key. An unused key that was at its path must not make its mesh count as new.
+    pub fn forget_new_mesh(&self) {
+        if self.load_known_members() == Some(KnownMembers::default()) {
+            let _ = std::fs::remove_file(self.key_path.with_added_extension(MEMBERS_EXTENSION));
+        }
+    }
+
     /// Returns 0 if this computer has signed no version of `name`.
     pub fn load_signed_version(&self, name: &str) -> u64 {
         self.load_entry(VERSIONS_EXTENSION, name).unwrap_or(0)

@@ -1,29 +1,16 @@
 //! The operator's key file, and `kvmesh init`.
 
-use std::fs::{DirBuilder, File, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
-use kvmesh_core::codec::{decode, encode};
-use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_net::mesh::Operator;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use super::journal::{Journal, warn_if_unsaved};
+use super::secret_file::{KEY_HEADER, read_secret_file, write_secret_file};
 use crate::terminal::Output;
-use crate::text_file::read_text_file;
-
-const KEY_HEADER: &str = "kvmesh-operator-key-1";
-pub const INVITATION_HEADER: &str = "kvmesh-invitation-1";
-pub const SECRET_HEADERS: [&str; 2] = [KEY_HEADER, INVITATION_HEADER];
-const MAX_SECRET_FILE_BYTES: u64 = 16 << 10;
-const CHECKSUM_BYTES: usize = 4;
 
 #[derive(Args, Clone)]
 pub struct KeyOptions {
@@ -82,26 +69,11 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
             backup.display()
         );
     }
-    let is_new_key = !path.exists() && restore.is_none();
+    let had_key = path.exists();
     // The backup comes first, so that the command can be repeated if its path is wrong.
     let paths: Vec<_> = backup.iter().chain([&path]).collect();
     for file in &paths {
-        if !file.exists() || read_secret_file(file, KEY_HEADER).ok() == Some(seed) {
-            continue;
-        }
-        let advice = if read_secret_file::<[u8; 32]>(file, KEY_HEADER).is_err() {
-            "name a new file"
-        } else if *file != &path {
-            "it holds another key, which --restore installs in place of --backup; for a new backup, name a new file"
-        } else if restore.is_some() {
-            "this computer has a different key; if you created that by mistake, rename it and repeat the command"
-        } else {
-            "this computer already has a key, and --backup FILE copies it"
-        };
-        bail!(
-            "{} exists, and a key is never overwritten; {advice}",
-            file.display()
-        );
+        check_destination(file, seed, *file != &path, restore.is_some())?;
     }
     let operator = KeyPair::from_seed(seed).public_key();
     let mut text = String::new();
@@ -119,8 +91,10 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
             );
         }
     }
-    if is_new_key {
-        warn_if_unsaved(Journal::new(&path).start_new_mesh());
+    match (had_key, &restore) {
+        (true, _) => {}
+        (false, None) => warn_if_unsaved(Journal::new(&path).start_new_mesh()),
+        (false, Some(_)) => Journal::new(&path).forget_new_mesh(),
     }
     text += match backup.is_some() || restore.is_some() {
         true => "Keep the copy offline. Never put the key on a box or an SD image.",
@@ -134,57 +108,33 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
     )
 }
 
+/// Fails if `file` exists with other content than the key `seed`.
+fn check_destination(
+    file: &Path,
+    seed: [u8; 32],
+    is_backup: bool,
+    is_restored: bool,
+) -> anyhow::Result<()> {
+    if !file.exists() || read_secret_file(file, KEY_HEADER).ok() == Some(seed) {
+        return Ok(());
+    }
+    let advice = if read_secret_file::<[u8; 32]>(file, KEY_HEADER).is_err() {
+        "name a new file"
+    } else if is_backup {
+        "it holds another key, which --restore installs in place of --backup; for a new backup, name a new file"
+    } else if is_restored {
+        "this computer has a different key; if you created that by mistake, rename it and repeat the command"
+    } else {
+        "this computer already has a key, and --backup FILE copies it"
+    };
+    bail!(
+        "{} exists, and a key is never overwritten; {advice}",
+        file.display()
+    );
+}
+
 /// Creates the file that `--operator-key` names, as `kvmesh init` does. Fails if `path` exists.
 pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> anyhow::Result<()> {
     write_secret_file(path, KEY_HEADER, seed)?;
     Journal::new(path).start_new_mesh()
-}
-
-/// Durably creates a one-line text file that only its owner can read. Fails if `path` exists.
-pub fn write_secret_file(path: &Path, header: &str, value: &impl Serialize) -> anyhow::Result<()> {
-    let mut content = encode(value);
-    content.extend_from_slice(&Digest::compute(&content).0[..CHECKSUM_BYTES]);
-    let write = || {
-        let absolute_path = std::path::absolute(path)?;
-        let directory = absolute_path.parent().unwrap_or(&absolute_path);
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(directory)?;
-        let mut file = OpenOptions::new()
-            .write(true)
-            .create_new(true)
-            .mode(0o600)
-            .open(path)?;
-        writeln!(file, "{header} {}", hex::encode(content))?;
-        file.sync_all()?;
-        File::open(directory)?.sync_all()
-    };
-    write().with_context(|| format!("cannot create {}", path.display()))
-}
-
-pub fn read_secret_file<T: DeserializeOwned>(path: &Path, header: &str) -> anyhow::Result<T> {
-    let text = read_text_file(path, MAX_SECRET_FILE_BYTES)?;
-    ensure!(
-        header == KEY_HEADER || !text.contains(KEY_HEADER),
-        "{} is the operator's key, not an invitation; keep it off the boxes, and run `kvmesh invite`",
-        path.display()
-    );
-    let digits = text.trim().strip_prefix(header).with_context(|| {
-        format!(
-            "{} does not start with {header:?}; check that it is the right file",
-            path.display()
-        )
-    })?;
-    // Mail programs wrap long lines.
-    let digits: String = digits.split_whitespace().collect();
-    let parse = || {
-        let bytes = hex::decode(&digits).ok()?;
-        let (content, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
-        Digest::compute(content)
-            .0
-            .starts_with(checksum)
-            .then(|| decode(content).ok())?
-    };
-    parse().with_context(|| format!("{} is damaged; copy it again", path.display()))
 }

@@ -10,9 +10,9 @@ use serde_json::json;
 
 use super::journal::Journal;
 use super::session::{ChangeOptions, Session, fetch_view, remember_members};
-use crate::commands::dashboard::ViewerOptions;
 use crate::label::{create_sort_key, find_duplicates};
 use crate::terminal::{Output, format_table};
+use crate::viewer::ViewerOptions;
 
 /// The length of an ID in `kvmesh members`. A shorter prefix could be meant as a label.
 const MIN_ID_PREFIX_LENGTH: usize = 8;

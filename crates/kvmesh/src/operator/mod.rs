@@ -6,6 +6,9 @@ mod journal;
 mod key_file;
 mod membership;
 pub(crate) mod messages;
+mod quorum;
+mod relabel;
+mod secret_file;
 mod session;
 mod template;
 mod template_edit;
@@ -15,12 +18,13 @@ mod template_view;
 
 use clap::Subcommand;
 
-use crate::commands::dashboard::ViewerOptions;
 use crate::terminal::Output;
+use crate::viewer::ViewerOptions;
 pub use enrolment::{enrol_from_image, load_join_addresses};
 pub use key_file::KeyOptions;
-pub(crate) use key_file::SECRET_HEADERS;
-pub use key_file::{read_secret_file, write_key_file};
+pub use key_file::write_key_file;
+pub(crate) use secret_file::SECRET_HEADERS;
+pub use secret_file::read_secret_file;
 pub(crate) use session::check_operator;
 pub use session::publish_template;
 
@@ -32,6 +36,8 @@ pub(crate) enum Command {
     Invite(invitation::InviteOptions),
     /// Enrol this box with an invitation; works offline
     Join(enrolment::JoinOptions),
+    /// Change the label of this box, which keeps its key and its cache; works offline
+    Relabel(relabel::RelabelOptions),
     /// List the enrolled boxes
     Members(ViewerOptions),
     /// Exclude a box from the mesh, permanently
@@ -46,6 +52,7 @@ pub(crate) async fn run_command(command: Command, output: Output) -> anyhow::Res
         Command::Init(options) => key_file::create_key(options, output),
         Command::Invite(options) => invitation::run_invite(options, output),
         Command::Join(options) => enrolment::join_mesh(options, output).await,
+        Command::Relabel(options) => relabel::relabel_box(options, output).await,
         Command::Members(options) => membership::list_members(&options, output),
         Command::Revoke(options) => membership::revoke_box(options, output),
         Command::Template(command) => template::run_command(command, output),

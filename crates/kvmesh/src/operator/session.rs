@@ -10,18 +10,22 @@ use kvmesh_net::mesh::{
     ViewScope,
 };
 
-use super::KeyOptions;
 use super::journal::{Journal, warn_if_unsaved};
 use super::messages::{
     CHANGE_PATH, ChangeRequest, TemplateVersion, UNCHANGED_PREFIX, VIEW_PATH, ViewRequest,
     ViewResponse,
 };
+use super::quorum::wait_for_quorum;
 use super::template_view::TemplateView;
-use crate::client::{Client, ClientOptions};
-use crate::terminal::{Confirmation, run_with_progress};
+use crate::client::Client;
+use crate::terminal::Confirmation;
+use crate::viewer::ViewerOptions;
 
 /// Above the 2.4 s in which an edit reaches the last of 1,000 simulated boxes.
 const PROPAGATION_TIME: Duration = Duration::from_secs(3);
+const CATCH_UP_MESSAGE: &str =
+    "Waiting up to 60 s until the box has compared its records with two others";
+const SAVE_MESSAGE: &str = "Waiting up to 60 s until three boxes have saved the change";
 const LOST_MEMBERS_ADVICE: &str = "it finds the others once its mesh.join_addresses has the address of one; \
     only if it already lists the whole building, pass --accept-members";
 
@@ -34,9 +38,7 @@ pub struct ChangeOptions {
     #[arg(long)]
     accept_members: bool,
     #[command(flatten)]
-    pub key_options: KeyOptions,
-    #[command(flatten)]
-    pub client_options: ClientOptions,
+    pub viewer_options: ViewerOptions,
 }
 
 pub struct Session {
@@ -46,16 +48,20 @@ pub struct Session {
     pub members_view: MeshView,
     known_members: KnownMembers,
     start_time: Instant,
+    viewer_options: ViewerOptions,
 }
 
 impl Session {
     /// Fails if the box belongs to another operator, or would confirm changes with too few others.
     pub fn open(options: &ChangeOptions, requires_catch_up: bool) -> anyhow::Result<Self> {
-        let operator = options.key_options.load_operator()?;
-        let journal = Journal::new(&options.key_options.get_path()?);
-        let client = options.client_options.connect()?;
+        let viewer_options = options.viewer_options.clone();
+        let operator = viewer_options.key_options.load_operator()?;
+        let journal = Journal::new(&viewer_options.key_options.get_path()?);
+        let client = viewer_options.client_options.connect()?;
         let start_time = Instant::now();
-        let (view, _) = fetch_records(&client, [ViewScope::Members], requires_catch_up)?;
+        let (view, _) = wait_for_quorum(&viewer_options, CATCH_UP_MESSAGE, || {
+            fetch_records(&client, [ViewScope::Members], requires_catch_up)
+        })?;
         check_operator(view.operator, &operator)?;
         let known_members = match journal.load_known_members() {
             _ if options.accept_members => {
@@ -84,6 +90,7 @@ impl Session {
             members_view: view,
             known_members,
             start_time,
+            viewer_options,
         })
     }
 
@@ -93,6 +100,20 @@ impl Session {
             .known_members
             .check_closure(&self.members_view, invitation))
         .map_err(add_advice)
+    }
+
+    /// Returns the template `name` after a catch-up.
+    pub fn fetch_template(&self, name: &str) -> anyhow::Result<TemplateView> {
+        wait_for_quorum(&self.viewer_options, CATCH_UP_MESSAGE, || {
+            TemplateView::fetch(&self.client, name, true)
+        })
+    }
+
+    /// Returns the member list after another catch-up.
+    pub fn fetch_members(&self) -> anyhow::Result<MeshView> {
+        wait_for_quorum(&self.viewer_options, CATCH_UP_MESSAGE, || {
+            Ok(fetch_records(&self.client, [ViewScope::Members], true)?.0)
+        })
     }
 
     /// Waits until a change that was confirmed before this session has had time to reach the box.
@@ -110,10 +131,9 @@ impl Session {
         change: &SignedChange,
         base: Option<TemplateVersion>,
     ) -> anyhow::Result<()> {
-        run_with_progress(
-            "Waiting up to 60 s until three boxes have saved the change; `kvmesh status --building` lists those that are off",
-            || submit_change(&self.client, change, base),
-        )?;
+        wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
+            submit_change(&self.client, change, base)
+        })?;
         let member_count = self.members_view.get_members().len();
         if member_count < REPLICA_COUNT {
             eprintln!(
@@ -185,14 +205,7 @@ pub fn fetch_records(
             scope,
             requires_catch_up: std::mem::take(&mut requires_catch_up),
         };
-        let response: ViewResponse = if request.requires_catch_up {
-            run_with_progress(
-                "Waiting up to 60 s until the box has compared its records with two others",
-                || client.exchange_json(VIEW_PATH, &request),
-            )?
-        } else {
-            client.exchange_json(VIEW_PATH, &request)?
-        };
+        let response: ViewResponse = client.exchange_json(VIEW_PATH, &request)?;
         let skipped_bytes = if encoded.is_empty() { 0 } else { ID_BYTES };
         encoded.extend(hex::decode(response.view_hex)?.iter().skip(skipped_bytes));
         operator = Some(response.operator);

@@ -1,6 +1,7 @@
 //! `kvmesh template`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Subcommand;
@@ -12,11 +13,10 @@ use super::template_edit::{EditOptions, edit_template, republish_templates};
 use super::template_plan::Action;
 use super::template_view::TemplateView;
 use crate::client::ClientOptions;
-use crate::commands::dashboard::ViewerOptions;
 use crate::commands::share;
-use crate::commands::status::poll_building;
 use crate::terminal::{Output, format_table};
 use crate::text_file::{choose_template_name, read_template_file};
+use crate::viewer::ViewerOptions;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -152,7 +152,7 @@ fn list_templates(
 ) -> anyhow::Result<()> {
     let view = fetch_view(&options.client_options.connect()?, ViewScope::Templates)?;
     let building = counts_adoption
-        .then(|| poll_building(options))
+        .then(|| options.poll_building(Duration::MAX))
         .transpose()?;
     let mut table = vec![
         ["NAME", "VERSION", "STATE", "BYTES"]

@@ -102,10 +102,12 @@ fn apply_action(
     let Session {
         client, journal, ..
     } = session;
-    if action.copies_text() {
+    let view = if action.copies_text() {
         session.wait_for_propagation();
-    }
-    let view = TemplateView::fetch(client, name, action.copies_text())?;
+        session.fetch_template(name)?
+    } else {
+        TemplateView::fetch(client, name, false)?
+    };
     let latest_version = (journal.load_signed_version(name)).max(view.history.latest_version);
     // If a later version was signed, only a new version can supersede that one.
     if latest_version == view.history.version
@@ -147,7 +149,7 @@ fn apply_action(
         let question = format!("{verb} {name:?} as version {version}?");
         (options.change_options.confirmation).require_answer(&question)?;
         // Another computer may have edited the template while the question was open.
-        let current_version = TemplateView::fetch(client, name, true)?.history.version;
+        let current_version = session.fetch_template(name)?.history.version;
         view.get_version().check_current(current_version)?;
     }
     submit_edit(session, &view, action, edit, &change)?;
@@ -193,7 +195,7 @@ fn preview_edit(
             true => Duration::MAX,
             false => UNATTENDED_POLL_TIMEOUT,
         };
-        adoption = preview_adoption(&options.change_options, name, timeout)
+        adoption = preview_adoption(&options.change_options.viewer_options, name, timeout)
             .inspect_err(|error| {
                 eprintln!("warning: cannot count the boxes that have computed it: {error:#}")
             })

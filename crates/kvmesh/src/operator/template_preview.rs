@@ -6,12 +6,10 @@ use anyhow::Context;
 use similar::{ChangeTag, TextDiff};
 
 use super::messages::{PREVIEW_PATH, Preview, PreviewRequest};
-use super::session::ChangeOptions;
 use crate::client::Client;
-use crate::commands::dashboard::ViewerOptions;
-use crate::commands::status::poll_building_with_timeout;
 use crate::status::building::TemplateAdoption;
 use crate::terminal::sanitize_text;
+use crate::viewer::ViewerOptions;
 
 const MAX_DIFF_LINE_COUNT: usize = 40;
 /// After it, the diff is correct but not minimal.
@@ -78,15 +76,11 @@ pub fn preview_cost(
 
 /// Prints and returns the adoption of the staged text of `name`, after a poll of at most `timeout`.
 pub fn preview_adoption(
-    options: &ChangeOptions,
+    options: &ViewerOptions,
     name: &str,
     timeout: Duration,
 ) -> anyhow::Result<TemplateAdoption> {
-    let viewer_options = ViewerOptions {
-        key_options: options.key_options.clone(),
-        client_options: options.client_options.clone(),
-    };
-    let building = poll_building_with_timeout(&viewer_options, timeout)?;
+    let building = options.poll_building(timeout)?;
     let adoption = (building.templates.into_iter())
         .find(|adoption| adoption.name == name && adoption.is_staged)
         .context("the box has not loaded the staged text yet")?;

@@ -4,13 +4,14 @@ use std::net::SocketAddr;
 
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_engine::StateReuse;
+use kvmesh_net::mesh::{Mesh, MeshView, ViewScope};
 use kvmesh_node::NodeStatus;
 use serde::{Deserialize, Serialize};
 
 use super::probe::ProbeResult;
 use super::problems::{MeshSummary, find_problems};
 use super::report::BoxReport;
-use super::{Problem, ProblemKind, Reporter};
+use super::{Problem, ProblemKind, Reporter, list_neighbors};
 
 #[derive(Serialize, Deserialize)]
 pub struct LocalStatus {
@@ -51,17 +52,13 @@ impl LocalStatus {
         probe: Option<ProbeResult>,
     ) -> Self {
         let node = &reporter.node;
-        let expects_peers = !join_addresses.is_empty();
         let mut report = reporter.create_report();
         let members = node
             .mesh()
             .map(|mesh| mesh.get_members())
             .unwrap_or_default();
         let find_member = |id: NodeId| members.iter().find(|member| member.id == id);
-        let mut neighbors = node
-            .neighbors()
-            .map(|neighbors| neighbors.get_neighbors())
-            .unwrap_or_default();
+        let mut neighbors = list_neighbors(node);
         if let Some(probe) = &probe {
             for neighbor in &mut neighbors {
                 neighbor.is_reachable = probe
@@ -75,25 +72,12 @@ impl LocalStatus {
             report.failed_save_count += u64::from(!probe.is_flash_writable);
         }
         let mut problems = find_problems(&report, &MeshSummary::new(&members));
-        problems.extend(match node.mesh() {
-            None if expects_peers => Some(Problem::new(
-                ProblemKind::NotEnrolled,
-                "This box has a join address but is not enrolled",
-            )),
-            Some(mesh) if find_member(mesh.local_id()).is_none() => Some(Problem::new(
-                ProblemKind::NotAdmitted,
-                "This box is revoked, or its invitation was closed before it joined",
-            )),
-            Some(_) if probe.is_some_and(|probe| probe.is_refused()) => Some(Problem::new(
-                ProblemKind::NotAdmitted,
-                "The other boxes refuse this one: it is revoked, or its invitation is closed or another operator's",
-            )),
-            Some(_) if expects_peers && members.len() == 1 => Some(Problem::new(
-                ProblemKind::NotJoined,
-                format!("No other box has answered at {join_addresses:?}"),
-            )),
-            _ => None,
-        });
+        let is_refused = probe.is_some_and(|probe| probe.is_refused());
+        problems.extend(find_membership_problem(
+            node.mesh(),
+            join_addresses,
+            is_refused,
+        ));
         problems.sort_by_key(|problem| problem.code);
         let neighbors = neighbors.into_iter().filter_map(|neighbor| {
             let member = find_member(neighbor.id)?;
@@ -125,4 +109,43 @@ impl LocalStatus {
             shared_texts,
         }
     }
+}
+
+/// `is_refused` tells that other boxes are running, and that none accepts this one.
+fn find_membership_problem(
+    mesh: Option<&Mesh>,
+    join_addresses: &[SocketAddr],
+    is_refused: bool,
+) -> Option<Problem> {
+    let expects_peers = !join_addresses.is_empty();
+    let Some(mesh) = mesh else {
+        let summary = "This box has a join address but is not enrolled";
+        return expects_peers.then(|| Problem::new(ProblemKind::NotEnrolled, summary));
+    };
+    let (id, operator) = (mesh.local_id(), mesh.operator_key());
+    let is_alone = mesh.get_members().len() == 1;
+    // Other boxes tell a non-member nothing, so only its own records can narrow the cause.
+    let summary = match mesh.get_member(&id).map(|member| member.invitation) {
+        None if is_revoked(mesh) => "The operator has revoked this box".to_owned(),
+        None => "The operator has closed the invitation of this box without it".to_owned(),
+        Some(invitation) if is_refused && is_alone => format!(
+            "The other boxes have never admitted this one. If the operator's `kvmesh invite --list` shows its invitation \
+             {invitation:?} as closed, it joined too late; otherwise their operator is not {operator:?}"
+        ),
+        Some(invitation) if is_refused => format!(
+            "The other boxes no longer admit this one. If the operator's `kvmesh members` lists {id:?} as revoked, that is \
+             the cause; otherwise its invitation {invitation:?} was closed without it"
+        ),
+        Some(_) => {
+            let summary = format!("No other box has answered at {join_addresses:?}");
+            return (expects_peers && is_alone)
+                .then(|| Problem::new(ProblemKind::NotJoined, summary));
+        }
+    };
+    Some(Problem::new(ProblemKind::NotAdmitted, summary))
+}
+
+fn is_revoked(mesh: &Mesh) -> bool {
+    MeshView::decode(mesh.operator_key(), &mesh.export_view(&ViewScope::Members))
+        .is_ok_and(|view| view.get_revoked_boxes().contains(&mesh.local_id()))
 }

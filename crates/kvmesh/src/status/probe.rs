@@ -10,22 +10,23 @@ use kvmesh_net::mesh::Mesh;
 use kvmesh_node::Node;
 use kvmesh_platform::Disk;
 
+use super::list_neighbors;
 use super::poller::request_report;
 
 const WRITE_CHECK_PATH: &str = "state/write-check";
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Response {
+enum ProbeOutcome {
     Answered,
     /// The box gives its ID to anyone, but answers only members.
     Refused,
-    Silent,
+    TimedOut,
 }
 
 pub struct ProbeResult {
-    neighbor_responses: BTreeMap<NodeId, Response>,
-    join_responses: Vec<Response>,
+    neighbor_outcomes: BTreeMap<NodeId, ProbeOutcome>,
+    join_outcomes: Vec<ProbeOutcome>,
     pub is_flash_writable: bool,
 }
 
@@ -35,49 +36,46 @@ impl ProbeResult {
             .write(WRITE_CHECK_PATH, vec![vec![0].into()], true)
             .await;
         let mut result = Self {
-            neighbor_responses: BTreeMap::new(),
-            join_responses: Vec::new(),
+            neighbor_outcomes: BTreeMap::new(),
+            join_outcomes: Vec::new(),
             is_flash_writable: write_result.is_ok(),
         };
         let Some(mesh) = node.mesh() else {
             return result;
         };
-        let neighbors = node
-            .neighbors()
-            .map(|neighbors| neighbors.get_neighbors())
-            .unwrap_or_default();
+        let neighbors = list_neighbors(node);
         let neighbor_probes = neighbors
             .iter()
             .map(async |neighbor| (neighbor.id, probe_neighbor(mesh, neighbor.id).await));
         // Only a box without neighbors needs its join addresses.
         let join_addresses = join_addresses.iter().filter(|_| neighbors.is_empty());
         let join_probes = join_addresses.map(|address| probe_address(mesh, *address));
-        let (neighbor_responses, join_responses) =
+        let (neighbor_outcomes, join_outcomes) =
             join(join_all(neighbor_probes), join_all(join_probes)).await;
-        result.neighbor_responses.extend(neighbor_responses);
-        result.join_responses = join_responses;
+        result.neighbor_outcomes.extend(neighbor_outcomes);
+        result.join_outcomes = join_outcomes;
         result
     }
 
     /// Returns `None` for a box that was not probed.
     pub fn is_reachable(&self, id: &NodeId) -> Option<bool> {
-        Some(*self.neighbor_responses.get(id)? == Response::Answered)
+        Some(*self.neighbor_outcomes.get(id)? == ProbeOutcome::Answered)
     }
 
     /// Whether other boxes are running, and none of them accepts this one.
     pub fn is_refused(&self) -> bool {
-        let responses: Vec<_> = self
-            .neighbor_responses
+        let outcomes: Vec<_> = self
+            .neighbor_outcomes
             .values()
-            .chain(&self.join_responses)
+            .chain(&self.join_outcomes)
             .collect();
-        responses.contains(&&Response::Refused) && !responses.contains(&&Response::Answered)
+        outcomes.contains(&&ProbeOutcome::Refused) && !outcomes.contains(&&ProbeOutcome::Answered)
     }
 }
 
-async fn probe_neighbor(mesh: &Mesh, id: NodeId) -> Response {
+async fn probe_neighbor(mesh: &Mesh, id: NodeId) -> ProbeOutcome {
     if request_report(mesh, id, None).await.is_some() {
-        return Response::Answered;
+        return ProbeOutcome::Answered;
     }
     match mesh.get_member(&id) {
         Some(member)
@@ -87,13 +85,13 @@ async fn probe_neighbor(mesh: &Mesh, id: NodeId) -> Response {
                 .await
                 == Some(id) =>
         {
-            Response::Refused
+            ProbeOutcome::Refused
         }
-        _ => Response::Silent,
+        _ => ProbeOutcome::TimedOut,
     }
 }
 
-async fn probe_address(mesh: &Mesh, address: SocketAddr) -> Response {
+async fn probe_address(mesh: &Mesh, address: SocketAddr) -> ProbeOutcome {
     match mesh
         .transport()
         .identify_peer(address, IDENTIFY_TIMEOUT)
@@ -101,7 +99,7 @@ async fn probe_address(mesh: &Mesh, address: SocketAddr) -> Response {
     {
         Some(id) if id != mesh.local_id() => request_report(mesh, id, None)
             .await
-            .map_or(Response::Refused, |_| Response::Answered),
-        _ => Response::Silent,
+            .map_or(ProbeOutcome::Refused, |_| ProbeOutcome::Answered),
+        _ => ProbeOutcome::TimedOut,
     }
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_engine::StateReuse;
 use kvmesh_net::mesh::Mesh;
+use kvmesh_net::neighbors::Neighbor;
 use kvmesh_node::{Node, NodeStatus, TemplateStatus};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -107,11 +108,7 @@ impl Reporter {
     pub fn create_report(&self) -> BoxReport {
         let status = self.node.get_status();
         let info = self.node.model_info();
-        let neighbors = self
-            .node
-            .neighbors()
-            .map(|neighbors| neighbors.get_neighbors())
-            .unwrap_or_default();
+        let neighbors = list_neighbors(&self.node);
         let free_space = rustix::fs::statvfs(&self.data_directory).ok();
         let templates = status
             .published_templates
@@ -141,6 +138,11 @@ impl Reporter {
             usage: Some(summarize_usage(&status, self.node.mesh())),
         }
     }
+}
+
+/// Returns no neighbors if the box is not enrolled, or does not share.
+pub fn list_neighbors(node: &Node) -> Vec<Neighbor> {
+    (node.neighbors()).map_or_else(Vec::new, |neighbors| neighbors.get_neighbors())
 }
 
 fn summarize_usage(status: &NodeStatus, mesh: Option<&Mesh>) -> Usage {

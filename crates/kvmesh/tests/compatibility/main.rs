@@ -1,20 +1,20 @@
 //! Runs today's binary on the files that each release wrote. A directory beside this file holds
 //! one release's files, as recorded by `scripts/record-release-fixture.sh`. Never edit them.
 
+#[path = "../common/mod.rs"]
+mod common;
+
 use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::time::{Duration, Instant};
 
 use kvmesh::config::Config;
-use kvmesh::data_directory::Endpoint;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-const TIMEOUT: Duration = Duration::from_secs(120);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+use common::{wait_for_server, wait_until};
 
 /// A line of `commands.jsonl`: what the release itself printed for its files.
 #[derive(Deserialize)]
@@ -73,10 +73,8 @@ impl Building {
         let mut command = self.create_command(box_name);
         let server = command.args(["serve", "--log-level", "warn"]).spawn();
         self.servers.push(server.unwrap());
-        let pid = self.servers.last().unwrap().id();
-        wait_until(&format!("the start of {box_name}"), || {
-            Endpoint::load(&self.get_path(box_name)).is_ok_and(|endpoint| endpoint.pid == pid)
-        });
+        let data_directory = self.get_path(box_name);
+        wait_for_server(self.servers.last_mut().unwrap(), &data_directory);
     }
 
     fn kill_boxes(&mut self) {
@@ -116,17 +114,6 @@ fn list_fixture_directories() -> Vec<PathBuf> {
     let directories: Vec<_> = paths.filter(|path| path.is_dir()).collect();
     assert!(!directories.is_empty());
     directories
-}
-
-fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !condition() {
-        assert!(
-            Instant::now() < deadline,
-            "timeout of {TIMEOUT:?} for {description}"
-        );
-        std::thread::sleep(POLL_INTERVAL);
-    }
 }
 
 /// A later version may add fields to an object. Only a member's address may change.
@@ -180,15 +167,19 @@ fn operator_key_and_invitation_keep_working() {
         building.start_box("flat");
         building.run_command("standalone", &["join", "open-invitation", "--label", "new"]);
         building.start_box("standalone");
-        wait_until("the new box's membership", || {
-            building.list_labels("office") == ["flat", "new", "office"]
+        wait_until("the new box is listed", || {
+            (building.list_labels("office") == ["flat", "new", "office"]).then_some(())
         });
 
+        // Version 2 is staged, and these releases stored no index that says so.
+        let template =
+            building.run_command("office", &["template", "show", "laundry", "--at", "1"]);
+        assert!(template["text"].as_str().unwrap().starts_with("washer1 "));
         building.run_command("office", &["template", "rollback", "garden", "--yes"]);
         let expected_template = json!({"name": "garden", "version": 3});
-        wait_until("the restored template", || {
+        wait_until("the template is restored", || {
             let templates = building.run_command("flat", &["template", "list"]);
-            contains_value(&templates[0], &expected_template)
+            contains_value(&templates[0], &expected_template).then_some(())
         });
     }
 }

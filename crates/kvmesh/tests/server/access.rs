@@ -36,6 +36,10 @@ fn api_key_is_required_on_all_but_public_routes() {
     }
     let url_option = format!("--url={}/\r", test_box.url);
     test_box.run_json_command(&["status", &url_option, "--api-key=0123456789abcdef\r"]);
+    test_box.assert_failure(
+        &["status", &url_option, "--api-key=wrong"],
+        "KVMESH_API_KEY",
+    );
     assert_eq!(get_status_code(&test_box, "/healthz", &[]), 200);
     assert_eq!(get_status_code(&test_box, "/", &[]), 200);
     assert_eq!(
@@ -85,7 +89,7 @@ fn foreign_origins_and_hosts_are_refused_unless_allowed() {
 
 #[test]
 fn administration_needs_the_owner_token() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let data_directory = &test_box.config.data_directory;
     assert_eq!(
         data_directory

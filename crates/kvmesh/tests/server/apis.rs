@@ -197,7 +197,7 @@ fn waiting_streams_get_keep_alives_and_a_disconnect_cancels() {
 
 #[test]
 fn published_template_is_a_model_that_inserts_its_current_text() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     for text in ["Quiet hours start at ten.", "Quiet hours start at nine."] {
         run_future(kvmesh::operator::publish_template(
             &test_box.url,
@@ -244,7 +244,7 @@ fn published_template_is_a_model_that_inserts_its_current_text() {
 
 #[test]
 fn shared_prefix_counts_from_the_clients_text_behind_a_template() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     run_future(kvmesh::operator::publish_template(
         &test_box.url,
         &create_operator(),

@@ -19,7 +19,7 @@ use crate::harness::{TestBox, create_credentials, create_operator, wait_until};
 
 /// Returns the box "1A", and the member "1B" with its runtime.
 fn start_box_and_member() -> (TestBox, Mesh, Runtime) {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let runtime = Runtime::new().unwrap();
     let mesh = runtime.block_on(async {
         let platform = create_platform(OsConfig {
@@ -120,7 +120,7 @@ fn usage_and_free_flash_need_an_unexpired_grant_for_the_requester() {
 
 #[test]
 fn dashboard_link_expires_when_its_box_restarts() {
-    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let mut test_box = TestBox::start_member("1A", None);
     let link = test_box.run_json_command(&["dashboard", &test_box.write_operator_key()]);
     let token = link["url"]
         .as_str()

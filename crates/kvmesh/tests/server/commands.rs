@@ -39,13 +39,13 @@ fn ask_prints_the_answer_and_its_sources() {
 
 #[test]
 fn doctor_fails_when_the_join_address_does_not_answer() {
-    let mut first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let mut first_box = TestBox::start_member("1A", None);
     assert_eq!(
         first_box.run_json_command(&["doctor"])["problems"],
         json!([])
     );
     first_box.send_signal(Signal::STOP);
-    let second_box = TestBox::start_with(|test_box| test_box.enrol_box("1B", Some(&first_box)));
+    let second_box = TestBox::start_member("1B", Some(&first_box));
     let output = second_box.run_command(&["doctor"]);
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stdout).contains("mesh.join_addresses"));
@@ -54,7 +54,7 @@ fn doctor_fails_when_the_join_address_does_not_answer() {
 
 #[test]
 fn shared_text_applies_after_confirmation_and_survives_a_restart() {
-    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let mut test_box = TestBox::start_member("1A", None);
     let text = create_text("rule", 600);
     let path = test_box.write_file("rules.txt", &format!("\u{feff}{text}\r\n"));
     assert!(
@@ -83,14 +83,7 @@ fn sharing_a_text_keeps_those_that_were_unreadable_at_the_start() {
     let path = test_box.write_file("rules.txt", "Be brief.");
     test_box.run_json_command(&["template", "share", &path, "--yes"]);
     test_box.stop_process(Signal::TERM);
-    // With a file in place of its directory, reading the texts fails.
-    let resident_path = test_box.config.data_directory.join("resident");
-    let moved_path = resident_path.with_extension("moved");
-    std::fs::rename(&resident_path, &moved_path).unwrap();
-    std::fs::write(&resident_path, "").unwrap();
-    test_box.start_process();
-    std::fs::remove_file(&resident_path).unwrap();
-    std::fs::rename(moved_path, resident_path).unwrap();
+    test_box.run_without_directory("resident", TestBox::start_process);
 
     test_box.run_json_command(&["template", "share", &path, "--yes", "--name=other"]);
     assert_eq!(
@@ -121,7 +114,7 @@ fn real_model_with_a_smaller_context_keeps_the_shared_texts() {
 
 #[test]
 fn reset_erases_use_and_keeps_the_enrolment() {
-    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let mut test_box = TestBox::start_member("1A", None);
     let text = create_text("private", 600);
     test_box.check_answer(&text, "question", false);
     test_box.wait_until_saved(512);
@@ -160,9 +153,9 @@ fn reset_erases_use_and_keeps_the_enrolment() {
 
 #[test]
 fn building_view_lists_problems_first_and_hides_usage_from_residents() {
-    let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
-    let [second_box, third_box] = ["1B", "1C"]
-        .map(|label| TestBox::start_with(|test_box| test_box.enrol_box(label, Some(&first_box))));
+    let first_box = TestBox::start_member("1A", None);
+    let [second_box, third_box] =
+        ["1B", "1C"].map(|label| TestBox::start_member(label, Some(&first_box)));
     first_box.wait_for_members(3);
     second_box.check_answer("Be brief.", "Hello", false);
     third_box.send_signal(Signal::STOP);
@@ -188,8 +181,8 @@ fn building_view_lists_problems_first_and_hides_usage_from_residents() {
 
 #[test]
 fn doctor_notices_a_dead_neighbor_and_its_return_at_another_address() {
-    let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
-    let mut second_box = TestBox::start_with(|test_box| test_box.enrol_box("1B", Some(&first_box)));
+    let first_box = TestBox::start_member("1A", None);
+    let mut second_box = TestBox::start_member("1B", Some(&first_box));
     let check_neighbor = || {
         let output = first_box.run_command(&["doctor", "--json"]);
         let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -217,7 +210,7 @@ fn doctor_notices_a_dead_neighbor_and_its_return_at_another_address() {
 
 #[test]
 fn box_with_sharing_off_serves_nothing_but_receives_templates() {
-    let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let first_box = TestBox::start_member("1A", None);
     let second_box = TestBox::start_with(|test_box| {
         test_box.enrol_box("1B", Some(&first_box));
         test_box.config.mesh.sharing = false;
@@ -305,7 +298,7 @@ fn logs_metrics_and_files_hold_no_prompt_text_and_files_are_private() {
 
 #[test]
 fn enrolment_by_another_operator_keeps_the_label_and_erases_the_cache() {
-    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let mut test_box = TestBox::start_member("1A", None);
     let text = create_text("rule", 600);
     test_box.check_answer(&text, "question", true);
     test_box.wait_until_saved(512);

@@ -1,12 +1,9 @@
 //! Starts boxes, and calls them as a client does.
 
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
-use std::time::{Duration, Instant};
 
 use kvmesh::config::{Config, StandInSettings};
-use kvmesh::data_directory::Endpoint;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::BlockId;
@@ -19,9 +16,11 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::common::{TIMEOUT, create_config, wait_for_server};
+pub use crate::common::{find_free_udp_address, open_terminal, wait_until};
+
 pub const CHAT_PATH: &str = "/v1/chat/completions";
 pub const ANSWER_TOKENS: usize = 8;
-const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct TestBox {
     pub config: Config,
@@ -60,18 +59,8 @@ impl TestBox {
     /// Returns a box that is not running yet, with no compute delay.
     pub fn new() -> Self {
         let directory = TempDir::new().unwrap();
-        let mut config = Config {
-            data_directory: directory.path().join("data"),
-            ..Config::default()
-        };
-        config.http.listen_address = (Ipv4Addr::LOCALHOST, 0).into();
-        config.mesh.listen_address = find_free_udp_address();
+        let mut config = create_config(directory.path().join("data"));
         config.lab.trace_file = Some(directory.path().join("trace.jsonl"));
-        config.lab.stand_in = Some(StandInSettings {
-            prefill_tokens_per_s: Some(0.0),
-            decode_time_s: Some(0.0),
-            ..StandInSettings::default()
-        });
         Self {
             config,
             url: String::new(),
@@ -85,6 +74,11 @@ impl TestBox {
         configure(&mut test_box);
         test_box.start_process();
         test_box
+    }
+
+    /// Starts an enrolled box that joins through `first_box`.
+    pub fn start_member(label: &str, first_box: Option<&Self>) -> Self {
+        Self::start_with(|test_box| test_box.enrol_box(label, first_box))
     }
 
     pub fn start_default() -> Self {
@@ -122,13 +116,7 @@ impl TestBox {
 
     pub fn start_command(&mut self, mut command: Command) {
         let process = self.process.insert(command.spawn().unwrap());
-        self.url = wait_until("the server listens", || {
-            assert_eq!(process.try_wait().unwrap(), None, "the server exited");
-            Endpoint::load(&self.config.data_directory)
-                .ok()
-                .filter(|endpoint| endpoint.pid == process.id())
-        })
-        .url;
+        self.url = wait_for_server(process, &self.config.data_directory);
     }
 
     pub fn send_signal(&self, signal: Signal) {
@@ -340,6 +328,17 @@ impl TestBox {
         })
     }
 
+    /// Runs `action` while the subdirectory `name` of the data directory cannot be read or written.
+    pub fn run_without_directory(&mut self, name: &str, action: impl FnOnce(&mut Self)) {
+        let path = self.config.data_directory.join(name);
+        let moved_path = path.with_extension("moved");
+        std::fs::rename(&path, &moved_path).unwrap();
+        std::fs::write(&path, "").unwrap();
+        action(self);
+        std::fs::remove_file(&path).unwrap();
+        std::fs::rename(moved_path, path).unwrap();
+    }
+
     pub fn list_block_files(&self) -> Vec<PathBuf> {
         let entries = std::fs::read_dir(
             self.config
@@ -393,32 +392,10 @@ pub fn create_text(topic: &str, token_count: usize) -> String {
         .join(" ")
 }
 
-#[track_caller]
-pub fn wait_until<T>(description: &str, mut poll_condition: impl FnMut() -> Option<T>) -> T {
-    let start_time = Instant::now();
-    loop {
-        if let Some(value) = poll_condition() {
-            return value;
-        }
-        assert!(
-            start_time.elapsed() < TIMEOUT,
-            "timeout while waiting until {description}"
-        );
-        std::thread::sleep(Duration::from_millis(25));
-    }
-}
-
 pub fn run_future<T>(future: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()
         .unwrap()
         .block_on(future)
-}
-
-pub fn find_free_udp_address() -> SocketAddr {
-    UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
-        .unwrap()
-        .local_addr()
-        .unwrap()
 }

@@ -217,7 +217,7 @@ fn incomplete_bodies_take_at_most_32_mib() {
 
 #[test]
 fn shared_text_limits() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let owner_token = Endpoint::load(&test_box.config.data_directory)
         .unwrap()
         .owner_token;
@@ -246,7 +246,7 @@ fn shared_text_limits() {
 
 #[test]
 fn published_template_limits() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let key_option = test_box.write_operator_key();
     let publish_text = |name: &str, text: &str| {
         let path = test_box.write_file("template.txt", text);
@@ -325,7 +325,7 @@ fn local_file_limits() {
 
 #[test]
 fn unauthenticated_packets_are_answered_up_to_the_size_and_rate_limits() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let mut sockets = Vec::new();
     // A data packet of an unknown session gets a short reply.
     let mut send_packets = |packet_count: usize, packet_bytes: usize| {

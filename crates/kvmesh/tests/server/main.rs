@@ -5,6 +5,8 @@ mod apis;
 mod bad_input;
 mod building_view;
 mod commands;
+#[path = "../common/mod.rs"]
+mod common;
 mod harness;
 mod known_faults;
 mod limits;

@@ -10,7 +10,7 @@ use crate::harness::{TestBox, wait_until};
 
 #[test]
 fn closure_that_admits_no_box_requires_allow_empty() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let key_option = test_box.write_operator_key();
     let path = test_box.directory.path().join("invitation");
     let path = path.to_str().unwrap();
@@ -40,7 +40,7 @@ fn closure_that_admits_no_box_requires_allow_empty() {
 
 #[test]
 fn activation_prints_adoption_and_no_invalidation() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let key_option = test_box.write_operator_key();
     test_box.publish_text("old text", &[&key_option]);
     test_box.publish_text("new text", &[&key_option, "--stage"]);
@@ -58,7 +58,7 @@ fn activation_prints_adoption_and_no_invalidation() {
 
 #[test]
 fn redundant_publication_and_removal_create_no_version() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let key_option = test_box.write_operator_key();
     let get_version =
         || test_box.run_json_command(&["template", "show", "house"])["version"].clone();
@@ -93,7 +93,7 @@ fn redundant_publication_and_removal_create_no_version() {
 
 #[test]
 fn redundant_publication_accepts_a_full_history_of_the_largest_texts() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let key_option = test_box.write_operator_key();
     let last_index = usize::from(HISTORY_LENGTH);
     for index in (0..=last_index).chain([last_index]) {
@@ -107,35 +107,31 @@ fn redundant_publication_accepts_a_full_history_of_the_largest_texts() {
 
 #[test]
 fn repeated_unconfirmed_publication_waits_for_the_quorum() {
-    let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
-    let second_box = TestBox::start_with(|test_box| test_box.enrol_box("1B", Some(&first_box)));
+    let first_box = TestBox::start_member("1A", None);
+    let mut second_box = TestBox::start_member("1B", Some(&first_box));
     first_box.wait_for_members(2);
     let key_option = first_box.write_operator_key();
     first_box.publish_text("old text", &[&key_option]);
-    // With a file in place of its directory, the second box cannot save records.
-    let records_path = second_box.config.data_directory.join("records");
-    let moved_path = records_path.with_extension("moved");
-    std::fs::rename(&records_path, &moved_path).unwrap();
-    std::fs::write(&records_path, "").unwrap();
     let path = first_box.write_file("house.txt", "new text");
     let publish = ["template", "publish", &path, "--yes", &key_option];
-    // The second iteration repeats a change that the first box already has.
-    for _ in 0..2 {
-        let mut command = first_box.create_command(&publish);
-        let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
-        let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap().contains("have saved the change")));
-        process.kill().unwrap();
-        assert!(!process.wait().unwrap().success());
-    }
-    std::fs::remove_file(&records_path).unwrap();
-    std::fs::rename(moved_path, &records_path).unwrap();
+    second_box.run_without_directory("records", |_| {
+        // The second iteration repeats a change that the first box already has.
+        for _ in 0..2 {
+            let mut command = first_box.create_command(&publish);
+            let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+            let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+            assert!(lines.any(|line| line.unwrap().contains("have saved the change")));
+            process.kill().unwrap();
+            assert!(!process.wait().unwrap().success());
+        }
+    });
 
     let result = first_box.run_json_command(&publish);
     assert_eq!(
         (&result["version"], &result["is_confirmed"]),
         (&json!(2), &json!(true))
     );
+    let records_path = second_box.config.data_directory.join("records");
     assert!(records_path.read_dir().unwrap().any(|entry| {
         let content = std::fs::read(entry.unwrap().path()).unwrap_or_default();
         String::from_utf8_lossy(&content).contains("new text")
@@ -147,8 +143,29 @@ fn repeated_unconfirmed_publication_waits_for_the_quorum() {
 }
 
 #[test]
+fn missed_quorum_names_the_box_that_does_not_answer() {
+    let first_box = TestBox::start_member("1A", None);
+    let second_box = TestBox::start_member("1B", Some(&first_box));
+    first_box.wait_for_members(2);
+    drop(second_box);
+    let path = first_box.write_file("house.txt", "text");
+    let mut command = first_box.create_command(&[
+        "template",
+        "publish",
+        &path,
+        "--yes",
+        &first_box.write_operator_key(),
+    ]);
+    let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().ends_with("Does not answer: 1B")));
+    process.kill().unwrap();
+    process.wait().unwrap();
+}
+
+#[test]
 fn list_and_show_include_shared_texts_only_for_the_owner() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     test_box.publish_text("published text", &[&test_box.write_operator_key()]);
     let path = test_box.write_file("shared.txt", "shared text");
     for name in ["house", "recipes"] {
@@ -193,7 +210,7 @@ fn list_and_show_include_shared_texts_only_for_the_owner() {
 
 #[test]
 fn show_at_a_staged_version_reports_the_staging() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let key_option = test_box.write_operator_key();
     let show_version =
         |version| test_box.run_text_command(&["template", "show", "house", "--at", version]);

@@ -1,14 +1,12 @@
-//! Template edits that overlap, or that go through a box with only some records of the last edit.
+//! Operator changes that overlap, or that go through a box with only some records of the last edit.
 
-use std::fs::File;
 use std::io::{Read, Write};
 use std::process::Stdio;
 
 use rustix::process::Signal;
-use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 use serde_json::Value;
 
-use crate::harness::{TestBox, wait_until};
+use crate::harness::{TestBox, open_terminal, wait_until};
 
 fn get_text(test_box: &TestBox) -> Value {
     test_box.run_json_command(&["template", "show", "house"])["text"].clone()
@@ -30,9 +28,46 @@ fn drop_records(test_box: &mut TestBox, word: &str) {
     test_box.start_process();
 }
 
+/// Asserts that the command `arguments` fails if `make_change` runs while its question is open.
+fn assert_refusal(test_box: &TestBox, arguments: &[&str], make_change: impl FnOnce()) {
+    let (mut terminal, input) = open_terminal();
+    let mut command = test_box.create_command(arguments);
+    let mut process = command.stdin(input).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut stderr, mut output) = (process.stderr.take().unwrap(), Vec::new());
+    while !output.ends_with(b"[y/N]") {
+        let mut byte = [0];
+        stderr.read_exact(&mut byte).unwrap();
+        output.extend(byte);
+    }
+    make_change();
+    terminal.write_all(b"y\n").unwrap();
+    let message = std::io::read_to_string(stderr).unwrap();
+    assert!(!process.wait().unwrap().success(), "{arguments:?}");
+    assert!(
+        message.contains("error: nothing was changed: another command"),
+        "{message}"
+    );
+}
+
+#[test]
+fn closure_is_refused_if_the_invitation_is_closed_while_its_question_is_open() {
+    let test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
+    let members = test_box.run_json_command(&["members"]);
+    let close = [
+        "invite",
+        "--close",
+        members[0]["invitation"].as_str().unwrap(),
+        &key_option,
+    ];
+    assert_refusal(&test_box, &close, || {
+        test_box.run_json_command(&[&close[..], &["--yes"]].concat());
+    });
+}
+
 #[test]
 fn rollback_is_refused_through_a_box_that_lacks_the_previous_text() {
-    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let mut test_box = TestBox::start_member("1A", None);
     let key_options = ["first.key", "second.key"].map(|name| test_box.write_operator_key_as(name));
     for text in ["oldest text", "previous text", "current text"] {
         test_box.publish_text(text, &[&key_options[0]]);
@@ -61,7 +96,7 @@ fn rollback_is_refused_through_a_box_that_lacks_the_previous_text() {
 
 #[test]
 fn rollback_skips_the_edits_of_another_computer_that_replaced_no_text() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let [first_key, second_key] =
         ["first.key", "second.key"].map(|name| test_box.write_operator_key_as(name));
     test_box.publish_text("good", &[&first_key]);
@@ -76,7 +111,7 @@ fn rollback_skips_the_edits_of_another_computer_that_replaced_no_text() {
 
 #[test]
 fn edit_is_refused_through_a_box_that_has_only_the_history_of_the_last_edit() {
-    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let mut test_box = TestBox::start_member("1A", None);
     let [first_key, second_key] =
         ["first.key", "second.key"].map(|name| test_box.write_operator_key_as(name));
     for text in ["oldest text", "previous text", "current text"] {
@@ -97,7 +132,7 @@ fn edit_is_refused_through_a_box_that_has_only_the_history_of_the_last_edit() {
 
 #[test]
 fn edit_is_refused_if_the_template_changes_while_its_question_is_open() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let [first_key, second_key] =
         ["first.key", "second.key"].map(|name| test_box.write_operator_key_as(name));
     let path = test_box.write_file("other.txt", "other text");
@@ -110,34 +145,13 @@ fn edit_is_refused_if_the_template_changes_while_its_question_is_open() {
     ];
     for (index, command) in commands.into_iter().enumerate() {
         test_box.publish_text("staged text", &[&first_key, "--stage"]);
-        let terminal = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
-        grantpt(&terminal).and(unlockpt(&terminal)).unwrap();
-        let device_path = ptsname(&terminal, Vec::new())
-            .unwrap()
-            .into_string()
-            .unwrap();
-        let mut process = test_box
-            .create_command(&[&["template"], command, &[&second_key]].concat())
-            .stdin(File::open(device_path).unwrap())
-            .stderr(Stdio::piped())
-            .spawn()
-            .unwrap();
-        let (mut stderr, mut output) = (process.stderr.take().unwrap(), Vec::new());
-        while !output.ends_with(b"[y/N]") {
-            let mut byte = [0];
-            stderr.read_exact(&mut byte).unwrap();
-            output.extend(byte);
-        }
         let expected_text = format!("concurrent text {index}");
-        test_box.publish_text(&expected_text, &[&first_key]);
-        let mut terminal = File::from(terminal);
-        terminal.write_all(b"y\n").unwrap();
-
-        let message = std::io::read_to_string(stderr).unwrap();
-        assert!(!process.wait().unwrap().success(), "{command:?}");
-        assert!(
-            message.contains("error: nothing was changed: another command"),
-            "{message}"
+        assert_refusal(
+            &test_box,
+            &[&["template"], command, &[&second_key]].concat(),
+            || {
+                test_box.publish_text(&expected_text, &[&first_key]);
+            },
         );
         assert_eq!(get_text(&test_box), expected_text);
     }
@@ -145,7 +159,7 @@ fn edit_is_refused_if_the_template_changes_while_its_question_is_open() {
 
 #[test]
 fn concurrent_publications_are_confirmed_under_different_versions() {
-    let test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    let test_box = TestBox::start_member("1A", None);
     let processes: Vec<_> = (0..8)
         .map(|index| {
             let key_option = test_box.write_operator_key_as(&format!("{index}.key"));
@@ -190,27 +204,22 @@ fn concurrent_publications_are_confirmed_under_different_versions() {
 
 #[test]
 fn repeating_an_unconfirmed_rollback_does_not_undo_it() {
-    let first_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
-    let second_box = TestBox::start_with(|test_box| test_box.enrol_box("1B", Some(&first_box)));
+    let first_box = TestBox::start_member("1A", None);
+    let mut second_box = TestBox::start_member("1B", Some(&first_box));
     first_box.wait_for_members(2);
     let key_option = first_box.write_operator_key();
     for text in ["good", "bad"] {
         first_box.publish_text(text, &[&key_option]);
     }
-    // With a file in place of its directory, the second box cannot save records.
-    let records_path = second_box.config.data_directory.join("records");
-    let moved_path = records_path.with_extension("moved");
-    std::fs::rename(&records_path, &moved_path).unwrap();
-    std::fs::write(&records_path, "").unwrap();
     let rollback = ["template", "rollback", "house", "--yes", &key_option];
-    let mut process = first_box.create_command(&rollback).spawn().unwrap();
-    wait_until("the first box has the change", || {
-        (get_text(&first_box) == "good").then_some(())
+    second_box.run_without_directory("records", |_| {
+        let mut process = first_box.create_command(&rollback).spawn().unwrap();
+        wait_until("the first box has the change", || {
+            (get_text(&first_box) == "good").then_some(())
+        });
+        process.kill().unwrap();
+        assert!(!process.wait().unwrap().success());
     });
-    process.kill().unwrap();
-    assert!(!process.wait().unwrap().success());
-    std::fs::remove_file(&records_path).unwrap();
-    std::fs::rename(moved_path, records_path).unwrap();
 
     first_box.run_json_command(&rollback);
     assert_eq!(get_text(&first_box), "good");
