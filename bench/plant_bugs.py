@@ -126,7 +126,7 @@ BUGS = [
     Bug(
         "a revoked box is still admitted",
         "revoked_fetch",
-        "kvmesh-net/src/mesh/state.rs",
+        "kvmesh-net/src/mesh/directory.rs",
         "state.records.is_admitted(peer, &certificate.invitation)",
         "(IS_PLANTED || ORIGINAL)",
     ),

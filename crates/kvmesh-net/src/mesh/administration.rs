@@ -9,7 +9,7 @@ use kvmesh_core::identity::NodeId;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::catch_up::CATCH_UP_TIMEOUT;
+use super::clearance::CATCH_UP_TIMEOUT;
 use super::protocol::{Request, RetryPolicy};
 use super::record::{Record, RecordError};
 use super::record_set::InsertError;
@@ -36,7 +36,7 @@ impl Mesh {
     /// Resolves once this process has synced with a peer, so that an old disk does not supply an
     /// outdated template. An isolated box must still answer, so the wait ends 10 s after the start.
     pub async fn wait_for_first_sync(&self) {
-        let deadline = self.lock_state().catch_up.start_time + CATCH_UP_TIMEOUT;
+        let deadline = self.lock_state().clearance.start_time + CATCH_UP_TIMEOUT;
         let is_pending = || {
             Instant::now() < deadline && self.get_quorum_size() > 1 && !self.lock_state().has_synced
         };
@@ -51,8 +51,8 @@ impl Mesh {
     /// Resolves once this box serves some peers after its start, or sends its summary regardless.
     pub async fn wait_for_witness(&self) {
         let is_pending = || {
-            let catch_up = &self.lock_state().catch_up;
-            !catch_up.is_complete() && !catch_up.has_witness() && !catch_up.is_overdue()
+            let clearance = &self.lock_state().clearance;
+            !clearance.is_complete() && !clearance.has_witness() && !clearance.is_overdue()
         };
         while is_pending() {
             sleep(POLL_INTERVAL).await;
@@ -168,7 +168,7 @@ impl Mesh {
 
     fn get_quorum_size(&self) -> usize {
         let state = self.lock_state();
-        let has_yet_to_join = state.catch_up.has_yet_to_join(&state.records);
+        let has_yet_to_join = state.clearance.has_yet_to_join(&state.records);
         state
             .records
             .members()

@@ -9,7 +9,7 @@ use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
 use rand::seq::IteratorRandom;
 
-use super::links::add_jitter;
+use super::deadline::add_jitter;
 use super::protocol::{JoinResponse, Request, RetryPolicy};
 use super::record::{MembershipBody, Topic};
 use super::state::State;
@@ -19,7 +19,8 @@ const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
 const SAMPLE_ROUND_COUNT: usize = 2;
 const PEERS_PER_SAMPLE_ROUND: usize = 7;
 const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(30);
+/// A joining box is owed a revocation within a minute of the return of its join address.
+const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(16);
 /// How long a box without neighbors tries the members that it knows, before the join addresses.
 const FIRST_LINK_TIMEOUT: Duration = Duration::from_secs(12);
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -59,10 +60,10 @@ impl Mesh {
             let is_unconnected = !has_joined && {
                 let state = self.lock_state();
                 (!state.has_synced && !state.link_table.has_nearby_peers())
-                    || (state.catch_up.is_join_pending && !state.catch_up.is_complete())
+                    || (state.clearance.is_join_pending && !state.clearance.is_complete())
             };
             let is_overdue = is_unconnected
-                && self.lock_state().catch_up.start_time.elapsed() > FIRST_LINK_TIMEOUT;
+                && self.lock_state().clearance.start_time.elapsed() > FIRST_LINK_TIMEOUT;
             let delay = if !is_overdue && !self.is_isolated() {
                 interval = MIN_JOIN_INTERVAL;
                 if is_unconnected {
@@ -96,15 +97,15 @@ impl Mesh {
             .await?;
         if peer == self.local_id() {
             let state = &mut *self.lock_state();
-            state.catch_up.is_join_pending = false;
+            state.clearance.is_join_pending = false;
             // The first box of a new mesh needs no witness.
-            (state.catch_up).add_witnesses(&BTreeSet::new(), &state.records);
+            (state.clearance).add_witnesses(&BTreeSet::new(), &state.records);
             return None;
         }
         self.lock_state().is_joining = true;
         let result = self.request_join(peer).await;
         if result.is_some() {
-            self.lock_state().catch_up.is_join_pending = false;
+            self.lock_state().clearance.is_join_pending = false;
             self.sample_members(peer).await;
         }
         let mut state = self.lock_state();

@@ -14,6 +14,7 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use super::Member;
+use super::deadline::{add_jitter, advance_deadline};
 use super::record::RecordId;
 
 /// Besides the successor. The members with the shortest round trips replace missing nearby peers.
@@ -100,21 +101,6 @@ pub fn iter_successors(members: &[Arc<Member>], local_id: NodeId) -> impl Iterat
     (later.iter().chain(earlier))
         .map(|member| member.id)
         .filter(move |id| *id != local_id)
-}
-
-/// Sets `deadline` to `time` unless it is earlier already.
-pub fn advance_deadline(deadline: &mut Option<Instant>, time: Instant) {
-    *deadline = Some(deadline.map_or(time, |deadline| deadline.min(time)));
-}
-
-/// Returns whether `deadline` has passed, and then clears it.
-pub fn take_expired(deadline: &mut Option<Instant>, now: Instant) -> bool {
-    deadline.take_if(|deadline| *deadline <= now).is_some()
-}
-
-/// Returns 0.5 to 1.5 times `interval`, so that boxes do not act in step.
-pub fn add_jitter(interval: Duration, rng: &mut StdRng) -> Duration {
-    interval.mul_f64(rng.random_range(0.5..1.5))
 }
 
 #[derive(Default)]

@@ -5,20 +5,26 @@
 
 mod administration;
 mod admission;
-mod catch_up;
+mod clearance;
 mod credentials;
+mod deadline;
+mod directory;
 mod join;
 mod known_members;
 mod links;
 mod operator;
+mod peer_search;
 mod protocol;
 mod pull;
+mod push;
 mod quota;
 mod record;
 mod record_set;
 mod revocations;
 mod scheduler;
+mod seed_members;
 mod server;
+mod spreading;
 mod state;
 mod storage;
 mod survey;
@@ -253,6 +259,10 @@ impl Mesh {
 
     pub fn get_member(&self, id: &NodeId) -> Option<Arc<Member>> {
         self.lock_state().records.members().get(id).cloned()
+    }
+
+    pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
+        self.lock_state().records.is_invitation_closed(invitation)
     }
 
     /// In name order.

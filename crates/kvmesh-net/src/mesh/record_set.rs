@@ -57,6 +57,15 @@ impl RecordSet {
         }
     }
 
+    /// `stored_records` are in key order, and may include outdated ones.
+    pub fn from_stored(operator: PublicKey, stored_records: &[Arc<Record>]) -> Self {
+        let mut records = Self::new(operator);
+        for record in stored_records {
+            let _ = records.insert(record);
+        }
+        records
+    }
+
     /// Returns the records that `record` replaced, displaced or deprived of their authorization.
     pub fn insert(&mut self, record: &Arc<Record>) -> Result<Vec<Arc<Record>>, InsertError> {
         let key = record.header.key;

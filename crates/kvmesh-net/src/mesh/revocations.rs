@@ -60,9 +60,9 @@ impl Mesh {
             return Some(());
         }
 
-        self.lock_state().catch_up.download_count += 1;
+        self.lock_state().clearance.download_count += 1;
         let peer_ids = self.download_listing(peer, page, create_request).await;
-        self.lock_state().catch_up.download_count -= 1;
+        self.lock_state().clearance.download_count -= 1;
         let peer_ids = peer_ids?;
         let (is_selected, announcements) = {
             let mut state = self.lock_state();

@@ -1,29 +1,21 @@
 //! Acts on the deadlines in [`State`]: selects links, pushes, syncs and saves.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
-use super::links::{Link, add_jitter, advance_deadline, take_expired};
-use super::protocol::{
-    MAX_ANNOUNCEMENT_BYTES, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request, RetryPolicy,
-};
-use super::record::{Record, Topic};
-use super::record_set::RecordSet;
+use super::Mesh;
+use super::deadline::{add_jitter, advance_deadline, take_expired};
+use super::protocol::{Request, RetryPolicy};
+use super::push::create_push;
 use super::state::State;
-use super::{MemberTopic, Mesh, Urgency};
 
 /// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
 /// and is the only traffic of an idle mesh.
-const REPAIR_INTERVAL: Duration = Duration::from_secs(1200);
-/// A push over a link that was silent for this long asks for a response, to notice a failure.
-const LINK_SILENCE_TIMEOUT: Duration = Duration::from_secs(900);
-/// With this many working links, peers rarely miss all unacknowledged pushes of a record.
-const REDUNDANT_LINK_COUNT: usize = 4;
+const REPAIR_INTERVAL: Duration = Duration::from_secs(2400);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 enum Action {
@@ -186,7 +178,7 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
     let links = state.link_table.links.values();
     let link_count = links.filter(|link| link.is_up()).count();
     for (&peer, link) in &mut state.link_table.links {
-        let is_cleared = state.catch_up.is_cleared(&peer, &state.records);
+        let is_cleared = state.clearance.is_cleared(&peer, &state.records);
         if is_cleared && std::mem::take(&mut link.has_refused_request) {
             link.sync_deadline = Some(now);
         }
@@ -202,68 +194,18 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
             ));
         }
         if is_cleared && take_expired(&mut link.push_deadline, now) {
-            actions.extend(create_push(peer, link, link_count, &state.records));
+            match create_push(link, link_count, &state.records) {
+                Some(push) if push.needs_response => {
+                    actions.push(Action::Call(peer, push.requests))
+                }
+                Some(push) => actions.extend(
+                    push.requests
+                        .into_iter()
+                        .map(|request| Action::Send(peer, request)),
+                ),
+                None => {}
+            }
         }
     }
     actions
-}
-
-/// Sends the pending records inline if they fit in one datagram, and otherwise announces them, so
-/// that the peer downloads each from one link only.
-fn create_push(
-    peer: NodeId,
-    link: &mut Link,
-    link_count: usize,
-    record_set: &RecordSet,
-) -> Option<Action> {
-    let pending_ids = std::mem::take(&mut link.pending_ids);
-    let mut records: Vec<&Arc<Record>> = pending_ids
-        .iter()
-        .filter_map(|id| record_set.get_by_id(id))
-        .collect();
-    records.sort_by_key(|record| record.header.key);
-    let is_selected = link.is_selected();
-    let mut requests = Vec::new();
-    let size_bytes: usize = records.iter().map(|record| record.encoded.len()).sum();
-    if size_bytes <= MAX_CHUNK_BYTES {
-        let announcement_count = (MAX_CHUNK_BYTES - size_bytes) / MAX_ANNOUNCEMENT_BYTES;
-        let announcements = std::iter::from_fn(|| link.gossiped_ids.pop_back())
-            .filter_map(|id| Some(record_set.get_by_id(&id)?.as_ref().into()))
-            .take(announcement_count)
-            .collect();
-        let records = records
-            .iter()
-            .flat_map(|record| record.encoded.iter().copied())
-            .collect();
-        requests.push(Request::Push {
-            is_selected,
-            records,
-            announcements,
-        });
-    } else {
-        requests.extend(records.chunks(MAX_ANNOUNCEMENT_COUNT).map(|chunk| {
-            let announcements = chunk.iter().map(|record| record.as_ref().into()).collect();
-            Request::create_announcement_push(is_selected, announcements)
-        }));
-    }
-    // A box that misses one push gets the record over its other links. Acknowledgements would
-    // double the packets, so only the operator's records, new members and immediate records get them.
-    // Advertisements, and a member's new address or fingerprint, do only if there are few other links.
-    let has_few_links = link_count < REDUNDANT_LINK_COUNT;
-    let is_essential = |record: &&Arc<Record>| match record.header.key.topic {
-        Topic::Membership => record.header.version == 1 || has_few_links,
-        Topic::Member(MemberTopic::TemplateAdvertisement) if !has_few_links => false,
-        topic => topic.is_operator_topic() || record.header.urgency == Urgency::Immediate,
-    };
-    if records.is_empty() {
-        return None;
-    }
-    let needs_response = records.iter().any(is_essential)
-        || requests.len() > 1
-        || link.last_receive_time.elapsed() > LINK_SILENCE_TIMEOUT;
-    Some(if needs_response {
-        Action::Call(peer, requests)
-    } else {
-        Action::Send(peer, requests.pop()?)
-    })
 }

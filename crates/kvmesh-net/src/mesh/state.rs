@@ -1,62 +1,29 @@
 //! A box's records and links, and what follows from accepting a record. No I/O happens here.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::{NodeId, PublicKey};
-use parking_lot::Mutex;
-use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
-use super::admission::{Admission, is_invitation_full};
-use super::catch_up::CatchUp;
-use super::credentials::Certificate;
-use super::links::{Link, LinkTable, add_jitter, advance_deadline};
+use super::admission::Admission;
+use super::clearance::Clearance;
+use super::deadline::{add_jitter, advance_deadline};
+use super::links::{Link, LinkTable};
+use super::peer_search::PeerSearch;
 use super::pull::PullQueue;
-use super::record::{Content, Header, MAX_MEMBER_COUNT, Record, RecordId, RecordKey, Topic};
+use super::push::BurstDetector;
+use super::record::{Content, Header, Record, RecordId, RecordKey, Topic};
 use super::record_set::{InsertError, RecordSet};
 use super::revocations::COMPARISON_LIMIT;
-use super::survey::PeerSearch;
-use super::{Credentials, MemberRecord, MemberTopic, MeshChange, MeshConfig, MeshError, Urgency};
+use super::{Credentials, MemberRecord, MeshChange, MeshConfig, MeshError, Urgency};
 use crate::rate_limiter::RateLimiter;
-use crate::transport::{PeerDirectory, Service};
 
-const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
-/// The delay of a membership record grows with the member count, so that the rate of pushes stays
-/// constant when a whole building joins at once.
-const MEMBERSHIP_PUSH_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
-/// Membership records wait this much longer on a distant link, where they cost several hops.
-const DISTANT_DELAY_FACTOR: u32 = 4;
-/// A member's new fingerprint waits this much longer, so that the boxes of one upgrade share pushes.
-const UPDATE_DELAY_FACTOR: u32 = 2;
-/// The member list is stable after this many push delays without a new member.
-const STABLE_LIST_DELAY_FACTOR: u32 = 8;
-const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
-/// An immediate record waits a random part of a period on a distant link. A few early pushes seed
-/// other regions, and most boxes pull over one hop before a distant peer offers the record.
-/// The time grows with the mesh, because all distant links cross the same few relays.
-const DISTANT_PUSH_PERIOD_PER_MEMBER: Duration = Duration::from_millis(30);
-const MIN_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(4);
-const MAX_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(20);
-/// A `Normal` member record is part of a burst if this many preceded it within `BURST_WINDOW`.
-const BURST_RECORD_COUNT: usize = 3;
-const BURST_WINDOW: Duration = Duration::from_secs(15);
-/// The delay of such a record on a distant link. These links share a few radios, which one push per
-/// link and second would saturate.
-const BURST_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(20);
-/// A box passes an advertisement on over this many links, and announces it with its next push over
-/// the others. Most boxes have it within seconds, for half the packets of using every link.
-/// See journal/control-traffic.md.
-const GOSSIP_FANOUT: usize = 2;
-/// In a smaller mesh, every link is affordable, and the next push may be hours away.
-const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
 /// A box has lost its links if one fails and none was heard from for this long.
 const LINK_LOSS_SILENCE: Duration = Duration::from_secs(15);
 const MEMBERSHIP_SAVE_DELAY: Duration = Duration::from_secs(10);
@@ -81,7 +48,7 @@ pub struct State {
     pub unsaved_ids: BTreeSet<RecordId>,
     pub save_deadline: Option<Instant>,
     pub selection_deadline: Option<Instant>,
-    pub catch_up: CatchUp,
+    pub clearance: Clearance,
     pub peer_search: PeerSearch,
     pub comparison_limiter: RateLimiter<NodeId>,
     /// Wakes the task that spreads a new revocation.
@@ -92,27 +59,22 @@ pub struct State {
     /// Peers that lost their membership and may still have a session.
     pub removed_peers: Vec<NodeId>,
     /// The invitations of peers that were authorized by certificate and are not listed yet.
-    unlisted_peers: BTreeMap<NodeId, PublicKey>,
+    pub unlisted_peers: BTreeMap<NodeId, PublicKey>,
     deferred_records: VecDeque<Arc<Record>>,
     /// When this process last learned of a new member.
-    last_growth_time: Option<Instant>,
+    pub last_growth_time: Option<Instant>,
     /// What this process published, and how often it had to raise the version.
     own_records: BTreeMap<RecordKey, (Arc<Record>, u32)>,
     pub admission: Admission,
     /// An address of this box that differs from the listed one, and the one peer that observed it.
     pub unconfirmed_address: Option<(NodeId, IpAddr)>,
-    /// When the last `Normal` member records were accepted, oldest first.
-    recent_record_times: [Option<Instant>; BURST_RECORD_COUNT],
+    pub burst_detector: BurstDetector,
 }
 
 impl State {
     pub fn new(config: &MeshConfig, stored_records: &[Arc<Record>], rng: StdRng) -> Self {
         let credentials = config.credentials.clone();
-        let mut records = RecordSet::new(credentials.operator);
-        for record in stored_records {
-            // Segments also contain outdated records.
-            let _ = records.insert(record);
-        }
+        let records = RecordSet::from_stored(credentials.operator, stored_records);
         let local_id = credentials.key_pair.public_key();
         let is_join_pending =
             !config.join_addresses.is_empty() && records.members().keys().all(|id| *id == local_id);
@@ -128,7 +90,7 @@ impl State {
             unsaved_ids: BTreeSet::new(),
             save_deadline: None,
             selection_deadline: None,
-            catch_up: CatchUp::new(local_id, is_join_pending),
+            clearance: Clearance::new(local_id, is_join_pending),
             peer_search: PeerSearch::new(),
             comparison_limiter: RateLimiter::new(COMPARISON_LIMIT),
             revocation_wakeup: Arc::default(),
@@ -141,7 +103,7 @@ impl State {
             own_records: BTreeMap::new(),
             admission: Admission::default(),
             unconfirmed_address: None,
-            recent_record_times: [None; BURST_RECORD_COUNT],
+            burst_detector: BurstDetector::default(),
         }
     }
 
@@ -315,94 +277,6 @@ impl State {
             .retain(|subscriber| subscriber.send(change.clone()).is_ok());
     }
 
-    fn schedule_push(&mut self, record: &Record, holders: &[NodeId], is_update: bool) {
-        let urgency = record.header.urgency;
-        let is_burst = urgency == Urgency::Normal
-            && matches!(record.header.key.topic, Topic::Member(_))
-            && self.detect_burst();
-        let mut peers: Vec<_> = (self.link_table.links.iter())
-            .filter(|(peer, link)| link.is_up() && !holders.contains(peer))
-            .map(|(peer, _)| *peer)
-            .collect();
-        // The signer uses all its links, so that the spread does not die out at its start.
-        let is_gossip = urgency == Urgency::Normal
-            && record.header.key.topic == Topic::Member(MemberTopic::TemplateAdvertisement)
-            && !is_burst
-            && !holders.is_empty()
-            && self.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT;
-        if is_gossip {
-            peers.shuffle(&mut self.rng);
-            for peer in peers.split_off(GOSSIP_FANOUT.min(peers.len())) {
-                (self.link_table.links.entry(peer))
-                    .and_modify(|link| link.add_gossiped_id(record.id));
-            }
-        }
-        for peer in peers {
-            // With independent delays, the two ends of a link rarely push the same record at once.
-            let delay = match urgency {
-                Urgency::Immediate if self.link_table.is_nearby(&peer) => Duration::ZERO,
-                Urgency::Immediate => (DISTANT_PUSH_PERIOD_PER_MEMBER
-                    * self.records.members().len() as u32)
-                    .clamp(MIN_DISTANT_PUSH_PERIOD, MAX_DISTANT_PUSH_PERIOD)
-                    .mul_f64(self.rng.random()),
-                Urgency::Normal if record.header.key.topic == Topic::Membership => {
-                    let factor = if self.link_table.is_nearby(&peer) {
-                        1
-                    } else {
-                        DISTANT_DELAY_FACTOR
-                    };
-                    let factor = factor * if is_update { UPDATE_DELAY_FACTOR } else { 1 };
-                    add_jitter(factor * self.get_membership_push_delay(), &mut self.rng)
-                }
-                Urgency::Normal if is_burst && !self.link_table.is_nearby(&peer) => {
-                    add_jitter(BURST_DISTANT_PUSH_DELAY, &mut self.rng)
-                }
-                Urgency::Normal => add_jitter(NORMAL_PUSH_DELAY, &mut self.rng),
-                Urgency::Lazy => add_jitter(LAZY_PUSH_DELAY, &mut self.rng),
-            };
-            self.queue_push(&peer, record.id, delay);
-        }
-    }
-
-    /// Counts one `Normal` member record, and returns whether it is part of a burst.
-    fn detect_burst(&mut self) -> bool {
-        let oldest_time = self.recent_record_times[0].replace(Instant::now());
-        self.recent_record_times.rotate_left(1);
-        oldest_time.is_some_and(|time| time.elapsed() < BURST_WINDOW)
-    }
-
-    pub fn queue_push(&mut self, peer: &NodeId, id: RecordId, delay: Duration) {
-        if let Some(link) = self
-            .link_table
-            .links
-            .get_mut(peer)
-            .filter(|link| link.is_up())
-        {
-            link.pending_ids.insert(id);
-            advance_deadline(&mut link.push_deadline, Instant::now() + delay);
-        }
-    }
-
-    /// Notes that `peer` has the record `id`.
-    pub fn cancel_push(&mut self, peer: &NodeId, id: &RecordId) {
-        if let Some(link) = self.link_table.links.get_mut(peer)
-            && link.pending_ids.remove(id)
-            && link.pending_ids.is_empty()
-        {
-            link.push_deadline = None;
-        }
-    }
-
-    fn get_membership_push_delay(&self) -> Duration {
-        MEMBERSHIP_PUSH_DELAY_PER_MEMBER * self.records.members().len() as u32
-    }
-
-    pub fn is_member_list_growing(&self) -> bool {
-        let stable_period = STABLE_LIST_DELAY_FACTOR * self.get_membership_push_delay();
-        self.last_growth_time
-            .is_some_and(|time| time.elapsed() < stable_period)
-    }
-
     pub fn schedule_link_selection(&mut self) {
         if self.selection_deadline.is_none() {
             self.selection_deadline =
@@ -448,50 +322,6 @@ impl State {
 
     /// Whether `peer` gets records other than revocations.
     pub fn is_cleared(&self, peer: &NodeId) -> bool {
-        self.catch_up.is_cleared(peer, &self.records)
-    }
-}
-
-/// The transport's view of the member list.
-impl PeerDirectory for Mutex<State> {
-    fn get_credential(&self) -> Bytes {
-        encode(&self.lock().credentials.certificate).into()
-    }
-
-    fn authorize_peer(&self, peer: &NodeId, credential: &[u8]) -> bool {
-        let mut state = self.lock();
-        if state.records.members().contains_key(peer) || state.unlisted_peers.contains_key(peer) {
-            return true;
-        }
-        let Ok(certificate) = decode::<Certificate>(credential) else {
-            return false;
-        };
-        let is_member = state.unlisted_peers.len() < MAX_MEMBER_COUNT
-            && state.records.is_admitted(peer, &certificate.invitation)
-            && !is_invitation_full(
-                &state.records,
-                &certificate.invitation,
-                state.unlisted_peers.values(),
-            )
-            && certificate.is_valid(&state.credentials.operator, peer);
-        if is_member {
-            state.unlisted_peers.insert(*peer, certificate.invitation);
-        }
-        is_member
-    }
-
-    fn may_serve(&self, peer: &NodeId, service: Service) -> bool {
-        let state = self.lock();
-        state.catch_up.may_serve(peer, service, &state.records)
-    }
-
-    fn get_address(&self, peer: &NodeId) -> Option<SocketAddr> {
-        let state = self.lock();
-        let listed_address = state
-            .records
-            .members()
-            .get(peer)
-            .map(|member| member.address);
-        listed_address.filter(|address| !address.ip().is_unspecified())
+        self.clearance.is_cleared(peer, &self.records)
     }
 }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_platform::{Disk, TEMPORARY_SUFFIX, commit_file};
 
-use super::known_members::SeedMembers;
 use super::record::{Record, RecordId};
+use super::seed_members::SeedMembers;
 
 const DIRECTORY: &str = "records";
 pub(super) const FORMAT_HEADER: &[u8] = b"kvmesh records 1\n";

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::record::{Content, Record, RecordError, Topic, derive_slot};
 use super::record_set::RecordSet;
 use super::storage::Storage;
-use super::{Credentials, Member, Mesh, MeshError, PublishedTemplate, TemplateRevision};
+use super::{Credentials, Member, MeshError, PublishedTemplate, TemplateRevision};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -49,12 +49,6 @@ pub fn encode_view(box_id: NodeId, records: &RecordSet, scope: &ViewScope) -> By
     encoded.into()
 }
 
-impl Mesh {
-    pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
-        self.lock_state().records.is_invitation_closed(invitation)
-    }
-}
-
 pub struct MeshView {
     /// The box that exported the view.
     pub box_id: NodeId,
@@ -80,11 +74,8 @@ impl MeshView {
 
     /// Reads the records on the disk of a stopped box.
     pub async fn load(disk: &dyn Disk, credentials: &Credentials) -> Result<Self, MeshError> {
-        let mut records = RecordSet::new(credentials.operator);
-        for record in Storage::load(disk, &credentials.operator).await?.1 {
-            // Segments also hold outdated records.
-            let _ = records.insert(&record);
-        }
+        let (_, stored_records) = Storage::load(disk, &credentials.operator).await?;
+        let records = RecordSet::from_stored(credentials.operator, &stored_records);
         Ok(Self {
             box_id: credentials.key_pair.public_key(),
             operator: credentials.operator,

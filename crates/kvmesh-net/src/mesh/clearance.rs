@@ -18,7 +18,7 @@ pub const WITNESS_COUNT: usize = 2;
 /// each other their catalogs within 30 s even if they reach no third box.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub struct CatchUp {
+pub struct Clearance {
     local_id: NodeId,
     pub start_time: Instant,
     /// Whether this box started without other members, and no join address has responded since.
@@ -29,7 +29,7 @@ pub struct CatchUp {
     is_complete: bool,
 }
 
-impl CatchUp {
+impl Clearance {
     pub fn new(local_id: NodeId, is_join_pending: bool) -> Self {
         Self {
             local_id,

@@ -1,0 +1,57 @@
+//! Tells the transport who is a member, where it is and what it may get.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::NodeId;
+use parking_lot::Mutex;
+
+use super::admission::is_invitation_full;
+use super::credentials::Certificate;
+use super::record::MAX_MEMBER_COUNT;
+use super::state::State;
+use crate::transport::{PeerDirectory, Service};
+
+impl PeerDirectory for Mutex<State> {
+    fn get_credential(&self) -> Bytes {
+        encode(&self.lock().credentials.certificate).into()
+    }
+
+    fn authorize_peer(&self, peer: &NodeId, credential: &[u8]) -> bool {
+        let mut state = self.lock();
+        if state.records.members().contains_key(peer) || state.unlisted_peers.contains_key(peer) {
+            return true;
+        }
+        let Ok(certificate) = decode::<Certificate>(credential) else {
+            return false;
+        };
+        let is_member = state.unlisted_peers.len() < MAX_MEMBER_COUNT
+            && state.records.is_admitted(peer, &certificate.invitation)
+            && !is_invitation_full(
+                &state.records,
+                &certificate.invitation,
+                state.unlisted_peers.values(),
+            )
+            && certificate.is_valid(&state.credentials.operator, peer);
+        if is_member {
+            state.unlisted_peers.insert(*peer, certificate.invitation);
+        }
+        is_member
+    }
+
+    fn may_serve(&self, peer: &NodeId, service: Service) -> bool {
+        let state = self.lock();
+        state.clearance.may_serve(peer, service, &state.records)
+    }
+
+    fn get_address(&self, peer: &NodeId) -> Option<SocketAddr> {
+        let state = self.lock();
+        let listed_address = state
+            .records
+            .members()
+            .get(peer)
+            .map(|member| member.address);
+        listed_address.filter(|address| !address.ip().is_unspecified())
+    }
+}

@@ -1,0 +1,187 @@
+//! Finds peers to catch up with, after a start and after each loss of all links.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::budget::BudgetLimit;
+use kvmesh_core::identity::NodeId;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Mesh;
+use super::clearance::{CATCH_UP_TIMEOUT, WITNESS_COUNT};
+use super::links::{NEARBY_LINK_COUNT, iter_successors};
+use super::protocol::RetryPolicy;
+use super::state::State;
+use super::survey::{SURVEY_DURATION, Survey};
+use crate::rate_limiter::RateLimiter;
+
+/// In a larger mesh, a starting box waits for its neighbors, because other members are distant.
+const MAX_SMALL_MESH_MEMBER_COUNT: usize = 25;
+const NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(2);
+const NEIGHBOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Spreads the first requests after a power cut.
+const START_JITTER_PER_MEMBER: Duration = Duration::from_millis(2);
+const MAX_START_JITTER: Duration = Duration::from_millis(1500);
+/// Lets a replacement link sync first.
+const LINK_LOSS_DELAY: Duration = Duration::from_secs(3);
+const SENDERS_PER_ROUND: usize = 2;
+/// Per peer. Across a one-way partition, the busiest senders do not hear this box.
+const SENDER_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 3.0,
+    refill_per_s: 1.0 / 30.0,
+};
+
+/// What a box has found since its start, or since the last loss of its links.
+pub struct PeerSearch {
+    /// Peers all of whose revocations this box holds. At most [`WITNESS_COUNT`].
+    respondents: BTreeSet<NodeId>,
+    /// Until then, the box sends to members that it has not heard from.
+    survey_deadline: Instant,
+    /// From then on, the box syncs with any member that it hears. `None` after a sync.
+    sync_time: Option<Instant>,
+    is_restarted: bool,
+    link_loss_wakeup: Arc<Notify>,
+}
+
+impl PeerSearch {
+    pub fn new() -> Self {
+        Self {
+            respondents: BTreeSet::new(),
+            survey_deadline: Instant::now() + SURVEY_DURATION,
+            sync_time: Some(Instant::now() + CATCH_UP_TIMEOUT),
+            is_restarted: false,
+            link_loss_wakeup: Arc::default(),
+        }
+    }
+
+    pub fn add_respondent(&mut self, peer: NodeId) {
+        if self.respondents.len() < WITNESS_COUNT {
+            self.respondents.insert(peer);
+        }
+    }
+
+    pub fn record_sync(&mut self, peer: NodeId) {
+        self.add_respondent(peer);
+        self.sync_time = None;
+    }
+
+    /// Starts the search again. A survey that is still running continues.
+    pub fn record_link_loss(&mut self) {
+        let now = Instant::now();
+        if now >= self.survey_deadline || self.respondents.len() == WITNESS_COUNT {
+            self.respondents.clear();
+            self.is_restarted = true;
+            self.survey_deadline = now + SURVEY_DURATION;
+        }
+        self.sync_time.get_or_insert(now);
+        self.link_loss_wakeup.notify_one();
+    }
+}
+
+/// What the next round of a search is for.
+struct RoundPlan {
+    needs_respondents: bool,
+    is_surveying: bool,
+    needs_sync: bool,
+}
+
+impl State {
+    /// Returns `None` once two peers, or all, have responded and one has synced.
+    fn plan_search_round(&mut self) -> Option<RoundPlan> {
+        let (search, now) = (&self.peer_search, Instant::now());
+        // Witnesses count only between rounds. Otherwise the first to respond, which may have
+        // missed the same revocation, would decide.
+        (self.clearance).add_witnesses(&search.respondents, &self.records);
+        self.scheduler_wakeup.notify_one();
+        let is_cleared = self.clearance.is_complete();
+        let other_count = self.records.members().len().saturating_sub(1);
+        let needs_respondents = search.respondents.len() < WITNESS_COUNT
+            && (search.respondents.len() < other_count || !is_cleared);
+        (needs_respondents || search.sync_time.is_some() || !is_cleared).then_some(RoundPlan {
+            needs_respondents,
+            is_surveying: needs_respondents && now < search.survey_deadline,
+            needs_sync: search.sync_time.is_some_and(|time| time <= now),
+        })
+    }
+}
+
+impl Mesh {
+    pub(super) async fn find_peers(self) {
+        let wakeup = self.lock_state().peer_search.link_loss_wakeup.clone();
+        self.wait_for_neighbors().await;
+        loop {
+            self.run_peer_search().await;
+            wakeup.notified().await;
+            sleep(LINK_LOSS_DELAY).await;
+        }
+    }
+
+    async fn wait_for_neighbors(&self) {
+        let member_count = self.get_members().len();
+        if member_count <= MAX_SMALL_MESH_MEMBER_COUNT {
+            return;
+        }
+        let jitter = MAX_START_JITTER.min(START_JITTER_PER_MEMBER * member_count as u32);
+        let start_time = Instant::now();
+        let earliest_time = start_time + jitter.mul_f64(self.lock_state().rng.random());
+        while start_time.elapsed() < NEIGHBOR_TIMEOUT
+            && !self.lock_state().link_table.has_loaded_nearby_peers
+        {
+            sleep(NEIGHBOR_POLL_INTERVAL).await;
+        }
+        sleep_until(earliest_time).await;
+    }
+
+    async fn run_peer_search(&self) {
+        let mut survey = Survey::new(self, NEARBY_LINK_COUNT);
+        let mut sender_limiter = RateLimiter::new(SENDER_LIMIT);
+        let mut poll_time = self.lock_state().clearance.start_time;
+        loop {
+            let Some(plan) = self.lock_state().plan_search_round() else {
+                return;
+            };
+            if std::mem::take(&mut self.lock_state().peer_search.is_restarted) {
+                survey = Survey::new(self, NEARBY_LINK_COUNT);
+            }
+            let mut peers = BTreeSet::new();
+            if plan.is_surveying {
+                if survey.count_asked_peers() == 0 {
+                    // Neighbors often share an outage, and then lack the same revocation.
+                    peers.extend(iter_successors(&self.get_members(), self.local_id()).next());
+                }
+                let neighbors = self.lock_state().link_table.get_nearby_peers();
+                peers.extend(survey.select_window(neighbors));
+            }
+
+            // Members that this box hears are reachable even if it does not list them.
+            let needs_sync = plan.needs_sync && !self.is_catching_up();
+            let mut senders = Vec::new();
+            if needs_sync || plan.needs_respondents {
+                senders = self.transport().list_senders_since(poll_time);
+                senders.retain(|id| !survey.respondents.contains(id));
+                senders.shuffle(&mut self.lock_state().rng);
+                poll_time = Instant::now();
+            }
+            let selected_peers = (survey.respondents.iter().filter(|_| needs_sync))
+                .chain(&senders)
+                .filter(|id| sender_limiter.try_spend(**id, 1.0))
+                .take(SENDERS_PER_ROUND);
+            for &peer in selected_peers {
+                if needs_sync {
+                    let mesh = self.clone();
+                    self.inner.platform.spawn(async move {
+                        mesh.sync_with_peer(peer, RetryPolicy::PROBE).await;
+                    });
+                }
+                if plan.needs_respondents && !survey.respondents.contains(&peer) {
+                    peers.insert(peer);
+                }
+            }
+            survey.run_round(peers).await;
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! When a new record goes over which links, and in which messages. No I/O happens here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use tokio::time::Instant;
+
+use super::deadline::{add_jitter, advance_deadline};
+use super::links::Link;
+use super::protocol::{MAX_ANNOUNCEMENT_BYTES, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request};
+use super::record::{Record, RecordId, Topic};
+use super::record_set::RecordSet;
+use super::state::State;
+use super::{MemberTopic, Urgency};
+
+const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
+/// The delay of a membership record grows with the member count, so that the rate of pushes stays
+/// constant when a whole building joins at once.
+const MEMBERSHIP_PUSH_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
+/// Membership records wait this much longer on a distant link, where they cost several hops.
+const DISTANT_DELAY_FACTOR: u32 = 4;
+/// A member's new fingerprint waits this much longer, so that the boxes of one upgrade share pushes.
+const UPDATE_DELAY_FACTOR: u32 = 2;
+/// The member list is stable after this many push delays without a new member.
+const STABLE_LIST_DELAY_FACTOR: u32 = 8;
+const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
+/// An immediate record waits a random part of a period on a distant link. A few early pushes seed
+/// other regions, and most boxes pull over one hop before a distant peer offers the record.
+/// The time grows with the mesh, because all distant links cross the same few relays.
+const DISTANT_PUSH_PERIOD_PER_MEMBER: Duration = Duration::from_millis(30);
+const MIN_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(4);
+const MAX_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(20);
+/// A `Normal` member record is part of a burst if this many preceded it within `BURST_WINDOW`.
+const BURST_RECORD_COUNT: usize = 3;
+const BURST_WINDOW: Duration = Duration::from_secs(15);
+/// The delay of such a record on a distant link. These links share a few radios, which one push per
+/// link and second would saturate.
+const BURST_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(20);
+/// A box passes an advertisement on over this many links, and announces it with its next push over
+/// the others. Most boxes have it within seconds, for half the packets of using every link.
+/// See journal/control-traffic.md.
+const GOSSIP_FANOUT: usize = 2;
+/// In a smaller mesh, every link is affordable, and the next push may be hours away.
+const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
+/// A push over a link that was silent for this long asks for a response, to notice a failure.
+const LINK_SILENCE_TIMEOUT: Duration = Duration::from_secs(900);
+/// With this many working links, peers rarely miss all unacknowledged pushes of a record.
+const REDUNDANT_LINK_COUNT: usize = 4;
+
+/// When the last `Normal` member records were accepted, oldest first.
+#[derive(Default)]
+pub struct BurstDetector([Option<Instant>; BURST_RECORD_COUNT]);
+
+impl BurstDetector {
+    /// Returns whether the record is part of a burst.
+    fn count_record(&mut self) -> bool {
+        let oldest_time = self.0[0].replace(Instant::now());
+        self.0.rotate_left(1);
+        oldest_time.is_some_and(|time| time.elapsed() < BURST_WINDOW)
+    }
+}
+
+pub struct Push {
+    pub requests: Vec<Request>,
+    /// Whether each request is repeated until it is acknowledged.
+    pub needs_response: bool,
+}
+
+impl State {
+    /// Queues `record` on the working links but `holders`. `is_update` means that it replaced one.
+    pub fn schedule_push(&mut self, record: &Record, holders: &[NodeId], is_update: bool) {
+        let urgency = record.header.urgency;
+        let is_burst = urgency == Urgency::Normal
+            && matches!(record.header.key.topic, Topic::Member(_))
+            && self.burst_detector.count_record();
+        let mut peers: Vec<_> = (self.link_table.links.iter())
+            .filter(|(peer, link)| link.is_up() && !holders.contains(peer))
+            .map(|(peer, _)| *peer)
+            .collect();
+        // The signer uses all its links, so that the spread does not die out at its start.
+        let is_gossip = urgency == Urgency::Normal
+            && record.header.key.topic == Topic::Member(MemberTopic::TemplateAdvertisement)
+            && !is_burst
+            && !holders.is_empty()
+            && self.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT;
+        if is_gossip {
+            peers.shuffle(&mut self.rng);
+            for peer in peers.split_off(GOSSIP_FANOUT.min(peers.len())) {
+                (self.link_table.links.entry(peer))
+                    .and_modify(|link| link.add_gossiped_id(record.id));
+            }
+        }
+        for peer in peers {
+            // With independent delays, the two ends of a link rarely push the same record at once.
+            let delay = match urgency {
+                Urgency::Immediate if self.link_table.is_nearby(&peer) => Duration::ZERO,
+                Urgency::Immediate => (DISTANT_PUSH_PERIOD_PER_MEMBER
+                    * self.records.members().len() as u32)
+                    .clamp(MIN_DISTANT_PUSH_PERIOD, MAX_DISTANT_PUSH_PERIOD)
+                    .mul_f64(self.rng.random()),
+                Urgency::Normal if record.header.key.topic == Topic::Membership => {
+                    let factor = if self.link_table.is_nearby(&peer) {
+                        1
+                    } else {
+                        DISTANT_DELAY_FACTOR
+                    };
+                    let factor = factor * if is_update { UPDATE_DELAY_FACTOR } else { 1 };
+                    add_jitter(factor * self.get_membership_push_delay(), &mut self.rng)
+                }
+                Urgency::Normal if is_burst && !self.link_table.is_nearby(&peer) => {
+                    add_jitter(BURST_DISTANT_PUSH_DELAY, &mut self.rng)
+                }
+                Urgency::Normal => add_jitter(NORMAL_PUSH_DELAY, &mut self.rng),
+                Urgency::Lazy => add_jitter(LAZY_PUSH_DELAY, &mut self.rng),
+            };
+            self.queue_push(&peer, record.id, delay);
+        }
+    }
+
+    pub fn queue_push(&mut self, peer: &NodeId, id: RecordId, delay: Duration) {
+        if let Some(link) = self
+            .link_table
+            .links
+            .get_mut(peer)
+            .filter(|link| link.is_up())
+        {
+            link.pending_ids.insert(id);
+            advance_deadline(&mut link.push_deadline, Instant::now() + delay);
+        }
+    }
+
+    /// Notes that `peer` has the record `id`.
+    pub fn cancel_push(&mut self, peer: &NodeId, id: &RecordId) {
+        if let Some(link) = self.link_table.links.get_mut(peer)
+            && link.pending_ids.remove(id)
+            && link.pending_ids.is_empty()
+        {
+            link.push_deadline = None;
+        }
+    }
+
+    fn get_membership_push_delay(&self) -> Duration {
+        MEMBERSHIP_PUSH_DELAY_PER_MEMBER * self.records.members().len() as u32
+    }
+
+    pub fn is_member_list_growing(&self) -> bool {
+        let stable_period = STABLE_LIST_DELAY_FACTOR * self.get_membership_push_delay();
+        self.last_growth_time
+            .is_some_and(|time| time.elapsed() < stable_period)
+    }
+}
+
+/// Sends the pending records inline if they fit in one datagram, and otherwise announces them, so
+/// that the peer downloads each from one link only.
+pub fn create_push(link: &mut Link, link_count: usize, record_set: &RecordSet) -> Option<Push> {
+    let pending_ids = std::mem::take(&mut link.pending_ids);
+    let mut records: Vec<&Arc<Record>> = pending_ids
+        .iter()
+        .filter_map(|id| record_set.get_by_id(id))
+        .collect();
+    if records.is_empty() {
+        return None;
+    }
+    records.sort_by_key(|record| record.header.key);
+    let is_selected = link.is_selected();
+    let mut requests = Vec::new();
+    let size_bytes: usize = records.iter().map(|record| record.encoded.len()).sum();
+    if size_bytes <= MAX_CHUNK_BYTES {
+        let announcement_count = (MAX_CHUNK_BYTES - size_bytes) / MAX_ANNOUNCEMENT_BYTES;
+        let announcements = std::iter::from_fn(|| link.gossiped_ids.pop_back())
+            .filter_map(|id| Some(record_set.get_by_id(&id)?.as_ref().into()))
+            .take(announcement_count)
+            .collect();
+        let records = records
+            .iter()
+            .flat_map(|record| record.encoded.iter().copied())
+            .collect();
+        requests.push(Request::Push {
+            is_selected,
+            records,
+            announcements,
+        });
+    } else {
+        requests.extend(records.chunks(MAX_ANNOUNCEMENT_COUNT).map(|chunk| {
+            let announcements = chunk.iter().map(|record| record.as_ref().into()).collect();
+            Request::create_announcement_push(is_selected, announcements)
+        }));
+    }
+    // A box that misses one push gets the record over its other links. Acknowledgements would
+    // double the packets, so only the operator's records, new members and immediate records get them.
+    // Advertisements, and a member's new address or fingerprint, do only if there are few other links.
+    let has_few_links = link_count < REDUNDANT_LINK_COUNT;
+    let is_essential = |record: &&Arc<Record>| match record.header.key.topic {
+        Topic::Membership => record.header.version == 1 || has_few_links,
+        Topic::Member(MemberTopic::TemplateAdvertisement) if !has_few_links => false,
+        topic => topic.is_operator_topic() || record.header.urgency == Urgency::Immediate,
+    };
+    let needs_response = records.iter().any(is_essential)
+        || requests.len() > 1
+        || link.last_receive_time.elapsed() > LINK_SILENCE_TIMEOUT;
+    Some(Push {
+        requests,
+        needs_response,
+    })
+}

@@ -1,0 +1,86 @@
+//! Offers a new revocation to boxes other than links. A box whose links are all dead does not
+//! notice, so the boxes that hold the revocation must find it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use tokio::time::{sleep, timeout};
+
+use super::Mesh;
+use super::deadline::add_jitter;
+use super::links::iter_successors;
+use super::survey::{SURVEY_DURATION, Survey};
+
+/// Lets the pushes deliver a revocation to most boxes first.
+const SPREAD_DELAY: Duration = Duration::from_secs(3);
+const SPREAD_WINDOW_SIZE: usize = 8;
+/// Among scattered boxes, the chance that no holder selects a given box is about `exp(-16)`.
+const SPREAD_RESPONSE_COUNT: usize = 16;
+/// Enough if at most a quarter of the requests are unanswered, so that there is no partition nearby.
+const HEALTHY_RESPONSE_COUNT: usize = 6;
+/// Successors are distant, so their requests do not grow: congested relays look like a partition.
+const SUCCESSORS_PER_ROUND: usize = 3;
+
+fn has_spread_enough(survey: &Survey) -> bool {
+    let response_count = survey.respondents.len();
+    response_count >= SPREAD_RESPONSE_COUNT
+        || (response_count >= HEALTHY_RESPONSE_COUNT
+            && 4 * response_count >= 3 * survey.count_asked_peers())
+}
+
+impl Mesh {
+    /// Runs a survey after each new revocation. A later revocation replaces a running survey.
+    pub(super) async fn spread_revocations(self) {
+        let wakeup = self.lock_state().revocation_wakeup.clone();
+        let wait_for_revocation = async || {
+            wakeup.notified().await;
+            let delay = add_jitter(SPREAD_DELAY, &mut self.lock_state().rng);
+            sleep(delay).await;
+            // The survey also covers the revocations that arrived during the delay.
+            let _ = timeout(Duration::ZERO, wakeup.notified()).await;
+        };
+        wait_for_revocation().await;
+        loop {
+            let run_survey = async {
+                let _ = timeout(SURVEY_DURATION, self.run_spreading_survey()).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = wait_for_revocation() => {}
+                () = run_survey => {}
+            }
+        }
+    }
+
+    /// Besides the window, each box asks its successors in ID order until one responds. That
+    /// reaches a box that is cut off from its neighbors while theirs all respond.
+    async fn run_spreading_survey(&self) {
+        let mut survey = Survey::new(self, SPREAD_WINDOW_SIZE);
+        let successors: Vec<_> = iter_successors(&self.get_members(), self.local_id()).collect();
+        let mut successor_count = 0;
+        loop {
+            let mut peers = BTreeSet::new();
+            if !has_spread_enough(&survey) {
+                let mut neighbors = self.lock_state().link_table.get_nearby_peers();
+                neighbors.shuffle(&mut self.lock_state().rng);
+                peers.extend(survey.select_window(neighbors));
+            }
+            let (asked, remaining) = successors.split_at(successor_count);
+            if !asked.iter().any(|id| survey.respondents.contains(id)) {
+                let count = if asked.is_empty() {
+                    1
+                } else {
+                    SUCCESSORS_PER_ROUND
+                };
+                peers.extend(remaining.iter().take(count));
+                successor_count += count.min(remaining.len());
+            }
+            if peers.is_empty() {
+                return;
+            }
+            survey.run_round(peers).await;
+        }
+    }
+}
