@@ -31,6 +31,7 @@ const RESPONSE: u8 = 0x20;
 const PING: u8 = 0x30;
 
 type RequestId = [u8; 4];
+pub(super) const REQUEST_HEADER_BYTES: usize = 1 + size_of::<RequestId>();
 
 pub struct Datagram {
     pub peer: NodeId,

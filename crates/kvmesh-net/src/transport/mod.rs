@@ -325,6 +325,15 @@ impl Transport {
         self.datagrams.sessions.lock().has_session(peer)
     }
 
+    /// The largest request that reaches `peer` in the next packet, which may be a handshake.
+    pub fn get_packet_capacity(&self, peer: &NodeId) -> usize {
+        if self.has_session(peer) {
+            return MAX_DATAGRAM_BYTES;
+        }
+        sessions::compute_handshake_capacity(&self.directory.get_credential())
+            .saturating_sub(datagrams::REQUEST_HEADER_BYTES)
+    }
+
     /// Drops all sessions and connections with `peer`, after a revocation.
     pub fn disconnect_peer(&self, peer: &NodeId) {
         self.datagrams.sessions.lock().remove_peer(peer);

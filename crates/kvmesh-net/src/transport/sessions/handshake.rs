@@ -50,6 +50,11 @@ pub(super) struct IncomingHandshake {
     state: Box<HandshakeState>,
 }
 
+/// The largest message that a handshake packet can carry beside `credential`.
+pub fn compute_handshake_capacity(credential: &[u8]) -> usize {
+    (MAX_UDP_PAYLOAD_BYTES - MAX_HANDSHAKE_HEADER_BYTES).saturating_sub(credential.len())
+}
+
 impl SessionTable {
     /// Encrypts a handshake message, which carries `message` if it fits, and else queues it.
     fn write_handshake(
@@ -60,8 +65,7 @@ impl SessionTable {
         is_credential_requested: bool,
         mut message: Option<Message>,
     ) -> Option<Vec<u8>> {
-        let capacity =
-            (MAX_UDP_PAYLOAD_BYTES - MAX_HANDSHAKE_HEADER_BYTES).saturating_sub(credential.len());
+        let capacity = compute_handshake_capacity(&credential);
         // A peer whose credential is still to be checked must not receive the message.
         if let Some(message) =
             message.take_if(|message| is_credential_requested || message.plaintext.len() > capacity)

@@ -25,6 +25,7 @@ use super::noise::{NoiseIdentity, SessionId, TAG_BYTES};
 use super::packet::{PacketKind, PacketSocket, take_array};
 use super::replay::ReplayFilter;
 use crate::rate_limiter::NestedRateLimiter;
+pub(super) use handshake::compute_handshake_capacity;
 use handshake::{IncomingHandshake, OutgoingHandshake};
 
 /// A message waits for a handshake in progress that is younger than this.
