@@ -6,23 +6,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::Shared;
-use super::probe::Prober;
+use super::pacing::wait_for_stable_members;
+use super::probe::{ANY_SAMPLE, Prober};
 use super::search::search_peers;
 
 /// A joining box finds its own neighbors, so others search again only after this much growth.
 const SEARCH_GROWTH_RATIO: f64 = 1.25;
-/// The member list must be unchanged for this long plus a few pacing intervals before a search,
-/// because the traffic of joining boxes distorts measurements.
-const MEMBER_DEBOUNCE: Duration = Duration::from_millis(1500);
-const MEMBER_DEBOUNCE_TIMEOUT: Duration = Duration::from_secs(600);
 /// In a smaller mesh, a search is cheap.
 const MIN_MEMBERS_PER_SLOT_TO_SKIP_SEARCH: usize = 4;
 /// The backoff of a box that stays isolated because peers do not answer.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// Pacing intervals between two messages with this box's distances.
+const DISTANCE_INTERVAL_COUNT: f64 = 1.7;
 
 struct Discovery {
     shared: Arc<Shared>,
@@ -30,8 +29,13 @@ struct Discovery {
     /// Neighbors whose goodput this run has tried to measure.
     attempted_neighbors: BTreeSet<NodeId>,
     attempted_minority_peers: BTreeSet<NodeId>,
+    /// Peers that were measured again after a refusal.
+    verified_peers: BTreeSet<NodeId>,
     /// Whether the last search met peers that did not answer, or none has run since the start.
     may_have_missed_peers: bool,
+    /// Whether the last search was no repetition. A box that it left with few neighbors is either
+    /// slow, or measured during congestion, which a second search tells apart.
+    is_first_attempt: bool,
     retry_delay: Duration,
     retry_time: Option<Instant>,
 }
@@ -42,7 +46,9 @@ pub async fn run_discovery(shared: Arc<Shared>) {
         shared,
         attempted_neighbors: BTreeSet::new(),
         attempted_minority_peers: BTreeSet::new(),
+        verified_peers: BTreeSet::new(),
         may_have_missed_peers: true,
+        is_first_attempt: false,
         retry_delay: MIN_RETRY_DELAY,
         retry_time: None,
     };
@@ -59,17 +65,17 @@ pub async fn run_discovery(shared: Arc<Shared>) {
 impl Discovery {
     /// Performs the most urgent step. Returns whether there was one.
     async fn run_step(&mut self) -> bool {
-        let config = &self.shared.config;
-        let is_automatic = config.fixed_neighbors.is_none() && config.neighbor_count > 0;
+        let is_automatic = self.shared.config.uses_discovery();
         if is_automatic && self.needs_search() {
             self.search().await;
         } else if is_automatic && let Some(peer) = self.choose_unmeasured_minority_peer() {
             self.attempted_minority_peers.insert(peer);
-            self.prober.measure_peer(peer).await;
+            self.prober.measure_peer(peer, ANY_SAMPLE).await;
         } else if is_automatic && self.choose_proposal().is_some() {
-            self.prober.wait_intervals(0.25).await;
+            self.prober.pacer.wait_intervals(0.25).await;
             if let Some((peer, is_isolated)) = self.choose_proposal() {
                 self.shared.propose_link(peer, is_isolated).await;
+                self.verify_refusal(peer).await;
             }
         } else if let Some(neighbor) = self.choose_unmeasured_neighbor() {
             self.attempted_neighbors.insert(neighbor);
@@ -77,8 +83,14 @@ impl Discovery {
             if has_answered && self.shared.state.lock().is_neighbor(&neighbor) {
                 self.shared.propose_link(neighbor, false).await;
             }
-        } else if is_automatic && self.shared.compute_better_distances().is_some() {
-            self.update_distances().await;
+        } else if is_automatic && self.shared.update_distances() {
+            // The next steps send them.
+        } else if is_automatic && self.shared.has_distance_recipient() {
+            (self.prober.pacer)
+                .wait_intervals(DISTANCE_INTERVAL_COUNT)
+                .await;
+            self.shared.update_distances();
+            self.shared.send_distances();
         } else {
             return false;
         }
@@ -87,22 +99,27 @@ impl Discovery {
 
     async fn wait_for_work(&mut self) {
         let wakeup = self.shared.discovery_wakeup.notified();
-        let member_count = self.shared.mesh.get_members().len();
-        let is_isolated = {
-            let table = &self.shared.state.lock().saved.table;
-            table.is_isolated(self.shared.config.neighbor_count)
-                && table.neighbors.len() + 1 < member_count
-        };
-        if is_isolated && self.may_have_missed_peers && self.shared.config.fixed_neighbors.is_none()
-        {
+        if self.needs_repeated_search() {
             let retry_time = *self
                 .retry_time
                 .get_or_insert(Instant::now() + self.retry_delay);
             let _ = timeout_at(retry_time, wakeup).await;
         } else {
-            self.retry_time = None;
+            (self.retry_time, self.retry_delay) = (None, MIN_RETRY_DELAY);
             wakeup.await;
         }
+    }
+
+    fn needs_repeated_search(&self) -> bool {
+        let config = &self.shared.config;
+        let member_count = self.shared.mesh.get_members().len();
+        let table = &self.shared.state.lock().saved.table;
+        let is_isolated = table.is_isolated(config.neighbor_count);
+        let has_few_neighbors = 3 * table.neighbors.len() < 2 * config.neighbor_count;
+        config.uses_discovery()
+            && table.neighbors.len() + 1 < member_count
+            && ((is_isolated && self.may_have_missed_peers)
+                || (has_few_neighbors && self.is_first_attempt))
     }
 
     fn needs_search(&self) -> bool {
@@ -119,14 +136,17 @@ impl Discovery {
     }
 
     async fn search(&mut self) {
-        if self.retry_time.take().is_some() {
+        let is_repetition = self.retry_time.take().is_some();
+        self.is_first_attempt = false;
+        if is_repetition {
             self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
         }
-        let member_count = self.wait_for_stable_members().await;
+        let member_count = wait_for_stable_members(&self.shared.mesh).await;
         let fingerprint = self.shared.get_local_fingerprint();
         if !self.has_only_changed_model(member_count) && !self.has_regained_neighbors(member_count)
         {
-            self.may_have_missed_peers = !search_peers(&mut self.prober).await;
+            self.may_have_missed_peers = !search_peers(&self.shared, &mut self.prober).await;
+            self.is_first_attempt = !is_repetition;
         }
         let saved = &mut self.shared.state.lock().saved;
         saved.searched_member_count = member_count;
@@ -148,15 +168,10 @@ impl Discovery {
 
     /// The members with this box's fingerprint, if they are few enough to measure them all.
     fn list_minority_peers(&self) -> Option<Vec<NodeId>> {
-        let fingerprint = self.shared.get_local_fingerprint();
-        let (members, local_id) = (self.shared.mesh.get_members(), self.shared.mesh.local_id());
         let neighbor_count = self.shared.config.neighbor_count;
-        let peers: Vec<_> = (members.iter())
-            .filter(|member| member.fingerprint == fingerprint && member.id != local_id)
-            .map(|member| member.id)
-            .take(neighbor_count + 1)
-            .collect();
-        let is_large_mesh = members.len() > MIN_MEMBERS_PER_SLOT_TO_SKIP_SEARCH * neighbor_count;
+        let peers = self.shared.list_matching_members();
+        let member_count = self.shared.mesh.get_members().len();
+        let is_large_mesh = member_count > MIN_MEMBERS_PER_SLOT_TO_SKIP_SEARCH * neighbor_count;
         (is_large_mesh && peers.len() <= neighbor_count).then_some(peers)
     }
 
@@ -175,22 +190,6 @@ impl Discovery {
         let regained = former_neighbors.intersection(&state.saved.table.neighbors);
         member_count > MIN_MEMBERS_PER_SLOT_TO_SKIP_SEARCH * neighbor_count
             && regained.count() >= neighbor_count.div_ceil(3)
-    }
-
-    /// Returns the number of members.
-    async fn wait_for_stable_members(&mut self) -> usize {
-        let mut member_count = self.shared.mesh.get_members().len();
-        let start_time = Instant::now();
-        while start_time.elapsed() < MEMBER_DEBOUNCE_TIMEOUT {
-            sleep(MEMBER_DEBOUNCE).await;
-            self.prober.wait_intervals(8.0).await;
-            let previous_count = member_count;
-            member_count = self.shared.mesh.get_members().len();
-            if member_count == previous_count && !self.shared.mesh.is_catching_up() {
-                break;
-            }
-        }
-        member_count
     }
 
     fn choose_proposal(&self) -> Option<(NodeId, bool)> {
@@ -217,13 +216,22 @@ impl Discovery {
         })
     }
 
-    async fn update_distances(&mut self) {
-        // Lets the improvements from several neighbors share one message.
-        self.prober.wait_intervals(3.0).await;
-        if let Some(distances) = self.shared.compute_better_distances() {
-            self.shared.state.lock().saved.distances = distances;
-            self.shared
-                .send_distances(self.shared.list_reachable_neighbors());
+    /// Measures a peer that refused a link again. The first sample may have met contention, or
+    /// have included the key exchange of a slow processor.
+    async fn verify_refusal(&mut self, peer: NodeId) {
+        let is_neighbor = self.shared.state.lock().is_neighbor(&peer);
+        let Some(previous) = self.shared.get_measurement(&peer) else {
+            return;
+        };
+        if is_neighbor || !self.verified_peers.insert(peer) {
+            return;
         }
+        self.prober.measure_peer(peer, ANY_SAMPLE).await;
+        self.shared
+            .state
+            .lock()
+            .saved
+            .table
+            .reconsider_refusal(&peer, previous);
     }
 }

@@ -1,22 +1,23 @@
-//! Creating and ending the neighbor relation, and answering peers.
+//! Creating and ending the neighbor relation.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
-use serde::de::DeserializeOwned;
-use tokio::sync::mpsc;
+use tokio::time::sleep;
 
-use super::messages::{MAX_LISTED_PEERS, Message, PeerList, decode, encode, get_id_prefix};
+use super::messages::{Message, decode, encode};
 use super::state::State;
 use super::table::{Admission, compute_max_neighbor_count};
 use super::{NeighborChange, Shared};
-use crate::transport::{Datagram, Service};
+use crate::transport::Service;
 
 const REQUEST_ATTEMPT_COUNT: u32 = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const UNLINK_RETRY_DELAYS_S: [u64; 5] = [0, 20, 60, 180, 540];
 /// How often one peer becomes a neighbor. Each time it can displace another, at the cost of snapshots.
 pub(super) const ADMISSION_LIMIT: BudgetLimit = BudgetLimit {
     burst: 16.0,
@@ -24,11 +25,8 @@ pub(super) const ADMISSION_LIMIT: BudgetLimit = BudgetLimit {
 };
 
 impl Shared {
-    pub(super) async fn call<T: DeserializeOwned>(
-        &self,
-        peer: NodeId,
-        message: &Message,
-    ) -> Option<T> {
+    /// Returns the payload of the response.
+    pub(super) async fn call(&self, peer: NodeId, message: &Message) -> Option<Bytes> {
         let payload = encode(message);
         let transport = self.mesh.transport();
         let call = transport.call(
@@ -38,11 +36,11 @@ impl Shared {
             REQUEST_ATTEMPT_COUNT,
             REQUEST_TIMEOUT,
         );
-        decode(&call.await.ok()?)
+        call.await.ok()
     }
 
     /// Proposes the relation to the measured `peer`, or sends a neighbor the latest measurement.
-    pub(super) async fn propose_link(&self, peer: NodeId, is_isolated: bool) {
+    pub(super) async fn propose_link(self: &Arc<Self>, peer: NodeId, is_isolated: bool) {
         let Some(measurement) = self.get_measurement(&peer) else {
             return;
         };
@@ -51,12 +49,12 @@ impl Shared {
             is_isolated,
         };
         self.state.lock().proposals.insert(peer);
-        let answer: Option<bool> = self.call(peer, &message).await;
+        let answer: Option<bool> =
+            (self.call(peer, &message).await).and_then(|bytes| decode(&bytes));
         // An `Unlink` that arrived meanwhile cancelled the proposal.
         let is_current = self.state.lock().proposals.remove(&peer);
         if answer == Some(true) && is_current {
             if self.admit_neighbor(peer, false) {
-                self.send_distances([peer]);
                 return;
             }
             // Cheaper peers took the slot during the call.
@@ -68,7 +66,7 @@ impl Shared {
     }
 
     /// Adds `peer` if there is a slot or a neighbor to replace. Returns whether it is a neighbor.
-    fn admit_neighbor(&self, peer: NodeId, uses_reserve: bool) -> bool {
+    pub(super) fn admit_neighbor(self: &Arc<Self>, peer: NodeId, uses_reserve: bool) -> bool {
         let mut state = self.state.lock();
         if state.is_neighbor(&peer) || self.config.fixed_neighbors.is_some() {
             return state.is_neighbor(&peer);
@@ -79,6 +77,7 @@ impl Shared {
             return false;
         }
         table.neighbors.insert(peer);
+        state.distance_recipients.insert(peer);
         state.send_change(NeighborChange::Added(peer));
         if let Admission::Replace(replaced) = admission {
             self.remove_neighbor_locked(&mut state, &replaced);
@@ -92,20 +91,21 @@ impl Shared {
         true
     }
 
-    /// If every attempt is lost, `confirm_neighbor` repeats it when the peer next sends something.
-    fn send_unlink(&self, peer: NodeId) {
-        let transport = self.mesh.transport().clone();
+    /// Until the peer learns of it, its catalog of this box goes stale unnoticed. If every call
+    /// fails, `confirm_neighbor` repeats it when the peer next sends something.
+    fn send_unlink(self: &Arc<Self>, peer: NodeId) {
+        let shared = self.clone();
         self.platform.spawn(async move {
-            let payload = encode(&Message::Unlink);
-            let _ = transport
-                .call(
-                    peer,
-                    Service::Neighbors,
-                    &payload,
-                    REQUEST_ATTEMPT_COUNT,
-                    REQUEST_TIMEOUT,
-                )
-                .await;
+            for delay in UNLINK_RETRY_DELAYS_S.map(Duration::from_secs) {
+                sleep(delay).await;
+                let is_obsolete = {
+                    let state = shared.state.lock();
+                    state.is_neighbor(&peer) || state.proposals.contains(&peer)
+                };
+                if is_obsolete || shared.call(peer, &Message::Unlink).await.is_some() {
+                    return;
+                }
+            }
         });
     }
 
@@ -113,11 +113,12 @@ impl Shared {
         self.remove_neighbor_locked(&mut self.state.lock(), peer);
     }
 
-    fn remove_neighbor_locked(&self, state: &mut State, peer: &NodeId) {
+    pub(super) fn remove_neighbor_locked(&self, state: &mut State, peer: &NodeId) {
         if self.config.fixed_neighbors.is_none() && state.saved.table.neighbors.remove(peer) {
             state.unreachable.remove(peer);
             state.retry_history.remove_peer(peer);
             state.neighbor_distances.remove(peer);
+            state.distance_recipients.remove(peer);
             state.send_change(NeighborChange::Removed(*peer));
             self.report_neighbor_set(state);
         }
@@ -155,6 +156,7 @@ impl Shared {
             .record_event(Event::NeighborsChanged { neighbors });
         self.announcement_wakeup.notify_one();
         self.discovery_wakeup.notify_one();
+        self.fallback_wakeup.notify_one();
     }
 
     pub(super) fn confirm_neighbor(&self, peer: &NodeId) -> bool {
@@ -190,83 +192,5 @@ impl Shared {
         self.recovery_wakeup.notify_one();
         self.announcement_wakeup.notify_one();
         self.mesh.report_peer_recovered(*peer);
-    }
-
-    pub(super) async fn answer_messages(self: Arc<Self>, mut datagrams: mpsc::Receiver<Datagram>) {
-        while let Some(datagram) = datagrams.recv().await {
-            let Some(message) = decode(&datagram.payload) else {
-                continue;
-            };
-            let is_link = matches!(message, Message::Link { .. });
-            let response = self.handle_message(datagram.peer, message);
-            if let Some(responder) = datagram.responder {
-                responder.respond(&response);
-            }
-            if is_link {
-                self.send_distances([datagram.peer]);
-            }
-        }
-    }
-
-    fn handle_message(self: &Arc<Self>, peer: NodeId, message: Message) -> Vec<u8> {
-        if !matches!(message, Message::Unlink) {
-            self.mark_reachable(&peer);
-        }
-        match message {
-            Message::Probe { .. } | Message::Pong => {}
-            Message::ListPeers { measurement } => {
-                self.record_measurement(peer, measurement);
-                return encode(&self.create_peer_list(&peer));
-            }
-            Message::Link {
-                measurement,
-                is_isolated,
-            } => {
-                self.record_measurement(peer, measurement);
-                self.announcement_wakeup.notify_one();
-                return encode(&self.admit_neighbor(peer, is_isolated));
-            }
-            Message::Distances(distances) => self.record_distances(peer, distances),
-            Message::RepeatLink => {
-                let mut state = self.state.lock();
-                if state.is_neighbor(&peer) && state.proposals.insert(peer) {
-                    // The peer lost its distances too.
-                    state.neighbor_distances.remove(&peer);
-                    let shared = self.clone();
-                    (self.platform).spawn(async move { shared.propose_link(peer, false).await });
-                }
-            }
-            Message::Unlink => {
-                let mut state = self.state.lock();
-                state.proposals.remove(&peer);
-                if state.is_neighbor(&peer) {
-                    state.saved.table.record_refusal(&peer);
-                    self.remove_neighbor_locked(&mut state, &peer);
-                }
-            }
-            Message::Ping => {
-                if self.confirm_neighbor(&peer) && self.state.lock().retry_history.record_ping(peer)
-                {
-                    self.send(peer, &Message::Pong);
-                    let mut state = self.state.lock();
-                    state.send_change(NeighborChange::Pinged(peer));
-                    state.has_recovery = true;
-                    self.recovery_wakeup.notify_one();
-                }
-            }
-        }
-        Vec::new()
-    }
-
-    fn create_peer_list(&self, requester: &NodeId) -> PeerList {
-        let state = self.state.lock();
-        let ranked = state.saved.table.rank_peers(&self.mesh.local_id());
-        PeerList {
-            peers: (ranked.iter().filter(|(id, _)| id != requester))
-                .take(MAX_LISTED_PEERS)
-                .map(|(id, peer)| (get_id_prefix(id), peer.measurement.probe_us))
-                .collect(),
-            is_neighbor: state.is_neighbor(requester),
-        }
     }
 }

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::landmarks::Distances;
 use super::table::Measurement;
-use crate::transport::MAX_DATAGRAM_BYTES;
 
 const FORMAT_VERSION: u8 = 1;
 /// Entries in a [`PeerList`]. Further ones are ignored.
@@ -41,10 +40,10 @@ pub enum Message {
 }
 
 impl Message {
-    /// A probe that fills a datagram.
-    pub fn create_full_probe() -> Self {
-        // The version, the variant and the length take 4 bytes.
-        let padding = vec![0; MAX_DATAGRAM_BYTES - 4];
+    /// A probe whose encoding takes about `size_bytes`, and no more unless it is empty.
+    pub fn create_probe(size_bytes: usize) -> Self {
+        // The version, the variant and the length take up to 4 bytes.
+        let padding = vec![0; size_bytes.saturating_sub(4)];
         Self::Probe { padding }
     }
 }

@@ -4,13 +4,16 @@
 //! that timed out are retried.
 
 mod discovery;
+mod fallback;
 mod landmarks;
 mod links;
 mod messages;
+mod pacing;
 mod probe;
 mod recovery;
 mod retry;
 mod search;
+mod server;
 mod state;
 mod table;
 
@@ -42,8 +45,6 @@ const SAVE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 200.0,
     refill_per_s: 1.0 / SUSTAINED_SAVE_INTERVAL.as_secs_f64(),
 };
-/// Stands in for the probe time of a fixed neighbor until it is measured.
-const UNMEASURED_PROBE_US: u32 = 100_000;
 
 #[derive(Clone, Debug)]
 pub struct NeighborConfig {
@@ -51,6 +52,12 @@ pub struct NeighborConfig {
     pub neighbor_count: usize,
     /// Replaces discovery, for the lab's `central` baseline.
     pub fixed_neighbors: Option<Vec<NodeId>>,
+}
+
+impl NeighborConfig {
+    fn uses_discovery(&self) -> bool {
+        self.fixed_neighbors.is_none() && self.neighbor_count > 0
+    }
 }
 
 impl Default for NeighborConfig {
@@ -91,6 +98,7 @@ struct Shared {
     written_state: tokio::sync::Mutex<SavedState>,
     admission_limiter: Mutex<RateLimiter<NodeId>>,
     discovery_wakeup: Notify,
+    fallback_wakeup: Notify,
     recovery_wakeup: Notify,
     announcement_wakeup: Notify,
 }
@@ -104,8 +112,9 @@ impl Neighbors {
             saved.table.neighbors = fixed_neighbors.iter().copied().collect();
             saved.table.neighbors.remove(&mesh.local_id());
             for id in fixed_neighbors {
-                let measurement = Measurement::from_probe_us(UNMEASURED_PROBE_US);
-                saved.table.record_measurement(*id, measurement, true);
+                saved
+                    .table
+                    .record_measurement(*id, Measurement::PLACEHOLDER, true);
             }
         }
         let shared = Arc::new(Shared {
@@ -119,13 +128,14 @@ impl Neighbors {
             written_state: tokio::sync::Mutex::new(loaded),
             admission_limiter: Mutex::new(RateLimiter::new(links::ADMISSION_LIMIT)),
             discovery_wakeup: Notify::new(),
+            fallback_wakeup: Notify::new(),
             recovery_wakeup: Notify::new(),
             announcement_wakeup: Notify::new(),
         });
         shared.refresh_fingerprints();
         shared.trim_neighbors();
         shared.report_neighbor_set(&shared.state.lock());
-        mesh.set_nearby_peers(shared.list_reachable_neighbors());
+        mesh.set_nearby_peers(shared.list_nearby_peers());
 
         let datagrams = mesh.transport().receive_datagrams(Service::Neighbors);
         platform.spawn(shared.clone().answer_messages(datagrams));
@@ -133,6 +143,9 @@ impl Neighbors {
         platform.spawn(shared.clone().announce_changes());
         platform.spawn(recovery::retry_unreachable_neighbors(shared.clone()));
         platform.spawn(discovery::run_discovery(shared.clone()));
+        if shared.config.uses_discovery() {
+            platform.spawn(fallback::ensure_matching_neighbor(shared.clone()));
+        }
         Self(shared)
     }
 
@@ -239,10 +252,11 @@ impl Shared {
         neighbors
     }
 
-    fn list_reachable_neighbors(&self) -> Vec<NodeId> {
-        let neighbors = self.list_neighbors().into_iter();
-        neighbors
+    /// The neighbors that records should travel over. An unmeasured one may be far away.
+    fn list_nearby_peers(&self) -> Vec<NodeId> {
+        (self.list_neighbors().into_iter())
             .filter_map(|neighbor| neighbor.is_reachable.then_some(neighbor.id))
+            .filter(|id| self.get_measurement(id) != Some(Measurement::PLACEHOLDER))
             .collect()
     }
 
@@ -271,6 +285,15 @@ impl Shared {
     fn has_same_fingerprint(&self, id: &NodeId) -> bool {
         let member = self.mesh.get_member(id);
         member.is_none_or(|member| member.fingerprint == self.get_local_fingerprint())
+    }
+
+    /// The other members with this box's fingerprint.
+    fn list_matching_members(&self) -> Vec<NodeId> {
+        let (fingerprint, local_id) = (self.get_local_fingerprint(), self.mesh.local_id());
+        (self.mesh.get_members().iter())
+            .filter(|member| member.fingerprint == fingerprint && member.id != local_id)
+            .map(|member| member.id)
+            .collect()
     }
 
     fn refresh_fingerprints(&self) {
@@ -313,11 +336,12 @@ impl Shared {
                 self.forget_peer(&id);
             }
             self.discovery_wakeup.notify_one();
+            self.fallback_wakeup.notify_one();
         }
     }
 
     async fn announce_changes(self: Arc<Self>) {
-        let mut announced_peers = self.list_reachable_neighbors();
+        let mut announced_peers = self.list_nearby_peers();
         let mut save_limiter = RateLimiter::new(SAVE_LIMIT);
         let mut is_save_overdue = false;
         loop {
@@ -328,7 +352,7 @@ impl Shared {
                 wakeup.await;
             }
             sleep(ANNOUNCEMENT_DELAY).await;
-            let peers = self.list_reachable_neighbors();
+            let peers = self.list_nearby_peers();
             if peers != announced_peers {
                 self.mesh.set_nearby_peers(peers.clone());
                 announced_peers = peers;
@@ -346,6 +370,8 @@ impl Shared {
         let current_state = self.state.lock().saved.clone();
         let has_changed = current_state != *written_state;
         if has_changed {
+            // Without its record, a saved neighbor has no address after a power cut.
+            self.mesh.flush().await;
             match current_state.save(&*self.platform.disk).await {
                 Ok(()) => *written_state = current_state,
                 Err(error) => tracing::warn!(%error, "cannot save the neighbor set"),

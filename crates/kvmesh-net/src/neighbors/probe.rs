@@ -1,39 +1,32 @@
-//! Paced measurements of the path to one peer.
+//! Measurements of the path to one peer.
 //!
-//! All members may be measuring at once, and probes that collide measure each other. On an idle
-//! path two samples agree, so a box slows down when they do not and speeds up when they do.
+//! Contention only adds delay, so the shortest sample counts. One sample suffices if it is within
+//! a bound that is known from other measurements. Otherwise two must agree.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
-use rand::RngExt;
-use rand::rngs::StdRng;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Shared;
 use super::messages::{Message, encode};
+use super::pacing::Pacer;
 use super::table::{Measurement, TRAIN_LENGTH};
 use crate::transport::Service;
 
-/// The mean interval between probes is one of these times the number of members.
-const MIN_PACING: Duration = Duration::from_micros(500);
-const INITIAL_PACING: Duration = Duration::from_millis(3);
-const MAX_PACING: Duration = Duration::from_millis(6);
-/// A radio's range holds no more boxes than this, however large the mesh.
-const MAX_PACED_MEMBER_COUNT: usize = 600;
-/// In equilibrium, about 4 of 10 pairs of samples disagree.
-const SLOWDOWN_FACTOR: f64 = 1.2;
-const SPEEDUP_FACTOR: f64 = 0.88;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_LOST_PROBES: usize = 3;
 const MAX_PROBE_SAMPLES: usize = 3;
 const MAX_TRAIN_SAMPLES: usize = 6;
 
+/// The bounds with which a measurement takes one sample, or at least two.
+pub const ANY_SAMPLE: u32 = u32::MAX;
+pub const NO_BOUND: u32 = 0;
+
 pub struct Prober {
-    pub shared: Arc<Shared>,
-    pub rng: StdRng,
-    pacing: Duration,
+    shared: Arc<Shared>,
+    pub pacer: Pacer,
 }
 
 /// Whether two ascending round trips differ by no more than timer and scheduling noise.
@@ -41,115 +34,99 @@ fn are_consistent(shorter_us: u32, longer_us: u32) -> bool {
     longer_us - shorter_us <= shorter_us / 20 + 300
 }
 
+/// Whether the longer round trip waited for other frames. The jitter of Wi-Fi is less than that.
+fn indicates_contention(shorter_us: u32, longer_us: u32) -> bool {
+    longer_us - shorter_us > shorter_us / 4 + 300
+}
+
 impl Prober {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self {
-            rng: shared.platform.fork_rng(),
+            pacer: Pacer::new(shared.clone()),
             shared,
-            pacing: INITIAL_PACING,
         }
-    }
-
-    /// Waits for a random time whose mean is `interval_count` pacing intervals.
-    pub async fn wait_intervals(&mut self, interval_count: f64) {
-        let member_count = self
-            .shared
-            .mesh
-            .get_members()
-            .len()
-            .min(MAX_PACED_MEMBER_COUNT);
-        let factor = member_count as f64 * interval_count * self.rng.random_range(0.5..1.5);
-        sleep(self.pacing.mul_f64(factor)).await;
-        self.shared.mesh.transport().yield_to_congestion().await;
     }
 
     /// Times one small request. Without a session it includes the handshake, a few hundred bytes.
     pub async fn time_small_probe(&mut self, peer: NodeId) -> Option<u32> {
-        self.wait_intervals(0.5).await;
-        self.time_train(peer, 0).await
+        self.pacer.wait_intervals(0.5).await;
+        self.time_train(peer, 1, 0).await
     }
 
-    /// Measures and records the probe time of `peer`. Returns whether it answered.
-    pub async fn measure_peer(&mut self, peer: NodeId) -> bool {
-        let probe_us = self.measure_round_trip(peer, 1, MAX_PROBE_SAMPLES).await;
+    /// Measures and records the probe time of `peer`. The first sample of at most `bound_us` ends
+    /// the measurement. Returns whether `peer` answered.
+    pub async fn measure_peer(&mut self, peer: NodeId, bound_us: u32) -> bool {
+        let probe_us = (self.measure_round_trip(peer, 1, bound_us, MAX_PROBE_SAMPLES)).await;
         if let Some(probe_us) = probe_us {
-            self.shared
-                .record_measurement(peer, Measurement::from_probe_us(probe_us));
+            (self.shared).record_measurement(peer, Measurement::from_probe_us(probe_us));
         }
         probe_us.is_some()
     }
 
     /// Measures and records the goodput to `peer`. Returns whether it answered.
     pub async fn measure_goodput(&mut self, peer: NodeId) -> bool {
-        let train_us = self
-            .measure_round_trip(peer, TRAIN_LENGTH, MAX_TRAIN_SAMPLES)
-            .await;
+        let measurement = self.shared.get_measurement(&peer);
+        let bound_us = measurement.map_or(NO_BOUND, Measurement::compute_train_bound_us);
+        let train_us =
+            (self.measure_round_trip(peer, TRAIN_LENGTH, bound_us, MAX_TRAIN_SAMPLES)).await;
         if let Some(train_us) = train_us {
-            self.shared
-                .record_measurement(peer, Measurement::from_train_us(train_us));
+            (self.shared).record_measurement(peer, Measurement::from_train_us(train_us));
         }
         train_us.is_some()
     }
 
     /// Returns the shortest round trip in microseconds, or `None` if `peer` does not answer.
-    /// Ends before `max_sample_count` once the two shortest agree.
     async fn measure_round_trip(
         &mut self,
         peer: NodeId,
         train_length: u32,
+        bound_us: u32,
         max_sample_count: usize,
     ) -> Option<u32> {
+        let transport = self.shared.mesh.transport().clone();
         let mut samples_us: Vec<u32> = Vec::new();
         let mut lost_count = 0;
         while samples_us.len() < max_sample_count && lost_count < MAX_LOST_PROBES {
-            // No sample may include a handshake.
-            if !self.shared.mesh.transport().has_session(&peer) {
+            // A single probe fills the handshake's packet, but a train would wait for its end.
+            if train_length > 1 && !transport.has_session(&peer) {
                 lost_count += usize::from(self.time_small_probe(peer).await.is_none());
                 continue;
             }
-            self.wait_intervals(f64::from(train_length)).await;
-            let Some(sample_us) = self.time_train(peer, train_length).await else {
+            self.pacer.wait_intervals(f64::from(train_length)).await;
+            let size_bytes = transport.get_packet_capacity(&peer);
+            let Some(sample_us) = self.time_train(peer, train_length, size_bytes).await else {
                 lost_count += 1;
                 continue;
             };
             samples_us.push(sample_us);
             samples_us.sort_unstable();
-            if let [first_us, second_us, ..] = samples_us[..] {
-                let is_consistent = are_consistent(first_us, second_us);
-                if samples_us.len() == 2 {
-                    let factor = if is_consistent {
-                        SPEEDUP_FACTOR
-                    } else {
-                        SLOWDOWN_FACTOR
-                    };
-                    self.pacing = self.pacing.mul_f64(factor).clamp(MIN_PACING, MAX_PACING);
+            let is_within_bound = samples_us[0] <= bound_us;
+            match samples_us[..] {
+                [_] if is_within_bound => self.pacer.record_measurement(false),
+                [first_us, second_us] => {
+                    (self.pacer).record_measurement(indicates_contention(first_us, second_us));
                 }
-                if is_consistent {
-                    break;
-                }
+                _ => {}
+            }
+            let is_confirmed = (samples_us.get(1))
+                .is_some_and(|second_us| are_consistent(samples_us[0], *second_us));
+            if is_within_bound || is_confirmed {
+                break;
             }
         }
         samples_us.first().copied()
     }
 
-    /// Sends `train_length` full-size datagrams back to back, or one small one if that is 0.
-    /// Only the last is answered.
-    async fn time_train(&self, peer: NodeId, train_length: u32) -> Option<u32> {
-        let payload = encode(&match train_length {
-            0 => Message::Probe {
-                padding: Vec::new(),
-            },
-            _ => Message::create_full_probe(),
-        });
+    /// Sends `train_length` probes of `size_bytes` back to back. Only the last is answered.
+    async fn time_train(&self, peer: NodeId, train_length: u32, size_bytes: usize) -> Option<u32> {
+        let payload = encode(&Message::create_probe(size_bytes));
         let transport = self.shared.mesh.transport();
-        let start = Instant::now();
+        let start_time = Instant::now();
         for _ in 1..train_length {
             transport.send(peer, Service::Neighbors, &payload);
         }
-        transport
-            .call(peer, Service::Neighbors, &payload, 1, PROBE_TIMEOUT)
-            .await
-            .ok()?;
-        start.elapsed().as_micros().try_into().ok()
+        let call = transport.call(peer, Service::Neighbors, &payload, 1, PROBE_TIMEOUT);
+        call.await.ok()?;
+        start_time.elapsed().as_micros().try_into().ok()
     }
 }

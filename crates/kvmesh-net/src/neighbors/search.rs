@@ -5,30 +5,43 @@
 //! the lowest bound is measured next.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
 use rand::seq::SliceRandom;
 
-use super::messages::{IdPrefix, MAX_LISTED_PEERS, Message, PeerList, get_id_prefix};
-use super::probe::Prober;
+use super::Shared;
+use super::messages::{IdPrefix, MAX_LISTED_PEERS, Message, PeerList, decode, get_id_prefix};
+use super::probe::{ANY_SAMPLE, NO_BOUND, Prober};
+use super::table::Measurement;
 
 /// Members ranked with small probes, and how many of the nearest are then measured.
 const SAMPLE_SIZE: usize = 12;
 const SEED_COUNT: usize = 2;
-/// Lists improve while other boxes search, so each round reads the nearest peers' lists again.
-const MIN_ROUND_COUNT: usize = 5;
-/// Further rounds follow while the search still finds nearer peers.
+/// Up to this many other members per neighbor slot, all are measured.
+const MAX_EXHAUSTIVE_MEMBERS_PER_SLOT: f64 = 1.5;
+const MIN_ROUND_COUNT: usize = 3;
 const MAX_ROUND_COUNT: usize = 10;
-const LISTS_PER_ROUND: usize = 3;
-/// Peers measured in the first rounds together, per neighbor slot.
-const PROBES_PER_SLOT: f64 = 1.5;
+/// Lists improve while other boxes search, so each round reads the nearest peers' lists again.
+const LISTS_PER_ROUND: usize = 2;
+const SLOTS_PER_ROUND_PROBE: usize = 3;
+/// A search may end with a round that finds no more than this many clearly better peers.
+const MAX_FINAL_IMPROVEMENT_COUNT: usize = 1;
+/// A newly measured peer's list is read if it ranks among this many. The others are not told the
+/// measurement, so each takes its own sample, and one that met contention does not hide a pair.
+const MAX_LIST_RANK: usize = 6;
+/// A direct path is shorter than its two legs, so a sample just under the bound is suspect too.
+const BOUND_MARGIN_DIVISOR: u32 = 10;
 
 struct Search<'a> {
+    shared: &'a Arc<Shared>,
     prober: &'a mut Prober,
     /// Members in random order, those with this box's fingerprint last.
     random_members: Vec<NodeId>,
     /// An upper bound of the probe time, in microseconds, of each peer seen in a list.
     bounds_us: BTreeMap<NodeId, u32>,
+    /// For each peer whose list was read, whether this box is as near as the list's last entry.
+    is_within_list: BTreeMap<NodeId, bool>,
     probed_peers: BTreeSet<NodeId>,
     silent_peers: BTreeSet<NodeId>,
     /// The probe time of a typical member. Where all boxes share one radio cell, no bound is
@@ -37,47 +50,46 @@ struct Search<'a> {
 }
 
 /// Adds measurements to the peer table. Returns whether every probed peer answered.
-pub async fn search_peers(prober: &mut Prober) -> bool {
-    let shared = prober.shared.clone();
+pub async fn search_peers(shared: &Arc<Shared>, prober: &mut Prober) -> bool {
     let mut random_members: Vec<NodeId> = (shared.mesh.get_members().iter())
         .map(|member| member.id)
         .filter(|id| *id != shared.mesh.local_id())
         .collect();
-    random_members.shuffle(&mut prober.rng);
+    random_members.shuffle(&mut shared.platform.fork_rng());
     random_members.sort_by_cached_key(|id| shared.has_same_fingerprint(id));
-    let probe_count = (shared.config.neighbor_count as f64 * PROBES_PER_SLOT) as usize;
-    let is_exhaustive = random_members.len() <= probe_count + SAMPLE_SIZE;
+    let max_exhaustive_count = SAMPLE_SIZE
+        + (shared.config.neighbor_count as f64 * MAX_EXHAUSTIVE_MEMBERS_PER_SLOT) as usize;
     let mut search = Search {
+        shared,
         prober,
         random_members,
         bounds_us: BTreeMap::new(),
+        is_within_list: BTreeMap::new(),
         probed_peers: BTreeSet::new(),
         silent_peers: BTreeSet::new(),
         typical_probe_us: u32::MAX,
     };
-    if is_exhaustive {
-        search.measure_candidates(usize::MAX).await;
+    if search.random_members.len() <= max_exhaustive_count {
+        search.measure_all_members().await;
     } else {
         search.measure_seeds().await;
-        for round in 1..=MAX_ROUND_COUNT {
-            let nearest = search.list_nearest(LISTS_PER_ROUND);
-            for id in &nearest {
-                search.exchange_lists(*id).await;
-            }
-            search
-                .measure_candidates(probe_count.div_ceil(MIN_ROUND_COUNT))
-                .await;
-            if round >= MIN_ROUND_COUNT && search.list_nearest(LISTS_PER_ROUND) == nearest {
-                break;
-            }
-        }
+        search.run_rounds().await;
     }
     search.silent_peers.is_empty()
 }
 
 impl Search<'_> {
+    /// Follows no lists: if the member list was partial, they would lead to hundreds of peers.
+    async fn measure_all_members(&mut self) {
+        while let Some(id) = self.random_members.pop() {
+            if self.needs_probe(&id, None) && self.measure_candidate(id, NO_BOUND).await {
+                self.exchange_lists(id).await;
+            }
+        }
+    }
+
     async fn measure_seeds(&mut self) {
-        let transport = self.prober.shared.mesh.transport().clone();
+        let transport = self.shared.mesh.transport().clone();
         // Round trips are comparable only if all include a handshake.
         let members = self
             .random_members
@@ -94,47 +106,85 @@ impl Search<'_> {
             self.typical_probe_us = median_us.saturating_add(median_us / 2);
         }
         for (_, id) in sample.into_iter().take(SEED_COUNT) {
-            self.prober.measure_peer(id).await;
+            self.prober.measure_peer(id, ANY_SAMPLE).await;
         }
     }
 
-    async fn measure_candidates(&mut self, max_count: usize) {
-        for _ in 0..max_count {
-            let Some(id) = self.choose_candidate() else {
-                break;
-            };
-            self.probed_peers.insert(id);
-            if !self.prober.measure_peer(id).await {
-                self.silent_peers.insert(id);
-            } else if self
-                .list_nearest(2 * self.prober.shared.config.neighbor_count)
-                .contains(&id)
-            {
+    async fn run_rounds(&mut self) {
+        let neighbor_count = self.shared.config.neighbor_count;
+        for round in 1..=MAX_ROUND_COUNT {
+            for id in self.list_nearest(LISTS_PER_ROUND) {
                 self.exchange_lists(id).await;
+            }
+            let max_cost = self
+                .shared
+                .state
+                .lock()
+                .saved
+                .table
+                .compute_improvement_cost(neighbor_count);
+            let mut improvement_count = 0;
+            for _ in 0..neighbor_count.div_ceil(SLOTS_PER_ROUND_PROBE) {
+                let Some((id, bound_us)) = self.choose_candidate() else {
+                    break;
+                };
+                if self.measure_candidate(id, bound_us).await {
+                    let cost = self.shared.state.lock().saved.table.get_cost(&id);
+                    improvement_count += usize::from(cost.is_some_and(|cost| cost < max_cost));
+                    if self.list_nearest(MAX_LIST_RANK).contains(&id) {
+                        self.exchange_lists(id).await;
+                    }
+                }
+            }
+            let nearest = self.list_nearest(1);
+            // Otherwise the nearest peer has a whole list of nearer ones, and the descent goes on.
+            let has_arrived =
+                (nearest.first()).is_none_or(|id| self.is_within_list.get(id) == Some(&true));
+            if round >= MIN_ROUND_COUNT
+                && has_arrived
+                && improvement_count <= MAX_FINAL_IMPROVEMENT_COUNT
+            {
+                return;
             }
         }
     }
 
-    fn choose_candidate(&self) -> Option<NodeId> {
-        let state = self.prober.shared.state.lock();
-        // A probe time above the bound met contention, so it is measured again.
-        let is_candidate = |id: &NodeId, bound_us: u32| {
-            let peer = state.saved.table.peers.get(id);
-            !self.probed_peers.contains(id)
-                && peer.is_none_or(|peer| peer.measurement.probe_us > bound_us)
+    /// Returns whether `peer` answered.
+    async fn measure_candidate(&mut self, peer: NodeId, bound_us: u32) -> bool {
+        self.probed_peers.insert(peer);
+        let has_answered = self.prober.measure_peer(peer, bound_us).await;
+        if !has_answered {
+            self.silent_peers.insert(peer);
+        }
+        has_answered
+    }
+
+    /// Returns the listed peer with the lowest bound, or else a random member, and the longest
+    /// sample of it that needs no second one.
+    fn choose_candidate(&self) -> Option<(NodeId, u32)> {
+        let listed = (self.bounds_us.iter())
+            .filter(|(_, bound_us)| **bound_us <= self.typical_probe_us)
+            .filter(|(id, bound_us)| self.needs_probe(id, Some(**bound_us)))
+            .min_by_key(|(_, bound_us)| **bound_us);
+        if let Some((id, bound_us)) = listed {
+            return Some((*id, bound_us - bound_us / BOUND_MARGIN_DIVISOR));
+        }
+        let random = (self.random_members.iter()).rfind(|id| self.needs_probe(id, None));
+        random.map(|id| (*id, ANY_SAMPLE))
+    }
+
+    /// A probe time above `bound_us` met contention, so it is measured again.
+    fn needs_probe(&self, peer: &NodeId, bound_us: Option<u32>) -> bool {
+        let is_doubtful = |measurement: Measurement| {
+            measurement == Measurement::PLACEHOLDER
+                || bound_us.is_some_and(|bound_us| measurement.probe_us > bound_us)
         };
-        let listed = self.bounds_us.iter().filter(|(id, bound_us)| {
-            **bound_us <= self.typical_probe_us && is_candidate(id, **bound_us)
-        });
-        let nearest = listed
-            .min_by_key(|(_, bound_us)| **bound_us)
-            .map(|(id, _)| *id);
-        let mut random_members = self.random_members.iter().rev().copied();
-        nearest.or_else(|| random_members.find(|id| is_candidate(id, u32::MAX)))
+        !self.probed_peers.contains(peer)
+            && self.shared.get_measurement(peer).is_none_or(is_doubtful)
     }
 
     fn list_nearest(&self, count: usize) -> Vec<NodeId> {
-        let shared = &self.prober.shared;
+        let shared = &self.shared;
         let local_id = shared.mesh.local_id();
         let ranked = shared.state.lock().saved.table.rank_peers(&local_id);
         let ids = ranked.into_iter().map(|(id, _)| id);
@@ -145,15 +195,19 @@ impl Search<'_> {
 
     /// Gives `peer` this box's measurement of it, and reads its list.
     async fn exchange_lists(&mut self, peer: NodeId) {
-        let shared = self.prober.shared.clone();
+        let shared = self.shared.clone();
         let Some(measurement) = shared.get_measurement(&peer) else {
             return;
         };
         let request = Message::ListPeers { measurement };
-        let Some(list) = shared.call::<PeerList>(peer, &request).await else {
+        let response = shared.call(peer, &request).await;
+        let Some(list) = response.and_then(|bytes| decode::<PeerList>(&bytes)) else {
             self.silent_peers.insert(peer);
             return;
         };
+        let is_within_list =
+            (list.peers.last()).is_some_and(|(_, probe_us)| measurement.probe_us <= *probe_us);
+        self.is_within_list.insert(peer, is_within_list);
         for (prefix, probe_us) in list.peers.into_iter().take(MAX_LISTED_PEERS) {
             if let Some(id) = self.find_member(prefix) {
                 let bound_us = self.bounds_us.entry(id).or_insert(u32::MAX);
@@ -167,7 +221,7 @@ impl Search<'_> {
     }
 
     fn find_member(&self, prefix: IdPrefix) -> Option<NodeId> {
-        let mesh = &self.prober.shared.mesh;
+        let mesh = &self.shared.mesh;
         let members = mesh.get_members();
         let index = members.binary_search_by_key(&prefix, |member| get_id_prefix(&member.id));
         Some(members[index.ok()?].id).filter(|id| *id != mesh.local_id())

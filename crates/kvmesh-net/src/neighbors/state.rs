@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::NeighborChange;
 use super::landmarks::Distances;
 use super::messages::{decode, encode};
+use super::pacing::ReceivedProbes;
 use super::retry::RetryHistory;
 use super::table::PeerTable;
 
@@ -59,6 +60,9 @@ pub struct State {
     pub proposals: BTreeSet<NodeId>,
     /// The last distances that each neighbor sent.
     pub neighbor_distances: BTreeMap<NodeId, Distances>,
+    /// The neighbors that have not been offered this box's current distances.
+    pub distance_recipients: BTreeSet<NodeId>,
+    pub received_probes: ReceivedProbes,
     /// The peers that were sent `RepeatLink` before the first search.
     pub former_neighbors: BTreeSet<NodeId>,
     pub is_settled: bool,

@@ -31,6 +31,12 @@ pub struct Measurement {
 }
 
 impl Measurement {
+    /// Stands in for the measurement of a neighbor that was linked without one.
+    pub const PLACEHOLDER: Self = Self {
+        probe_us: 100_000,
+        train_us: None,
+    };
+
     pub fn from_probe_us(probe_us: u32) -> Self {
         Self {
             probe_us,
@@ -63,6 +69,12 @@ impl Measurement {
                 .min(self.probe_us)
         };
         self.train_us.map_or(from_probe_us, from_train_us)
+    }
+
+    /// The longest that a train takes on an idle path with this probe time.
+    pub fn compute_train_bound_us(self) -> u32 {
+        let datagram_us = Self::from_probe_us(self.probe_us).compute_datagram_us();
+        (datagram_us.saturating_mul(TRAIN_LENGTH - 1)).saturating_add(self.probe_us)
     }
 
     pub fn to_path(self) -> PathEstimate {
@@ -109,7 +121,13 @@ pub struct PeerTable {
 
 /// `neighbor_count` plus the reserve for boxes that are nobody's nearest.
 pub fn compute_max_neighbor_count(neighbor_count: usize) -> usize {
-    neighbor_count + neighbor_count.div_ceil(8)
+    neighbor_count + compute_reserve_count(neighbor_count)
+}
+
+/// The size of the reserve, and the number of neighbors with its own fingerprint that a box keeps
+/// at any distance.
+fn compute_reserve_count(neighbor_count: usize) -> usize {
+    neighbor_count.div_ceil(8)
 }
 
 impl PeerTable {
@@ -133,6 +151,16 @@ impl PeerTable {
         }
     }
 
+    /// Forgets the refusals of `id` if it has turned out clearly nearer than `previous`.
+    pub fn reconsider_refusal(&mut self, id: &NodeId, previous: Measurement) {
+        let max_probe_us = f64::from(previous.probe_us) * REPLACEMENT_COST_RATIO;
+        if let Some(peer) = self.peers.get_mut(id)
+            && f64::from(peer.measurement.probe_us) < max_probe_us
+        {
+            peer.refusal_count = 0;
+        }
+    }
+
     /// Cheapest first. Ties are ordered differently at each box, or all would choose the same peers.
     pub fn rank_peers(&self, local_id: &NodeId) -> Vec<(NodeId, Peer)> {
         let get_tie_break = |id: &NodeId| [id.0[4] ^ local_id.0[4], id.0[5] ^ local_id.0[5]];
@@ -141,8 +169,26 @@ impl PeerTable {
         peers
     }
 
+    pub fn get_cost(&self, id: &NodeId) -> Option<f64> {
+        self.peers.get(id).map(Peer::compute_cost)
+    }
+
+    /// The cost below which a peer would replace one of the `neighbor_count` cheapest.
+    pub fn compute_improvement_cost(&self, neighbor_count: usize) -> f64 {
+        let mut costs: Vec<_> = self.peers.values().map(Peer::compute_cost).collect();
+        costs.sort_by(f64::total_cmp);
+        (costs.get(neighbor_count.saturating_sub(1)))
+            .map_or(f64::INFINITY, |cost| cost * REPLACEMENT_COST_RATIO)
+    }
+
     pub fn is_isolated(&self, neighbor_count: usize) -> bool {
         self.neighbors.len() < neighbor_count.div_ceil(3)
+    }
+
+    /// Counts the neighbors with this box's fingerprint.
+    pub fn count_matching_neighbors(&self) -> usize {
+        let is_matching = |id: &&NodeId| self.peers[id].has_same_fingerprint;
+        self.neighbors.iter().filter(is_matching).count()
     }
 
     /// Decides whether the measured peer `id` may be a neighbor.
@@ -158,11 +204,19 @@ impl PeerTable {
         if self.neighbors.contains(id) || self.neighbors.len() < neighbor_count {
             return Admission::Accept;
         }
+        let matching_count = self.count_matching_neighbors();
+        let min_matching_count = compute_reserve_count(neighbor_count);
+        let is_needed = peer.has_same_fingerprint && matching_count < min_matching_count;
+        let keeps_matching =
+            is_needed || (!peer.has_same_fingerprint && matching_count <= min_matching_count);
         let worst = (self.neighbors.iter())
+            .filter(|neighbor| !(keeps_matching && self.peers[neighbor].has_same_fingerprint))
             .map(|neighbor| (*neighbor, self.peers[neighbor].compute_cost()))
             .max_by(|left, right| left.1.total_cmp(&right.1));
         match worst {
-            Some((neighbor, cost)) if peer.compute_cost() < cost * REPLACEMENT_COST_RATIO => {
+            Some((neighbor, cost))
+                if is_needed || peer.compute_cost() < cost * REPLACEMENT_COST_RATIO =>
+            {
                 Admission::Replace(neighbor)
             }
             _ if uses_reserve
@@ -191,12 +245,16 @@ impl PeerTable {
                 && peer.compute_cost() <= max_cost
                 && self.decide_admission(id, neighbor_count, false) != Admission::Refuse
         });
-        match regular {
-            Some((id, _)) => Some((*id, false)),
-            None if self.is_isolated(neighbor_count) => candidates
-                .find(|(_, peer)| peer.refusal_count <= 1)
-                .map(|(id, _)| (*id, true)),
-            None => None,
+        if let Some((id, _)) = regular {
+            return Some((*id, false));
         }
+        let is_isolated = self.is_isolated(neighbor_count);
+        let needs_matching =
+            self.count_matching_neighbors() < compute_reserve_count(neighbor_count);
+        let reserve = candidates.find(|(_, peer)| {
+            peer.refusal_count <= 1
+                && (is_isolated || (needs_matching && peer.has_same_fingerprint))
+        });
+        reserve.map(|(id, _)| (*id, true))
     }
 }

@@ -35,6 +35,10 @@ fn create_key_pair(index: usize) -> KeyPair {
     KeyPair::from_seed(Digest::compute(&index.to_le_bytes()).0)
 }
 
+pub fn create_operator() -> Operator {
+    Operator::new(KeyPair::from_seed([2; 32]))
+}
+
 pub async fn sleep_seconds(duration_s: u64) {
     sleep(Duration::from_secs(duration_s)).await;
 }
@@ -62,7 +66,7 @@ impl Cluster {
 
     /// Starts or restarts nodes. New ones must start in index order.
     pub async fn start_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
-        let invitation = Operator::new(KeyPair::from_seed([2; 32])).create_invitation([3; 32]);
+        let invitation = create_operator().create_invitation([3; 32]);
         for index in indexes {
             let platform = self.network.start_node(index);
             let fingerprint = self.fingerprints[index];

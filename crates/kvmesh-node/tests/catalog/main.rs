@@ -2,6 +2,7 @@
 
 mod cluster;
 mod discovery;
+mod joining;
 mod recovery;
 mod scale;
 mod summaries;

@@ -1,0 +1,81 @@
+//! Links to any member with this box's fingerprint, while no neighbor has it.
+//!
+//! A search takes minutes in a busy mesh, and may have run while the few boxes with this
+//! fingerprint were unreachable. This task depends on no search. Nearer peers later replace its link.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep};
+
+use super::Shared;
+use super::table::Measurement;
+
+/// The time in which a search can find a near peer for the link.
+const SEARCH_HEAD_START: Duration = Duration::from_secs(30);
+/// The interval between attempts is this share of the time since the first, so that a box
+/// recovers from an outage in a fraction of its length, and a permanent one costs few packets.
+const ATTEMPT_INTERVAL_SHARE: f64 = 1.0 / 32.0;
+const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(3600);
+
+pub async fn ensure_matching_neighbor(shared: Arc<Shared>) {
+    let mut rng = shared.platform.fork_rng();
+    wait_until_unmatched(&shared).await;
+    sleep(SEARCH_HEAD_START).await;
+    loop {
+        wait_until_unmatched(&shared).await;
+        let start_time = Instant::now();
+        let mut attempted_peers = BTreeSet::new();
+        while lacks_matching_neighbor(&shared) {
+            if let Some(peer) = choose_peer(&shared, &attempted_peers, &mut rng) {
+                attempted_peers.insert(peer);
+                propose_fallback_link(&shared, peer).await;
+                let interval = start_time.elapsed().mul_f64(ATTEMPT_INTERVAL_SHARE);
+                sleep(interval.clamp(MIN_ATTEMPT_INTERVAL, MAX_ATTEMPT_INTERVAL)).await;
+            } else {
+                attempted_peers.clear();
+            }
+        }
+    }
+}
+
+/// Takes no measurement first, because probes time out in a congested mesh.
+async fn propose_fallback_link(shared: &Arc<Shared>, peer: NodeId) {
+    if shared.get_measurement(&peer).is_none() {
+        shared.record_measurement(peer, Measurement::PLACEHOLDER);
+    }
+    shared.propose_link(peer, true).await;
+    let is_neighbor = shared.state.lock().is_neighbor(&peer);
+    if !is_neighbor && shared.get_measurement(&peer) == Some(Measurement::PLACEHOLDER) {
+        shared.forget_peer(&peer);
+    }
+}
+
+async fn wait_until_unmatched(shared: &Shared) {
+    while !lacks_matching_neighbor(shared) {
+        shared.fallback_wakeup.notified().await;
+    }
+}
+
+fn lacks_matching_neighbor(shared: &Shared) -> bool {
+    let matching_count = shared.state.lock().saved.table.count_matching_neighbors();
+    matching_count == 0 && !shared.list_matching_members().is_empty()
+}
+
+/// Returns the nearest measured peer, or else a random one.
+fn choose_peer(
+    shared: &Shared,
+    attempted_peers: &BTreeSet<NodeId>,
+    rng: &mut StdRng,
+) -> Option<NodeId> {
+    let mut peers = shared.list_matching_members();
+    peers.retain(|id| !attempted_peers.contains(id));
+    let get_probe_us = |id: &NodeId| Some((shared.get_measurement(id)?.probe_us, *id));
+    let nearest = peers.iter().filter_map(get_probe_us).min();
+    (nearest.map(|(_, id)| id)).or_else(|| peers.into_iter().choose(rng))
+}

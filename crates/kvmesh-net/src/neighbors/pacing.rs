@@ -1,0 +1,117 @@
+//! When to probe: after the member list has stopped growing, and at a rate that the mesh can carry.
+//!
+//! All members may be measuring at once, and probes that collide measure each other. A box slows
+//! down while other boxes probe it, and while its own samples show contention.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use tokio::time::{Instant, sleep};
+
+use super::Shared;
+use crate::mesh::Mesh;
+
+/// The mean interval between probes is a pacing times the number of members.
+const MIN_PACING: Duration = Duration::from_micros(500);
+const MAX_PACING: Duration = Duration::from_millis(6);
+/// Each recent probe of another box adds this much to the least pacing, up to the next value.
+const PACING_PER_RECEIVED_PROBE: Duration = Duration::from_micros(300);
+const CONCURRENT_SEARCH_PACING: Duration = Duration::from_millis(3);
+const RECEIVED_PROBE_HALF_LIFE: Duration = Duration::from_secs(20);
+/// A radio's range holds no more boxes than this, however large the mesh.
+const MAX_PACED_MEMBER_COUNT: usize = 600;
+/// In equilibrium, about 4 of 10 measurements meet contention.
+const SLOWDOWN_FACTOR: f64 = 1.2;
+const SPEEDUP_FACTOR: f64 = 0.88;
+
+const MEMBER_DEBOUNCE: Duration = Duration::from_millis(1500);
+const MEMBER_DEBOUNCE_PER_MEMBER: Duration = Duration::from_millis(36);
+const MEMBER_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MEMBER_DEBOUNCE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The probes that other boxes sent to this one, as a count that decays exponentially.
+#[derive(Default)]
+pub struct ReceivedProbes {
+    count: f64,
+    update_time: Option<Instant>,
+}
+
+impl ReceivedProbes {
+    pub fn record_probe(&mut self) {
+        self.count = self.compute_count() + 1.0;
+        self.update_time = Some(Instant::now());
+    }
+
+    fn compute_count(&self) -> f64 {
+        let age = self
+            .update_time
+            .map_or(Duration::ZERO, |time| time.elapsed());
+        self.count * 0.5_f64.powf(age.div_duration_f64(RECEIVED_PROBE_HALF_LIFE))
+    }
+}
+
+pub struct Pacer {
+    shared: Arc<Shared>,
+    rng: StdRng,
+    /// The pacing by this box's own samples.
+    contention_pacing: Duration,
+}
+
+impl Pacer {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self {
+            rng: shared.platform.fork_rng(),
+            shared,
+            contention_pacing: MIN_PACING,
+        }
+    }
+
+    /// Waits for a random time whose mean is `interval_count` intervals, and longer in congestion.
+    pub async fn wait_intervals(&mut self, interval_count: f64) {
+        let mesh = &self.shared.mesh;
+        let factor = count_paced_members(mesh) * interval_count * self.rng.random_range(0.5..1.5);
+        sleep(self.compute_pacing().mul_f64(factor)).await;
+        mesh.transport().yield_to_congestion().await;
+    }
+
+    pub fn record_measurement(&mut self, has_met_contention: bool) {
+        let pacing = if has_met_contention {
+            self.compute_pacing().mul_f64(SLOWDOWN_FACTOR)
+        } else {
+            self.contention_pacing.mul_f64(SPEEDUP_FACTOR)
+        };
+        self.contention_pacing = pacing.clamp(MIN_PACING, MAX_PACING);
+    }
+
+    fn compute_pacing(&self) -> Duration {
+        let probe_count = self.shared.state.lock().received_probes.compute_count();
+        (MIN_PACING + PACING_PER_RECEIVED_PROBE.mul_f64(probe_count))
+            .min(CONCURRENT_SEARCH_PACING)
+            .max(self.contention_pacing)
+    }
+}
+
+fn count_paced_members(mesh: &Mesh) -> f64 {
+    mesh.get_members().len().min(MAX_PACED_MEMBER_COUNT) as f64
+}
+
+/// Waits until the member list is complete and has stopped changing, because the downloads of
+/// joining boxes distort measurements. Returns the number of members.
+pub async fn wait_for_stable_members(mesh: &Mesh) -> usize {
+    let start_time = Instant::now();
+    let (mut change_time, mut member_count) = (start_time, mesh.get_members().len());
+    while start_time.elapsed() < MEMBER_DEBOUNCE_TIMEOUT {
+        sleep(MEMBER_POLL_INTERVAL).await;
+        if member_count != mesh.get_members().len() {
+            (change_time, member_count) = (Instant::now(), mesh.get_members().len());
+        }
+        let debounce =
+            MEMBER_DEBOUNCE + MEMBER_DEBOUNCE_PER_MEMBER.mul_f64(count_paced_members(mesh));
+        if change_time.elapsed() >= debounce && !mesh.is_catching_up() {
+            break;
+        }
+    }
+    member_count
+}

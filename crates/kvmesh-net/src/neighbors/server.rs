@@ -1,0 +1,91 @@
+//! Answers the messages of other boxes.
+
+use std::sync::Arc;
+
+use kvmesh_core::identity::NodeId;
+use tokio::sync::mpsc;
+
+use super::messages::{MAX_LISTED_PEERS, Message, PeerList, decode, encode, get_id_prefix};
+use super::{NeighborChange, Shared};
+use crate::transport::Datagram;
+
+impl Shared {
+    pub(super) async fn answer_messages(self: Arc<Self>, mut datagrams: mpsc::Receiver<Datagram>) {
+        while let Some(datagram) = datagrams.recv().await {
+            let Some(message) = decode(&datagram.payload) else {
+                continue;
+            };
+            let response = self.handle_message(datagram.peer, message);
+            if let Some(responder) = datagram.responder {
+                responder.respond(&response);
+            }
+        }
+    }
+
+    fn handle_message(self: &Arc<Self>, peer: NodeId, message: Message) -> Vec<u8> {
+        if !matches!(message, Message::Unlink) {
+            self.mark_reachable(&peer);
+        }
+        match message {
+            Message::Probe { .. } => self.state.lock().received_probes.record_probe(),
+            Message::Pong => {}
+            Message::ListPeers { measurement } => {
+                self.record_measurement(peer, measurement);
+                return encode(&self.create_peer_list(&peer));
+            }
+            Message::Link {
+                measurement,
+                is_isolated,
+            } => {
+                self.record_measurement(peer, measurement);
+                self.announcement_wakeup.notify_one();
+                return encode(&self.admit_neighbor(peer, is_isolated));
+            }
+            Message::Distances(distances) => self.record_distances(peer, distances),
+            Message::RepeatLink => {
+                let mut state = self.state.lock();
+                if state.is_neighbor(&peer) && state.proposals.insert(peer) {
+                    // The peer lost its distances too.
+                    state.neighbor_distances.remove(&peer);
+                    let shared = self.clone();
+                    self.platform.spawn(async move {
+                        shared.propose_link(peer, false).await;
+                        shared.state.lock().distance_recipients.insert(peer);
+                        shared.discovery_wakeup.notify_one();
+                    });
+                }
+            }
+            Message::Unlink => {
+                let mut state = self.state.lock();
+                state.proposals.remove(&peer);
+                if state.is_neighbor(&peer) {
+                    state.saved.table.record_refusal(&peer);
+                    self.remove_neighbor_locked(&mut state, &peer);
+                }
+            }
+            Message::Ping => {
+                if self.confirm_neighbor(&peer) && self.state.lock().retry_history.record_ping(peer)
+                {
+                    self.send(peer, &Message::Pong);
+                    let mut state = self.state.lock();
+                    state.send_change(NeighborChange::Pinged(peer));
+                    state.has_recovery = true;
+                    self.recovery_wakeup.notify_one();
+                }
+            }
+        }
+        Vec::new()
+    }
+
+    fn create_peer_list(&self, requester: &NodeId) -> PeerList {
+        let state = self.state.lock();
+        let ranked = state.saved.table.rank_peers(&self.mesh.local_id());
+        PeerList {
+            peers: (ranked.iter().filter(|(id, _)| id != requester))
+                .take(MAX_LISTED_PEERS)
+                .map(|(id, peer)| (get_id_prefix(id), peer.measurement.probe_us))
+                .collect(),
+            is_neighbor: state.is_neighbor(requester),
+        }
+    }
+}
