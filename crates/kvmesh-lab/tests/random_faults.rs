@@ -49,6 +49,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_check_and_fault() {
         "prompt_delay",
         "revocation_delay",
         "revoked_contact",
+        "revoked_contact_after_start",
         "revoked_fetch",
         "slow_fallback",
         "summary_bits",

@@ -37,3 +37,19 @@ impl Deref for Intervals {
 pub(super) fn overlaps(left: &Range<f64>, right: &Range<f64>) -> bool {
     left.start <= right.end && right.start <= left.end
 }
+
+/// Returns the parts of `periods` that are in none of `excluded`.
+pub fn subtract_periods(
+    mut periods: Vec<Range<f64>>,
+    excluded: impl IntoIterator<Item = Range<f64>>,
+) -> Vec<Range<f64>> {
+    for gap in excluded {
+        let split_period = |period: Range<f64>| {
+            let before = period.start..period.end.min(gap.start);
+            [before, period.start.max(gap.end)..period.end]
+        };
+        periods = periods.into_iter().flat_map(split_period).collect();
+        periods.retain(|period| !period.is_empty());
+    }
+    periods
+}

@@ -28,7 +28,7 @@ use crate::policy::LabPolicy;
 pub use answers::{MAX_FETCH_DELAY_S, PromptDelay};
 pub use delays::{WorstDelay, WorstDelays};
 use holdings::Holding;
-pub(crate) use intervals::Intervals;
+pub(crate) use intervals::{Intervals, subtract_periods};
 pub(crate) use summary_bits::MAX_PACKET_DELAY_S;
 pub(crate) use timeline::Timeline;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvmesh_sim::LinkModel;
 
-use super::intervals::Intervals;
+use super::intervals::{Intervals, subtract_periods};
 use crate::evidence::{Evidence, Timed};
 use crate::links::create_link_config;
 use crate::workload::{FaultAction, LinkFault, Scenario, Topology};
@@ -128,17 +128,9 @@ impl Timeline {
     pub fn subtract_outages(
         &self,
         [first, second]: [usize; 2],
-        mut periods: Vec<Range<f64>>,
+        periods: Vec<Range<f64>>,
     ) -> Vec<Range<f64>> {
-        for outage in self.list_outages(first, second) {
-            let subtract_outage = |period: Range<f64>| {
-                let before = period.start..period.end.min(outage.start);
-                [before, period.start.max(outage.end)..period.end]
-            };
-            periods = periods.into_iter().flat_map(subtract_outage).collect();
-            periods.retain(|period| !period.is_empty());
-        }
-        periods
+        subtract_periods(periods, self.list_outages(first, second))
     }
 
     fn list_outages(&self, first: usize, second: usize) -> Vec<Range<f64>> {

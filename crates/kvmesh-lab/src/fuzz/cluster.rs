@@ -20,6 +20,7 @@ use super::case::{Action, Case, Edit, Injection};
 use super::changes::{ChangeLog, Request, Subject};
 use super::final_state::check_final_state;
 use super::revocation::Revocation;
+use super::revoked_contact::ContactChecker;
 use crate::checker::Timeline;
 use crate::cluster::{
     Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, TrafficCounters,
@@ -240,7 +241,13 @@ impl<'a> FaultyCluster<'a> {
             .filter_map(select_node)
             .collect();
         revocation.check_delays(&timeline, evidence.end_s, &rejoining_nodes, &self.findings);
-        revocation.check_isolation(evidence, &timeline, &self.findings);
+        let checker = ContactChecker {
+            evidence,
+            timeline: &timeline,
+            revoked_node: revocation.node,
+            known_periods: &revocation.get_known_periods(),
+        };
+        checker.check_members(&self.findings);
     }
 
     fn find_one_way_direction(&self) -> Option<bool> {

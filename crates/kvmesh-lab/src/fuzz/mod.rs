@@ -8,6 +8,7 @@ mod final_state;
 mod generator;
 mod prompt_delay;
 mod revocation;
+mod revoked_contact;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
@@ -67,6 +68,20 @@ impl Findings {
                 .borrow_mut()
                 .push(format!("{kind}: {}", describe_failure()));
         }
+    }
+
+    /// Requires `delay_s` to be at most `limit_s`, and keeps the worst delay of `kind`.
+    pub fn check_delay(
+        &self,
+        kind: &'static str,
+        delay_s: f64,
+        limit_s: f64,
+        describe_case: impl Fn() -> String,
+    ) {
+        (self.worst_delays.borrow_mut()).record(kind, delay_s, limit_s, &describe_case);
+        self.check(kind, delay_s <= limit_s, || {
+            format!("{delay_s:.2} s exceeds {limit_s} s: {}", describe_case())
+        });
     }
 }
 

@@ -44,18 +44,14 @@ pub fn check_prompt_delays(
             "prompt_delay"
         };
         let flash_s = operation_count as f64 * latency_ms as f64 / 1e3;
-        (findings.worst_delays.borrow_mut()).record(
+        findings.check_delay(
             check_name,
             delay.delay_s - flash_s,
             MAX_FETCH_DELAY_S,
-            || format!("node {}, from {:.1} s", delay.node, delay.period.start),
-        );
-        findings.check(
-            check_name,
-            delay.delay_s - flash_s <= MAX_FETCH_DELAY_S,
             || {
                 format!(
-                    "{delay:.2?} exceeds {MAX_FETCH_DELAY_S} s and {flash_s:.2} s of flash operations"
+                    "node {}, line {}, from {:.1} s, without {flash_s:.1} s of flash operations",
+                    delay.node, delay.line, delay.period.start
                 )
             },
         );

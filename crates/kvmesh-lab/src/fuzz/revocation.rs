@@ -1,18 +1,16 @@
 //! Checks that a revocation reaches connected nodes within a minute, and that they then refuse the
-//! revoked node.
+//! revoked node's request for a block.
 
-use std::cell::RefCell;
+use std::cell::{Ref, RefCell};
 
 use bytes::Bytes;
 use futures::future::join_all;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::Scope;
-use kvmesh_core::trace::Event;
 
 use super::Findings;
 use super::changes::has_member_record;
-use crate::checker::{Intervals, MAX_PACKET_DELAY_S, Timeline};
-use crate::evidence::Evidence;
+use crate::checker::{Intervals, Timeline};
 use crate::simulation::SimulatedCluster;
 
 const MAX_REVOCATION_DELAY_S: f64 = 60.0;
@@ -85,8 +83,21 @@ impl Revocation {
                 }
             })
         };
-        let holders = self.list_members().filter(|node| self.is_known_by(*node));
-        join_all(holders.filter_map(create_probe).take(PROBED_NODE_COUNT)).await;
+        let (informed, uninformed): (Vec<_>, Vec<_>) = (self.list_members())
+            .filter(|node| cluster.get_node(*node).is_ok())
+            .partition(|node| self.is_known_by(*node));
+        // A node that lost the record in a restart must ask a member first, and all others have it.
+        let catching_up = (uninformed.iter().copied())
+            .filter(|node| uninformed.len() == 1 && !self.known_periods.borrow()[*node].is_empty());
+        let probes = informed
+            .into_iter()
+            .filter_map(create_probe)
+            .take(PROBED_NODE_COUNT);
+        join_all(probes.chain(catching_up.filter_map(create_probe))).await;
+    }
+
+    pub fn get_known_periods(&self) -> Ref<'_, [Intervals]> {
+        Ref::map(self.known_periods.borrow(), Vec::as_slice)
     }
 
     /// `rejoining_nodes` may have no member list, and then need the node with the join address.
@@ -99,78 +110,32 @@ impl Revocation {
     ) {
         let known_periods = self.known_periods.borrow();
         for receiver in self.list_members() {
-            let mut deadlines = Vec::new();
+            // The delay, the source, and since when it had the record and a connection.
+            let mut delays = Vec::new();
             for source in self.list_members().filter(|source| *source != receiver) {
                 let mut periods =
                     timeline.subtract_outages([source, receiver], known_periods[source].to_vec());
-                for node in [source, receiver]
-                    .into_iter()
-                    .filter(|node| rejoining_nodes.contains(node))
-                {
-                    periods = timeline.subtract_outages([node, JOIN_NODE], periods);
+                for node in [source, receiver] {
+                    if rejoining_nodes.contains(&node) {
+                        periods = timeline.subtract_outages([node, JOIN_NODE], periods);
+                    }
                 }
-                deadlines.extend(periods.iter().filter_map(|period| {
+                for period in periods {
                     let deadline_s = period.start + MAX_REVOCATION_DELAY_S;
-                    (deadline_s < period.end.min(end_s)).then_some((source, deadline_s))
-                }));
+                    if deadline_s < period.end.min(end_s) {
+                        let arrival_s = (known_periods[receiver].iter())
+                            .find(|known| deadline_s < known.end)
+                            .map_or(end_s, |known| known.start.max(period.start));
+                        delays.push((arrival_s - period.start, source, period.start));
+                    }
+                }
             }
-            for &(source, deadline_s) in &deadlines {
-                let start_s = deadline_s - MAX_REVOCATION_DELAY_S;
-                let arrival_s = (known_periods[receiver].iter())
-                    .find(|period| deadline_s < period.end)
-                    .map_or(end_s, |period| period.start.max(start_s));
-                (findings.worst_delays.borrow_mut()).record(
-                    "revocation_delay",
-                    arrival_s - start_s,
-                    MAX_REVOCATION_DELAY_S,
-                    || format!("node {source} to {receiver}, from {start_s:.1} s"),
-                );
-            }
-            let missed_deadline = deadlines.iter().find(|(_, deadline_s)| {
-                !known_periods[receiver]
-                    .iter()
-                    .any(|period| period.contains(deadline_s))
-            });
-            if let Some((source, deadline_s)) = missed_deadline.or(deadlines.first()) {
-                findings.check("revocation_delay", missed_deadline.is_none(), || {
-                    format!(
-                        "node {receiver} lacked the revocation of node {} at {deadline_s:.1} s, after \
-                         {MAX_REVOCATION_DELAY_S} s of connection to node {source}, which had it; \
-                         it had it in {:.0?}",
-                        self.node, &*known_periods[receiver]
-                    )
-                });
-            }
-        }
-    }
-
-    /// While a node has the revocation, it exchanges no lookup or summary with the revoked node.
-    pub fn check_isolation(&self, evidence: &Evidence, timeline: &Timeline, findings: &Findings) {
-        for (member, periods) in self.known_periods.borrow().iter().enumerate() {
-            let pair = [member, self.node];
-            let list_contacts = |[receiver, sender]: [usize; 2]| {
-                evidence.traces[receiver].iter().filter(move |event| {
-                    matches!(event.value,
-                        Event::LookupReceived { requester: id, .. } | Event::SummaryUpdated { neighbor: id, .. }
-                            if id == evidence.node_ids[sender])
-                })
-            };
-            for period in periods.iter() {
-                // An earlier packet may be in flight, or in the socket of a paused node.
-                let is_excused = |time_s: f64| {
-                    let resumed_s = time_s - MAX_PACKET_DELAY_S;
-                    resumed_s < period.start
-                        || pair
-                            .iter()
-                            .any(|node| timeline.was_paused(*node, &(resumed_s..time_s)))
-                };
-                let contact = (list_contacts(pair).chain(list_contacts([self.node, member])))
-                    .find(|event| period.contains(&event.time_s) && !is_excused(event.time_s));
-                findings.check("revoked_contact", contact.is_none(), || {
-                    format!(
-                        "node {member} had the revocation of node {} since {:.1} s, but they exchanged {contact:?}",
-                        self.node, period.start
-                    )
+            let worst = delays
+                .into_iter()
+                .max_by(|left, right| left.0.total_cmp(&right.0));
+            if let Some((delay_s, source, start_s)) = worst {
+                findings.check_delay("revocation_delay", delay_s, MAX_REVOCATION_DELAY_S, || {
+                    format!("node {source} to {receiver}, from {start_s:.1} s")
                 });
             }
         }
