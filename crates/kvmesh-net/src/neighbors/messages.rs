@@ -40,7 +40,7 @@ pub enum Message {
 }
 
 impl Message {
-    /// A probe whose encoding takes about `size_bytes`, and no more unless it is empty.
+    /// A probe whose encoding takes `size_bytes`, or the 3 bytes of an empty one.
     pub fn create_probe(size_bytes: usize) -> Self {
         // The version, the variant and the length take up to 4 bytes.
         let padding = vec![0; size_bytes.saturating_sub(4)];

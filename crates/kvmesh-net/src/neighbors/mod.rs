@@ -2,17 +2,28 @@
 //!
 //! There are no heartbeats. Users of a neighbor report timeouts and traffic, and only neighbors
 //! that timed out are retried.
+//!
+//! | Task | Job |
+//! | --- | --- |
+//! | `discovery` | Searches, proposes links, and measures goodput and the position |
+//! | `fallback` | Links a box that has no neighbor with its fingerprint |
+//! | `server` | Answers other boxes |
+//! | `recovery` | Pings unreachable neighbors |
+//! | `members`, `announcer` | Follow the member list; pass changes on to the mesh and to flash |
 
+mod announcer;
 mod discovery;
 mod fallback;
 mod landmarks;
 mod links;
+mod members;
 mod messages;
 mod pacing;
 mod probe;
 mod recovery;
 mod retry;
 mod search;
+mod search_schedule;
 mod server;
 mod state;
 mod table;
@@ -20,31 +31,20 @@ mod table;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{PathEstimate, Position};
 use kvmesh_platform::Platform;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use self::messages::Message;
 pub use self::retry::MAX_RETRY_FACTOR;
 use self::state::{SavedState, State};
 use self::table::Measurement;
-use crate::mesh::{Mesh, MeshChange};
+use crate::mesh::Mesh;
 use crate::rate_limiter::RateLimiter;
 use crate::transport::Service;
-
-/// Batches changes before they reach the mesh and the disk.
-const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
-/// A member can change the state without end, by sending new measurements.
-const SUSTAINED_SAVE_INTERVAL: Duration = Duration::from_secs(300);
-/// The burst covers a discovery.
-const SAVE_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 200.0,
-    refill_per_s: 1.0 / SUSTAINED_SAVE_INTERVAL.as_secs_f64(),
-};
 
 #[derive(Clone, Debug)]
 pub struct NeighborConfig {
@@ -252,14 +252,6 @@ impl Shared {
         neighbors
     }
 
-    /// The neighbors that records should travel over. An unmeasured one may be far away.
-    fn list_nearby_peers(&self) -> Vec<NodeId> {
-        (self.list_neighbors().into_iter())
-            .filter_map(|neighbor| neighbor.is_reachable.then_some(neighbor.id))
-            .filter(|id| self.get_measurement(id) != Some(Measurement::PLACEHOLDER))
-            .collect()
-    }
-
     fn get_measurement(&self, id: &NodeId) -> Option<Measurement> {
         Some(self.state.lock().saved.table.peers.get(id)?.measurement)
     }
@@ -276,107 +268,8 @@ impl Shared {
         table.record_measurement(id, measurement, has_same_fingerprint);
     }
 
-    fn get_local_fingerprint(&self) -> kvmesh_core::digest::Fingerprint {
-        let member = self.mesh.get_member(&self.mesh.local_id());
-        member.map(|member| member.fingerprint).unwrap_or_default()
-    }
-
-    /// A peer whose record has not arrived yet is assumed to match.
-    fn has_same_fingerprint(&self, id: &NodeId) -> bool {
-        let member = self.mesh.get_member(id);
-        member.is_none_or(|member| member.fingerprint == self.get_local_fingerprint())
-    }
-
-    /// The other members with this box's fingerprint.
-    fn list_matching_members(&self) -> Vec<NodeId> {
-        let (fingerprint, local_id) = (self.get_local_fingerprint(), self.mesh.local_id());
-        (self.mesh.get_members().iter())
-            .filter(|member| member.fingerprint == fingerprint && member.id != local_id)
-            .map(|member| member.id)
-            .collect()
-    }
-
-    fn refresh_fingerprints(&self) {
-        let ids: Vec<_> = self
-            .state
-            .lock()
-            .saved
-            .table
-            .peers
-            .keys()
-            .copied()
-            .collect();
-        for id in ids {
-            self.refresh_fingerprint(&id);
-        }
-    }
-
-    fn refresh_fingerprint(&self, id: &NodeId) {
-        let has_same_fingerprint = self.has_same_fingerprint(id);
-        if let Some(peer) = self.state.lock().saved.table.peers.get_mut(id) {
-            peer.has_same_fingerprint = has_same_fingerprint;
-        }
-    }
-
     fn send(&self, peer: NodeId, message: &Message) {
         let transport = self.mesh.transport();
         transport.send(peer, Service::Neighbors, &messages::encode(message));
-    }
-
-    async fn follow_members(self: Arc<Self>, mut changes: mpsc::UnboundedReceiver<MeshChange>) {
-        while let Some(change) = changes.recv().await {
-            let MeshChange::Member(id) = change else {
-                continue;
-            };
-            if id == self.mesh.local_id() {
-                self.refresh_fingerprints();
-            } else if self.mesh.get_member(&id).is_some() {
-                self.refresh_fingerprint(&id);
-            } else {
-                self.forget_peer(&id);
-            }
-            self.discovery_wakeup.notify_one();
-            self.fallback_wakeup.notify_one();
-        }
-    }
-
-    async fn announce_changes(self: Arc<Self>) {
-        let mut announced_peers = self.list_nearby_peers();
-        let mut save_limiter = RateLimiter::new(SAVE_LIMIT);
-        let mut is_save_overdue = false;
-        loop {
-            let wakeup = self.announcement_wakeup.notified();
-            if is_save_overdue {
-                let _ = timeout(SUSTAINED_SAVE_INTERVAL, wakeup).await;
-            } else {
-                wakeup.await;
-            }
-            sleep(ANNOUNCEMENT_DELAY).await;
-            let peers = self.list_nearby_peers();
-            if peers != announced_peers {
-                self.mesh.set_nearby_peers(peers.clone());
-                announced_peers = peers;
-            }
-            is_save_overdue = save_limiter.is_exhausted(&());
-            if !is_save_overdue && self.save_state().await {
-                save_limiter.spend((), 1.0);
-            }
-        }
-    }
-
-    /// Returns whether the state had changed.
-    async fn save_state(&self) -> bool {
-        let mut written_state = self.written_state.lock().await;
-        let current_state = self.state.lock().saved.clone();
-        let has_changed = current_state != *written_state;
-        if has_changed {
-            // Without its record, a saved neighbor has no address after a power cut.
-            self.mesh.flush().await;
-            match current_state.save(&*self.platform.disk).await {
-                Ok(()) => *written_state = current_state,
-                Err(error) => tracing::warn!(%error, "cannot save the neighbor set"),
-            }
-        }
-        has_changed
     }
 }

@@ -119,6 +119,11 @@ pub struct PeerTable {
     pub neighbors: BTreeSet<NodeId>,
 }
 
+/// A box with fewer neighbors is isolated, and asks for reserve slots.
+pub fn compute_min_neighbor_count(neighbor_count: usize) -> usize {
+    neighbor_count.div_ceil(3)
+}
+
 /// `neighbor_count` plus the reserve for boxes that are nobody's nearest.
 pub fn compute_max_neighbor_count(neighbor_count: usize) -> usize {
     neighbor_count + compute_reserve_count(neighbor_count)
@@ -182,7 +187,7 @@ impl PeerTable {
     }
 
     pub fn is_isolated(&self, neighbor_count: usize) -> bool {
-        self.neighbors.len() < neighbor_count.div_ceil(3)
+        self.neighbors.len() < compute_min_neighbor_count(neighbor_count)
     }
 
     /// Counts the neighbors with this box's fingerprint.

@@ -1,0 +1,66 @@
+//! Keeps the peer table in step with the member list: fingerprints and revocations.
+
+use std::sync::Arc;
+
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_core::identity::NodeId;
+use tokio::sync::mpsc;
+
+use super::Shared;
+use crate::mesh::MeshChange;
+
+impl Shared {
+    pub(super) async fn follow_members(
+        self: Arc<Self>,
+        mut changes: mpsc::UnboundedReceiver<MeshChange>,
+    ) {
+        while let Some(change) = changes.recv().await {
+            let MeshChange::Member(id) = change else {
+                continue;
+            };
+            if id == self.mesh.local_id() {
+                self.refresh_fingerprints();
+            } else if self.mesh.get_member(&id).is_some() {
+                self.refresh_fingerprint(&id);
+            } else {
+                self.forget_peer(&id);
+            }
+            self.discovery_wakeup.notify_one();
+            self.fallback_wakeup.notify_one();
+        }
+    }
+
+    pub(super) fn get_local_fingerprint(&self) -> Fingerprint {
+        let member = self.mesh.get_member(&self.mesh.local_id());
+        member.map(|member| member.fingerprint).unwrap_or_default()
+    }
+
+    /// A peer whose record has not arrived yet is assumed to match.
+    pub(super) fn has_same_fingerprint(&self, id: &NodeId) -> bool {
+        let member = self.mesh.get_member(id);
+        member.is_none_or(|member| member.fingerprint == self.get_local_fingerprint())
+    }
+
+    /// The other members with this box's fingerprint.
+    pub(super) fn list_matching_members(&self) -> Vec<NodeId> {
+        let (fingerprint, local_id) = (self.get_local_fingerprint(), self.mesh.local_id());
+        (self.mesh.get_members().iter())
+            .filter(|member| member.fingerprint == fingerprint && member.id != local_id)
+            .map(|member| member.id)
+            .collect()
+    }
+
+    pub(super) fn refresh_fingerprints(&self) {
+        let ids = Vec::from_iter(self.state.lock().saved.table.peers.keys().copied());
+        for id in ids {
+            self.refresh_fingerprint(&id);
+        }
+    }
+
+    fn refresh_fingerprint(&self, id: &NodeId) {
+        let has_same_fingerprint = self.has_same_fingerprint(id);
+        if let Some(peer) = self.state.lock().saved.table.peers.get_mut(id) {
+            peer.has_same_fingerprint = has_same_fingerprint;
+        }
+    }
+}
