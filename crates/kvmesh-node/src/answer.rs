@@ -10,14 +10,14 @@ use kvmesh_engine::{EngineError, Prompt, Role, Sampling};
 use rand::RngExt;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::background::{BackgroundJob, Purpose};
 use crate::cache::Offer;
 use crate::context::Context;
 use crate::prefill::{Prefill, PromptGoal};
 use crate::shared::Shared;
-use crate::transfer::Fetch;
+use crate::transfer::{Fetch, Inbox};
 use crate::{
     Completion, CompletionEvent, CompletionRequest, FinishReason, SubmitError, TokenSources,
 };
@@ -33,10 +33,12 @@ pub struct PromptJob {
     submitted_at: Instant,
     events: mpsc::UnboundedSender<CompletionEvent>,
     pub cancellation: CancellationToken,
+    inbox: Arc<Inbox>,
+    _close_inbox_on_drop: DropGuard,
 }
 
 pub fn submit_prompt(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     request: CompletionRequest,
 ) -> Result<Completion, SubmitError> {
     let submitted_at = Instant::now();
@@ -70,10 +72,19 @@ pub fn submit_prompt(
     let (events, receiver) = mpsc::unbounded_channel();
     let cancellation = CancellationToken::new();
     let lookup_id = shared.rng.lock().random();
-    shared.work.push_prompt(PromptJob {
+    let inbox_closed = cancellation.child_token();
+    let fetch = Fetch {
+        shared: shared.clone(),
         layout: Layout::new(&shared.key_space, encoded.tokens, boundaries),
+        lookup_id,
         template_id: uses_rendezvous
             .then(|| shared.remember_text(shared.split_marked_text(marked_text))),
+        inbox: Arc::new(Inbox::new(inbox_closed.clone())),
+        submitted_at,
+    };
+    shared.work.push_prompt(PromptJob {
+        layout: fetch.layout.clone(),
+        template_id: fetch.template_id,
         lookup_id,
         sampling: request.sampling,
         max_tokens: request
@@ -83,7 +94,10 @@ pub fn submit_prompt(
         submitted_at,
         events,
         cancellation: cancellation.clone(),
+        inbox: fetch.inbox.clone(),
+        _close_inbox_on_drop: inbox_closed.drop_guard(),
     })?;
+    shared.platform.spawn(fetch.run());
     Ok(Completion {
         events: receiver,
         _cancel_on_drop: cancellation.drop_guard(),
@@ -135,7 +149,6 @@ async fn generate_answer(
     let PromptJob {
         layout,
         lookup_id,
-        template_id,
         cancellation,
         ..
     } = job;
@@ -158,14 +171,7 @@ async fn generate_answer(
         sources: TokenSources::default(),
         has_import_failed: false,
     };
-    let mut fetched_headers = prefill
-        .run_with_fetch(Fetch {
-            shared,
-            layout,
-            lookup_id: *lookup_id,
-            template_id: *template_id,
-        })
-        .await?;
+    let mut fetched_headers = prefill.run_with_inbox(&job.inbox).await?;
     let sources = prefill.sources;
     // This box signs what it audits, because a requester trusts only a holder's own signature.
     fetched_headers.retain(|header| {

@@ -117,6 +117,7 @@ impl Node {
             store,
             cache,
             work: WorkQueue::new(queue_capacity),
+            fetch_turn: tokio::sync::Mutex::default(),
             mesh,
             peers,
             locator,

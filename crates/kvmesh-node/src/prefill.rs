@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
 use crate::shared::Shared;
-use crate::transfer::{Fetch, Inbox};
+use crate::transfer::Inbox;
 use crate::{FetchMode, TokenSources};
 
 /// A failing card can block a read for minutes. A working one takes under a second.
@@ -41,33 +41,24 @@ impl Prefill<'_> {
     /// Uses the local cache and the engine alone.
     pub async fn run_locally(&mut self) -> Result<(), EngineError> {
         self.restore_prefix().await?;
-        self.advance_to_end(&Inbox::default()).await
+        self.advance_to_end(&Inbox::new_closed()).await
     }
 
-    /// Also fetches. Returns the headers of the fetched blocks.
-    pub async fn run_with_fetch(
+    /// Also uses the slices of a fetch, and ends that. Returns the headers of the fetched blocks.
+    pub async fn run_with_inbox(
         &mut self,
-        fetch: Fetch<'_>,
+        inbox: &Inbox,
     ) -> Result<Vec<VerifiedHeader>, EngineError> {
         self.restore_prefix().await?;
-        let inbox = Inbox::open(self.context.tokens().len());
-        let interrupt = self.interrupt;
-        let fetching = async {
-            interrupt.run_until_cancelled(fetch.run(&inbox)).await;
+        if self.get_position() >= self.layout.boundaries().count_shared_tokens() {
             inbox.close();
-        };
-        if self.shared.policy.fetch_mode == FetchMode::Sequential {
-            fetching.await;
-            self.advance_to_end(&inbox).await?;
-        } else {
-            let mut advancing = std::pin::pin!(self.advance_to_end(&inbox));
-            tokio::select! {
-                biased;
-                () = fetching => advancing.await?,
-                result = &mut advancing => result?,
-            }
         }
-        Ok(inbox.take_headers())
+        inbox.start(self.get_position());
+        if self.shared.policy.fetch_mode == FetchMode::Sequential {
+            inbox.wait_until_closed().await;
+        }
+        self.advance_to_end(inbox).await?;
+        Ok(inbox.finish())
     }
 
     async fn restore_prefix(&mut self) -> Result<(), EngineError> {

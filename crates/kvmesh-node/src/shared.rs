@@ -1,4 +1,4 @@
-//! The state that a node's tasks share. Only `state_writer` is held across an await.
+//! The state that a node's tasks share. Only `fetch_turn` and `state_writer` are held across an await.
 
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ use crate::demand::Demand;
 use crate::scheduler::WorkQueue;
 use crate::summaries::Summaries;
 use crate::templates::Templates;
+use crate::transfer::FetchTurn;
 use crate::trust::Trust;
 use crate::{HolderLocator, NodeStatus, Policy};
 
@@ -40,6 +41,7 @@ pub struct Shared {
     pub store: Store,
     pub cache: Cache,
     pub work: WorkQueue,
+    pub fetch_turn: FetchTurn,
     pub mesh: Option<Mesh>,
     pub peers: Option<Peers>,
     pub locator: Option<Arc<dyn HolderLocator>>,

@@ -4,75 +4,133 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::Token;
 use kvmesh_core::block::{VerifiedHeader, get_slice_range};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
-use kvmesh_core::layout::Layout;
+use kvmesh_core::layout::{Layout, count_common_tokens};
 use kvmesh_core::template::TemplateId;
 use kvmesh_core::trace::{Event, LookupId};
+use tokio::sync::MutexGuard;
 use tokio::time::Instant;
 
 use super::Inbox;
 use super::download::{Download, DownloadError};
 use super::plan::{MIN_SAVING_S, Plan, Transfer};
-use crate::Node;
 use crate::shared::{Peers, Shared};
 use crate::trust::Verdict;
+use crate::{FetchMode, Node};
 
 /// A transfer's rate is measured over this time.
 const RATE_WINDOW: Duration = Duration::from_millis(1500);
 /// While the engine computes blocks that no holder supplies, the lookup is repeated this often.
 const RETRY_INTERVAL: Duration = Duration::from_secs(4);
 
-pub struct Fetch<'a> {
-    pub shared: &'a Arc<Shared>,
-    pub layout: &'a Layout,
+/// Held by the one prompt that may fetch before the engine takes it up, and then until its first
+/// round ends, so that a later prompt takes no airtime from it. Has the shared tokens of the last
+/// holder that the engine took up.
+pub type FetchTurn = tokio::sync::Mutex<Vec<Token>>;
+
+pub struct Fetch {
+    pub shared: Arc<Shared>,
+    pub layout: Layout,
     pub lookup_id: LookupId,
     /// Set if the prompt is marked and the policy uses rendezvous boxes.
     pub template_id: Option<TemplateId>,
+    pub inbox: Arc<Inbox>,
+    pub submitted_at: Instant,
 }
 
 struct Session<'a> {
-    fetch: &'a Fetch<'a>,
+    fetch: &'a Fetch,
     peers: &'a Peers,
-    inbox: &'a Inbox,
     plan: Plan<'a>,
 }
 
-impl Fetch<'_> {
-    /// Fills `inbox` until nothing more is worth fetching.
-    pub async fn run(self, inbox: &Inbox) {
-        let shared = self.shared;
-        let Some(peers) = &shared.peers else { return };
+impl Fetch {
+    /// Fills the inbox until it is closed or nothing more is worth fetching.
+    pub async fn run(self) {
+        if let Some(peers) = &self.shared.peers {
+            tokio::select! {
+                biased;
+                () = self.inbox.wait_until_closed() => {}
+                () = self.run_rounds(peers) => {}
+            }
+        }
+        self.inbox.close();
+    }
+
+    async fn run_rounds(&self, peers: &Peers) {
+        let inbox = &self.inbox;
+        let mut turn = self.wait_for_turn().await;
         let mut session = Session {
-            fetch: &self,
+            fetch: self,
             peers,
-            inbox,
-            plan: Plan::new(shared, self.layout, inbox),
+            plan: Plan::new(&self.shared, &self.layout, inbox, self.submitted_at),
         };
         session.apply_locator().await;
-        session.run_transfers().await;
+        if !session.plan.is_overlapped {
+            return session.run_transfers().await;
+        }
+        let first_round = async {
+            session.run_round().await;
+            if !inbox.is_started() {
+                inbox.wait_until_started().await;
+                session.plan.read_summaries();
+                session.run_round().await;
+            }
+        };
+        let record_start = async {
+            inbox.wait_until_started().await;
+            if let Some(tokens) = turn.as_deref_mut() {
+                *tokens = self.get_shared_tokens().to_vec();
+            }
+        };
+        futures::join!(first_round, record_start);
+        drop(turn);
 
         // Another box may be computing the same blocks, and a holder that was slow or busy may recover.
-        while session.plan.is_overlapped && session.plan.count_remaining_s() >= MIN_SAVING_S {
-            if let Some(template_id) = self.template_id {
-                session.ask_rendezvous(template_id).await;
-                session.run_transfers().await;
-            }
-            if session.plan.count_remaining_s() < 2.0 * RETRY_INTERVAL.as_secs_f64() {
-                return;
-            }
+        while session.plan.count_remaining_s() >= 2.0 * RETRY_INTERVAL.as_secs_f64() {
             tokio::time::sleep(RETRY_INTERVAL).await;
             session.plan.read_summaries();
-            session.run_transfers().await;
+            session.run_round().await;
         }
+    }
+
+    /// Returns `None` if the engine takes up the prompt first.
+    async fn wait_for_turn(&self) -> Option<MutexGuard<'_, Vec<Token>>> {
+        let is_overlapped = self.shared.policy.fetch_mode == FetchMode::Overlapped;
+        let turn = tokio::select! {
+            biased;
+            turn = self.shared.fetch_turn.lock(), if is_overlapped => turn,
+            () = self.inbox.wait_until_started() => return None,
+        };
+        // The running prompt leaves these tokens in the engine, though perhaps not yet in the cache.
+        (self.inbox).predict_position(count_common_tokens(&turn, self.get_shared_tokens()));
+        Some(turn)
+    }
+
+    fn get_shared_tokens(&self) -> &[Token] {
+        &self.layout.tokens()[..self.layout.boundaries().count_shared_tokens()]
     }
 }
 
 impl Session<'_> {
+    /// Fetches from neighbors, and then from the distant holders that a rendezvous box names.
+    async fn run_round(&mut self) {
+        self.run_transfers().await;
+        if let Some(template_id) = self.fetch.template_id
+            && self.plan.count_remaining_s() >= MIN_SAVING_S
+            && !self.fetch.inbox.is_full()
+        {
+            self.ask_rendezvous(template_id).await;
+            self.run_transfers().await;
+        }
+    }
+
     async fn apply_locator(&mut self) {
-        let shared = self.fetch.shared;
-        let ids = self.plan.list_block_ids();
+        let shared = &self.fetch.shared;
+        let ids = self.plan.list_needed_blocks();
         let Some(locator) = shared.locator.as_ref().filter(|_| !ids.is_empty()) else {
             return;
         };
@@ -90,7 +148,7 @@ impl Session<'_> {
 
     /// A path that was neither measured nor predicted gets a try, at the lowest useful rate.
     fn estimate_rate(&self, peer: &NodeId, predicted_bytes_per_s: Option<f64>) -> f64 {
-        let shared = self.fetch.shared;
+        let shared = &self.fetch.shared;
         let measured_bytes_per_s =
             (self.peers.neighbors.get_path(peer)).map(|path| path.bytes_per_s);
         measured_bytes_per_s.or(predicted_bytes_per_s).map_or_else(
@@ -101,8 +159,8 @@ impl Session<'_> {
 
     async fn ask_rendezvous(&mut self, template_id: TemplateId) {
         let Fetch {
-            shared,
-            layout,
+            ref shared,
+            ref layout,
             lookup_id,
             ..
         } = *self.fetch;
@@ -152,7 +210,7 @@ impl Session<'_> {
         block_id: &BlockId,
         error: DownloadError,
     ) -> bool {
-        let (shared, holder, plan) = (self.fetch.shared, transfer.holder, &mut self.plan);
+        let (shared, holder, plan) = (&self.fetch.shared, transfer.holder, &mut self.plan);
         tracing::debug!("fetch from {holder:?} failed: {error}");
         match error {
             DownloadError::Missing => plan.record_missing_block(holder, block_id),
@@ -164,11 +222,14 @@ impl Session<'_> {
                     self.peers.neighbors.report_timeout(&holder);
                 }
                 shared.status.lock().failed_fetch_count += 1;
-                shared.record_event(Event::FetchAbandoned {
-                    lookup_id: self.fetch.lookup_id,
-                    holder,
-                });
-                self.inbox.set_abandoned_flag();
+                // A queued prompt loses nothing: it cannot be computed yet, and gets another round.
+                if self.fetch.inbox.is_started() {
+                    shared.record_event(Event::FetchAbandoned {
+                        lookup_id: self.fetch.lookup_id,
+                        holder,
+                    });
+                    self.fetch.inbox.set_abandoned_flag();
+                }
                 return true;
             }
         }
@@ -177,7 +238,7 @@ impl Session<'_> {
 
     /// Returns whether state under `header` may be used only until an audit.
     fn judge_header(&self, header: &VerifiedHeader, holder: NodeId) -> Result<bool, DownloadError> {
-        let Fetch { shared, layout, .. } = *self.fetch;
+        let Fetch { shared, layout, .. } = self.fetch;
         let verdict = (shared.trust.lock()).judge_header(header, layout.boundaries().is_marked());
         match verdict {
             Verdict::Trusted => Ok(false),
@@ -201,7 +262,9 @@ impl Session<'_> {
             has_alternative,
         } = *transfer;
         let Fetch {
-            shared, lookup_id, ..
+            ref shared,
+            lookup_id,
+            ..
         } = *self.fetch;
         let max_upload_count = if has_alternative { 0 } else { u8::MAX };
         let mut download = Download::start(
@@ -220,7 +283,9 @@ impl Session<'_> {
             let needs_audit = self.judge_header(&header, holder)?;
             let mut slices = Vec::new();
             for slice_index in slice_indexes.clone().rev() {
-                if get_slice_range(id, slice_index).end <= self.inbox.get_front() {
+                if get_slice_range(id, slice_index).end <= self.fetch.inbox.get_front()
+                    || self.fetch.inbox.is_full()
+                {
                     return Ok(());
                 }
                 let slice = download.read_slice(&header, slice_index).await?;
@@ -229,7 +294,7 @@ impl Session<'_> {
                 // A sequential fetch uses whole blocks only.
                 if self.plan.is_overlapped || slice_index == slice_indexes.start {
                     for slice in slices.drain(..) {
-                        self.inbox.insert_slice(slice, &header, needs_audit);
+                        self.fetch.inbox.insert_slice(slice, &header, needs_audit);
                     }
                 }
                 if rate.is_some_and(|rate| !self.plan.record_rate(holder, id, rate)) {

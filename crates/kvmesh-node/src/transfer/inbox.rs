@@ -7,15 +7,21 @@ use kvmesh_core::block::{SLICE_TOKENS, VerifiedHeader, VerifiedSlice};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-#[derive(Default)]
-pub struct Inbox(Mutex<State>);
+/// The state that a prompt may hold before the engine takes it up.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+
+pub struct Inbox {
+    state: Mutex<State>,
+    started: CancellationToken,
+    closed: CancellationToken,
+}
 
 #[derive(Default)]
 struct State {
-    is_open: bool,
     was_abandoned: bool,
     /// By first token. The header is present if the slice needs an audit.
     slices: BTreeMap<usize, (VerifiedSlice, Option<VerifiedHeader>)>,
+    received_bytes: usize,
     headers: Vec<VerifiedHeader>,
     /// The tokens that the engine is computing. It has all earlier ones.
     step: Range<usize>,
@@ -23,44 +29,82 @@ struct State {
 }
 
 impl Inbox {
-    pub fn open(position: usize) -> Self {
-        Self(Mutex::new(State {
-            is_open: true,
-            step: position..position,
-            ..State::default()
-        }))
+    /// No slice arrives once `closed` is cancelled.
+    pub fn new(closed: CancellationToken) -> Self {
+        Self {
+            state: Mutex::default(),
+            started: CancellationToken::new(),
+            closed,
+        }
+    }
+
+    pub fn new_closed() -> Self {
+        let inbox = Self::new(CancellationToken::new());
+        inbox.close();
+        inbox
+    }
+
+    /// Assumes, until [`Inbox::start`], that the engine will have the tokens before `position`.
+    pub fn predict_position(&self, position: usize) {
+        let mut state = self.state.lock();
+        if !self.is_started() {
+            state.step = position..position;
+        }
+    }
+
+    /// Declares that the engine works on this prompt, and has the tokens before `position`.
+    pub fn start(&self, position: usize) {
+        let mut state = self.state.lock();
+        state.step = position..position;
+        self.started.cancel();
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.started.is_cancelled()
+    }
+
+    pub async fn wait_until_started(&self) {
+        self.started.cancelled().await;
+    }
+
+    pub fn is_full(&self) -> bool {
+        !self.is_started() && self.state.lock().received_bytes >= MAX_QUEUED_BYTES
     }
 
     pub fn close(&self) {
-        self.0.lock().is_open = false;
+        self.closed.cancel();
     }
 
     pub fn is_open(&self) -> bool {
-        self.0.lock().is_open
+        !self.closed.is_cancelled()
+    }
+
+    pub async fn wait_until_closed(&self) {
+        self.closed.cancelled().await;
     }
 
     pub fn set_abandoned_flag(&self) {
-        self.0.lock().was_abandoned = true;
+        self.state.lock().was_abandoned = true;
     }
 
     pub fn take_abandoned_flag(&self) -> bool {
-        std::mem::take(&mut self.0.lock().was_abandoned)
+        std::mem::take(&mut self.state.lock().was_abandoned)
     }
 
     /// `interrupt` is cancelled if the state of all of `step` arrives first.
     pub fn start_step(&self, step: Range<usize>, interrupt: &CancellationToken) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         (state.step, state.step_interrupt) = (step, interrupt.clone());
     }
 
     /// The first token that the engine neither has nor is computing.
     pub fn get_front(&self) -> usize {
-        self.0.lock().step.end
+        self.state.lock().step.end
     }
 
     /// Whether the slice with `token_range` would still save the engine any work.
     pub fn is_needed(&self, token_range: &Range<usize>) -> bool {
-        let state = self.0.lock();
+        let state = self.state.lock();
         token_range.end > state.step.end
             && state
                 .slices
@@ -73,10 +117,11 @@ impl Inbox {
         if !self.is_needed(&range) {
             return;
         }
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if state.headers.last().is_none_or(|last| **last != **header) {
             state.headers.push(header.clone());
         }
+        state.received_bytes += slice.bytes().len();
         if range.start <= state.step.start {
             state.step_interrupt.cancel();
         }
@@ -92,7 +137,7 @@ impl Inbox {
         position: usize,
         alignment_tokens: usize,
     ) -> (Vec<VerifiedSlice>, Vec<VerifiedHeader>) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let mut run = Vec::new();
         let mut start = position - position % SLICE_TOKENS;
         while let Some(entry) = state
@@ -116,7 +161,7 @@ impl Inbox {
 
     /// The start of the first slice after `position`, or `usize::MAX`.
     pub fn find_next_start(&self, position: usize) -> usize {
-        self.0
+        self.state
             .lock()
             .slices
             .range(position + 1..)
@@ -124,7 +169,9 @@ impl Inbox {
             .map_or(usize::MAX, |(start, _)| *start)
     }
 
-    pub fn take_headers(&self) -> Vec<VerifiedHeader> {
-        std::mem::take(&mut self.0.lock().headers)
+    /// Ends the fetch and frees the unused slices. Returns the headers of all that arrived.
+    pub fn finish(&self) -> Vec<VerifiedHeader> {
+        self.close();
+        std::mem::take(&mut *self.state.lock()).headers
     }
 }

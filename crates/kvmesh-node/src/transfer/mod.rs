@@ -15,7 +15,7 @@ use kvmesh_core::trace::LookupId;
 use serde::{Deserialize, Serialize};
 
 pub use download::download_whole_blocks;
-pub use fetch::Fetch;
+pub use fetch::{Fetch, FetchTurn};
 pub use inbox::Inbox;
 pub use upload::run_upload_server;
 

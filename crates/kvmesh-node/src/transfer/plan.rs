@@ -38,15 +38,15 @@ const MAX_YIELDING_WAIT_S: f64 = 11.0;
 /// A neighbor that is slower than the engine is used only while this much is left to compute.
 const MIN_REMAINING_FOR_SLOW_LINK_S: f64 = 5.0;
 
-struct MissingBlock {
+struct SharedBlock {
     id: BlockId,
-    /// A shorter cached block covers the tokens before this position.
+    /// The cache covers the tokens before this position.
     cached_end: usize,
     holders: Vec<NodeId>,
     contacts: BTreeSet<NodeId>,
 }
 
-impl MissingBlock {
+impl SharedBlock {
     fn find_needed_slices(&self, inbox: &Inbox) -> Option<Range<usize>> {
         let mut indexes = (0..count_slices(&self.id)).filter(|index| {
             let token_range = get_slice_range(&self.id, *index);
@@ -75,9 +75,10 @@ pub struct Transfer {
 /// All rates are in tokens per second.
 pub struct Plan<'a> {
     shared: &'a Shared,
+    layout: &'a Layout,
     inbox: &'a Inbox,
     /// In order of preference: from the back if the engine computes meanwhile.
-    blocks: Vec<MissingBlock>,
+    blocks: Vec<SharedBlock>,
     /// The rate on an idle mesh of each holder that is still worth asking.
     rates: BTreeMap<NodeId, f64>,
     /// The last measured rate of a neighbor, relative to its rate on an idle mesh.
@@ -85,28 +86,25 @@ pub struct Plan<'a> {
     busy_holders: BTreeSet<NodeId>,
     failure_counts: BTreeMap<NodeId, u32>,
     pub is_overlapped: bool,
-    started_at: Instant,
+    submitted_at: Instant,
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(shared: &'a Shared, layout: &Layout, inbox: &'a Inbox) -> Self {
-        let is_marked = layout.boundaries().is_marked();
-        let create_block = |id: BlockId| {
-            let cached_id = shared.find_cached_block(layout, id.token_range().start, is_marked);
-            MissingBlock {
-                id,
-                cached_end: cached_id.map_or(0, |cached_id| cached_id.token_range().end),
-                holders: Vec::new(),
-                contacts: BTreeSet::new(),
-            }
+    pub fn new(
+        shared: &'a Shared,
+        layout: &'a Layout,
+        inbox: &'a Inbox,
+        submitted_at: Instant,
+    ) -> Self {
+        let create_block = |id: BlockId| SharedBlock {
+            id,
+            cached_end: 0,
+            holders: Vec::new(),
+            contacts: BTreeSet::new(),
         };
         let mut blocks: Vec<_> = (layout.list_shared_blocks().into_iter())
-            .filter(|id| {
-                id.token_range().end > inbox.get_front()
-                    && shared.trust.lock().is_fetchable(&id.key)
-            })
+            .filter(|id| shared.trust.lock().is_fetchable(&id.key))
             .map(create_block)
-            .filter(|block| block.find_needed_slices(inbox).is_some())
             .collect();
         let is_overlapped = shared.policy.fetch_mode != FetchMode::Sequential;
         if is_overlapped {
@@ -114,6 +112,7 @@ impl<'a> Plan<'a> {
         }
         let mut plan = Self {
             shared,
+            layout,
             inbox,
             blocks,
             rates: BTreeMap::new(),
@@ -121,10 +120,21 @@ impl<'a> Plan<'a> {
             busy_holders: BTreeSet::new(),
             failure_counts: BTreeMap::new(),
             is_overlapped,
-            started_at: Instant::now(),
+            submitted_at,
         };
+        plan.read_cache();
         plan.read_summaries();
         plan
+    }
+
+    /// An earlier prompt may have added a block, and a read may have found one damaged.
+    fn read_cache(&mut self) {
+        let is_marked = self.layout.boundaries().is_marked();
+        for block in &mut self.blocks {
+            let start = block.id.token_range().start;
+            let cached_id = self.shared.find_cached_block(self.layout, start, is_marked);
+            block.cached_end = cached_id.map_or(0, |id| id.token_range().end);
+        }
     }
 
     /// Forgets all hints and measurements.
@@ -136,8 +146,11 @@ impl<'a> Plan<'a> {
         self.airtime_share = 1.0;
     }
 
-    pub fn list_block_ids(&self) -> Vec<BlockId> {
-        self.blocks.iter().map(|block| block.id).collect()
+    pub fn list_needed_blocks(&self) -> Vec<BlockId> {
+        (self.blocks.iter())
+            .filter(|block| block.find_needed_slices(self.inbox).is_some())
+            .map(|block| block.id)
+            .collect()
     }
 
     pub fn clear_holders(&mut self) {
@@ -168,7 +181,7 @@ impl<'a> Plan<'a> {
                 && (block.contacts.contains(&rendezvous) || block.has_two_contacts_left())
                 && block.find_needed_slices(self.inbox).is_some()
         });
-        let claim_block = |block: &mut MissingBlock| {
+        let claim_block = |block: &mut SharedBlock| {
             if rendezvous != self.shared.local_id() {
                 block.contacts.insert(rendezvous);
             }
@@ -188,7 +201,7 @@ impl<'a> Plan<'a> {
     }
 
     /// The usable holders of `block` with their rates, fastest first.
-    fn rank_holders(&self, block: &MissingBlock) -> Vec<(NodeId, f64)> {
+    fn rank_holders(&self, block: &SharedBlock) -> Vec<(NodeId, f64)> {
         let min_rate = self.get_min_rate();
         let mut holders: Vec<_> = (block.holders.iter())
             .filter(|holder| {
@@ -214,7 +227,7 @@ impl<'a> Plan<'a> {
             && (rate >= prefill_rate
                 || (self.is_neighbor(holder) && remaining_s >= MIN_REMAINING_FOR_SLOW_LINK_S));
         let is_long_wait =
-            self.started_at.elapsed().as_secs_f64() + remaining_s > MAX_YIELDING_WAIT_S;
+            self.submitted_at.elapsed().as_secs_f64() + remaining_s > MAX_YIELDING_WAIT_S;
         remaining_s * rate / (prefill_rate + rate) >= MIN_SAVING_S && (is_cheap || is_long_wait)
     }
 
@@ -224,7 +237,8 @@ impl<'a> Plan<'a> {
 
     /// Chooses the next transfer, and counts its contact.
     pub fn start_transfer(&mut self) -> Option<Transfer> {
-        if self.shared.policy.fetch_mode == FetchMode::Disabled {
+        self.read_cache();
+        if self.shared.policy.fetch_mode == FetchMode::Disabled || self.inbox.is_full() {
             return None;
         }
         let needed_blocks = (self.blocks.iter()).filter_map(|block| {

@@ -133,3 +133,57 @@ fn rendezvous_box_stops_naming_a_holder_that_evicted_the_template() {
         assert!(contacted_nodes.len() <= 1, "{contacted_nodes:?}");
     });
 }
+
+#[test]
+fn queued_prompt_fetches_while_an_earlier_one_is_computed() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (mesh, _) = start_with_holder(3, create_settings(Policy::NO_REPLICATION), &text).await;
+        let private_request = create_request(&create_text("private", 1200), 0);
+        let (first, second) = futures::join!(mesh.ask(1, private_request), async {
+            sleep_seconds(1).await;
+            mesh.ask(1, create_marked_request(&text)).await
+        });
+        assert!(second.sources.fetched_tokens >= 1200, "{second:?}");
+        assert!(second.ttft_s < first.ttft_s + 1.0, "{first:?} {second:?}");
+    });
+}
+
+#[test]
+fn queued_prompt_does_not_fetch_the_template_of_the_running_one() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (mesh, _) = start_with_holder(3, create_settings(Policy::NO_REPLICATION), &text).await;
+        let ask_node = || mesh.ask(1, create_marked_request(&text));
+        let (first, second) = futures::join!(ask_node(), ask_node());
+        assert!(first.sources.fetched_tokens > 600, "{first:?}");
+        assert!(second.sources.local_tokens >= 1200, "{second:?}");
+        let fetched_tokens = mesh.nodes[1].get_status().fetched_bytes as usize / 4096;
+        assert!(fetched_tokens <= first.sources.fetched_tokens + 32);
+    });
+}
+
+#[test]
+fn queued_prompt_holds_a_bounded_amount_of_state_and_stops_when_cancelled() {
+    run_simulation(async {
+        let text = create_text("word", 6000);
+        let settings = Settings {
+            is_compact: false,
+            ..create_settings(Policy::NO_REPLICATION)
+        };
+        let (mesh, _) = start_with_holder(3, settings, &text).await;
+        let submit_request = |request| mesh.nodes[1].submit(request).unwrap();
+        let get_fetched_bytes = || mesh.nodes[1].get_status().fetched_bytes;
+        let _running = submit_request(create_request(&create_text("private", 8000), 0));
+        let cancelled = submit_request(create_marked_request(&text));
+        sleep_seconds(3).await;
+        drop(cancelled);
+        let cancelled_bytes = get_fetched_bytes();
+        sleep_seconds(10).await;
+        assert!(cancelled_bytes > 0 && get_fetched_bytes() == cancelled_bytes);
+
+        let _queued = submit_request(create_marked_request(&text));
+        sleep_seconds(150).await;
+        assert_eq!((get_fetched_bytes() - cancelled_bytes) >> 20, 16);
+    });
+}
