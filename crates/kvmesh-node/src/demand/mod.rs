@@ -3,14 +3,13 @@
 mod advertisements;
 mod advertiser_share;
 mod rendezvous;
-mod rendezvous_table;
+
 mod replication;
 mod texts;
 
 use parking_lot::Mutex;
 
-pub use rendezvous::run_rendezvous_server;
-pub use rendezvous_table::RendezvousTable;
+pub use rendezvous::{RendezvousTable, run_rendezvous_server};
 pub use replication::run_replication;
 pub use texts::run_text_server;
 

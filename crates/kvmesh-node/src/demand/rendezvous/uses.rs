@@ -1,0 +1,66 @@
+//! Counts the uses of one template.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::trace::LookupId;
+use serde::{Deserialize, Serialize};
+
+pub const RECENT_USE_COUNT: usize = 16;
+pub const DEMAND_HALF_LIFE_S: f64 = 3.0 * 86_400.0;
+/// A template is trending if this many boxes use it within the window, and they make up at least
+/// half of all its uses. Steady demand never does so for long.
+const TRENDING_BOX_COUNT: usize = 4;
+const TRENDING_WINDOW_S: f64 = 20.0;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct UseCounter {
+    use_count: f64,
+    updated_at_s: f64,
+    /// Oldest first.
+    recent_uses: VecDeque<(NodeId, LookupId, f64)>,
+    has_several_users: bool,
+}
+
+impl UseCounter {
+    /// Counts a use once, however often it is reported.
+    pub fn record_use(&mut self, user: NodeId, lookup_id: LookupId, now_s: f64) {
+        let own_uses = self.recent_uses.iter().filter(|(other, ..)| *other == user);
+        if own_uses
+            .clone()
+            .any(|(_, other_id, _)| *other_id == lookup_id)
+        {
+            return;
+        }
+        let own_use_count = own_uses.count();
+        self.has_several_users |= own_use_count < self.recent_uses.len();
+        // One member's uses stop counting until another box uses the template, so that it cannot
+        // make a rare template popular.
+        let increment = f64::from(own_use_count < RECENT_USE_COUNT);
+        (self.use_count, self.updated_at_s) = (self.get_count(now_s) + increment, now_s);
+        if self.recent_uses.len() == RECENT_USE_COUNT {
+            self.recent_uses.pop_front();
+        }
+        self.recent_uses.push_back((user, lookup_id, now_s));
+    }
+
+    pub fn get_count(&self, now_s: f64) -> f64 {
+        self.use_count * 0.5f64.powf((now_s - self.updated_at_s).max(0.0) / DEMAND_HALF_LIFE_S)
+    }
+
+    pub fn has_several_users(&self) -> bool {
+        self.has_several_users
+    }
+
+    pub fn is_used_only_by(&self, user: NodeId) -> bool {
+        !self.has_several_users && self.recent_uses.iter().all(|(other, ..)| *other == user)
+    }
+
+    pub fn is_trending(&self, now_s: f64) -> bool {
+        let users: BTreeSet<_> = (self.recent_uses.iter())
+            .filter(|(.., at_s)| now_s - at_s <= TRENDING_WINDOW_S)
+            .map(|(user, ..)| user)
+            .collect();
+        users.len() >= TRENDING_BOX_COUNT && 2.0 * users.len() as f64 >= self.use_count
+    }
+}
