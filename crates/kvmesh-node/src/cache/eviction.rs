@@ -14,11 +14,15 @@ use crate::shared::Shared;
 /// A new block must be this much more valuable than the one that it replaces. Every replacement
 /// costs flash writes and a delta to each neighbor.
 const REPLACEMENT_FACTOR: f64 = 2.5;
+/// The same for starting a copy, which also costs a text pull and compute time.
+const COPY_FACTOR: f64 = 4.0;
 /// The value per token that a copy of an advertised template needs when the flash is nearly full.
 /// It falls to 0 with the occupancy, so that the first templates do not take all of the flash.
 const RESERVE_PRICE: f64 = 2e-5;
 /// The budget at which the placement parameters were chosen: 48 MB of stand-in state.
 const REFERENCE_BUDGET_TOKENS: f64 = 11_700.0;
+/// A copy costs a delta to each neighbor whatever its size, so a box makes few and large ones.
+const MIN_COPY_TOKENS: usize = 500;
 /// How long an eviction price serves to screen templates.
 const PRICE_LIFETIME_S: f64 = 600.0;
 
@@ -276,23 +280,22 @@ impl Shared {
             .map(|(key_hash, token_count, _)| (key_hash, token_count))
             .collect();
         let mut held_blocks: BTreeSet<_> = template.key_hashes.iter().copied().collect();
-        let price = self.get_reserve_price().max(self.get_eviction_price());
-        while !new_blocks.is_empty() {
-            let mut values = valuation.evaluate_template(template, &held_blocks);
-            values.retain(|(key_hash, _)| new_blocks.contains_key(key_hash));
-            let weakest = values
-                .iter()
-                .min_by(|left, right| left.1.total_cmp(&right.1));
-            let Some((key_hash, _)) =
-                weakest.filter(|(_, value)| *value < REPLACEMENT_FACTOR * price)
+        // The front of a short template is computed during the fetch, and is rarely worth a copy.
+        let minimum_tokens = (new_blocks.values().sum::<usize>() / 2).clamp(1, MIN_COPY_TOKENS);
+        let price = COPY_FACTOR * self.get_reserve_price().max(self.get_eviction_price());
+        while new_blocks.values().sum::<usize>() >= minimum_tokens {
+            let values = valuation
+                .evaluate_template(template, &held_blocks)
+                .into_iter();
+            let new_values = values.filter(|(key_hash, _)| new_blocks.contains_key(key_hash));
+            let Some((key_hash, _)) = new_values
+                .filter(|(_, value)| *value < price)
+                .min_by(|left, right| left.1.total_cmp(&right.1))
             else {
-                let gain_tokens: f64 = (values.iter())
-                    .map(|(key_hash, value)| (value / price - 1.0) * new_blocks[key_hash] as f64)
-                    .sum();
-                return gain_tokens >= self.get_copy_price_tokens();
+                return true;
             };
-            new_blocks.remove(key_hash);
-            held_blocks.remove(key_hash);
+            new_blocks.remove(&key_hash);
+            held_blocks.remove(&key_hash);
         }
         false
     }

@@ -2,7 +2,6 @@
 
 mod advertisements;
 mod advertiser_share;
-mod churn;
 mod rendezvous;
 
 mod replication;
@@ -16,7 +15,6 @@ pub use texts::run_text_server;
 
 use advertisements::Advertisements;
 use advertiser_share::AdvertiserBudgets;
-use churn::ChurnMeter;
 use replication::ReviewSchedule;
 use texts::RecentTexts;
 
@@ -24,7 +22,6 @@ pub struct Demand {
     pub advertisements: Mutex<Advertisements>,
     pub rendezvous_table: Mutex<RendezvousTable>,
     advertiser_budgets: AdvertiserBudgets,
-    churn: Mutex<ChurnMeter>,
     recent_texts: Mutex<RecentTexts>,
     reviews: ReviewSchedule,
 }
@@ -35,7 +32,6 @@ impl Demand {
             advertisements: Mutex::default(),
             rendezvous_table: Mutex::new(rendezvous_table),
             advertiser_budgets: AdvertiserBudgets::default(),
-            churn: Mutex::default(),
             recent_texts: Mutex::default(),
             reviews: ReviewSchedule::default(),
         }
