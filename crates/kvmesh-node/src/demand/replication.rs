@@ -118,11 +118,13 @@ impl Shared {
         (self.has_replica_budget() && self.is_replica_useful(&template_id)).then_some(())?;
         self.admit_advertised_copy(source, &template)
             .then_some(())?;
-        self.demand
-            .reviews
-            .job_budget
-            .lock()
-            .spend(self.get_job_limit(), 1.0, self.get_uptime_s());
+        // Boxes that spent their bursts on the same event would otherwise resume at the same time.
+        let job_cost = self.rng.lock().random_range(0.5..1.5);
+        (self.demand.reviews.job_budget.lock()).spend(
+            self.get_job_limit(),
+            job_cost,
+            self.get_uptime_s(),
+        );
         // A neighbor with a copy probably has the text, and is several hops nearer than its advertiser.
         let holders: Vec<_> = template
             .key_hashes
