@@ -36,9 +36,21 @@ rollback directly after a publication does not need it. For templates that only 
 slots stand in for it. What remains unprovable is an older release's last edit, if it replaced no text and staged none;
 `rollback` then asks for `--to`.
 
-A property test signs up to 23 random edits, some as 0.2.0 did, drops up to 5 records, and compares every lookup with a
+A property test signs up to 23 random edits, some as 0.2.0 did and some aborted, drops up to 5 records, and compares every lookup with a
 model. 8,000 cases gave no wrong text, and 8,000 complete histories no refusal. It does not model an older command
 that edits through an outdated box.
+
+## A text that no box had
+
+The audit then found a loss. An edit's template record spread, its box died with the only copy of the history record, and
+the repeated command had nothing left to store: the replaced text was gone from every box.
+
+Keeping the signed record on the operator's computer would not help another computer. So a command now confirms the
+history record first, as a backup, and submits the edit afterwards. That takes a second quorum per edit. A backup whose
+edit never follows must be harmless, which took three rules: it is no evidence of a later version, or Ctrl-C would block
+every rollback; lookups ignore it while its text is still in effect; and the next edit reuses its slot, or eight aborted
+commands would erase the history. The property test found a fourth: without the next edit's index, such a backup looks
+like the previous text, so a rollback to the text in effect is refused.
 
 ## Acting on the latest version
 

@@ -55,7 +55,7 @@ pub use record::{MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, RecordError};
 pub use record_set::InsertError;
 use state::State;
 use storage::Storage;
-pub use template_history::{HistoryError, TemplateHistory};
+pub use template_history::{HistoryError, SignedEdit, TemplateHistory};
 pub use view::{MeshView, ViewScope};
 
 #[derive(Clone)]

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::record::{
-    Header, InvitationClosure, MAX_TEMPLATE_BYTES, Record, RecordError, RecordKey, Topic,
+    Content, Header, InvitationClosure, MAX_TEMPLATE_BYTES, Record, RecordError, RecordKey, Topic,
     derive_slot,
 };
 use super::{
@@ -122,8 +122,20 @@ impl Operator {
             && text.as_ref() != Some(&current_text)
         {
             let history_slots = (0..HISTORY_LENGTH).map(|index| derive_slot(&(name, index)));
-            let oldest_slot =
-                history_slots.min_by_key(|slot| get_version(Topic::TemplateHistory, *slot));
+            // A failed edit may have stored this text already, and must not cost a second slot.
+            let has_current_text = |slot| {
+                let record = view
+                    .records
+                    .get_operator_record(Topic::TemplateHistory, slot);
+                matches!(record.map(|record| &record.content),
+                    Some(Content::TemplateHistory(revision)) if revision.version == current.version)
+            };
+            let oldest_slot = history_slots.min_by_key(|slot| {
+                (
+                    !has_current_text(*slot),
+                    get_version(Topic::TemplateHistory, *slot),
+                )
+            });
             let revision = TemplateRevision {
                 name: name.into(),
                 version: current.version,

@@ -11,8 +11,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::record::{Content, RecordError, Topic, derive_slot};
-use super::{HISTORY_LENGTH, MeshView, Operator, TemplateRevision, ViewScope};
+use super::record::{Content, Record, RecordError, Topic, derive_slot};
+use super::{
+    HISTORY_LENGTH, MeshError, MeshView, Operator, SignedChange, TemplateEdit, TemplateRevision,
+    ViewScope,
+};
 
 /// Older versions resolve only if a stored text has exactly their number.
 const MAX_INDEX_LENGTH: usize = 128;
@@ -21,6 +24,11 @@ const MAX_INDEX_LENGTH: usize = 128;
 pub enum HistoryError {
     #[error("no earlier text is stored")]
     Empty,
+    /// After a removal was undone, or after an aborted edit whose successor's index is missing.
+    #[error(
+        "the last stored text equals the one in effect; the box has those of {stored_versions:?}"
+    )]
+    Unchanged { stored_versions: Vec<u64> },
     #[error("the stored versions are {} to {}", .0.start(), .0.end())]
     OutOfRange(RangeInclusive<u64>),
     #[error("the box may lack the text of version {version}; it has those of {stored_versions:?}")]
@@ -39,15 +47,26 @@ struct StoredText {
     text: Arc<str>,
 }
 
+/// An edit in two steps, so that no failure between its records loses the text that it replaces.
+pub struct SignedEdit {
+    /// Stores the replaced text, and changes nothing else. Confirm it before submitting `change`.
+    pub backup: Option<SignedChange>,
+    pub change: SignedChange,
+}
+
 pub struct TemplateHistory {
     name: String,
     /// The version of the template's record, or 0.
     pub version: u64,
     /// Exceeds `version` if the box has only some records of a later edit.
     pub latest_version: u64,
+    /// The version of the last edit that has stored a backup, or 0.
+    backup_version: u64,
     current_text: Option<Arc<str>>,
     /// Oldest first.
     earlier_texts: Vec<StoredText>,
+    /// Whether a text may have been overwritten.
+    is_full: bool,
     /// The versions that are known to have replaced no text.
     index: BTreeSet<u64>,
 }
@@ -79,23 +98,32 @@ impl TemplateHistory {
             .collect();
         earlier_texts.sort_by_key(|stored| (stored.last_version, stored.replacing_version));
         let index_record = get_revision(derive_slot(&format_index_name(name)));
+        let (template, version) = (view.get_template(name), view.get_template_version(name));
+        let latest_version = (earlier_texts.iter().map(|stored| stored.last_version))
+            .chain(index_record.map(|(version, _)| version))
+            .fold(version, u64::max);
         let mut index: BTreeSet<u64> = match index_record {
             Some((_, revision)) => revision.text.split(' ').flat_map(str::parse).collect(),
             None => infer_index(&earlier_texts),
         };
-        let (template, version) = (view.get_template(name), view.get_template_version(name));
         if template.is_some_and(|template| template.staged_text.is_some()) {
             index.insert(version);
         }
-        let latest_version = (earlier_texts.iter().map(|stored| stored.replacing_version))
-            .chain(index_record.map(|(version, _)| version))
-            .fold(version, u64::max);
+        let backup_version =
+            (earlier_texts.iter().map(|stored| stored.replacing_version)).fold(0, u64::max);
+        let is_full = earlier_texts.len() == usize::from(HISTORY_LENGTH);
+        // These are the backups of edits that did not follow.
+        earlier_texts.retain(|stored| {
+            stored.last_version < version && !index.contains(&stored.replacing_version)
+        });
         Self {
             name: name.to_owned(),
             version,
             latest_version,
+            backup_version,
             current_text: template.and_then(|template| template.text.clone()),
             earlier_texts,
+            is_full,
             index,
         }
     }
@@ -106,16 +134,19 @@ impl TemplateHistory {
         // Version 1 has no predecessor to replace.
         let replacing_version = stored.map_or(1, |stored| stored.replacing_version);
         self.check_unchanged(replacing_version, self.version)?;
-        Ok(stored.ok_or(HistoryError::Empty)?.text.clone())
+        let text = &stored.ok_or(HistoryError::Empty)?.text;
+        if self.current_text.as_ref() == Some(text) {
+            let stored_versions = self.list_versions();
+            return Err(HistoryError::Unchanged { stored_versions });
+        }
+        Ok(text.clone())
     }
 
     /// Returns the text that was in effect at `version`, or else the next that was, and the last
     /// version in which it was.
     pub fn find_text(&self, version: u64) -> Result<(u64, Arc<str>), HistoryError> {
-        let first_version = match &self.earlier_texts[..] {
-            texts if texts.len() == usize::from(HISTORY_LENGTH) => texts[0].last_version,
-            _ => 1,
-        };
+        let oldest_text = self.earlier_texts.first().filter(|_| self.is_full);
+        let first_version = oldest_text.map_or(1, |stored| stored.last_version);
         let (last_version, _) = self.iter_texts().last().ok_or(HistoryError::Empty)?;
         let (last_version, text) = (self.iter_texts())
             .find(|(last_version, _)| (first_version..=*last_version).contains(&version))
@@ -130,8 +161,43 @@ impl TemplateHistory {
         first_version.unwrap_or(1)..=last_version
     }
 
-    /// Signs the index for the edit `version`. `new_text` is the text in effect after that edit.
-    pub fn sign_index(
+    /// `view` is that of [`Self::new`]. The new version exceeds `signed_version` and `latest_version`.
+    pub fn sign_edit(
+        &self,
+        operator: &Operator,
+        view: &MeshView,
+        edit: TemplateEdit,
+        signed_version: u64,
+    ) -> Result<SignedEdit, MeshError> {
+        let new_text = match &edit {
+            TemplateEdit::Publish(text) => Some(text.clone()),
+            TemplateEdit::Stage(_) => self.current_text.clone(),
+            TemplateEdit::Remove => None,
+        };
+        // A backup with a lower version than that of an aborted edit would be outdated at once.
+        let latest_version =
+            (signed_version.max(self.latest_version)).max(self.backup_version.saturating_sub(1));
+        let SignedChange { encoded, version } =
+            operator.sign_template_edit(view, &self.name, edit, latest_version)?;
+        let mut records = vec![self.sign_index(operator, version, new_text.as_deref())?];
+        let mut backup = None;
+        for record in Record::verify_all(&view.operator, &encoded) {
+            let record = record?;
+            let encoded = record.encoded.clone();
+            match record.header.key.topic {
+                Topic::TemplateHistory => backup = Some(SignedChange { encoded, version }),
+                _ => records.push(encoded),
+            }
+        }
+        let encoded = records.concat().into();
+        Ok(SignedEdit {
+            backup,
+            change: SignedChange { encoded, version },
+        })
+    }
+
+    /// `new_text` is the text in effect after the edit `version`.
+    fn sign_index(
         &self,
         operator: &Operator,
         version: u64,
@@ -158,13 +224,17 @@ impl TemplateHistory {
             .chain(self.current_text.iter().map(|text| (self.version, text)))
     }
 
+    fn list_versions(&self) -> Vec<u64> {
+        self.iter_texts().map(|(version, _)| version).collect()
+    }
+
     /// Fails unless the edits after `first_version`, up to `last_version`, replaced no text.
     fn check_unchanged(&self, first_version: u64, last_version: u64) -> Result<(), HistoryError> {
         match (first_version..last_version).rfind(|version| !self.index.contains(&(version + 1))) {
             None => Ok(()),
             Some(version) => Err(HistoryError::Incomplete {
                 version,
-                stored_versions: self.iter_texts().map(|(version, _)| version).collect(),
+                stored_versions: self.list_versions(),
             }),
         }
     }
@@ -195,42 +265,58 @@ mod tests {
     use kvmesh_core::identity::KeyPair;
     use proptest::prelude::*;
 
-    use super::super::TemplateEdit;
-    use super::super::record::Record;
     use super::*;
 
     const NAME: &str = "house";
 
     fn decode_view(operator: &Operator, records: &[Bytes]) -> MeshView {
-        let encoded = [vec![0; 32], records.concat()].concat();
-        MeshView::decode(operator.public_key(), &encoded).unwrap()
+        let mut view = MeshView::decode(operator.public_key(), &[0; 32]).unwrap();
+        for record in Record::verify_all(&view.operator, &records.concat()) {
+            // A repeated backup is outdated.
+            let _ = view.records.insert(&record.unwrap());
+        }
+        view
     }
 
     /// Returns the records of `edits`, and the text in effect at each version, starting at 0.
-    /// The first `unindexed_count` edits are signed as 0.2.0 did.
+    /// The first `unindexed_count` edits are signed as 0.2.0 did. Each later one follows a removal
+    /// that was aborted after its backup, if its index is a multiple of 3.
     fn sign_edits(
         operator: &Operator,
         edits: &[TemplateEdit],
         unindexed_count: usize,
     ) -> (Vec<Bytes>, Vec<Option<Arc<str>>>) {
         let (mut records, mut texts) = (Vec::new(), vec![None]);
+        let sign_edit = |records: &[Bytes], edit| {
+            // Each command is a new process.
+            let (operator, view) = (
+                Operator::new(operator.key_pair().clone()),
+                decode_view(operator, records),
+            );
+            TemplateHistory::new(&view, NAME)
+                .sign_edit(&operator, &view, edit, 0)
+                .unwrap()
+        };
         for (edit_index, edit) in edits.iter().enumerate() {
-            let view = decode_view(operator, &records);
-            let change = (operator.sign_template_edit(&view, NAME, edit.clone(), 0)).unwrap();
-            let text = match edit {
+            let is_indexed = edit_index >= unindexed_count;
+            if is_indexed && edit_index % 3 == 0 {
+                records.extend(
+                    sign_edit(&records, TemplateEdit::Remove)
+                        .backup
+                        .map(|backup| backup.encoded),
+                );
+            }
+            let SignedEdit { backup, change } = sign_edit(&records, edit.clone());
+            records.extend(backup.map(|backup| backup.encoded));
+            let public_key = operator.public_key();
+            let signed =
+                Record::verify_all(&public_key, &change.encoded).skip(usize::from(!is_indexed));
+            records.extend(signed.map(|record| record.unwrap().encoded.clone()));
+            texts.push(match edit {
                 TemplateEdit::Publish(text) => Some(text.clone()),
                 TemplateEdit::Stage(_) => texts[edit_index].clone(),
                 TemplateEdit::Remove => None,
-            };
-            if edit_index >= unindexed_count {
-                let history = TemplateHistory::new(&view, NAME);
-                records
-                    .push((history.sign_index(operator, change.version, text.as_deref())).unwrap());
-            }
-            let public_key = operator.public_key();
-            let signed = Record::verify_all(&public_key, &change.encoded);
-            records.extend(signed.map(|record| record.unwrap().encoded.clone()));
-            texts.push(text);
+            });
         }
         (records, texts)
     }
@@ -286,13 +372,41 @@ mod tests {
             let operator = Operator::new(KeyPair::from_seed([1; 32]));
             let (records, texts) = sign_edits(&operator, &edits, 0);
             let history = TemplateHistory::new(&decode_view(&operator, &records), NAME);
-            let expected = find_expected_previous_text(&texts).ok_or(HistoryError::Empty);
+            let expected = match find_expected_previous_text(&texts) {
+                None => Err(HistoryError::Empty),
+                text if text == history.current_text => {
+                    Err(HistoryError::Unchanged { stored_versions: history.list_versions() })
+                }
+                Some(text) => Ok(text),
+            };
             prop_assert_eq!(history.find_previous_text(), expected);
             for version in 1..=history.version {
                 let result = history.find_text(version);
                 prop_assert!(!matches!(result, Err(HistoryError::Incomplete { .. })), "{:?}", result);
             }
         }
+    }
+
+    #[test]
+    fn aborted_edits_take_one_slot_and_change_no_lookup() {
+        let operator = Operator::new(KeyPair::from_seed([1; 32]));
+        let edits = ["a", "b"].map(|text| TemplateEdit::Publish(text.into()));
+        let (mut records, _) = sign_edits(&operator, &edits, 0);
+        // Each computer has another version in its journal.
+        for signed_version in [0, 7, 0].repeat(HISTORY_LENGTH.into()) {
+            let view = decode_view(&operator, &records);
+            let history = TemplateHistory::new(&view, NAME);
+            assert_eq!(
+                (history.latest_version, history.find_previous_text()),
+                (2, Ok("a".into()))
+            );
+            let edit = history
+                .sign_edit(&operator, &view, TemplateEdit::Remove, signed_version)
+                .unwrap();
+            assert!(edit.change.version >= history.backup_version);
+            records.push(edit.backup.unwrap().encoded);
+        }
+        assert_eq!(decode_view(&operator, &records).get_history(NAME).len(), 2);
     }
 
     #[test]

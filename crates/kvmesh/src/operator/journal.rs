@@ -25,6 +25,8 @@ const MEMBERS_EXTENSION: &str = "members";
 pub struct UnconfirmedEdit {
     pub command: String,
     pub version: u64,
+    /// The box's version when the edit was planned. Absent in the files of 0.2.0.
+    pub base_version: Option<u64>,
     /// The text that it puts into effect. `None` removes the template.
     pub text: Option<Arc<str>>,
 }

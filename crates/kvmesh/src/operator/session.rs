@@ -6,8 +6,8 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_net::mesh::{
-    KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange, TemplateEdit,
-    ViewScope,
+    KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange, SignedEdit,
+    TemplateEdit, ViewScope,
 };
 
 use super::journal::{Journal, warn_if_unsaved};
@@ -125,6 +125,21 @@ impl Session {
         }
     }
 
+    /// Confirms the `backup` of a [`SignedEdit`].
+    pub fn submit_backup(
+        &self,
+        backup: &SignedChange,
+        base: TemplateVersion,
+    ) -> anyhow::Result<()> {
+        wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
+            post_change(&self.client, backup, Some(base))
+        })
+        .map_err(|error| match is_refusal(&error) {
+            true => error,
+            false => error.context(UNCHANGED_PREFIX),
+        })
+    }
+
     /// The box refuses `change` if `base` is no longer current.
     pub fn submit_change(
         &self,
@@ -181,7 +196,8 @@ pub async fn publish_template(
     let (name, edit) = (name.to_owned(), TemplateEdit::Publish(text.into()));
     let publish = move || {
         let view = TemplateView::fetch(&client, &name, true)?;
-        submit_change(&client, &view.sign_edit(&operator, edit, 0)?, None)
+        let SignedEdit { backup, change } = view.sign_edit(&operator, edit, 0)?;
+        (backup.iter().chain([&change])).try_for_each(|change| submit_change(&client, change, None))
     };
     tokio::task::spawn_blocking(publish).await?
 }
@@ -219,13 +235,24 @@ fn submit_change(
     change: &SignedChange,
     base: Option<TemplateVersion>,
 ) -> anyhow::Result<()> {
+    post_change(client, change, base).map_err(|error| match is_refusal(&error) {
+        true => error,
+        false => error.context("the change is not confirmed, but may still take effect"),
+    })
+}
+
+fn post_change(
+    client: &Client,
+    change: &SignedChange,
+    base: Option<TemplateVersion>,
+) -> anyhow::Result<()> {
     let request = ChangeRequest {
         records_hex: hex::encode(&change.encoded),
         base,
     };
-    match client.post_json(CHANGE_PATH, &request) {
-        Ok(_) => Ok(()),
-        Err(error) if error.to_string().starts_with(UNCHANGED_PREFIX) => Err(error),
-        Err(error) => Err(error.context("the change is not confirmed, but may still take effect")),
-    }
+    client.post_json(CHANGE_PATH, &request).map(drop)
+}
+
+fn is_refusal(error: &anyhow::Error) -> bool {
+    error.to_string().starts_with(UNCHANGED_PREFIX)
 }

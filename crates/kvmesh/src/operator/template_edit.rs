@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use kvmesh_net::mesh::{SignedChange, TemplateEdit, ViewScope};
+use kvmesh_net::mesh::{SignedChange, SignedEdit, TemplateEdit, ViewScope};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -120,7 +120,8 @@ fn apply_action(
     if latest_version == 0 {
         check_new_name(session, name)?;
     }
-    let change = view.sign_edit(&session.operator, edit.clone(), latest_version)?;
+    let SignedEdit { backup, change } =
+        view.sign_edit(&session.operator, edit.clone(), latest_version)?;
     let version = change.version;
     let (verb, action_name, outcome) = match &edit {
         TemplateEdit::Publish(_) => ("Publish", "publish", "in effect"),
@@ -151,6 +152,9 @@ fn apply_action(
         // Another computer may have edited the template while the question was open.
         let current_version = session.fetch_template(name)?.history.version;
         view.get_version().check_current(current_version)?;
+    }
+    if let Some(backup) = backup {
+        session.submit_backup(&backup, view.get_version())?;
     }
     submit_edit(session, &view, action, edit, &change)?;
     result.message = format!("{name:?} is {outcome} as of version {version}.");
@@ -216,19 +220,20 @@ fn submit_edit(
     change: &SignedChange,
 ) -> anyhow::Result<()> {
     let (journal, name) = (&session.journal, &view.name);
-    let command = action.get_relative_command();
+    let command = action.get_copying_command();
     if let Some(command) = command {
         let edit = UnconfirmedEdit {
             command: command.to_owned(),
             version: change.version,
+            base_version: Some(view.history.version),
             text: match edit {
                 TemplateEdit::Publish(text) | TemplateEdit::Stage(text) => Some(text),
                 TemplateEdit::Remove => None,
             },
         };
         let result = journal.save_unconfirmed_edit(name, Some(edit));
-        // Repeating an activation can at worst fail.
-        if matches!(action, Action::Rollback(_)) {
+        // Without the entry, repeating any other command can at worst fail.
+        if matches!(action, Action::Rollback(None)) {
             result.context(
                 "nothing was changed; keep the key in a writable directory, or pass --to",
             )?;

@@ -19,18 +19,21 @@ pub enum Action {
 }
 
 impl Action {
-    /// Returns the command if running it twice would not give the same result as running it once.
-    pub fn get_relative_command(&self) -> Option<&'static str> {
+    /// Returns the command's name in the journal, if it takes a text from the box. Through an
+    /// outdated box, such an edit would undo later ones.
+    pub fn get_copying_command(&self) -> Option<&'static str> {
         match self {
+            Self::Publish(_) | Self::Remove => None,
+            Self::Stage(_) => Some("stage"),
             Self::Activate => Some("activate"),
             Self::Rollback(None) => Some("rollback"),
-            _ => None,
+            Self::Rollback(Some(_)) => Some("rollback --to"),
+            Self::Republish => Some("republish"),
         }
     }
 
-    /// Whether the edit takes a text from the box, so that an outdated box would undo later edits.
     pub fn copies_text(&self) -> bool {
-        !matches!(self, Self::Publish(_) | Self::Remove)
+        self.get_copying_command().is_some()
     }
 
     /// Whether the edit would change neither the texts nor the boxes that vouch for them.
@@ -54,11 +57,16 @@ impl Action {
         unconfirmed_edit: Option<UnconfirmedEdit>,
     ) -> anyhow::Result<TemplateEdit> {
         let (name, version) = (&view.name, view.history.version);
-        // A second rollback would undo the first, so one that was not confirmed is repeated instead,
+        let repeated_edit = unconfirmed_edit.filter(|edit| {
+            Some(&*edit.command) == self.get_copying_command() && edit.version >= latest_version
+        });
+        // The box need not have the edit that this one repeats, which may be lost.
+        let required_version =
+            (repeated_edit.as_ref().and_then(|edit| edit.base_version)).unwrap_or(latest_version);
+        // A second rollback would undo the first, so one that was not confirmed is signed again,
         // unless another edit has taken its version.
-        if let Some(edit) = unconfirmed_edit
-            && Some(&*edit.command) == self.get_relative_command()
-            && edit.version >= latest_version
+        if let Some(edit) = repeated_edit
+            && matches!(self, Self::Activate | Self::Rollback(None))
             && (edit.version > version
                 || edit.text.as_ref() == view.get_text() && view.get_staged_text().is_none())
         {
@@ -69,7 +77,7 @@ impl Action {
             return Ok(publish_or_remove(edit.text));
         }
         ensure!(
-            version >= latest_version || !self.copies_text(),
+            version >= required_version || !self.copies_text(),
             "the box has version {version} of {name:?}, but the operator has signed version {latest_version}; \
              use another box, wait until it reconnects, or publish a file without --stage"
         );

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use kvmesh_net::mesh::{
-    HistoryError, MeshView, Operator, PublishedTemplate, SignedChange, TemplateEdit,
-    TemplateHistory,
+    HistoryError, MeshView, Operator, PublishedTemplate, SignedEdit, TemplateEdit, TemplateHistory,
 };
 
 use super::messages::TemplateVersion;
@@ -73,32 +72,20 @@ impl TemplateView {
             HistoryError::Incomplete { .. } => format!(
                 "repeat the command in a few seconds, use another box, or pass one of these as {option}"
             ),
+            HistoryError::Unchanged { .. } => format!("pass one of these as {option}"),
             _ => "see `kvmesh template list`".to_owned(),
         };
         anyhow!("template {:?}: {error}; {advice}", self.name)
     }
 
-    /// The new version exceeds `signed_version` and every version that the box has a record of.
     pub fn sign_edit(
         &self,
         operator: &Operator,
         edit: TemplateEdit,
         signed_version: u64,
-    ) -> anyhow::Result<SignedChange> {
-        let new_text = match &edit {
-            TemplateEdit::Publish(text) => Some(text.clone()),
-            TemplateEdit::Stage(_) => self.get_text().cloned(),
-            TemplateEdit::Remove => None,
-        };
-        let latest_version = signed_version.max(self.history.latest_version);
-        let SignedChange { encoded, version } =
-            operator.sign_template_edit(&self.mesh_view, &self.name, edit, latest_version)?;
-        let index = self
+    ) -> anyhow::Result<SignedEdit> {
+        Ok(self
             .history
-            .sign_index(operator, version, new_text.as_deref())?;
-        Ok(SignedChange {
-            encoded: [index, encoded].concat().into(),
-            version,
-        })
+            .sign_edit(operator, &self.mesh_view, edit, signed_version)?)
     }
 }

@@ -1,5 +1,6 @@
 //! Starts boxes, and calls them as a client does.
 
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 
@@ -10,7 +11,7 @@ use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
-use kvmesh_net::mesh::{Credentials, Operator};
+use kvmesh_net::mesh::{Credentials, MeshView, Operator, TemplateEdit, TemplateHistory};
 use kvmesh_platform::os::{OsDisk, TraceRecord};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -20,6 +21,8 @@ use crate::common::{TIMEOUT, create_config, wait_for_server};
 pub use crate::common::{find_free_udp_address, open_terminal, wait_until};
 
 pub const CHAT_PATH: &str = "/v1/chat/completions";
+/// Part of the progress line of a change that waits for its copies.
+pub const SAVE_MESSAGE: &str = "have saved the change";
 pub const ANSWER_TOKENS: usize = 8;
 
 pub struct TestBox {
@@ -169,6 +172,37 @@ impl TestBox {
     pub fn publish_text(&self, text: &str, options: &[&str]) -> Value {
         let path = self.write_file("house.txt", text);
         self.run_json_command(&[&["template", "publish", &path, "--yes"], options].concat())
+    }
+
+    /// Runs the command `arguments` until it prints `message`, and kills it.
+    #[track_caller]
+    pub fn abort_command(&self, arguments: &[&str], message: &str) {
+        let mut process = self
+            .create_command(arguments)
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains(message)));
+        process.kill().unwrap();
+        assert!(!process.wait().unwrap().success());
+    }
+
+    /// Confirms the first step of the next edit of "house", so that a fault can hit the second.
+    pub fn confirm_backup(&self) {
+        let request = json!({"scope": {"template": "house"}, "requires_catch_up": false});
+        let response = self.post_json("/admin/mesh/view", &request).parse_json();
+        let encoded = hex::decode(response["view_hex"].as_str().unwrap()).unwrap();
+        let operator = create_operator();
+        let view = MeshView::decode(operator.public_key(), &encoded).unwrap();
+        let edit = TemplateHistory::new(&view, "house").sign_edit(
+            &operator,
+            &view,
+            TemplateEdit::Remove,
+            0,
+        );
+        let request = json!({"records_hex": hex::encode(edit.unwrap().backup.unwrap().encoded)});
+        assert_eq!(self.post_json("/admin/mesh/changes", &request).status, 200);
     }
 
     pub fn write_file(&self, name: &str, content: &str) -> String {

@@ -1,12 +1,9 @@
 //! Operator commands that would have no effect, or an unintended one.
 
-use std::io::{BufRead, BufReader};
-use std::process::Stdio;
-
 use kvmesh_net::mesh::{HISTORY_LENGTH, MAX_TEMPLATE_BYTES};
 use serde_json::json;
 
-use crate::harness::{TestBox, wait_until};
+use crate::harness::{SAVE_MESSAGE, TestBox, wait_until};
 
 #[test]
 fn closure_that_admits_no_box_requires_allow_empty() {
@@ -114,15 +111,11 @@ fn repeated_unconfirmed_publication_waits_for_the_quorum() {
     first_box.publish_text("old text", &[&key_option]);
     let path = first_box.write_file("house.txt", "new text");
     let publish = ["template", "publish", &path, "--yes", &key_option];
+    first_box.confirm_backup();
     second_box.run_without_directory("records", |_| {
         // The second iteration repeats a change that the first box already has.
         for _ in 0..2 {
-            let mut command = first_box.create_command(&publish);
-            let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
-            let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
-            assert!(lines.any(|line| line.unwrap().contains("have saved the change")));
-            process.kill().unwrap();
-            assert!(!process.wait().unwrap().success());
+            first_box.abort_command(&publish, SAVE_MESSAGE);
         }
     });
 
@@ -149,18 +142,14 @@ fn missed_quorum_names_the_box_that_does_not_answer() {
     first_box.wait_for_members(2);
     drop(second_box);
     let path = first_box.write_file("house.txt", "text");
-    let mut command = first_box.create_command(&[
+    let publish = [
         "template",
         "publish",
         &path,
         "--yes",
         &first_box.write_operator_key(),
-    ]);
-    let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
-    assert!(lines.any(|line| line.unwrap().ends_with("Does not answer: 1B")));
-    process.kill().unwrap();
-    process.wait().unwrap();
+    ];
+    first_box.abort_command(&publish, "Does not answer: 1B");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{TestBox, open_terminal, wait_until};
+use crate::harness::{SAVE_MESSAGE, TestBox, open_terminal};
 
 fn get_text(test_box: &TestBox) -> Value {
     test_box.run_json_command(&["template", "show", "house"])["text"].clone()
@@ -202,24 +202,75 @@ fn concurrent_publications_are_confirmed_under_different_versions() {
     }
 }
 
-#[test]
-fn repeating_an_unconfirmed_rollback_does_not_undo_it() {
+/// Returns two boxes with the texts "good" and "bad", and the option of the operator's key.
+fn start_pair_with_history() -> (TestBox, TestBox, String) {
     let first_box = TestBox::start_member("1A", None);
-    let mut second_box = TestBox::start_member("1B", Some(&first_box));
+    let second_box = TestBox::start_member("1B", Some(&first_box));
     first_box.wait_for_members(2);
     let key_option = first_box.write_operator_key();
     for text in ["good", "bad"] {
         first_box.publish_text(text, &[&key_option]);
     }
-    let rollback = ["template", "rollback", "house", "--yes", &key_option];
+    (first_box, second_box, key_option)
+}
+
+#[test]
+fn edit_takes_no_effect_before_the_text_that_it_replaces_is_confirmed() {
+    let (first_box, mut second_box, key_option) = start_pair_with_history();
+    let path = first_box.write_file("house.txt", "new");
+    let publish = ["template", "publish", &path, "--yes", &key_option];
     second_box.run_without_directory("records", |_| {
-        let mut process = first_box.create_command(&rollback).spawn().unwrap();
-        wait_until("the first box has the change", || {
-            (get_text(&first_box) == "good").then_some(())
-        });
-        process.kill().unwrap();
-        assert!(!process.wait().unwrap().success());
+        first_box.abort_command(&publish, SAVE_MESSAGE)
     });
+    assert_eq!(get_text(&first_box), "bad");
+    // The stored copy of the text in effect does not count as the previous text.
+    first_box.run_json_command(&["template", "rollback", "house", "--yes", &key_option]);
+    assert_eq!(get_text(&first_box), "good");
+}
+
+#[test]
+fn unconfirmed_staging_can_be_repeated_after_its_records_are_lost() {
+    let (mut first_box, mut second_box, key_option) = start_pair_with_history();
+    let path = first_box.write_file("house.txt", "new");
+    let stage = [
+        "template",
+        "publish",
+        &path,
+        "--stage",
+        "--yes",
+        &key_option,
+    ];
+    let records_path = first_box.config.data_directory.join("records");
+    second_box.run_without_directory("records", |second_box| {
+        first_box.abort_command(&stage, SAVE_MESSAGE);
+        second_box.stop_process(Signal::KILL);
+    });
+    first_box.stop_process(Signal::KILL);
+    std::fs::remove_dir_all(records_path).unwrap();
+    second_box.start_process();
+    first_box.start_process();
+    assert_eq!(
+        second_box.run_json_command(&["template", "show", "house"])["version"],
+        2
+    );
+
+    first_box.assert_failure(
+        &["template", "republish", "--yes", &key_option],
+        "signed version 3",
+    );
+    assert_eq!(first_box.run_json_command(&stage)["version"], 4);
+    assert_eq!(get_text(&first_box), "bad");
+}
+
+#[test]
+fn repeating_an_unconfirmed_rollback_does_not_undo_it() {
+    let (first_box, mut second_box, key_option) = start_pair_with_history();
+    let rollback = ["template", "rollback", "house", "--yes", &key_option];
+    first_box.confirm_backup();
+    second_box.run_without_directory("records", |_| {
+        first_box.abort_command(&rollback, SAVE_MESSAGE)
+    });
+    assert_eq!(get_text(&first_box), "good");
 
     first_box.run_json_command(&rollback);
     assert_eq!(get_text(&first_box), "good");
