@@ -112,10 +112,12 @@ impl Storage {
         let mut ids = BTreeSet::new();
         records.retain(|record| ids.insert(record.id));
         let index = self.next_segment_index;
-        self.next_segment_index = index.saturating_add(1);
         let mut parts = vec![Bytes::from_static(FORMAT_HEADER)];
         parts.extend(records.iter().map(|record| record.encoded.clone()));
         commit_file(disk, &format_path(index), parts).await?;
+        // A retry reuses the index. Otherwise each failed save could leave another temporary file,
+        // and removing them all would delay the next start.
+        self.next_segment_index = index.saturating_add(1);
         let size_bytes = records.iter().map(|record| record.encoded.len()).sum();
         self.segments.insert(
             index,

@@ -90,6 +90,23 @@ fn change_is_not_confirmed_while_a_required_disk_fails() {
 }
 
 #[test]
+fn failing_saves_leave_at_most_one_file() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        sleep_seconds(60).await;
+        let disk = cluster.network.get_disk(3);
+        let file_count = disk.list_paths("records/").len();
+        disk.set_faults(DiskFaults {
+            write_error_share: 1.0,
+            ..DiskFaults::default()
+        });
+        cluster.publish_template(0, "first").await.unwrap();
+        sleep_seconds(3600).await;
+        assert_eq!(disk.list_paths("records/").len(), file_count + 1);
+    });
+}
+
+#[test]
 fn single_box_confirms_alone_unless_it_has_yet_to_join() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(2), 1).await;
