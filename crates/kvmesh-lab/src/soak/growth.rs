@@ -8,7 +8,7 @@ use crate::fuzz::Findings;
 const MAX_DAILY_GROWTH: f64 = 0.02;
 /// Recent texts and the usage table fill in 3 days.
 const MIN_DAY_COUNT_FOR_HEAP_GROWTH: usize = 6;
-/// A template's history fills in 8 days, and most advertisements expire within 12.
+/// A template's history fills in 8 days, and an advertisement ends 8 days after its last use.
 const MIN_DAY_COUNT_FOR_STATE_FILE_GROWTH: usize = 24;
 
 pub fn check_growth(days: &[DayReport], findings: &Findings) {

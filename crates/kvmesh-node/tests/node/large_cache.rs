@@ -167,7 +167,7 @@ fn block_saved_during_verification_is_advertised_in_time() {
 }
 
 #[test]
-#[ignore = "takes a minute; docs/storage.md has its figures"]
+#[ignore = "a measurement; docs/storage.md has its figures"]
 fn largest_cache_returns_to_24_neighbors() {
     run_simulation(check_return_to_catalogs(25, 30_000));
     run_simulation(check_new_blocks(25, 30_000));

@@ -22,6 +22,9 @@ const SLOT_COUNT: u16 = 32;
 const UPDATE_FACTOR: f64 = 2.4;
 /// A template expires below this count: after six days if it had two uses.
 const MIN_USE_COUNT: f64 = 0.5;
+/// Spans a weekly cycle of use. A high count takes a month to decay, during which every box would
+/// keep the advertisement, and receive it again after each edit of its base.
+const MAX_ADVERTISED_IDLE_TIME_S: f64 = 8.0 * 86_400.0;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Entry {
@@ -169,12 +172,18 @@ impl RendezvousTable {
             .collect()
     }
 
-    /// Forgets unused templates. Returns the slots that they had.
+    /// Forgets unused templates, and ends the advertisements of idle ones. Returns the freed slots.
     pub fn remove_expired(&mut self, now_s: f64) -> Vec<u16> {
-        self.0
-            .extract_if(.., |_, entry| entry.uses.get_count(now_s) < MIN_USE_COUNT)
-            .filter_map(|(_, entry)| entry.slot)
-            .collect()
+        let mut slots = Vec::new();
+        self.0.retain(|_, entry| {
+            let is_expired = entry.uses.get_count(now_s) < MIN_USE_COUNT;
+            if is_expired || entry.uses.get_idle_time_s(now_s) > MAX_ADVERTISED_IDLE_TIME_S {
+                slots.extend(entry.slot.take());
+                (entry.text, entry.advertised_count) = (None, 0.0);
+            }
+            !is_expired
+        });
+        slots
     }
 }
 
@@ -211,6 +220,24 @@ mod tests {
         let (slot, _) = table.assign_slot(&TEMPLATE_ID, text, 200.0).unwrap();
         assert!(table.remove_expired(2.0 * DEMAND_HALF_LIFE_S).is_empty());
         assert_eq!(table.remove_expired(3.0 * DEMAND_HALF_LIFE_S), [slot]);
+    }
+
+    #[test]
+    fn idle_template_loses_its_advertisement_until_its_next_use() {
+        let mut table = RendezvousTable::default();
+        for user in 0..100 {
+            record_use(&mut table, user, 1, 100.0 * f64::from(user));
+        }
+        let text = TemplateText {
+            base_name: None,
+            suffix: "text".to_owned(),
+        };
+        let (slot, _) = table.assign_slot(&TEMPLATE_ID, text, 1e4).unwrap();
+        assert!(table.remove_expired(MAX_ADVERTISED_IDLE_TIME_S).is_empty());
+        let now_s = 1e4 + MAX_ADVERTISED_IDLE_TIME_S;
+        assert_eq!(table.remove_expired(now_s), [slot]);
+        assert!(table.list_advertised().is_empty());
+        assert_eq!(record_use(&mut table, 1, 2, now_s), Some(Urgency::Normal));
     }
 
     #[test]

@@ -45,7 +45,11 @@ impl UseCounter {
     }
 
     pub fn get_count(&self, now_s: f64) -> f64 {
-        self.use_count * 0.5f64.powf((now_s - self.updated_at_s).max(0.0) / DEMAND_HALF_LIFE_S)
+        self.use_count * 0.5f64.powf(self.get_idle_time_s(now_s) / DEMAND_HALF_LIFE_S)
+    }
+
+    pub fn get_idle_time_s(&self, now_s: f64) -> f64 {
+        (now_s - self.updated_at_s).max(0.0)
     }
 
     pub fn has_several_users(&self) -> bool {
