@@ -261,6 +261,10 @@ impl Mesh {
         self.lock_state().records.members().get(id).cloned()
     }
 
+    pub fn is_revoked(&self, id: &NodeId) -> bool {
+        self.lock_state().records.is_revoked(id)
+    }
+
     pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
         self.lock_state().records.is_invitation_closed(invitation)
     }

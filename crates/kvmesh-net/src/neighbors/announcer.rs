@@ -8,6 +8,7 @@ use kvmesh_core::identity::NodeId;
 use tokio::time::{sleep, timeout};
 
 use super::Shared;
+use super::storage::Files;
 use super::table::Measurement;
 use crate::rate_limiter::RateLimiter;
 
@@ -56,16 +57,17 @@ impl Shared {
 
     /// Returns whether the state had changed.
     pub(super) async fn save_state(&self) -> bool {
-        let mut written_state = self.written_state.lock().await;
-        let current_state = self.state.lock().saved.clone();
-        let has_changed = current_state != *written_state;
-        if has_changed {
-            // Without its record, a saved neighbor has no address after a power cut.
-            self.mesh.flush().await;
-            match current_state.save(&*self.platform.disk).await {
-                Ok(()) => *written_state = current_state,
-                Err(error) => tracing::warn!(%error, "cannot save the neighbor set"),
-            }
+        let mut files = self.files.lock().await;
+        let state = self.state.lock().saved.clone();
+        let get_address = |id: &NodeId| {
+            let listed_address = self.mesh.get_member(id).map(|member| member.address);
+            Some((*id, listed_address.or(files.addresses.get(id).copied())?))
+        };
+        let addresses = (state.table.neighbors.iter().filter_map(get_address)).collect();
+        let new_files = Files { state, addresses };
+        let has_changed = new_files != *files;
+        if let Err(error) = files.update(&*self.platform.disk, new_files).await {
+            tracing::warn!(%error, "cannot save the neighbor set");
         }
         has_changed
     }

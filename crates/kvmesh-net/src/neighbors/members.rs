@@ -25,6 +25,10 @@ impl Shared {
             } else {
                 self.forget_peer(&id);
             }
+            if self.state.lock().is_neighbor(&id) {
+                // Its address may have changed.
+                self.announcement_wakeup.notify_one();
+            }
             self.discovery_wakeup.notify_one();
             self.fallback_wakeup.notify_one();
         }
@@ -50,11 +54,23 @@ impl Shared {
             .collect()
     }
 
+    /// A revocation can reach flash before the table does.
+    pub(super) fn forget_revoked_peers(&self) {
+        for id in self.list_measured_peers() {
+            if self.mesh.is_revoked(&id) {
+                self.forget_peer(&id);
+            }
+        }
+    }
+
     pub(super) fn refresh_fingerprints(&self) {
-        let ids = Vec::from_iter(self.state.lock().saved.table.peers.keys().copied());
-        for id in ids {
+        for id in self.list_measured_peers() {
             self.refresh_fingerprint(&id);
         }
+    }
+
+    fn list_measured_peers(&self) -> Vec<NodeId> {
+        Vec::from_iter(self.state.lock().saved.table.peers.keys().copied())
     }
 
     fn refresh_fingerprint(&self, id: &NodeId) {

@@ -26,6 +26,7 @@ mod search;
 mod search_schedule;
 mod server;
 mod state;
+mod storage;
 mod table;
 
 use std::sync::Arc;
@@ -40,7 +41,8 @@ use tokio::time::Instant;
 
 use self::messages::Message;
 pub use self::retry::MAX_RETRY_FACTOR;
-use self::state::{SavedState, State};
+use self::state::State;
+use self::storage::Files;
 use self::table::Measurement;
 use crate::mesh::Mesh;
 use crate::rate_limiter::RateLimiter;
@@ -94,8 +96,8 @@ struct Shared {
     mesh: Mesh,
     config: NeighborConfig,
     state: Mutex<State>,
-    /// The content of the file. The lock also serializes writes.
-    written_state: tokio::sync::Mutex<SavedState>,
+    /// The content on flash. The lock also serializes writes.
+    files: tokio::sync::Mutex<Files>,
     admission_limiter: Mutex<RateLimiter<NodeId>>,
     discovery_wakeup: Notify,
     fallback_wakeup: Notify,
@@ -106,8 +108,13 @@ struct Shared {
 impl Neighbors {
     pub async fn start(platform: &Platform, mesh: &Mesh, config: NeighborConfig) -> Self {
         let member_changes = mesh.subscribe();
-        let loaded = SavedState::load(&*platform.disk).await.unwrap_or_default();
-        let mut saved = loaded.clone();
+        let files = Files::load(&*platform.disk).await;
+        for (id, address) in &files.addresses {
+            if mesh.get_member(id).is_none() && !mesh.is_revoked(id) {
+                mesh.transport().suggest_address(*id, *address);
+            }
+        }
+        let mut saved = files.state.clone();
         if let Some(fixed_neighbors) = &config.fixed_neighbors {
             saved.table.neighbors = fixed_neighbors.iter().copied().collect();
             saved.table.neighbors.remove(&mesh.local_id());
@@ -125,13 +132,14 @@ impl Neighbors {
                 saved,
                 ..State::default()
             }),
-            written_state: tokio::sync::Mutex::new(loaded),
+            files: tokio::sync::Mutex::new(files),
             admission_limiter: Mutex::new(RateLimiter::new(links::ADMISSION_LIMIT)),
             discovery_wakeup: Notify::new(),
             fallback_wakeup: Notify::new(),
             recovery_wakeup: Notify::new(),
             announcement_wakeup: Notify::new(),
         });
+        shared.forget_revoked_peers();
         shared.refresh_fingerprints();
         shared.trim_neighbors();
         shared.report_neighbor_set(&shared.state.lock());

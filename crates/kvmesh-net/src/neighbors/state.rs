@@ -1,22 +1,18 @@
-//! The state that the tasks of this module share, and its file.
+//! The state that the tasks of this module share.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvmesh_core::digest::{Digest, Fingerprint};
+use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
-use kvmesh_platform::{Disk, commit_file};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::NeighborChange;
 use super::landmarks::Distances;
-use super::messages::{decode, encode};
 use super::pacing::ReceivedProbes;
 use super::retry::RetryHistory;
 use super::table::PeerTable;
-
-const FILE_PATH: &str = "state/neighbors";
 
 /// What survives a restart.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,26 +22,6 @@ pub struct SavedState {
     pub searched_member_count: usize,
     pub searched_fingerprint: Fingerprint,
     pub distances: Distances,
-}
-
-impl SavedState {
-    /// Returns `None` for a missing or damaged file: discovery then rebuilds the state.
-    pub async fn load(disk: &dyn Disk) -> Option<Self> {
-        let bytes = disk.read(FILE_PATH).await.ok()?;
-        let (checksum, body) = bytes.split_first_chunk()?;
-        let state: Self = decode(body).filter(|_| Digest::compute(body).0 == *checksum)?;
-        let PeerTable { peers, neighbors } = &state.table;
-        neighbors
-            .iter()
-            .all(|id| peers.contains_key(id))
-            .then_some(state)
-    }
-
-    pub async fn save(&self, disk: &dyn Disk) -> std::io::Result<()> {
-        let body = encode(self);
-        let checksum = Digest::compute(&body).0.to_vec();
-        commit_file(disk, FILE_PATH, vec![checksum.into(), body.into()]).await
-    }
 }
 
 #[derive(Default)]

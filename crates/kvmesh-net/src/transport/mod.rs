@@ -303,11 +303,14 @@ impl Transport {
     /// Asks the box at `address` for its ID, for joining. Later traffic authenticates the answer.
     pub async fn identify_peer(&self, address: SocketAddr, timeout: Duration) -> Option<NodeId> {
         let peer = self.identifier.identify_peer(address, timeout).await?;
-        self.datagrams
-            .sessions
-            .lock()
-            .suggest_address(peer, address);
+        self.suggest_address(peer, address);
         Some(peer)
+    }
+
+    /// Tries `address` for `peer` until a session or a timeout shows a better one.
+    pub fn suggest_address(&self, peer: NodeId, address: SocketAddr) {
+        let mut sessions = self.datagrams.sessions.lock();
+        sessions.suggest_address(peer, address);
     }
 
     /// When the last authenticated datagram of `peer` arrived, for any service.

@@ -3,7 +3,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_net::transport::Service;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
-use crate::cluster::{Cluster, sleep_seconds};
+use crate::cluster::{Cluster, PROMISED_DELAY_S, sleep_seconds};
 
 #[test]
 fn three_boxes_become_neighbors_within_seconds() {
@@ -147,6 +147,24 @@ fn damaged_state_file_causes_a_new_search() {
             .wait_until(10, || cluster.list_neighbors(2).len() == 5)
             .await;
         assert_eq!(cluster.list_asymmetric_pairs(), []);
+    });
+}
+
+#[test]
+fn box_that_lost_its_member_list_still_reaches_its_neighbors() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        let key = cluster.save_blocks(2, 0..1, None).await[0];
+        // The join address is down, and no other box knows that node 1 restarts.
+        cluster.network.kill_node(0);
+        sleep_seconds(60).await;
+        cluster.network.kill_node(1);
+        let disk = cluster.network.get_disk(1);
+        let is_other_file = |path: &String| !path.starts_with("state/neighbor");
+        (disk.list_paths("").into_iter().filter(is_other_file))
+            .for_each(|path| disk.delete_files(&path));
+        cluster.start_nodes([1]).await;
+        (cluster.wait_until(PROMISED_DELAY_S, || cluster.is_in_catalog(1, 2, &key))).await;
     });
 }
 
