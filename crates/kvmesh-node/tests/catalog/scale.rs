@@ -4,7 +4,7 @@ use kvmesh_sim::{LinkConfig, run_simulation};
 
 use crate::cluster::{Cluster, TestNode, sleep_seconds};
 
-const NODE_COUNT: usize = 600;
+const BOX_COUNT: usize = 600;
 
 /// Prints percentiles of `values`, and returns the median.
 fn print_percentiles(name: &str, mut values: Vec<f64>) -> f64 {
@@ -20,7 +20,7 @@ fn print_quality(cluster: &Cluster) -> f64 {
     let mut position_ratios = [const { Vec::new() }; 3];
     let mut found_count = 0;
     for (index, node) in cluster.nodes.iter().enumerate() {
-        let peers = (0..NODE_COUNT).filter(|peer| *peer != index);
+        let peers = (0..BOX_COUNT).filter(|peer| *peer != index);
         let mut nearest: Vec<_> = peers
             .map(|peer| (cluster.compute_airtime_s(index, peer), peer))
             .collect();
@@ -54,7 +54,7 @@ fn print_quality(cluster: &Cluster) -> f64 {
     }
     println!(
         "share of the 8 nearest that are neighbors: {:.3}",
-        found_count as f64 / (8 * NODE_COUNT) as f64
+        found_count as f64 / (8 * BOX_COUNT) as f64
     );
     println!(
         "asymmetric pairs: {}",
@@ -96,11 +96,7 @@ async fn measure_power_cut(cluster: &mut Cluster, block_count: u32) {
 async fn measure_mesh(config: LinkConfig) -> f64 {
     println!("{:?}, loss {}", config.topology, config.loss);
     let mut cluster = Cluster::new(config, 24);
-    for index in 0..NODE_COUNT {
-        cluster.start_nodes([index]).await;
-        sleep_seconds(1).await;
-    }
-    cluster.network.take_counters();
+    cluster.start_nodes(0..BOX_COUNT).await;
     let mut packet_count = 0;
     for elapsed_s in (60..=1200).step_by(60) {
         sleep_seconds(60).await;
@@ -110,15 +106,16 @@ async fn measure_mesh(config: LinkConfig) -> f64 {
         let counters = cluster.network.take_counters();
         packet_count += counters.count_packets();
         println!(
-            "{elapsed_s} s: {} joined, {} with neighbors, {} settled; {} packets/s, {} KB/s",
-            count_nodes(|node| node.mesh.get_members().len() == NODE_COUNT),
+            "{elapsed_s} s: {} joined, {} with a neighbor, {} with 8, {} settled; {} packets/s, {} KB/s",
+            count_nodes(|node| node.mesh.get_members().len() == BOX_COUNT),
             count_nodes(|node| !node.neighbors.get_neighbors().is_empty()),
+            count_nodes(|node| node.neighbors.get_neighbors().len() >= 8),
             count_nodes(|node| node.neighbors.is_settled()),
             counters.count_packets() / 60,
             counters.count_bytes() / 60_000,
         );
     }
-    println!("packets after the last box started: {packet_count}");
+    println!("packets in 20 minutes: {packet_count}");
     let cost_ratio = print_quality(&cluster);
     cluster.wait_until_settled(1).await;
     println!(
@@ -136,7 +133,7 @@ fn discovers_the_nearest_boxes_in_a_building() {
     let config = LinkConfig {
         link_mbps: [2.0, 8.0],
         loss: 0.02,
-        ..LinkConfig::building(NODE_COUNT)
+        ..LinkConfig::building(BOX_COUNT)
     };
     assert!(run_simulation(measure_mesh(config)) < 1.15);
 }
@@ -147,7 +144,7 @@ fn discovers_fast_links_in_a_flat_mesh() {
     let config = LinkConfig {
         link_mbps: [2.0, 8.0],
         loss: 0.02,
-        ..LinkConfig::flat(NODE_COUNT)
+        ..LinkConfig::flat(BOX_COUNT)
     };
     assert!(run_simulation(measure_mesh(config)) < 1.3);
 }
