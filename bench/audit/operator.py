@@ -20,6 +20,7 @@ TEMPLATE_NAME = "house"
 # Each version of this template has a unique text, which a search of the nodes' files can find.
 NOTICE_NAME = "notice"
 SPREAD_LIMIT_S = 60.0
+PACKET_LIFETIME_S = 1.0
 # Edits pause in every other such period, so that prompts have one expected text.
 EDIT_PERIOD_S = 40.0
 
@@ -169,6 +170,9 @@ class Operator:
         self.repeat_until_confirmed("revoke", self.record.node_ids[index])
         with self.injector.link_lock:
             self.observe_members("revocation_delay", self.get_member_count, len(self.members))
+        # Earlier packets may be in flight, or in the socket of the paused node.
+        with self.injector.locks[index]:
+            time.sleep(PACKET_LIFETIME_S)
             self.record.revoked_at = time.time()
 
     def run_changes(self, started_at: float, deadline: float) -> None:
