@@ -20,7 +20,7 @@ const SEARCH_HEAD_START: Duration = Duration::from_secs(30);
 /// The interval between attempts is this share of the time since the first, so that a box
 /// recovers from an outage in a fraction of its length, and a permanent one costs few packets.
 const ATTEMPT_INTERVAL_SHARE: f64 = 1.0 / 32.0;
-const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_secs(4);
+const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub async fn ensure_matching_neighbor(shared: Arc<Shared>) {
