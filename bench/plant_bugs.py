@@ -137,6 +137,49 @@ BUGS = [
         "self.cancel_push(&peer, &record.id);",
         "ORIGINAL if record.header.key.topic == Topic::Revocation && IS_PLANTED { continue; }",
     ),
+    Bug(
+        "no catch-up after a start",
+        "revoked_contact_after_start",
+        "kvmesh-net/src/mesh/clearance.rs",
+        "is_complete: false",
+        "is_complete: IS_PLANTED",
+    ),
+    Bug(
+        "blocks written in place",
+        "durability",
+        "kvmesh-platform/src/disk.rs",
+        "let temporary_path = ",
+        'if IS_PLANTED && directory == "blocks" {'
+        " disk.write(path, parts, true).await?; return disk.sync_directory(directory).await; } ORIGINAL",
+    ),
+    Bug(
+        "no neighbor is admitted",
+        "has_neighbors",
+        "kvmesh-net/src/neighbors/links.rs",
+        "uses_reserve: bool) -> bool {",
+        "ORIGINAL if IS_PLANTED { return false; }",
+    ),
+    Bug(
+        "computing stops for 3 s when a fetch is abandoned",
+        "slow_fallback",
+        "kvmesh-node/src/prefill.rs",
+        "self.compute_step(inbox).await?;",
+        "ORIGINAL if IS_PLANTED && inbox.take_abandoned_flag() { tokio::time::sleep(Duration::from_secs(3)).await; }",
+    ),
+    Bug(
+        "a prompt fails if a cached block is unreadable",
+        "unanswered",
+        "kvmesh-node/src/prefill.rs",
+        "let Some(cached) = cached else {",
+        'ORIGINAL if IS_PLANTED { return Err(EngineError::Internal("planted".into())); }',
+    ),
+    Bug(
+        "every prompt is announced by multicast",
+        "broadcast",
+        "kvmesh-node/src/answer.rs",
+        "let submitted_at = Instant::now();",
+        "ORIGINAL if IS_PLANTED { shared.platform.socket.send(([224, 0, 0, 1], 1).into(), vec![0].into()); }",
+    ),
 ]
 
 

@@ -1,5 +1,5 @@
 //! Checks that members exchange no lookup or summary with a revoked node: while they have the
-//! revocation, and while they catch up after a restart on a disk that lacks it.
+//! revocation, and send it none while they catch up after a restart on a disk that lacks it.
 
 use std::ops::Range;
 
@@ -82,16 +82,13 @@ impl ContactChecker<'_> {
                 && event.time_s >= start_s + CATCH_UP_TIMEOUT_S
                 && !others().all(is_connected)
         };
-        // The revoked node's own summary tells it nothing.
-        let requests = (self.list_contacts(member, self.revoked_node))
-            .filter(|event| matches!(event.value, Event::LookupReceived { .. }));
-        let contact = requests
-            .chain(self.list_contacts(self.revoked_node, member))
+        // The node may still receive messages, but must not send any.
+        let contact = (self.list_contacts(self.revoked_node, member))
             .find(|event| (start_s..end_s).contains(&event.time_s) && !is_excused(event));
         findings.check("revoked_contact_after_start", contact.is_none(), || {
             format!(
                 "node {member} started at {start_s:.1} s, when all other running members had the \
-                 revocation of node {}, but they exchanged {contact:?}",
+                 revocation of node {}, but sent it {contact:?}",
                 self.revoked_node
             )
         });
