@@ -87,6 +87,8 @@ struct RoundPlan {
     needs_respondents: bool,
     is_surveying: bool,
     needs_sync: bool,
+    /// Whether a survey has ended, and this box still withholds its data from some member.
+    is_stalled: bool,
 }
 
 impl State {
@@ -105,6 +107,7 @@ impl State {
             needs_respondents,
             is_surveying: needs_respondents && now < search.survey_deadline,
             needs_sync: search.sync_time.is_some_and(|time| time <= now),
+            is_stalled: !is_cleared && now >= search.survey_deadline,
         })
     }
 }
@@ -139,6 +142,7 @@ impl Mesh {
     async fn run_peer_search(&self) {
         let mut survey = Survey::new(self, NEARBY_LINK_COUNT);
         let mut sender_limiter = RateLimiter::new(SENDER_LIMIT);
+        let mut has_warned = false;
         let mut poll_time = self.lock_state().clearance.start_time;
         loop {
             let Some(plan) = self.lock_state().plan_search_round() else {
@@ -146,6 +150,12 @@ impl Mesh {
             };
             if std::mem::take(&mut self.lock_state().peer_search.is_restarted) {
                 survey = Survey::new(self, NEARBY_LINK_COUNT);
+            }
+            if plan.is_stalled && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(
+                    "fewer than {WITNESS_COUNT} other boxes have responded since the start; this box \
+                     serves a peer only after a third box has confirmed its revocations"
+                );
             }
             let mut peers = BTreeSet::new();
             if plan.is_surveying {

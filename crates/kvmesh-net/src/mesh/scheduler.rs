@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::Mesh;
 use super::deadline::{add_jitter, advance_deadline, take_expired};
 use super::protocol::{Request, RetryPolicy};
-use super::push::create_push;
+use super::push::{Push, create_push};
 use super::state::State;
 
 /// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
@@ -19,9 +19,8 @@ const REPAIR_INTERVAL: Duration = Duration::from_secs(2400);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 enum Action {
-    Send(NodeId, Request),
-    /// Pushes that are retried until acknowledged.
-    Call(NodeId, Vec<Request>),
+    Push(NodeId, Push),
+    Unlink(NodeId),
     Sync(NodeId, RetryPolicy),
     Disconnect(NodeId),
     Save,
@@ -72,36 +71,39 @@ impl Mesh {
     fn start_action(&self, action: Action) {
         let (mesh, platform) = (self.clone(), &self.inner.platform);
         match action {
-            Action::Send(peer, request) => self.send_request(peer, &request),
+            Action::Push(peer, push) if push.needs_response => {
+                platform.spawn(mesh.push_reliably(peer, push.requests));
+            }
+            Action::Push(peer, push) => {
+                (push.requests.iter()).for_each(|request| self.send_request(peer, request));
+            }
+            Action::Unlink(peer) => self.send_request(peer, &Request::Unlink),
+            Action::Sync(peer, policy) => platform.spawn(mesh.sync_link(peer, policy)),
             Action::Disconnect(peer) => self.transport().disconnect_peer(&peer),
             Action::Save => platform.spawn(async move { mesh.flush().await }),
-            Action::Call(peer, requests) => platform.spawn(async move {
-                for request in requests {
-                    if mesh
-                        .call_peer::<()>(peer, &request, RetryPolicy::NORMAL)
-                        .await
-                        .is_none()
-                    {
-                        return mesh.lock_state().record_failure(&peer);
-                    }
-                }
-                let mut state = mesh.lock_state();
-                if state.record_contact(&peer) {
-                    state.schedule_sync(&peer);
-                }
-            }),
-            Action::Sync(peer, policy) => platform.spawn(async move {
-                let result = mesh.sync_with_peer(peer, policy).await;
-                let mut state = mesh.lock_state();
-                if let Some(link) = state.link_table.links.get_mut(&peer) {
-                    link.is_syncing = false;
-                }
-                if result.is_none() {
-                    state.record_failure(&peer);
-                }
-                state.scheduler_wakeup.notify_one();
-            }),
         }
+    }
+
+    async fn push_reliably(self, peer: NodeId, requests: Vec<Request>) {
+        for request in requests {
+            let response = self.call_peer::<()>(peer, &request, RetryPolicy::NORMAL);
+            if response.await.is_none() {
+                return self.lock_state().record_failure(&peer);
+            }
+        }
+        self.lock_state().sync_if_recovered(&peer);
+    }
+
+    async fn sync_link(self, peer: NodeId, policy: RetryPolicy) {
+        let result = self.sync_with_peer(peer, policy).await;
+        let mut state = self.lock_state();
+        if let Some(link) = state.link_table.links.get_mut(&peer) {
+            link.is_syncing = false;
+        }
+        if result.is_none() {
+            state.record_failure(&peer);
+        }
+        state.scheduler_wakeup.notify_one();
     }
 
     /// Writes all unsaved records to flash. After a failure, a retry is scheduled.
@@ -169,11 +171,7 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
             is_list_growing,
             &mut state.rng,
         );
-        actions.extend(
-            deselected
-                .into_iter()
-                .map(|peer| Action::Send(peer, Request::Unlink)),
-        );
+        actions.extend(deselected.into_iter().map(Action::Unlink));
     }
     let links = state.link_table.links.values();
     let link_count = links.filter(|link| link.is_up()).count();
@@ -194,17 +192,8 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
             ));
         }
         if is_cleared && take_expired(&mut link.push_deadline, now) {
-            match create_push(link, link_count, &state.records) {
-                Some(push) if push.needs_response => {
-                    actions.push(Action::Call(peer, push.requests))
-                }
-                Some(push) => actions.extend(
-                    push.requests
-                        .into_iter()
-                        .map(|request| Action::Send(peer, request)),
-                ),
-                None => {}
-            }
+            let push = create_push(link, link_count, &state.records);
+            actions.extend(push.map(|push| Action::Push(peer, push)));
         }
     }
     actions

@@ -36,10 +36,7 @@ impl Mesh {
             }
             // A box that has not caught up sends this request, and would refuse a sync.
             if !matches!(request, Request::ListRevocations { .. }) {
-                let mut state = self.lock_state();
-                if state.record_contact(&peer) {
-                    state.schedule_sync(&peer);
-                }
+                self.lock_state().sync_if_recovered(&peer);
             }
             let response = self.handle_request(peer, request);
             if let Some(responder) = responder {

@@ -310,6 +310,13 @@ impl State {
         had_failed
     }
 
+    /// Notes a message from `peer`, and repairs what its link missed if that had failed.
+    pub fn sync_if_recovered(&mut self, peer: &NodeId) {
+        if self.record_contact(peer) {
+            self.schedule_sync(peer);
+        }
+    }
+
     pub fn record_failure(&mut self, peer: &NodeId) {
         let was_up = self.link_table.links.get(peer).is_some_and(Link::is_up);
         let has_revocation = self.records.has_revocations();
