@@ -158,3 +158,35 @@ five rows include other savings of control traffic, of a few packets/s.
 The price is a slower start: with the row of 246, `cold-start-building` went from 19.6 to 21.0 s and
 from 434 to 307 packets/s, and `peak-flat` from 8.0 to 8.3 s. A cache of 1 GB could not fill in a day at
 one copy per 330 s, so the rate grows with the square root of the budget, up to the earlier one.
+
+## A price that follows churn
+
+More and smaller copies, or more neighbors, each seemed to gain over half a second on 0.2.0, but broke a control
+budget. Simulator, seeds 1 to 8. The second p99 column has the [early fetch](queued-prompts.md) as well.
+
+| Change | `peak-building` p99 | With the early fetch | Its packets/s | `faults-building` packets/s |
+| --- | --- | --- | --- | --- |
+| none | 13.2 | 12.6 | 77 | 231 |
+| 32 neighbors | 12.4 | 12.6 | 97 | 288 |
+| 40 neighbors | | 12.4 | 114 | |
+| Copies of 200 tokens at a threshold of 3, one per 170 s | 12.8 | | 102 | |
+| Copies of 200 tokens at 2.5, one per 100 s, replacement factor 1.6, 6 reviews, t 8, a 0.15 | 12.4 | | 131 | |
+| t 9, a 0.15 | 13.2 | | 78 | |
+
+The second column shows that the 13.2 was an unlucky draw, and most of those gains noise. I saw that only after I had
+built the next step: let a quiet mesh make the small copies, and a busy one only the large ones. In commit `e1e86ef`, a copy
+must gain `p * exp(d / c)` tokens of the least valuable flash, where `d` is the rate of deltas per neighbor over the last
+5 minutes. That replaces the smallest size and the threshold. p99 and packets/s, with up to one copy per 100 s:
+
+| Rule | `peak-building` | `peak-flat` | `faults-building` | `cold-start-building` | `house-update-building` |
+| --- | --- | --- | --- | --- | --- |
+| Fixed price (kept) | 12.6, 76 | 8.3, 65 | 18.8, 231 | 20.8, 279 | 14.4, 371 |
+| p 150, c 0.0004 | 13.2, 77 | 7.9, 67 | 18.5, 195 | 20.7, 209 | 21.5, 230 |
+| p 100, c 0.0005, replacement factor 2, 6 reviews | 12.8, 83 | 7.9, 72 | 18.9, 219 | 20.3, 232 | 19.9, 255 |
+| p 150, c 0.001, replacement factor 1.6, 6 reviews (6 or 7 seeds) | 12.4, 98 | | 18.9, 258 | | |
+
+It saves packets at an equal p99, except where it matters most. An edit of the house text makes every box save at once, so
+the price is highest just when all templates on that text need new copies, and the tail grows by 5 to 7 s. It was reverted.
+
+On machines, boxes that had spent their bursts on the same event resumed copying together, with 400 packets/s for two minutes.
+Each copy is now charged a random 0.5 to 1.5 jobs. I did not measure that change by itself.
