@@ -80,7 +80,10 @@ of the tail after templates with one user.
 
 With all changes, the p99 became 11.9 and 7.8 on the held-out seeds, from 12.4 and 9.1. On one seed of a 100-box
 peak with real processes, the new code was slower in three alternated runs (16.6 to 19.3 against 15.7 to 16.2),
-although the simulator gives 15.8 against 15.6 there. I did not find the cause.
+although the simulator gives 15.8 against 15.6 there. Four more pairs of runs on idle machines showed the cause in one
+prompt, whose template had three earlier users. 0.1.0 had copied it to that very box in all four runs. 0.2.0, which makes
+[fewer copies](placement.md#fewer-copies-for-the-control-budget-under-faults), had in one, and otherwise fetched it at 18 to 26
+tokens/s, beside a distant transfer that had begun 0.6 s earlier.
 
 Rows after the fifth build on it, and several changed two or three parameters, so their separate gains
 are within the noise or unknown. Commit `57e2f50` has the losing designs and the switches.
@@ -111,3 +114,13 @@ contends for longer. Each row is one change to the final code, on `peak-building
 
 These were a few lines each, and were not committed. Serving blocks from memory was not tried: it would
 be a cache beyond the budget.
+
+The remaining idea was to pause a distant transfer only while it starves a near one, as a delay-based congestion controller
+might. Before designing a signal, I measured its upper bound with an oracle: a variable shared by all simulated boxes, which
+paused every distant transfer while any contended near transfer was heading for more than 10 s. On seeds 21 to 36 the p99 went
+from 13.2 to 12.8 (13.0 with a threshold of 12 s), and the p99.8 from 19.6 to 20.9. A real signal would be later and less
+certain, so none was built. The oracle was six lines, and was not committed.
+
+## Seeds differ more than versions
+
+Seeds 11 to 15 are easier than most. 0.2.0 has a p99 of 11.9 on them, 13.2 on seeds 1 to 8, and 13.3 on seeds 21 to 36.
