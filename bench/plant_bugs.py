@@ -170,7 +170,7 @@ BUGS = [
         "a prompt fails if a cached block is unreadable",
         "unanswered",
         "kvmesh-node/src/prefill.rs",
-        "let Some(cached) = cached else {",
+        "let Some(cached) = cached.flatten() else {",
         'ORIGINAL if IS_PLANTED { return Err(EngineError::Internal("planted".into())); }',
     ),
     Bug(

@@ -106,12 +106,13 @@ impl Prefill<'_> {
             return Ok(false);
         };
         let read = self.shared.read_cached_block(&id, allows_unaudited);
+        let read = self.interrupt.run_until_cancelled(read);
         let Ok(cached) = timeout(BLOCK_READ_TIMEOUT, read).await else {
             tracing::warn!("flash returned no block within {BLOCK_READ_TIMEOUT:?}; computing");
             self.has_import_failed = true;
             return Ok(false);
         };
-        let Some(cached) = cached else {
+        let Some(cached) = cached.flatten() else {
             return Ok(false);
         };
         let slices = &cached.block.slices()[position % BLOCK_TOKENS / SLICE_TOKENS..];
