@@ -1,22 +1,21 @@
 //! Saving, reading and removing blocks.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_core::trace::Event;
 use kvmesh_platform::{Platform, commit_file};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as AsyncMutex, MutexGuard, Notify, mpsc, oneshot};
+use tokio::sync::{Mutex as AsyncMutex, Notify, OwnedMutexGuard, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::format::{FileName, decode_block_file, encode_block_file};
 use crate::index::{Entry, Index};
 use crate::verification::{Deferral, Verifier};
 use crate::{StoreChange, StoreConfig, StoreError, StoredBlock, recovery};
-
-const FILE_LOCK_COUNT: usize = 32;
 
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
@@ -26,7 +25,8 @@ pub(crate) struct Shared {
     pub config: StoreConfig,
     pub index: Mutex<Index>,
     /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
-    file_locks: [AsyncMutex<()>; FILE_LOCK_COUNT],
+    /// Keys share no lock, because a prompt waits for the removal of a damaged block.
+    file_locks: Mutex<BTreeMap<BlockKey, Weak<AsyncMutex<()>>>>,
     pub verifier: Verifier,
     /// Cancelled once recovery has finished.
     pub recovery_finished: CancellationToken,
@@ -135,9 +135,15 @@ impl Shared {
         FileName::new(&self.config.fingerprint, id).to_path()
     }
 
-    pub async fn lock_file(&self, key: &BlockKey) -> MutexGuard<'_, ()> {
-        let lock_index = usize::from(key.0[0]) % FILE_LOCK_COUNT;
-        self.file_locks[lock_index].lock().await
+    pub async fn lock_file(&self, key: &BlockKey) -> OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.file_locks.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks.get(key).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(*key, Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
     }
 
     /// Runs `operation` as a task. A cancelled caller then cannot release a file lock while a disk
