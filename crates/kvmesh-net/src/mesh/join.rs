@@ -15,12 +15,14 @@ use super::record::{MembershipBody, Topic};
 use super::state::State;
 use super::{Mesh, Urgency};
 
-const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
+const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(6);
+/// A box that has identified itself is running, so its silence is loss.
+const JOIN_CALL_COUNT: usize = 3;
 const SAMPLE_ROUND_COUNT: usize = 2;
 const PEERS_PER_SAMPLE_ROUND: usize = 7;
 const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(1);
 /// A joining box is owed a revocation within a minute of the return of its join address.
-const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(16);
+const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(12);
 /// How long a box without neighbors tries the members that it knows, before the join addresses.
 const FIRST_LINK_TIMEOUT: Duration = Duration::from_secs(12);
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -103,7 +105,13 @@ impl Mesh {
             return None;
         }
         self.lock_state().is_joining = true;
-        let result = self.request_join(peer).await;
+        let mut result = None;
+        for _ in 0..JOIN_CALL_COUNT {
+            result = self.request_join(peer).await;
+            if result.is_some() {
+                break;
+            }
+        }
         if result.is_some() {
             self.lock_state().clearance.is_join_pending = false;
             self.sample_members(peer).await;

@@ -15,7 +15,7 @@ use super::state::State;
 
 /// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
 /// and is the only traffic of an idle mesh.
-const REPAIR_INTERVAL: Duration = Duration::from_secs(2400);
+const REPAIR_INTERVAL: Duration = Duration::from_secs(1800);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 enum Action {

@@ -14,7 +14,8 @@ use super::packet::{PacketKind, PacketSocket, take_array};
 use super::requests::PendingRequests;
 use crate::rate_limiter::NestedRateLimiter;
 
-const ATTEMPT_COUNT: u32 = 3;
+/// The join address can be 16 lossy hops away, where one round trip in six succeeds.
+const ATTEMPT_COUNT: u32 = 12;
 /// Makes a request as long as its response, which prevents amplification.
 const REQUEST_PADDING: [u8; 32] = [0; 32];
 

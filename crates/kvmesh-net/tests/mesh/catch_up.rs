@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_net::mesh::Mesh;
+use kvmesh_net::mesh::{Mesh, MeshView, ViewScope};
 use kvmesh_net::transport::Service;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use tokio::time::{Instant, sleep};
@@ -180,5 +180,27 @@ fn two_of_three_boxes_serve_each_other_once_the_dead_one_is_revoked() {
         cluster.revoke_box(0, 2).await;
         assert!(is_fully_served(&cluster, 0, 1).await);
         assert!(is_fully_served(&cluster, 1, 0).await);
+    });
+}
+
+/// Over the 16 hops across a lossy building, only one round trip in six succeeds.
+#[test]
+fn joining_box_gets_the_revocations_in_time_after_24_lost_requests() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(5), 4).await;
+        cluster.revoke_box(0, 3).await;
+        let mut packet_count = 0;
+        cluster.network.set_packet_filter(move |packet| {
+            packet_count += usize::from(packet.source == 4);
+            packet.source != 4 || packet_count > 24
+        });
+        cluster.start_box(4).await;
+        let has_revocation = |mesh: &Mesh| {
+            let encoded = mesh.export_view(&ViewScope::Members);
+            let view = MeshView::decode(mesh.operator_key(), &encoded).unwrap();
+            !view.get_revoked_boxes().is_empty()
+        };
+        let delay = cluster.wait_until([4], 30, has_revocation).await;
+        assert!(delay > Duration::from_secs(10), "delay is {delay:?}");
     });
 }

@@ -1,9 +1,16 @@
 //! Revocations within one side of a partition that cuts the links of its boxes.
 
+use std::time::Duration;
+
 use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use tokio::time::sleep;
 
 use crate::cluster::{Cluster, sleep_seconds};
+use crate::scale::set_nearest_peers;
 
 const BOX_COUNT: usize = 200;
 const GROUP_SIZE: usize = 20;
@@ -23,8 +30,10 @@ fn has_revocation(mesh: &Mesh) -> bool {
 }
 
 /// Does not wait for the confirmation, which may need longer than the spread.
-fn start_revocation(cluster: &Cluster, index: usize) {
-    let change = cluster.operator.sign_revocation(cluster.get_id(REVOKED));
+fn start_revocation(cluster: &Cluster, index: usize, revoked_index: usize) {
+    let change = cluster
+        .operator
+        .sign_revocation(cluster.get_id(revoked_index));
     let mesh = cluster.meshes[index].clone();
     tokio::spawn(async move { mesh.submit_change(&change.unwrap().encoded).await });
 }
@@ -41,7 +50,7 @@ fn revocation_reaches_every_box_of_a_scattered_or_lopsided_side() {
         run_simulation(async {
             let cluster = start_settled_cluster().await;
             (cluster.network).apply_fault(&LinkFault::Partition(side.clone()));
-            start_revocation(&cluster, 0);
+            start_revocation(&cluster, 0, REVOKED);
             let delay = (cluster.wait_until(side.clone(), DEADLINE_S, has_revocation)).await;
             println!("the revocation reached {} boxes in {delay:?}", side.len());
         });
@@ -88,5 +97,41 @@ fn survey_is_cheap_in_a_healthy_mesh_and_ends_on_an_isolated_box() {
         // The retries of failed links and of the join address remain.
         let packet_count = cluster.network.take_counters().count_packets();
         assert!(packet_count < 1200, "packet_count is {packet_count}");
+    });
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn revocation_reaches_random_sides_of_a_building_of_600_boxes() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::building(600), 600).await;
+        set_nearest_peers(&cluster);
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut members: Vec<_> = (0..600).collect();
+        for side_size in [2, 5, 12, 23, 60, 120, 300] {
+            let (mut delays, mut packet_counts) = (Vec::new(), Vec::new());
+            for _ in 0..5 {
+                sleep_seconds(300).await;
+                members.shuffle(&mut rng);
+                let revoked_index = members.pop().unwrap();
+                cluster.network.power_off_node(revoked_index);
+                let side = members[..side_size].to_vec();
+                (cluster.network).apply_fault(&LinkFault::Partition(side.clone()));
+                cluster.network.take_counters();
+                start_revocation(&cluster, side[0], revoked_index);
+                let revoked_id = cluster.get_id(revoked_index);
+                let has_dropped = |mesh: &Mesh| mesh.get_member(&revoked_id).is_none();
+                let delay = cluster.wait_until(side, 120, has_dropped).await;
+                sleep(Duration::from_secs(120).saturating_sub(delay)).await;
+                packet_counts.push(cluster.network.take_counters().count_packets());
+                cluster.network.apply_fault(&LinkFault::Heal);
+                let heal_delay = cluster.wait_until(members.clone(), 60, has_dropped).await;
+                delays.push((delay, heal_delay));
+            }
+            println!(
+                "side of {side_size}: delays, and after the heal, {delays:.1?}; packets {packet_counts:?}"
+            );
+            assert!(delays.iter().all(|(delay, _)| delay.as_secs() < 60));
+        }
     });
 }

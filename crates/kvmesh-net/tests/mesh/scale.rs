@@ -28,7 +28,7 @@ fn compute_squared_distance(left: usize, right: usize) -> usize {
     pairs.map(|(left, right)| left.abs_diff(right).pow(2)).sum()
 }
 
-fn set_nearest_peers(cluster: &Cluster) {
+pub fn set_nearest_peers(cluster: &Cluster) {
     let box_count = cluster.meshes.len();
     for (index, mesh) in cluster.meshes.iter().enumerate() {
         let mut peers: Vec<_> = (0..box_count).filter(|peer| *peer != index).collect();
