@@ -4,6 +4,7 @@
 # Emulated CPUs need a longer timeout and a shorter text.
 timeout_s=${KVMESH_TEST_TIMEOUT_S:-300}
 sentence_count=${KVMESH_TEST_SENTENCE_COUNT:-80}
+sentence_tokens=8
 # New blocks reach the neighbors' catalogs within this time.
 catalog_delay_s=30
 
@@ -30,7 +31,12 @@ wait_until() {
     done
 }
 
-# Usage: print_text NOUN SENTENCE_COUNT. A sentence has 8 tokens.
+# Usage: print_address INDEX. The process ID makes the loopback address unique on this machine.
+print_address() {
+    echo "127.$((100 + $$ / 65536)).$(($$ / 256 % 256)).$1:$((20000 + $$ % 256))"
+}
+
+# Usage: print_text NOUN SENTENCE_COUNT
 print_text() {
     seq --separator ' ' --format "$1 %g is open." 100 $((99 + $2))
 }
@@ -63,5 +69,5 @@ check_fetch() {
 # Usage: check_cache_hit BOX NOUN, after check_fetch with that NOUN.
 check_cache_hit() {
     assert_json "$1 has the state" "$(ask_box "$1" "$(<"$2.txt")")" \
-        ".answer == $expected_answer and .kvmesh.local_tokens > 7 * $sentence_count"
+        ".answer == $expected_answer and .kvmesh.local_tokens > ($sentence_tokens - 1) * $sentence_count"
 }

@@ -29,17 +29,14 @@ stop_boxes() {
     process_ids=()
 }
 
-# The process ID makes the loopback addresses unique on this machine.
-network=127.$((100 + $$ / 65536)).$(($$ / 256 % 256))
-port=$((20000 + $$ % 256))
 first_box init >/dev/null
-first_box invite invitation --join-address "$network.1:$port" >/dev/null
+first_box invite invitation --join-address "$(print_address 1)" >/dev/null
 first_box join invitation --label 1A --keep-invitation
 second_box join invitation --label 1B
-start_box first_box "$network.1:$port"
-start_box second_box "$network.2:$port"
+start_box first_box "$(print_address 1)"
+start_box second_box "$(print_address 2)"
 check_fetch first_box second_box Room
 stop_boxes
-start_box first_box "$network.1:$port"
+start_box first_box "$(print_address 1)"
 wait_until first_box status
 check_cache_hit first_box Room

@@ -47,7 +47,8 @@ pub struct Client {
 
 /// Accepts a host without a scheme, and then also without a port.
 fn parse_url(text: &str) -> anyhow::Result<String> {
-    let text = text.trim();
+    // OpenAI's clients are configured with the URL of /v1.
+    let text = text.trim().trim_end_matches('/').trim_end_matches("/v1");
     let url: Uri = text.parse()?;
     match (url.scheme_str(), url.port()) {
         (Some("http"), _) => Ok(text.to_owned()),

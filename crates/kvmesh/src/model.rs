@@ -1,10 +1,10 @@
-//! Loads the model that the configuration names.
+//! The model that the configuration names.
 
 use std::time::Duration;
 
-use anyhow::bail;
-use kvmesh_engine::Model;
+use anyhow::{bail, ensure};
 use kvmesh_engine::stand_in::{self, StandInConfig};
+use kvmesh_engine::{Model, ModelInfo};
 use kvmesh_llama::LlamaConfig;
 
 use crate::config::{Config, StandInSettings};
@@ -32,6 +32,16 @@ pub fn load_model(config: &Config) -> anyhow::Result<Model> {
         Some(tokens_per_s) => kvmesh_engine::throttle_model(model, tokens_per_s),
         None => model,
     })
+}
+
+/// Fails if no prompt could use a template of `token_count` tokens.
+pub fn check_context(token_count: usize, model: &ModelInfo) -> anyhow::Result<()> {
+    ensure!(
+        token_count < model.context_tokens,
+        "the text has {token_count} tokens, which leaves no room for a question in model.context_tokens ({}); shorten it",
+        model.context_tokens
+    );
+    Ok(())
 }
 
 fn create_stand_in_config(settings: &StandInSettings) -> StandInConfig {

@@ -10,6 +10,8 @@ use kvmesh_platform::{Disk, commit_file};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+use crate::model::check_context;
+
 pub const SHARED_TEXTS_PATH: &str = "/admin/shared-texts";
 pub const RESIDENT_DIRECTORY: &str = "resident";
 pub const MAX_TEXT_BYTES: usize = kvmesh_core::template::MAX_TEMPLATE_TEXT_BYTES;
@@ -68,7 +70,8 @@ impl SharedTexts {
                     "the text has {} bytes, but must have 1 to {MAX_TEXT_BYTES}",
                     text.len()
                 );
-                self.node.tokenizer().encode_template(&text)?;
+                let tokens = self.node.tokenizer().encode_template(&text)?;
+                check_context(tokens.len(), self.node.model_info())?;
                 texts.insert(name, text);
                 ensure!(
                     texts.len() <= MAX_TEXT_COUNT,

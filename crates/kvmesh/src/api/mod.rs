@@ -102,7 +102,7 @@ pub async fn create_router(
             ApiError::new(
                 StatusCode::NOT_FOUND,
                 format!(
-                    "no route for {}; the OpenAI API is under /v1, and Ollama's under /api",
+                    "no route for {}; a box has OpenAI's chat, completion and model routes under /v1, and Ollama's under /api",
                     uri.path()
                 ),
             )

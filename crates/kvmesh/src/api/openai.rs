@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
@@ -81,8 +82,9 @@ async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
 
 async fn get_model(
     State(server): State<Arc<Server>>,
-    Path(name): Path<String>,
+    name: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {
+    let name = name.map_err(|error| ApiError::bad_request(error.body_text()))?;
     Ok(Json(describe_model(
         &server,
         &server.find_model(Some(&name)).await?,

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use super::body::JsonBody;
 use super::json_limits::check_count;
 use super::{ApiError, Server};
+use crate::model::check_context;
 use crate::operator::messages::{
     CHANGE_PATH, ChangeRequest, PREVIEW_PATH, Preview, PreviewRequest, VIEW_PATH, ViewRequest,
     ViewResponse,
@@ -91,14 +92,7 @@ async fn preview_edit(
     };
     let tokens = encode_text(&request.new_text)?;
     let model = server.node.model_info();
-    // Boxes would skip such a template.
-    if tokens.len() >= model.context_tokens {
-        return Err(ApiError::bad_request(format!(
-            "the text has {} tokens, which leaves no room for a question in model.context_tokens ({}); shorten it",
-            tokens.len(),
-            model.context_tokens
-        )));
-    }
+    check_context(tokens.len(), model).map_err(|error| ApiError::bad_request(error.to_string()))?;
     if request.name.as_ref() == Some(&model.name) {
         return Err(ApiError::bad_request(format!(
             "{:?} is the name of the model; pass another --name",

@@ -1,6 +1,6 @@
 //! `kvmesh config`: shows and edits the configuration file.
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::Subcommand;
 use serde_json::json;
 use toml_edit::{DocumentMut, Item, Value};
@@ -17,7 +17,7 @@ pub enum Command {
     /// Change keys of the configuration file; an invalid change leaves the file as it is
     #[command(after_help = "Example: sudo kvmesh config set mesh.sharing=false")]
     Set {
-        /// Such as mesh.sharing=false or model.path=/var/lib/kvmesh/new.gguf
+        /// Such as mesh.sharing=false or mesh.join_addresses=192.0.2.1,192.0.2.2
         #[arg(required = true, value_name = "KEY=VALUE")]
         assignments: Vec<String>,
         #[command(flatten)]
@@ -67,18 +67,23 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
             bail!("expected KEY=VALUE, but {assignment:?} has no '='");
         };
         let (key, value) = (key.trim(), value.trim());
-        // The shell removes quotes, so a value is a string, or a list of one, unless its key takes another type.
-        let candidates = [value.parse().ok(), Some(Value::from_iter([value]))];
+        // The shell removes quotes, so a value is a string, or a comma-separated list, unless its key takes another type.
+        let items = value
+            .split(',')
+            .map(str::trim)
+            .filter(|item| !item.is_empty());
+        let candidates = [value.parse().ok(), Some(Value::from_iter(items))];
         let typed_value = (candidates.into_iter().flatten()).find(|typed_value: &Value| {
             toml::from_str::<Config>(&format!("{key} = {typed_value}")).is_ok()
         });
         let mut value = typed_value.unwrap_or_else(|| value.into());
-        toml::from_str::<Config>(&format!("{key} = {value}")).map_err(|error| {
+        let change = toml::from_str::<Config>(&format!("{key} = {value}")).map_err(|error| {
             anyhow!(
-                "{key}: {} (a switch is true or false, and a size is a number of bytes)",
+                "{key}: {} (a switch is true or false, a size is a number of bytes, and an address is an IP address)",
                 error.message()
             )
         })?;
+        check_change(&change)?;
         let mut item = document.as_item_mut();
         for name in key.split('.') {
             if item.is_none() {
@@ -94,17 +99,31 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
         *item = Item::Value(value);
     }
     let text = document.to_string();
-    let config: Config = toml::from_str(&text)?;
-    config.validate()?;
-    if let Some(path) = config.model.path.filter(|path| !path.is_file())
-        && (assignments.iter()).any(|assignment| assignment.starts_with("model.path"))
-    {
+    toml::from_str::<Config>(&text)?.validate()?;
+    Ok(text)
+}
+
+/// Refuses values that are valid but cannot be meant. `change` has one key that is not the default.
+fn check_change(change: &Config) -> anyhow::Result<()> {
+    if let Some(path) = change.model.path.as_ref().filter(|path| !path.is_file()) {
         bail!(
             "model.path {} is not a file; copy the model there first",
             path.display()
         );
     }
-    Ok(text)
+    ensure!(
+        change.model.name.as_deref() != Some(""),
+        "model.name must not be empty"
+    );
+    if let Some(origin) =
+        (change.http.allowed_origins.iter()).find(|origin| !origin.contains("://"))
+    {
+        bail!("http.allowed_origins: {origin:?} has no scheme, as in \"https://{origin}\"");
+    }
+    if let Some(host) = (change.http.allowed_hosts.iter()).find(|host| host.contains([':', '/'])) {
+        bail!("http.allowed_hosts: {host:?} must be a name without a scheme or a port");
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -122,7 +141,7 @@ mod tests {
     fn values_take_the_type_of_their_key() {
         let text = apply_to_text(&[
             "mesh.sharing=false",
-            "mesh.join_addresses=192.0.2.1",
+            "mesh.join_addresses=192.0.2.1, 192.0.2.2",
             "http.listen_address=0.0.0.0:11435",
             "http.api_key=1234567890123456",
             "cache.budget_bytes = 2_000",
@@ -131,7 +150,7 @@ mod tests {
         assert!(text.starts_with("# Comment\n[mesh]\nsharing = false # Reason\n"));
         let config: Config = toml::from_str(&text).unwrap();
         assert!(!config.mesh.sharing);
-        assert_eq!(config.mesh.join_addresses.len(), 1);
+        assert_eq!(config.mesh.join_addresses.len(), 2);
         assert_eq!(config.http.api_key.unwrap(), "1234567890123456");
         assert_eq!(config.cache.budget_bytes, 2000);
     }
@@ -142,6 +161,9 @@ mod tests {
             ("mesh.shareing=false", "unknown field `shareing`"),
             ("mesh.sharing=off", "expected a boolean"),
             ("model.thread_count=257", "from 1 to 256"),
+            ("model.name=", "empty"),
+            ("http.allowed_origins=chat.example", "no scheme"),
+            ("http.allowed_hosts=box.local:11435", "or a port"),
             ("mesh.sharing", "KEY=VALUE"),
             ("http.listen_address=0.0.0.0:11435", "http.api_key"),
             ("model.path=absent.gguf", "not a file"),

@@ -81,6 +81,10 @@ impl Action {
             "the box has version {version} of {name:?}, but the operator has signed version {latest_version}; \
              use another box, wait until it reconnects, or publish a file without --stage"
         );
+        // A removed template has a version, and can be rolled back or removed again.
+        if version == 0 && matches!(self, Self::Rollback(_) | Self::Remove) {
+            view.require_template()?;
+        }
         let describe_error = |error| view.describe_error(error, "--to");
         Ok(match self {
             Self::Publish(text) => TemplateEdit::Publish(text.clone()),
@@ -95,13 +99,7 @@ impl Action {
             Self::Rollback(None) => {
                 TemplateEdit::Publish(view.history.find_previous_text().map_err(describe_error)?)
             }
-            Self::Remove => {
-                // A removed template may have a later unconfirmed edit that needs superseding.
-                if version == 0 {
-                    view.require_template()?;
-                }
-                TemplateEdit::Remove
-            }
+            Self::Remove => TemplateEdit::Remove,
             Self::Republish => match (view.get_text(), view.get_staged_text()) {
                 (Some(text), None) => TemplateEdit::Publish(text.clone()),
                 _ => TemplateEdit::Stage(view.require_staged_text()?.clone()),

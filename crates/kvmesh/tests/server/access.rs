@@ -34,7 +34,7 @@ fn api_key_is_required_on_all_but_public_routes() {
             200
         );
     }
-    let url_option = format!("--url={}/\r", test_box.url);
+    let url_option = format!("--url={}/v1/\r", test_box.url);
     test_box.run_json_command(&["status", &url_option, "--api-key=0123456789abcdef\r"]);
     test_box.assert_failure(
         &["status", &url_option, "--api-key=wrong"],

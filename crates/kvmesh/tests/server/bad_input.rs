@@ -68,6 +68,7 @@ fn malformed_bodies_are_refused_in_the_shape_of_each_api() {
         405,
         "does not accept POST",
     );
+    assert!(test_box.get_json("/v1/models/%ff")["error"]["message"].is_string());
     test_box.check_answer("Be brief.", "Hello", false);
 }
 

@@ -239,6 +239,10 @@ fn shared_text_limits() {
     check_limit(128, "1 to 128 bytes", |bytes| {
         share_text(&"a".repeat(bytes), "text")
     });
+    // The stand-in adds a role marker, and leaves out the last word.
+    check_limit(8191, "8192 tokens", |token_count| {
+        share_text(&"a".repeat(128), &create_text("", token_count))
+    });
     check_limit(60_000, "60001 bytes", |bytes| {
         share_text(&"a".repeat(128), &"a".repeat(bytes))
     });

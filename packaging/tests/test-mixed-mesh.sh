@@ -1,0 +1,141 @@
+#!/usr/bin/env bash
+# Runs one mesh of boxes of two releases, with the stand-in engine, and changes it with both programs.
+# Usage: packaging/tests/test-mixed-mesh.sh OLD_PROGRAM NEW_PROGRAM. Needs jq, and about four minutes.
+set -euo pipefail
+# shellcheck source=packaging/tests/main-job.sh
+source "$(dirname "$0")/main-job.sh"
+declare -A programs=([old]=$(realpath "$1") [new]=$(realpath "$2")) process_ids=() addresses=()
+HOME=$(mktemp -d)
+cd "$HOME"
+trap 'kill "${process_ids[@]}" || true; wait; rm -rf "$HOME"' EXIT
+printf '[lab.stand_in]\ndecode_time_s = 0.0\n' >kvmesh.toml
+printf '[lab.stand_in]\nprefill_tokens_per_s = 4.0\n' >slow.toml
+# The stand-in makes 4 tokens of a sentence.
+sentence_count=160 sentence_tokens=4
+export KVMESH_CONFIG=$HOME/kvmesh.toml
+boxes=(old1 new1 old2 new2 old3 new3)
+
+# Usage: run_on RELEASE BOX ARGUMENT... Each release has its own copy of the operator's key.
+run_on() {
+    KVMESH_OPERATOR_KEY=$1.key KVMESH_DATA_DIRECTORY=$2 "${programs[$1]}" "${@:3}"
+}
+old2() { run_on old old2 "$@"; }
+new2() { run_on new new2 "$@"; }
+
+# Usage: start_box RELEASE BOX
+start_box() {
+    "${programs[$1]}" serve --data-directory "$2" --log-level error \
+        --http-address 127.0.0.1:0 --mesh-address "${addresses[$2]}" &
+    process_ids[$2]=$!
+    # Before 0.3.0, a command such as `status` could fail a box that was just taking its lock.
+    wait_until jq --exit-status ".pid == $!" "$2/endpoint.json"
+}
+
+stop_box() {
+    kill "${process_ids[$1]}"
+    wait "${process_ids[$1]}"
+    unset "process_ids[$1]"
+}
+
+# Usage: has_json BOX FILTER ARGUMENT...
+has_json() {
+    run_on new "$1" "${@:3}" --json | jq --exit-status "$2"
+}
+
+# Usage: check_all_boxes DESCRIPTION FILTER ARGUMENT...
+check_all_boxes() {
+    for box in "${boxes[@]}"; do
+        wait_until has_json "$box" "${@:2}"
+    done
+    echo "ok: $1"
+}
+
+check_text() {
+    check_all_boxes "$1" ".text == \"$2\"" template show house
+}
+
+# Usage: check_edits RELEASE BOX
+check_edits() {
+    local edit=(run_on "$1" "$2" template) name="the $1 program through $2"
+    for text in first second; do
+        echo "$text text, by $name" >house.txt
+        "${edit[@]}" publish house.txt --yes >/dev/null 2>&1
+        check_text "$name publishes" "$text text, by $name"
+    done
+    echo "third text" >house.txt
+    "${edit[@]}" publish house.txt --stage --yes >/dev/null 2>&1
+    "${edit[@]}" activate house --yes >/dev/null 2>&1
+    check_text "$name stages and activates" "third text"
+    "${edit[@]}" rollback house --yes >/dev/null 2>&1
+    check_text "$name rolls back" "second text, by $name"
+}
+
+# Usage: check_published_fetch RELEASE BOX OTHER_RELEASE OTHER_BOX. BOX vouches for the state.
+check_published_fetch() {
+    local ask=(ask --json --max-tokens 8 --template "$2" "Which one is open?") expected
+    # The other box must not compute the text by itself in the meantime.
+    stop_box "$4"
+    KVMESH_CONFIG=slow.toml start_box "$3" "$4"
+    print_text "$2" "$sentence_count" >"$2.txt"
+    run_on "$1" "$2" template publish "$2.txt" --yes >/dev/null 2>&1
+    expected=$(run_on "$1" "$2" "${ask[@]}" 2>/dev/null | jq .answer)
+    sleep $catalog_delay_s
+    assert_json "$4 fetches a template of $2" "$(run_on "$3" "$4" "${ask[@]}" 2>/dev/null)" \
+        ".answer == $expected and .kvmesh.fetched_tokens > 0"
+}
+
+for index in "${!boxes[@]}"; do
+    addresses[${boxes[index]}]=$(print_address $((index + 1)))
+done
+run_on old old1 init >/dev/null
+run_on new old1 init --restore old.key >/dev/null
+run_on old old1 invite old-invitation --join-address "${addresses[old1]}" >/dev/null
+run_on new old1 invite new-invitation --join-address "${addresses[new1]}" >/dev/null
+# From the third box on, each takes the other release's invitation, and joins through its box.
+invitations=(old old new old new old)
+for index in "${!boxes[@]}"; do
+    box=${boxes[index]}
+    run_on "${box%?}" "$box" join "${invitations[index]}-invitation" --label "$box" --keep-invitation >/dev/null
+    start_box "${box%?}" "$box"
+done
+check_all_boxes "every box lists all" 'length == 6' members
+
+check_edits old new1
+check_edits new old1
+run_on old old1 template rollback house --yes >/dev/null 2>&1
+check_text "the old program undoes the new one's rollback" "third text"
+run_on new new1 template rollback house --yes >/dev/null 2>&1
+check_text "the new program undoes the old one's rollback" "second text, by the new program through old1"
+
+wait_until has_json old2 'any(.neighbors[]; .label == "new2")' status
+check_fetch old2 new2 Hall
+expected_hall_answer=$expected_answer
+check_fetch new2 old2 Shed
+check_published_fetch old old1 new new3
+check_published_fetch new new1 old old3
+for release in old new; do
+    assert_json "the building view of ${release}1" \
+        "$(run_on $release ${release}1 status --building --json | jq --compact-output '[.boxes[].report.version]')" \
+        'all(. != null) and (unique | length == 2)'
+done
+
+stop_box new2
+new2 relabel renamed --invitation old-invitation >/dev/null
+start_box new new2
+check_all_boxes "a new label spreads" 'any(.label == "renamed")' members
+
+boxes=(old1 new1 old2 new2)
+run_on new new1 revoke old3 --yes >/dev/null 2>&1
+run_on old old1 revoke new3 --yes >/dev/null 2>&1
+check_all_boxes "revocations spread in both directions" 'length == 4' members
+run_on new old1 invite --close old-invitation --yes >/dev/null
+check_all_boxes "a closure spreads" 'map(select(.is_invitation_closed)) | length == 3' members
+
+stop_box new2
+start_box old new2
+check_cache_hit new2 Shed
+stop_box old2
+start_box new old2
+expected_answer=$expected_hall_answer
+check_cache_hit old2 Hall
+check_edits new old2
