@@ -36,3 +36,9 @@ The first design showed everything to the owner of any box. But a rising prompt 
 when a flat is occupied, and any member can send a status request, whatever the HTTP layer allows. So
 the polled box checks an operator signature over the requester's ID. That signature reaches every box,
 so the browser's token has a second one. [Operator tools](operator-tools.md) describes how they expire.
+
+## Home Assistant's first question
+
+In the one run against Home Assistant, the first question with device control took 25.6 s through the Ollama integration and
+20.7 s through the llama.cpp one, which reused part of the first's state. The second took 0.7 and 0.3 s. That was a debug
+build with SmolLM2-135M, on one thread of an overloaded 32 vCPU AMD EPYC VM.

@@ -69,6 +69,8 @@ Three faults had one cause: a command trusted the box's state alone.
 | The first box with a new card confirmed a change alone, and a closure through it would have expelled all others | The members seen so far |
 | An unused invitation could not be found, and so not closed | The invitations created |
 
+[Edits from two computers](template-history.md) needed more than these files.
+
 A restored key has no such files. It refuses a box with fewer than three members and no operator record,
 which is exactly what a blank box looks like. Refusing every mesh of one box was simpler, but would have
 stopped everyone who tries kvmesh on one machine; `init` marks a new key instead.
@@ -100,3 +102,15 @@ With one box's clock in 1970 and another's in 2099 (libfaketime), enrolment, a p
 Byte order marks, UTF-16, all line endings and final whitespace give the same template. Non-breaking
 spaces, decomposed accents and spaces at the ends of inner lines are kept, because a client that sends the
 same file as its system message must match it token for token.
+
+## Labels, refusals and missed quorums
+
+The invitation key signs a box's key and label, so a new label needs an invitation but no new key: `relabel` signs again,
+and the box's next member record carries it, which 0.1.0 and 0.2.0 accept. A closed invitation still works for the boxes on
+its list. A label that the operator signs would need no visit, but a new record type, which older boxes reject.
+
+A refused box could be told why, but a non-member must get nothing. Its own records separate two cases instead: a box that
+never listed another has a closed or a foreign invitation, and one that did is revoked or was left out of a closure.
+
+A waiting command polls the building to name the missing boxes, but only up to 32: a larger mesh misses a quorum because of
+the network, where a poll adds 70 packets/s.

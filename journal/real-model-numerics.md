@@ -66,3 +66,30 @@ the library, not llama-server itself, whose source was not available for this ru
   locally instead of being validated. This also lets the probe reach position 576 by importing copies of a slice.
 - No mmap: overwriting the file would change the weights under the old fingerprint.
 - llguidance instead of llama.cpp's grammars, whose schema converter needs the `common` library, a longer C++ build.
+
+## Both runs of the comparison with llama-server
+
+Median (range) of five rounds each, with 0.1.0. The manual has the setup and the medians.
+
+| Figure | Run | llama-server | kvmesh `f16` (default) | kvmesh `q8_0` |
+| --- | --- | --- | --- | --- |
+| TTFT, cold (s) | 1 | 5.30 (4.69 to 6.26) | 6.24 (4.95 to 6.90) | 10.20 (9.06 to 12.41) |
+| | 2 | 5.75 (5.32 to 6.45) | 6.04 (5.94 to 8.43) | 12.22 (10.59 to 14.33) |
+| TTFT, warm (s) | 1 | 0.18 (0.17 to 0.22) | 0.13 (0.12 to 0.22) | 0.24 (0.22 to 0.38) |
+| | 2 | 0.19 (0.18 to 0.33) | 0.15 (0.14 to 0.19) | 0.42 (0.23 to 0.55) |
+| TTFT, after a restart (s) | 1 | 4.72 (4.43 to 4.90) | 0.27 (0.19 to 0.68) | 0.51 (0.38 to 0.59) |
+| | 2 | 6.59 (4.57 to 9.05) | 0.28 (0.22 to 0.36) | 0.61 (0.40 to 0.80) |
+| TTFT, new box (s) | 1 |  | 5.79 (5.06 to 8.40) | 6.15 (5.78 to 7.78) |
+| | 2 |  | 6.98 (6.47 to 10.52) | 6.95 (6.51 to 9.77) |
+| Fetched tokens | 1 |  | 191 (159 to 271) | 367 (351 to 463) |
+| | 2 |  | 223 (207 to 335) | 415 (399 to 559) |
+| Request to restored state (ms) | 1 |  | 66 (44 to 148) | 44 (38 to 54) |
+| | 2 |  | 80 (58 to 172) | 69 (44 to 109) |
+| Prefill (tokens/s) | 1 | 230 (195 to 261) | 196 (177 to 247) | 120 (98 to 135) |
+| | 2 | 213 (189 to 230) | 202 (145 to 206) | 100 (85 to 115) |
+| Decode (tokens/s) | 1 | 42 (30 to 47) | 48 (26 to 60) | 45 (26 to 51) |
+| | 2 | 30 (15 to 36) | 40 (12 to 57) | 27 (12 to 46) |
+| Peak RSS (MB) | 1 | 296 (295 to 296) | 324 (320 to 331) | 254 (252 to 264) |
+| | 2 | 296 (295 to 296) | 324 (321 to 336) | 254 (252 to 259) |
+| Equals the cold answer | 1 | 0 of 10 | 15 of 15 | 15 of 15 |
+| | 2 | 0 of 10 | 15 of 15 | 15 of 15 |
