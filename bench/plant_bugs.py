@@ -14,8 +14,11 @@ import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
+from workload.records import load_records
+
 REPOSITORY = Path(__file__).resolve().parent.parent
 BUG_VARIABLE = "KVMESH_PLANTED_BUG"
+MAX_CASE_NODE_COUNT = 48
 
 
 @dataclass(frozen=True)
@@ -207,13 +210,22 @@ def build_lab(directory: Path) -> Path:
     return directory / "target/debug/kvmesh-lab"
 
 
-def find_failures(lab: Path, bug_name: str, seed_count: int, job_count: int) -> set[tuple[int, str]]:
-    """Return each failing seed with each kind of its failures."""
-    command = [str(lab), "fuzz", "--seeds", f"0..{seed_count}", "--jobs", str(job_count)]
-    result = subprocess.run(command, env=os.environ | {BUG_VARIABLE: bug_name}, capture_output=True, text=True)
-    if result.returncode not in (0, 1):
-        raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr}")
-    return {(int(seed), kind) for seed, kind in re.findall(r"^seed (\d+): (\w+):", result.stdout, re.MULTILINE)}
+def list_small_cases() -> list[str]:
+    """Return the saved cases that take seconds, and not minutes."""
+    paths = sorted(REPOSITORY.glob("crates/kvmesh-lab/tests/regressions/*.case.jsonl"))
+    return [str(path) for path in paths if load_records(path)[0]["nodes"] <= MAX_CASE_NODE_COUNT]
+
+
+def find_failures(lab: Path, bug_name: str, seed_count: int, job_count: int) -> set[tuple[str, str]]:
+    """Return each failing seed and saved case, with each kind of its failures."""
+    failures = set()
+    for selection in ["--seeds", f"0..{seed_count}"], ["--case", *list_small_cases()]:
+        command = [str(lab), "fuzz", "--jobs", str(job_count), *selection]
+        result = subprocess.run(command, env=os.environ | {BUG_VARIABLE: bug_name}, capture_output=True, text=True)
+        if result.returncode not in (0, 1):
+            raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr}")
+        failures.update(re.findall(r"^seed (\S+): (\w+):", result.stdout, re.MULTILINE))
+    return failures
 
 
 def main() -> int:
@@ -226,15 +238,17 @@ def main() -> int:
         lab = build_lab((arguments.build_directory or Path(temporary_directory)).resolve())
         baseline = find_failures(lab, "", arguments.seed_count, arguments.jobs)
         print(f"Failures without a bug, which are not counted: {sorted(baseline)}\n")
-        print(f"| Planted bug | Reported as | Seeds of {arguments.seed_count} | Also as |\n| --- | --- | --- | --- |")
+        print(f"| Planted bug | Reported as | Seeds of {arguments.seed_count} | Saved cases | Also as |")
+        print("| --- " * 5 + "|")
         missed_count = 0
         for bug in BUGS:
-            kinds = [kind for _, kind in find_failures(lab, bug.name, arguments.seed_count, arguments.jobs) - baseline]
-            other_kinds = ", ".join(f"`{kind}`" for kind in sorted(set(kinds) - {bug.expected_kind}))
-            print(
-                f"| {bug.name} | `{bug.expected_kind}` | {kinds.count(bug.expected_kind)} | {other_kinds} |", flush=True
-            )
-            missed_count += bug.expected_kind not in kinds
+            failures = find_failures(lab, bug.name, arguments.seed_count, arguments.jobs) - baseline
+            names = [name for name, kind in failures if kind == bug.expected_kind]
+            seed_count = sum(name.isdigit() for name in names)
+            other_kinds = sorted({f"`{kind}`" for _, kind in failures if kind != bug.expected_kind})
+            cells = [bug.name, f"`{bug.expected_kind}`", seed_count, len(names) - seed_count, ", ".join(other_kinds)]
+            print("| " + " | ".join(map(str, cells)) + " |", flush=True)
+            missed_count += not names
     return 1 if missed_count else 0
 
 

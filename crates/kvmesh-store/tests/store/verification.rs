@@ -1,11 +1,12 @@
 use std::time::Duration;
 
+use futures::future::join_all;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_sim::{DiskFaults, run_simulation};
 use kvmesh_store::Store;
 use tokio::time::{sleep, timeout};
 
-use crate::{CONFIG, Host, list_announced_blocks};
+use crate::{CONFIG, Host, create_block, list_announced_blocks};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -71,5 +72,21 @@ fn pause_during_verification_does_not_delay_the_remaining_blocks() {
         sleep(100 * SECOND).await;
         host.network.resume_node(0);
         assert!(timeout(SECOND, store.wait_until_verified()).await.is_ok());
+    });
+}
+
+#[test]
+fn removing_a_damaged_block_waits_for_no_save_of_another() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let (store, blocks) = open_slow_store(&host, 1).await;
+        store.wait_until_verified().await;
+        host.truncate_file(&blocks[0]);
+        let other_blocks: Vec<_> = (1..=u8::MAX).map(create_block).collect();
+        let saves = join_all(other_blocks.iter().map(|block| store.save(block)));
+        // One read and one removal, whereas a save takes three operations.
+        let read = timeout(SECOND.mul_f64(2.5), store.read(&blocks[0].id().key));
+        let (_, result) = tokio::join!(saves, read);
+        assert!(matches!(result, Ok(None)));
     });
 }
