@@ -7,6 +7,7 @@ Each publication has its own name, because a later version would hide the loss o
 
 import itertools
 import math
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -25,6 +26,7 @@ def submit_change(recorder: Recorder, url: str, kind: str, name: str, *arguments
         result = recorder.run_kvmesh(*arguments, "--yes", "--url", url, "--operator-key", recorder.args.operator_key)
     except OSError as error:
         recorder.write_record("unconfirmed", **fields, error=str(error))
+        print(f"{kind} of {name} through {url} was not confirmed: {error}", file=sys.stderr)
         return False
     recorder.write_record("confirmed", **fields, version=result.get("version"), id=result.get("id", "")[:ID_LENGTH])
     return True
@@ -64,7 +66,9 @@ def build_schedule(
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--operator-key", type=Path, required=True)
-    parser.add_argument("--urls", nargs="+", required=True, help="the boxes to submit changes through, in turn")
+    parser.add_argument(
+        "--urls", nargs="+", required=True, help="the boxes that take the changes in turn, by IP address"
+    )
     parser.add_argument("--publication-interval-s", type=float, default=1.5)
     parser.add_argument("--revoke", type=int, nargs="*", default=[], metavar="INDEX", help="evenly spaced in time")
     parser.add_argument("--changes-from-s", type=float, default=0, help="when publications and revocations begin")
