@@ -37,7 +37,7 @@ class FaultInjector:
         node = self.nodes[index]
         if is_running := node.is_running():
             self.record.peak_rss_bytes.append(node.read_peak_rss_bytes())
-            self.record.memory_secrets.append((index, node.find_secrets_in_memory()))
+            self.record.memory_secrets.append((index, node.memory_scanner.find_secrets(node.process.pid)))
         fault = Fault(index, action, time.time(), ended_at=NEVER)
         self.record.faults.append(fault)
         if is_running:

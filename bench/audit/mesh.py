@@ -6,14 +6,15 @@ import re
 import shutil
 import socket
 import subprocess
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 from harness.lab_mesh import read_url, run_process, wait_until
 
+from audit.memory_scan import MemoryScanner, build_library
 from audit.packet_checks import CALLS_FILE_NAME
-from audit.record import SECRET_PATTERN, Record
+from audit.record import Record
 from audit.relay import Relay
 
 SOCKET_CALLS = "connect,sendto,sendmsg,sendmmsg,setsockopt"
@@ -38,6 +39,7 @@ class Node:
         self.directory, self.url, self.binary = directory, url, binary
         self.is_traced, self.exit_stack = is_traced, exit_stack
         self.data_directory, self.config_path = directory / "data", directory / "kvmesh.toml"
+        self.memory_scanner = MemoryScanner(directory)
         self.process: subprocess.Popen[bytes]
 
     def is_running(self) -> bool:
@@ -52,7 +54,8 @@ class Node:
             command = ["strace", *options, "-o", str(self.directory / CALLS_FILE_NAME), *command]
         with (self.directory / "kvmesh.log").open("a") as log:
             # In this process group, a paused node would get SIGHUP when the shell that started the audit exits.
-            self.process = self.exit_stack.enter_context(run_process(command, stderr=log, start_new_session=True))
+            process = run_process(command, stderr=log, env=self.memory_scanner.environment, start_new_session=True)
+            self.process = self.exit_stack.enter_context(process)
         wait_until(lambda: read_url(f"{self.url}/healthz") or not self.is_running(), f"{self.url} is ready")
 
     def get_status(self) -> dict[str, Any] | None:
@@ -65,18 +68,6 @@ class Node:
 
     def read_peak_rss_bytes(self) -> int:
         return 1024 * int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())[0])
-
-    def find_secrets_in_memory(self) -> list[str]:
-        """Search the writable memory, freed buffers included. It holds what the node has decrypted."""
-        secrets, process_directory = set(), Path(f"/proc/{self.process.pid}")
-        regions = re.findall(r"^(\w+)-(\w+) rw", (process_directory / "maps").read_text(), re.MULTILINE)
-        with (process_directory / "mem").open("rb", buffering=0) as memory:
-            for start, end in ((int(start, 16), int(end, 16)) for start, end in regions):
-                # The node may unmap a region at any time.
-                with suppress(OSError):
-                    memory.seek(start)
-                    secrets.update(SECRET_PATTERN.findall(memory.read(end - start)))
-        return sorted(secret.decode() for secret in secrets)
 
 
 class Mesh:
@@ -93,6 +84,7 @@ class Mesh:
         run_kvmesh(self.binary, "invite", invitation_path, "--operator-key", self.key_path, *join_options)
         # Small enough to cause evictions.
         self.cache_budget_bytes = 150_000_000 if options.model else 40_000_000
+        build_library(directory)
         self.nodes = []
         for index, ip in enumerate(node_ips):
             binary = options.old_binary if options.old_binary and index % 2 == 0 else self.binary

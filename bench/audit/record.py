@@ -114,7 +114,7 @@ class Record:
     # One value per process.
     cache_sizes_bytes: list[int] = field(default_factory=list)
     peak_rss_bytes: list[int] = field(default_factory=list)
-    # One entry per process: its node, and the secrets in its memory at its end.
+    # One entry per process: its node, and the secrets that were in its memory.
     memory_secrets: list[tuple[int, list[str]]] = field(default_factory=list)
     revoked_node: int | None = None
     # When every member had the revocation.
