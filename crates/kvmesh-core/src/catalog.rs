@@ -100,7 +100,9 @@ impl LocalSummary {
             None => self.history.clear(),
         }
         let mut index_count: usize = self.history.iter().map(Vec::len).sum();
-        while index_count > MAX_HISTORY_INDEXES {
+        // A delta of more indexes than this is rarely smaller than a snapshot.
+        let max_index_count = MAX_HISTORY_INDEXES.min(2 * self.filter.bits().byte_count());
+        while index_count > max_index_count {
             index_count -= self.history.pop_front().map_or(0, |indexes| indexes.len());
         }
         self.published = self.filter.bits().clone();

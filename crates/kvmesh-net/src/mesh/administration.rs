@@ -118,7 +118,7 @@ impl Mesh {
         for record in records {
             let request = Request::Confirm(record.as_ref().into());
             while !self
-                .call_peer::<bool>(peer, &request, RetryPolicy::NORMAL)
+                .call_peer::<bool>(peer, &request, RetryPolicy::NORMAL.with_urgency(true))
                 .await?
             {
                 if Instant::now() > deadline {

@@ -35,6 +35,8 @@ pub struct Admission {
     rewrite_limiters: BTreeMap<Topic, NestedRateLimiter<NodeId>>,
     /// Boxes can disagree on who came last, and would download these at every repair.
     excess_membership_ids: BTreeSet<RecordId>,
+    /// The source of the last refused record, which may be its only holder.
+    pub refused_peer: Option<NodeId>,
 }
 
 impl Admission {

@@ -58,6 +58,9 @@ use storage::Storage;
 pub use template_history::{HistoryError, SignedEdit, TemplateHistory};
 pub use view::{MeshView, ViewScope};
 
+/// After a power cut, the syncs of this many boxes saturate the channel that the summaries need.
+const MIN_CONGESTING_MEMBER_COUNT: usize = 200;
+
 #[derive(Clone)]
 pub struct MeshConfig {
     pub credentials: Credentials,
@@ -225,6 +228,9 @@ impl Mesh {
         let mesh = Self {
             inner: Arc::new(inner),
         };
+        if mesh.get_members().len() >= MIN_CONGESTING_MEMBER_COUNT {
+            mesh.transport().expect_congestion();
+        }
         mesh.publish_membership(None);
         mesh.lock_state().schedule_link_selection();
         let datagrams = mesh.transport().receive_datagrams(Service::Records);
@@ -314,6 +320,11 @@ impl Mesh {
     /// Whether this box is joining or comparing records, so that its member list may be partial.
     pub fn is_catching_up(&self) -> bool {
         self.lock_state().is_joining || self.inner.sync_lock.try_lock().is_err()
+    }
+
+    /// Whether announced records have yet to arrive. Congestion can pause their download.
+    pub fn is_downloading(&self) -> bool {
+        !self.lock_state().pull_queue.is_empty()
     }
 
     /// Tells the mesh its reachable neighbors, nearest first. Records travel over a few of them.

@@ -5,23 +5,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use super::Mesh;
 use super::record::{Record, RecordId, RecordKey};
-use crate::transport::{MAX_DATAGRAM_BYTES, Service};
+use crate::transport::{CallProgress, MAX_DATAGRAM_BYTES, Priority, RetryStep, SendTurn, Service};
 
 const PROTOCOL_VERSION: u8 = 1;
 const INITIAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
-const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
-const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A larger request is repeated no sooner than `INITIAL_RETRY_INTERVAL`. Its record reaches many
+/// boxes at once, so the last round trip predicts little.
+const MAX_SMALL_REQUEST_BYTES: usize = 512;
+/// How long a message that is sent only once waits for its turn, before it is dropped. Other links
+/// and later rounds make up for it.
+const TURN_TIMEOUT: Duration = Duration::from_secs(30);
+const DISTANT_TURN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The encoded records in one datagram.
 pub const MAX_CHUNK_BYTES: usize = MAX_DATAGRAM_BYTES - 16;
 pub const MAX_ANNOUNCEMENT_BYTES: usize = 11;
@@ -121,12 +124,25 @@ impl ListResponse {
 #[derive(Clone, Copy)]
 pub struct RetryPolicy {
     attempt_count: u32,
+    is_urgent: bool,
 }
 
 impl RetryPolicy {
-    pub const NORMAL: Self = Self { attempt_count: 6 };
+    pub const NORMAL: Self = Self {
+        attempt_count: 6,
+        is_urgent: false,
+    };
     /// For a peer that is probably down.
-    pub const PROBE: Self = Self { attempt_count: 1 };
+    pub const PROBE: Self = Self {
+        attempt_count: 1,
+        is_urgent: false,
+    };
+
+    /// For small requests with a deadline, such as those of a revocation, which must not wait
+    /// behind downloads in a congested mesh.
+    pub const fn with_urgency(self, is_urgent: bool) -> Self {
+        Self { is_urgent, ..self }
+    }
 }
 
 pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
@@ -138,8 +154,7 @@ pub fn decode_message<T: DeserializeOwned>(payload: &[u8]) -> Option<T> {
 }
 
 impl Mesh {
-    /// Returns `None` on a timeout or a malformed response. The retry interval follows the measured
-    /// round-trip time and doubles, because fixed intervals collapse a congested mesh.
+    /// Returns `None` on a timeout or a malformed response.
     pub(super) async fn call_peer<T: DeserializeOwned>(
         &self,
         peer: NodeId,
@@ -153,55 +168,61 @@ impl Mesh {
             .round_trip_times
             .get(&peer)
             .copied();
-        // The last sample of this peer may be from before the congestion began.
-        let recent_time = self.transport().get_recent_round_trip_time();
-        // A box far from a congested relay sees no other sign of it.
         let is_distant = self.lock_state().link_table.is_distant(&peer);
-        let min_interval = if is_distant {
-            INITIAL_RETRY_INTERVAL
-        } else {
-            Duration::ZERO
-        };
-        let mut interval = round_trip_time
-            .map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL)
-            .max(3 * recent_time)
-            .max(min_interval);
-        // A timeout replaces the link, and the sync with the next peer adds to the congestion.
-        let response_timeout = (3 * recent_time).clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT);
-        let mut delay = Duration::ZERO;
-        // Each attempt is a call of its own, so that a late response gives a correct sample.
-        let mut attempts = FuturesUnordered::new();
-        for _ in 0..policy.attempt_count {
-            let payload = &payload;
-            attempts.push(async move {
-                if !delay.is_zero() {
-                    tokio::time::sleep(delay).await;
-                }
-                let start_time = Instant::now();
-                let response = self
-                    .transport()
-                    .call(peer, Service::Records, payload, 1, response_timeout)
-                    .await;
-                response.map(|response| (response, start_time.elapsed()))
-            });
-            delay += interval.min(response_timeout);
-            interval *= 2;
-        }
-        loop {
-            if let Ok((response, sample)) = attempts.next().await? {
-                let smoothed =
-                    round_trip_time.map_or(sample, |time| sample.max((3 * time + sample) / 4));
-                self.lock_state()
-                    .link_table
-                    .round_trip_times
-                    .insert(peer, smoothed);
-                return decode_message(&response);
+        // A box far from a congested relay sees no sign of it.
+        let interval = (round_trip_time
+            .filter(|_| !is_distant && payload.len() < MAX_SMALL_REQUEST_BYTES))
+        .map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL);
+        let choose_step = |CallProgress { attempt_count, .. }| {
+            if attempt_count < policy.attempt_count {
+                RetryStep::RetryAfter(RESPONSE_TIMEOUT.min(interval * (1 << (attempt_count - 1))))
+            } else {
+                RetryStep::FailAfter(RESPONSE_TIMEOUT)
             }
-        }
+        };
+        let transport = self.transport();
+        let is_distant_survey =
+            is_distant && policy.attempt_count == 1 && self.lock_state().clearance.is_complete();
+        let turn = if !policy.is_urgent {
+            transport
+                .wait_for_turn(Some(&peer), Priority::select_background(is_distant))
+                .await
+        } else if is_distant_survey && transport.was_recently_congested() {
+            // A survey takes congested relays for a partition, and would add to their queues.
+            self.wait_for_turn_briefly(peer).await?
+        } else {
+            transport.wait_for_turn(None, Priority::Immediate).await
+        };
+        let response = transport
+            .call_with_retries(peer, Service::Records, &payload, turn, choose_step)
+            .await?;
+        let sample = response.round_trip_time;
+        let smoothed = round_trip_time.map_or(sample, |time| sample.max((3 * time + sample) / 4));
+        (self.lock_state().link_table.round_trip_times).insert(peer, smoothed);
+        decode_message(&response.payload)
     }
 
+    /// Sends `request` once, unless congestion lasts.
     pub(super) fn send_request(&self, peer: NodeId, request: &Request) {
-        self.transport()
-            .send(peer, Service::Records, &encode_message(request));
+        let (mesh, payload) = (self.clone(), encode_message(request));
+        self.inner.platform.spawn(async move {
+            if let Some(turn) = mesh.wait_for_turn_briefly(peer).await {
+                mesh.transport()
+                    .send_in_turn(peer, Service::Records, &payload, turn);
+            }
+        });
+    }
+
+    async fn wait_for_turn_briefly(&self, peer: NodeId) -> Option<SendTurn> {
+        let is_distant = self.lock_state().link_table.is_distant(&peer);
+        let timeout = if is_distant {
+            DISTANT_TURN_TIMEOUT
+        } else {
+            TURN_TIMEOUT
+        };
+        let turn = self
+            .transport()
+            .wait_for_turn(Some(&peer), Priority::select_background(is_distant));
+        tokio::time::timeout(timeout, turn).await.ok()
     }
 }

@@ -20,6 +20,8 @@ const MAX_HOLDER_COUNT: usize = 16;
 const NEARBY_WINDOW_SIZE: usize = 6;
 /// Distant downloads share the same few radios.
 const DISTANT_WINDOW_SIZE: usize = 2;
+/// A revocation with its sender's membership record. Announcements do not tell a record's topic.
+const MAX_URGENT_GROUP_BYTES: usize = 600;
 /// No record is shorter, so a request for one chunk has few IDs.
 const MIN_RECORD_BYTES: usize = 100;
 /// Records pass to their next holder this often, so that a slow or dishonest one cannot keep them.
@@ -54,6 +56,10 @@ struct PullGroup {
 }
 
 impl PullQueue {
+    pub fn is_empty(&self) -> bool {
+        self.missing_records.is_empty()
+    }
+
     pub fn contains(&self, id: &RecordId) -> bool {
         self.missing_records.contains_key(id)
     }
@@ -251,19 +257,18 @@ impl Mesh {
     }
 
     async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {
+        let is_nearby = self.lock_state().link_table.is_nearby(&peer);
+        let may_be_revocation = group.size_bytes <= MAX_URGENT_GROUP_BYTES
+            && (is_nearby || self.lock_state().clearance.download_count > 0);
+        let policy = RetryPolicy::NORMAL.with_urgency(may_be_revocation);
         let mut calls = Vec::new();
         for offset in (0..group.size_bytes as u32).step_by(MAX_CHUNK_BYTES) {
             let request = Request::Pull {
                 ids: group.ids.clone(),
                 offset,
             };
-            calls.push(async move {
-                self.transport().yield_to_congestion().await;
-                self.call_peer::<Bytes>(peer, &request, RetryPolicy::NORMAL)
-                    .await
-            });
+            calls.push(async move { self.call_peer::<Bytes>(peer, &request, policy).await });
         }
-        let is_nearby = self.lock_state().link_table.is_nearby(&peer);
         let window_size = if self.transport().is_congested() {
             1
         } else if is_nearby {

@@ -67,6 +67,7 @@ pub struct Push {
     pub requests: Vec<Request>,
     /// Whether each request is repeated until it is acknowledged.
     pub needs_response: bool,
+    pub has_revocation: bool,
 }
 
 impl State {
@@ -204,5 +205,7 @@ pub fn create_push(link: &mut Link, link_count: usize, record_set: &RecordSet) -
     Some(Push {
         requests,
         needs_response,
+        has_revocation: (records.iter())
+            .any(|record| record.header.key.topic.is_revocation_topic()),
     })
 }

@@ -49,8 +49,12 @@ impl Mesh {
     pub(super) async fn compare_revocations(&self, peer: NodeId) -> Option<()> {
         let digest = self.lock_state().records.compute_revocation_digest();
         let create_request = |cursor| Request::ListRevocations { digest, cursor };
-        let page: ListResponse =
-            (self.call_peer(peer, &create_request(None), RetryPolicy::PROBE)).await?;
+        let page: ListResponse = (self.call_peer(
+            peer,
+            &create_request(None),
+            RetryPolicy::PROBE.with_urgency(true),
+        ))
+        .await?;
         if page.announcements.is_empty() {
             let mut state = self.lock_state();
             if digest == state.records.compute_revocation_digest() {
@@ -78,7 +82,7 @@ impl Mesh {
         };
         for chunk in announcements.chunks(MAX_ANNOUNCEMENT_COUNT) {
             let request = Request::create_announcement_push(is_selected, chunk.to_vec());
-            (self.call_peer::<()>(peer, &request, RetryPolicy::NORMAL)).await?;
+            (self.call_peer::<()>(peer, &request, RetryPolicy::NORMAL.with_urgency(true))).await?;
         }
         Some(())
     }

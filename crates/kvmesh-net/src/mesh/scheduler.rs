@@ -36,14 +36,7 @@ impl Mesh {
                 let state = &mut *self.lock_state();
                 if repair_time <= Instant::now() {
                     repair_time = Instant::now() + add_jitter(REPAIR_INTERVAL, &mut state.rng);
-                    let working_links = state
-                        .link_table
-                        .links
-                        .values_mut()
-                        .filter(|link| link.is_up());
-                    if let Some(link) = working_links.choose(&mut state.rng) {
-                        link.sync_deadline = Some(Instant::now());
-                    }
+                    schedule_repair(state);
                 }
                 let actions = collect_due_actions(state);
                 let deadlines = [
@@ -72,7 +65,7 @@ impl Mesh {
         let (mesh, platform) = (self.clone(), &self.inner.platform);
         match action {
             Action::Push(peer, push) if push.needs_response => {
-                platform.spawn(mesh.push_reliably(peer, push.requests));
+                platform.spawn(mesh.push_reliably(peer, push));
             }
             Action::Push(peer, push) => {
                 (push.requests.iter()).for_each(|request| self.send_request(peer, request));
@@ -84,9 +77,10 @@ impl Mesh {
         }
     }
 
-    async fn push_reliably(self, peer: NodeId, requests: Vec<Request>) {
-        for request in requests {
-            let response = self.call_peer::<()>(peer, &request, RetryPolicy::NORMAL);
+    async fn push_reliably(self, peer: NodeId, push: Push) {
+        let policy = RetryPolicy::NORMAL.with_urgency(push.has_revocation);
+        for request in push.requests {
+            let response = self.call_peer::<()>(peer, &request, policy);
             if response.await.is_none() {
                 return self.lock_state().record_failure(&peer);
             }
@@ -146,6 +140,18 @@ impl Mesh {
             state.scheduler_wakeup.notify_one();
         }
         result
+    }
+}
+
+/// Syncs with the link whose record was refused last, or else with a random one.
+fn schedule_repair(state: &mut State) {
+    let links = &mut state.link_table.links;
+    let working_peers = || (links.iter()).filter_map(|(peer, link)| link.is_up().then_some(*peer));
+    let peer = (state.admission.refused_peer.take())
+        .filter(|peer| working_peers().any(|other| other == *peer))
+        .or_else(|| working_peers().choose(&mut state.rng));
+    if let Some(link) = peer.and_then(|peer| links.get_mut(&peer)) {
+        link.sync_deadline = Some(Instant::now());
     }
 }
 

@@ -162,6 +162,7 @@ impl State {
             if record.header.key.signer != self.local_id
                 && !self.admission.admit_record(&record, &self.records)
             {
+                self.admission.refused_peer = Some(peer);
                 continue;
             }
             match self.insert(&record, &holders) {

@@ -61,7 +61,9 @@ impl Shared {
         let state = self.state.lock().saved.clone();
         let get_address = |id: &NodeId| {
             let listed_address = self.mesh.get_member(id).map(|member| member.address);
-            Some((*id, listed_address.or(files.addresses.get(id).copied())?))
+            // Two joining boxes link before either has the other's record.
+            let address = listed_address.or_else(|| self.mesh.transport().get_peer_address(id));
+            Some((*id, address.or(files.addresses.get(id).copied())?))
         };
         let addresses = (state.table.neighbors.iter().filter_map(get_address)).collect();
         let new_files = Files { state, addresses };

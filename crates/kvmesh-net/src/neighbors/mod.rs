@@ -40,7 +40,6 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use self::messages::Message;
-pub use self::retry::MAX_RETRY_FACTOR;
 use self::state::State;
 use self::storage::Files;
 use self::table::Measurement;
@@ -221,13 +220,17 @@ impl Neighbors {
     }
 
     /// How many times its base rate a request to `peer` should be repeated: 1 to 16, by the
-    /// evidence that the path is lossy.
-    pub fn get_retry_factor(&self, peer: &NodeId) -> f64 {
-        self.0.get_retry_factor(peer)
+    /// evidence that the path is lossy. `is_running` is the strongest evidence.
+    pub fn get_retry_factor(&self, peer: &NodeId, is_running: bool) -> f64 {
+        if is_running {
+            retry::compute_max_factor(self.0.get_prior_factor(peer))
+        } else {
+            self.0.get_retry_factor(peer)
+        }
     }
 
     /// Whether `peer` was heard from within `period`, and no one-way partition is evident. Its
-    /// silence is then loss, which deserves [`MAX_RETRY_FACTOR`].
+    /// silence is then loss.
     pub fn is_running(&self, peer: &NodeId, period: Duration) -> bool {
         let receive_time = self.0.mesh.transport().get_receive_time(peer);
         receive_time.is_some_and(|time| time.elapsed() < period)
@@ -264,9 +267,13 @@ impl Shared {
         Some(self.state.lock().saved.table.peers.get(id)?.measurement)
     }
 
-    fn get_retry_factor(&self, id: &NodeId) -> f64 {
+    fn get_prior_factor(&self, id: &NodeId) -> f64 {
         let probe_us = self.get_measurement(id).map_or(0, |path| path.probe_us);
-        let prior_factor = retry::compute_prior_factor(self.mesh.get_members().len(), probe_us);
+        retry::compute_prior_factor(self.mesh.get_members().len(), probe_us)
+    }
+
+    fn get_retry_factor(&self, id: &NodeId) -> f64 {
+        let prior_factor = self.get_prior_factor(id);
         (self.state.lock().retry_history).get_retry_factor(id, prior_factor)
     }
 

@@ -109,7 +109,7 @@ pub async fn wait_for_stable_members(mesh: &Mesh) -> usize {
         }
         let debounce =
             MEMBER_DEBOUNCE + MEMBER_DEBOUNCE_PER_MEMBER.mul_f64(count_paced_members(mesh));
-        if change_time.elapsed() >= debounce && !mesh.is_catching_up() {
+        if change_time.elapsed() >= debounce && !mesh.is_catching_up() && !mesh.is_downloading() {
             break;
         }
     }

@@ -16,14 +16,11 @@ use tokio::time::{Instant, timeout_at};
 use super::Shared;
 use super::messages::Message;
 use crate::rate_limiter::RateLimiter;
+use crate::transport::RetryTimer;
 
 /// Between two pings of a box with few unreachable neighbors, at a retry factor of 1.
 const PING_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(125);
-/// Slows pings down in a congested mesh.
-const ROUND_TRIPS_PER_PING: u32 = 2;
-/// Congestion slows them no further than this.
-const CONGESTED_PING_INTERVAL: Duration = Duration::from_millis(600);
 /// Each neighbor gets two pings within the 30 s in which a catalog must be current.
 const PING_CYCLE: Duration = Duration::from_secs(12);
 /// After this outage, only observed loss raises the rate of pings.
@@ -47,6 +44,7 @@ const SWEEP_LIMIT: BudgetLimit = BudgetLimit {
 struct PingTimer {
     time: Instant,
     cycle_share: f64,
+    retry_timer: RetryTimer,
 }
 
 pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
@@ -79,7 +77,9 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
             let timer = timers.entry(*id).or_insert_with(|| PingTimer {
                 time: now,
                 cycle_share: rng.random(),
+                retry_timer: shared.mesh.transport().create_retry_timer(*id),
             });
+            let cycle = timer.retry_timer.stretch_interval(cycle);
             if timer.time + cycle.mul_f64(timer.cycle_share) <= now {
                 shared.send(*id, &Message::Ping);
                 (timer.time, timer.cycle_share) = (now, rng.random_range(0.9..1.1));
@@ -113,11 +113,6 @@ fn compute_ping_cycle(
     } else {
         LONG_OUTAGE_PING_CYCLE.div_f64(shared.get_retry_factor(peer))
     };
-    let congestion_cycle = shared.mesh.transport().get_recent_round_trip_time()
-        * ROUND_TRIPS_PER_PING
-        * unreachable_count.max(4);
     let min_cycle = MIN_PING_INTERVAL * unreachable_count.max(2);
-    cycle
-        .max(min_cycle.min(PING_CYCLE))
-        .max(congestion_cycle.min(CONGESTED_PING_INTERVAL * unreachable_count.max(4)))
+    cycle.max(min_cycle.min(PING_CYCLE))
 }

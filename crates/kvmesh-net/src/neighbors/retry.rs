@@ -10,7 +10,9 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use tokio::time::Instant;
 
-pub const MAX_RETRY_FACTOR: f64 = 16.0;
+const MAX_RETRY_FACTOR: f64 = 16.0;
+/// In a large mesh, faster retries to one neighbor can fill the queue of a congested link.
+const MAX_LOSS_FACTOR: f64 = MAX_RETRY_FACTOR / MAX_SMALL_MESH_FACTOR;
 /// The loss of other neighbors' paths is weaker evidence than that of a neighbor's own.
 const MAX_SHARED_LOSS_FACTOR: f64 = 4.0;
 const SHARED_LOSS_HALF_LIFE: Duration = Duration::from_secs(120);
@@ -57,6 +59,11 @@ pub fn compute_prior_factor(member_count: usize, probe_us: u32) -> f64 {
     mesh_factor.clamp(1.0, MAX_SMALL_MESH_FACTOR) * path_factor.clamp(1.0, MAX_PATH_FACTOR)
 }
 
+/// The factor for a path that is known to be lossy.
+pub fn compute_max_factor(prior_factor: f64) -> f64 {
+    (prior_factor * MAX_LOSS_FACTOR).min(MAX_RETRY_FACTOR)
+}
+
 impl RetryHistory {
     pub fn record_success(&mut self, peer: NodeId, attempt_count: u32) {
         let attempt_count = f64::from(attempt_count);
@@ -93,7 +100,7 @@ impl RetryHistory {
     pub fn get_retry_factor(&self, peer: &NodeId, prior_factor: f64) -> f64 {
         let attempt_count = self.paths.get(peer).map_or(0.0, |path| path.attempt_count);
         let loss_factor = compute_loss_factor(attempt_count).max(self.get_shared_loss_factor());
-        (prior_factor * loss_factor).min(MAX_RETRY_FACTOR)
+        (prior_factor * loss_factor).min(compute_max_factor(prior_factor))
     }
 
     fn get_shared_loss_factor(&self) -> f64 {

@@ -10,10 +10,10 @@ use kvmesh_platform::{Platform, Spawner};
 use parking_lot::Mutex;
 use rand::RngExt;
 
+use super::congestion::CongestionControl;
 use super::limits::PeerLimiter;
 use super::packet::{PacketKind, PacketSocket, take_array};
 use super::requests::PendingRequests;
-use super::round_trip::RoundTripTimes;
 use super::sessions::SessionTable;
 use super::{MAX_DATAGRAM_BYTES, PeerDirectory, Service, ServiceQueues, TransportError};
 
@@ -64,7 +64,7 @@ pub(super) struct DatagramLayer {
     directory: Arc<dyn PeerDirectory>,
     limiter: Arc<PeerLimiter>,
     pub sessions: Mutex<SessionTable>,
-    pub round_trip_times: Mutex<RoundTripTimes>,
+    pub congestion_control: CongestionControl,
     pub queues: ServiceQueues<Datagram>,
     /// Starts at random, so that a response from before a restart matches no request.
     next_request_id: Mutex<u32>,
@@ -87,7 +87,7 @@ impl DatagramLayer {
             limiter,
             next_request_id: Mutex::new(rng.random()),
             sessions: Mutex::new(SessionTable::new(key_pair, socket, directory, rng)),
-            round_trip_times: Mutex::default(),
+            congestion_control: CongestionControl::default(),
             queues: ServiceQueues::new(QUEUE_CAPACITY),
             requests: PendingRequests::default(),
         }
@@ -155,7 +155,11 @@ impl DatagramLayer {
                 .run_request((peer, request_id), attempt_count, timeout, send_request);
         // With several attempts, the one that is answered is unknown.
         if attempt_count == 1 {
-            self.round_trip_times.lock().record_request(request_id);
+            self.congestion_control
+                .state
+                .lock()
+                .delays
+                .record_request(request_id);
         }
         response.await.ok_or_else(|| {
             self.sessions.lock().reset_address(&peer);
@@ -205,8 +209,10 @@ impl DatagramLayer {
             }
             RESPONSE => {
                 let request_id = take_array(&mut payload)?;
-                self.round_trip_times
+                self.congestion_control
+                    .state
                     .lock()
+                    .delays
                     .record_response(peer, request_id);
                 self.requests
                     .complete_request(&(peer, request_id), message.slice_ref(payload));

@@ -1,5 +1,6 @@
 //! Mutually authenticated, encrypted datagrams (Noise) and streams (QUIC) on one UDP socket.
 
+mod congestion;
 mod datagrams;
 mod endpoint;
 mod identify;
@@ -7,11 +8,12 @@ mod limits;
 mod noise;
 mod packet;
 mod pool;
+mod queueing_delay;
 mod quic_config;
 mod quic_runtime;
 mod replay;
 mod requests;
-mod round_trip;
+mod retry;
 mod sessions;
 mod stream;
 mod tls;
@@ -28,6 +30,7 @@ use kvmesh_platform::{MAX_UDP_PAYLOAD_BYTES, Platform};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+pub use congestion::{Priority, RetryTimer, SendTurn};
 use datagrams::DatagramLayer;
 pub use datagrams::{Datagram, Responder};
 use endpoint::{QuicEndpoint, StreamSink};
@@ -35,13 +38,11 @@ use identify::Identifier;
 use limits::PeerLimiter;
 use packet::{PacketKind, PacketSocket};
 pub use packet::{Traffic, TrafficClass, TrafficCounters, classify_packet};
+pub use retry::{CallProgress, CallResponse, RetryStep};
 pub use stream::{Stream, StreamReader, StreamWriter};
 
 pub const MAX_CREDENTIAL_BYTES: usize = 400;
 const STREAM_QUEUE_CAPACITY: usize = 256;
-/// Above a full-size datagram's round trip over a few slow hops.
-const CONGESTED_ROUND_TRIP_TIME: Duration = Duration::from_millis(300);
-const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(3);
 const SOCKET_ERROR_DELAY: Duration = Duration::from_millis(10);
 
 /// The largest payload of a datagram, a request or a response.
@@ -214,7 +215,8 @@ impl Transport {
     }
 
     /// Sends a request up to `attempt_count` times, evenly over `timeout`, until it is answered.
-    /// The peer may handle it more than once.
+    /// The peer may handle it more than once. It ignores congestion, so it is for callers that
+    /// cannot wait; others use [`Transport::call_with_priority`].
     pub async fn call(
         &self,
         peer: NodeId,
@@ -226,25 +228,6 @@ impl Transport {
         self.datagrams
             .call(peer, Some(service), payload, attempt_count, timeout)
             .await
-    }
-
-    /// The round-trip time that the slower of the recent calls took. It is long
-    /// while the channel around this box is congested, and retransmissions must then wait.
-    pub fn get_recent_round_trip_time(&self) -> Duration {
-        self.datagrams.round_trip_times.lock().compute_estimate()
-    }
-
-    /// While the channel is congested, sleeps for two round trips. Bulky traffic without a deadline
-    /// calls this before each datagram, which leaves the channel to summaries.
-    pub async fn yield_to_congestion(&self) {
-        if self.is_congested() {
-            tokio::time::sleep((2 * self.get_recent_round_trip_time()).min(MAX_CONGESTION_DELAY))
-                .await;
-        }
-    }
-
-    pub fn is_congested(&self) -> bool {
-        self.get_recent_round_trip_time() > CONGESTED_ROUND_TRIP_TIME
     }
 
     /// The datagrams and requests of `service`. Called once per service. The queue is bounded.

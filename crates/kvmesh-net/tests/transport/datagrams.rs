@@ -243,3 +243,17 @@ fn malformed_packets_do_not_disturb_members() {
         client.fetch_slices(1, Service::Blocks, 1).await.unwrap();
     });
 }
+
+/// Such requests first omit the credential. A power cut can cost the receiver the sender's record.
+#[test]
+fn summary_request_reaches_a_peer_that_does_not_list_its_sender() {
+    run_simulation(async {
+        let network = SimNetwork::new(LinkConfig::flat(2));
+        let sender = TestNode::start_in_pair(&network, 0);
+        let receiver = TestNode::start(&network, 1, &[1], CREDENTIAL);
+        let mut requests = receiver.transport.receive_datagrams(Service::Summaries);
+        let call = (sender.transport).call(get_id(1), Service::Summaries, b"delta", 3, 3 * SECOND);
+        assert!(call.await.is_err(), "nothing responds");
+        assert_eq!(requests.try_recv().unwrap().payload, &b"delta"[..]);
+    });
+}

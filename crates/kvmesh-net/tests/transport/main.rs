@@ -1,5 +1,6 @@
 //! The transport on a simulated network.
 
+mod congestion;
 mod datagrams;
 mod limits;
 mod streams;

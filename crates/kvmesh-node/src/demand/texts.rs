@@ -8,7 +8,7 @@ use std::time::Duration;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::{MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText};
-use kvmesh_net::transport::{Datagram, MAX_DATAGRAM_BYTES, Service};
+use kvmesh_net::transport::{Datagram, MAX_DATAGRAM_BYTES, Priority, Service};
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
@@ -80,28 +80,24 @@ impl Shared {
         if let Some(text) = self.find_text(&template_id) {
             return Some(text);
         }
-        let transport = self
-            .peers
-            .as_ref()
-            .filter(|_| source != self.local_id())?
-            .mesh
-            .transport();
+        let peers = self.peers.as_ref().filter(|_| source != self.local_id())?;
+        let priority = Priority::select_background(!peers.neighbors.is_reachable(&source));
         let mut bytes = Vec::new();
         for chunk_index in 0..=(MAX_TEMPLATE_TEXT_BYTES / MAX_DATAGRAM_BYTES + 1) as u8 {
             let request = encode(&Request::V1 {
                 template_id,
                 chunk_index,
             });
-            let chunk = transport
-                .call(
+            let chunk = (peers.mesh.transport())
+                .call_with_priority(
                     source,
                     Service::Texts,
                     &request,
                     CHUNK_ATTEMPT_COUNT,
                     CHUNK_TIMEOUT,
+                    priority,
                 )
-                .await
-                .ok()?;
+                .await?;
             bytes.extend_from_slice(&chunk);
             if chunk.len() < MAX_DATAGRAM_BYTES {
                 break;

@@ -3,15 +3,16 @@
 //! A new block waits at most `PUBLICATION_INTERVAL`, which leaves most of the promised 30 s for
 //! retransmissions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use kvmesh_core::catalog::Incarnation;
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::{NeighborChange, Neighbors};
-use kvmesh_net::transport::{Datagram, Service};
+use kvmesh_net::transport::{Datagram, SendTurn, Service};
 use kvmesh_platform::Platform;
 use kvmesh_store::{Store, StoreChange};
 use parking_lot::Mutex;
@@ -35,6 +36,8 @@ const PUBLICATION_JITTER: Duration = Duration::from_millis(300);
 /// Spreads first exchanges after a power cut. One per pair suffices, so the later one is skipped.
 const FIRST_EXCHANGE_JITTER_PER_MEMBER: Duration = Duration::from_millis(100);
 const MAX_FIRST_EXCHANGE_JITTER: Duration = Duration::from_secs(10);
+/// After a start, that jitter ends by this time, however long the waits before it took.
+const START_DEADLINE: Duration = Duration::from_secs(14);
 /// How long the first version waits for the store to verify its blocks.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Exchanges with one neighbor are this far apart, doubling while they repeat one version, so that
@@ -95,6 +98,9 @@ pub struct SyncTask {
     rng: StdRng,
     start_time: Instant,
     schedules: BTreeMap<NodeId, Schedule>,
+    /// The neighbors whose exchanges wait for the transport's pacing. A request is created only
+    /// when it is sent, because a request of the neighbor often makes it unnecessary.
+    due_ids: VecDeque<NodeId>,
     publication_time: Option<Instant>,
     earliest_publication_time: Instant,
     requester: Requester,
@@ -120,6 +126,7 @@ impl SyncTask {
             rng: platform.fork_rng(),
             start_time: Instant::now(),
             schedules: BTreeMap::new(),
+            due_ids: VecDeque::new(),
             publication_time: None,
             earliest_publication_time: Instant::now(),
             requester: Requester::new(mesh.transport().clone(), neighbors.clone()),
@@ -149,7 +156,11 @@ impl SyncTask {
         }
         // Until then, the transport would drop every summary.
         self.mesh.wait_for_witness().await;
+        let mut next_turn = None;
         loop {
+            if next_turn.is_none() && !self.due_ids.is_empty() {
+                next_turn = Some(self.requester.wait_for_turn());
+            }
             let due_times = self
                 .schedules
                 .values()
@@ -171,6 +182,10 @@ impl SyncTask {
                     self.handle_deadline();
                 }
                 Some(datagram) = self.datagrams.recv() => self.handle_datagram(datagram),
+                Some(turn) = OptionFuture::from(next_turn.as_mut()) => {
+                    next_turn = None;
+                    self.start_next_exchange(turn);
+                }
             }
         }
     }
@@ -181,7 +196,10 @@ impl SyncTask {
                 self.replica.lock().add_neighbor(id);
                 let jitter =
                     FIRST_EXCHANGE_JITTER_PER_MEMBER * self.mesh.get_members().len() as u32;
-                self.schedule_exchange(id, jitter.min(MAX_FIRST_EXCHANGE_JITTER));
+                let remaining_time = START_DEADLINE.checked_sub(self.start_time.elapsed());
+                let max_jitter =
+                    MAX_FIRST_EXCHANGE_JITTER.min(remaining_time.unwrap_or(Duration::MAX));
+                self.schedule_exchange(id, jitter.min(max_jitter));
             }
             NeighborChange::Removed(id) => {
                 self.replica.lock().remove_neighbor(&id);
@@ -189,7 +207,7 @@ impl SyncTask {
             }
             NeighborChange::Recovered(id) => self.schedule_exchange(id, PUBLICATION_JITTER),
             NeighborChange::Pinged(id) => {
-                let delay = PING_FOLLOW_UP_DELAY + self.requester.get_loss_timeout();
+                let delay = PING_FOLLOW_UP_DELAY + self.mesh.transport().get_loss_timeout(&id);
                 let schedule = self.schedules.entry(id).or_default();
                 (schedule.follow_up_time).get_or_insert(Instant::now() + delay);
             }
@@ -231,7 +249,9 @@ impl SyncTask {
             self.schedule_exchange(id, Duration::ZERO);
         }
         for id in self.take_due_ids(|schedule| &mut schedule.due_time) {
-            self.start_exchange(id);
+            if !self.due_ids.contains(&id) {
+                self.due_ids.push_back(id);
+            }
         }
     }
 
@@ -262,11 +282,16 @@ impl SyncTask {
         }
     }
 
-    fn start_exchange(&mut self, id: NodeId) {
+    fn start_next_exchange(&mut self, turn: SendTurn) {
+        let index = (self.due_ids.iter()).position(|id| self.neighbors.is_reachable(id));
+        let Some(id) = self.due_ids.remove(index.unwrap_or(0)) else {
+            return;
+        };
         let Some(parts) = self.replica.lock().create_request(&id) else {
             return;
         };
         let schedule = self.schedules.entry(id).or_default();
+        schedule.due_time = None;
         let interval = MIN_EXCHANGE_INTERVAL * 2_u32.saturating_pow(schedule.exchange_count);
         schedule.earliest_time = Some(Instant::now() + interval.min(MAX_EXCHANGE_INTERVAL));
         schedule.exchange_count = schedule.exchange_count.saturating_add(1);
@@ -279,7 +304,7 @@ impl SyncTask {
         });
         let (requester, sender) = (self.requester.clone(), self.completion_sender.clone());
         self.platform.spawn(async move {
-            let request = requester.send_request(id, parts);
+            let request = requester.send_request(id, parts, turn);
             if let Some(response) = token.run_until_cancelled(request).await {
                 let _ = sender.send((id, request_id, response));
             }

@@ -23,6 +23,7 @@ const MAX_HANDSHAKES_PER_PEER: usize = 16;
 const MAX_SESSIONS_PER_PEER: usize = MAX_HANDSHAKES_PER_PEER;
 /// Older handshakes are dropped with the next one, so that a dead peer takes little memory.
 const HANDSHAKE_LIFETIME: Duration = Duration::from_secs(30);
+const ATTEMPTS_WITHOUT_CREDENTIAL: usize = 2;
 /// An upper bound on a handshake packet, less its credential and its message.
 const MAX_HANDSHAKE_HEADER_BYTES: usize = 1 + 4 + 32 + HANDSHAKE_OVERHEAD_BYTES + 24;
 
@@ -98,8 +99,12 @@ impl SessionTable {
                 .create_handshake(&peer, id, true, &mut self.rng)?,
         );
         let is_unlisted = !self.directory.authorize_peer(&peer, &[]);
-        // After a power cut, the credential would be 40 % of the bytes of every first summary.
-        let credential = if !is_unlisted && is_between_neighbors(&message.plaintext) {
+        // After a power cut, the credential would be 40 % of the bytes of every first summary. But
+        // the same power cut may have cost the peer this box's record, so later attempts carry it.
+        let is_listed_by_peer = !is_unlisted
+            && is_between_neighbors(&message.plaintext)
+            && self.peers.get(&peer)?.outgoing_handshakes.len() < ATTEMPTS_WITHOUT_CREDENTIAL;
+        let credential = if is_listed_by_peer {
             Bytes::new()
         } else {
             self.directory.get_credential()

@@ -10,7 +10,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockKey;
 use kvmesh_core::template::{Advertisement, TemplateId, compute_rank};
 use kvmesh_core::trace::LookupId;
-use kvmesh_net::transport::Service;
+use kvmesh_net::transport::{Priority, Service};
 
 use super::{Hint, Request, RequestKind};
 use crate::shared::Shared;
@@ -67,6 +67,10 @@ impl Shared {
             )
             .await?;
         hints.retain(|hint| hint.holder != self.local_id());
+        // Such a transfer would gain little, and delay the summaries that cross the same relays.
+        if (self.peers.as_ref()?.mesh.transport()).are_relays_congested() {
+            hints.clear();
+        }
         Some(hints)
     }
 
@@ -149,11 +153,7 @@ impl Shared {
         kind: RequestKind,
     ) -> Option<Vec<Hint>> {
         let peers = self.peers.as_ref()?;
-        let timeout = if matches!(kind, RequestKind::Lookup { .. }) {
-            LOOKUP_TIMEOUT
-        } else {
-            REPORT_TIMEOUT
-        };
+        let is_lookup = matches!(kind, RequestKind::Lookup { .. });
         let request = Request::V1 {
             template_id,
             lookup_id,
@@ -163,17 +163,26 @@ impl Shared {
         if rendezvous == self.local_id() {
             return Some(self.handle_rendezvous_request(rendezvous, request));
         }
-        let response = peers
-            .mesh
-            .transport()
-            .call(
-                rendezvous,
-                Service::Rendezvous,
-                &encode(&request),
-                ATTEMPT_COUNT,
-                timeout,
-            )
-            .await;
-        decode(&response.ok()?).ok()
+        let (transport, payload) = (peers.mesh.transport(), encode(&request));
+        let service = Service::Rendezvous;
+        let response = if is_lookup {
+            transport
+                .call(rendezvous, service, &payload, ATTEMPT_COUNT, LOOKUP_TIMEOUT)
+                .await
+                .ok()
+        } else {
+            let priority = Priority::DistantBackground;
+            transport
+                .call_with_priority(
+                    rendezvous,
+                    service,
+                    &payload,
+                    ATTEMPT_COUNT,
+                    REPORT_TIMEOUT,
+                    priority,
+                )
+                .await
+        };
+        decode(&response?).ok()
     }
 }
