@@ -24,7 +24,7 @@ Revocations had the same kind of fault: a failed record link was retried only ev
 whose links were all dead did not notice. Such links are now retried every 10 s while the peer may lack a
 revocation, revocations are announced to 8 more neighbors, and a box with an empty disk tries its join
 address after 12 s. The final sweep found a box that resumed after 27 minutes with no link left, so a box
-also announces its revocations to each neighbor that recovers.
+also announces its revocations to each neighbor that recovers. [A survey](revocation.md) later replaced most of this.
 
 ## How many attempts
 
