@@ -190,3 +190,19 @@ the price is highest just when all templates on that text need new copies, and t
 
 On machines, boxes that had spent their bursts on the same event resumed copying together, with 400 packets/s for two minutes.
 Each copy is now charged a random 0.5 to 1.5 jobs. I did not measure that change by itself.
+
+## A sweep on 16 seeds
+
+The earlier sweeps had 4 to 8 seeds, and could have missed gains of half a second. On seeds 21 to 36 of `peak-building`, from a
+p99 of 13.2 at 76 packets/s, none of these single changes is outside the noise. All parameters stayed.
+
+| Change | p99 | Packets/s |
+| --- | --- | --- |
+| Copy threshold 2.8 | 13.2 | 88 |
+| Smallest copy 300 | 13.4 | 78 |
+| 10 extra reviews | 13.2 | 76 |
+| q 0.08 | 13.0 | 82 |
+| t 8.5, a 0.25 | 13.2 | 76 |
+| Neighbor rate factor 0.7 | 13.6 | 63 |
+| Sole-copy factor 1.5 | 13.4 | 74 |
+| Contention threshold 0.8 | 13.2 | 77 |
