@@ -6,9 +6,9 @@ use crate::fuzz::Findings;
 /// From the middle day to the last, the stable nodes' mean heap and state files may grow by this
 /// share per day.
 const MAX_DAILY_GROWTH: f64 = 0.02;
-/// Recent texts and the usage table fill in 3 days.
+/// Sessions, recent texts, the usage table and advertisements level off within 4 days.
 const MIN_DAY_COUNT_FOR_HEAP_GROWTH: usize = 6;
-/// A template's history fills in 8 days, and an advertisement ends 8 days after its last use.
+/// A template's history fills in 8 days, and the rendezvous tables in about a month.
 const MIN_DAY_COUNT_FOR_STATE_FILE_GROWTH: usize = 24;
 
 pub fn check_growth(days: &[DayReport], findings: &Findings) {

@@ -257,3 +257,18 @@ fn summary_request_reaches_a_peer_that_does_not_list_its_sender() {
         assert_eq!(requests.try_recv().unwrap().payload, &b"delta"[..]);
     });
 }
+
+#[test]
+fn idle_session_expires_at_no_cost_in_packets() {
+    run_simulation(async {
+        let network = SimNetwork::new(LinkConfig::flat(3));
+        let nodes = [0, 1, 2].map(|node| TestNode::start(&network, node, &[0, 1, 2], CREDENTIAL));
+        nodes[0].call_echo(1, b"first").await.unwrap();
+        sleep(3 * 86_400 * SECOND).await;
+        nodes[2].call_echo(1, b"new peer").await.unwrap();
+        assert!(!nodes[1].transport.has_session(&get_id(0)));
+        count_packets(&network).await;
+        assert_eq!(nodes[0].call_echo(1, b"again").await.unwrap(), "again");
+        assert_eq!(count_packets(&network).await, 2);
+    });
+}

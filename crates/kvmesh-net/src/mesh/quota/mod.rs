@@ -15,7 +15,9 @@ const RECORD_OVERHEAD_BYTES: usize = 768;
 
 pub struct Quota {
     limits: TopicLimits,
-    body_sizes: BTreeMap<NodeId, BTreeMap<u128, usize>>,
+    /// Each signer's slots and their sizes, in slot order. Most have one or two, for which a tree
+    /// would take ten times the memory.
+    body_sizes: BTreeMap<NodeId, Vec<(u128, usize)>>,
     /// The rank of each signer's highest slot.
     last_ranks: BTreeSet<(usize, NodeId)>,
     total_bytes: usize,
@@ -60,7 +62,12 @@ impl Quota {
 
     /// Returns the next slot to evict, if `signer` or the whole topic is above its limit.
     fn find_excess_slot(&self, signer: &NodeId) -> Option<(NodeId, u128)> {
-        let signer_bytes: usize = self.body_sizes.get(signer)?.values().sum();
+        let signer_bytes: usize = self
+            .body_sizes
+            .get(signer)?
+            .iter()
+            .map(|(_, size)| size)
+            .sum();
         let last_signer = if signer_bytes > self.limits.member_bytes {
             *signer
         } else if self.total_bytes > self.limits.total_bytes {
@@ -68,24 +75,27 @@ impl Quota {
         } else {
             return None;
         };
-        Some((
-            last_signer,
-            *self.body_sizes[&last_signer].keys().next_back()?,
-        ))
+        Some((last_signer, self.body_sizes[&last_signer].last()?.0))
     }
 
     /// Returns the previous size. `None` is an empty slot.
     fn set_size(&mut self, signer: NodeId, slot: u128, body_bytes: Option<usize>) -> Option<usize> {
         let compute_cost = |body_bytes: &usize| body_bytes + RECORD_OVERHEAD_BYTES;
-        let compute_last_rank = |sizes: &BTreeMap<u128, usize>| {
-            (sizes.values().rev().skip(1).map(compute_cost).sum(), signer)
+        let compute_last_rank = |sizes: &[(u128, usize)]| {
+            let lower_sizes = sizes.iter().rev().skip(1);
+            (
+                lower_sizes.map(|(_, size)| compute_cost(size)).sum(),
+                signer,
+            )
         };
         let sizes = self.body_sizes.entry(signer).or_default();
         self.last_ranks.remove(&compute_last_rank(sizes));
-        let previous_size = match body_bytes {
-            Some(body_bytes) => sizes.insert(slot, body_bytes),
-            None => sizes.remove(&slot),
-        };
+        let location = sizes.binary_search_by_key(&slot, |(slot, _)| *slot);
+        let previous_size = location.ok().map(|index| sizes.remove(index).1);
+        if let Some(body_bytes) = body_bytes {
+            sizes.reserve_exact(1);
+            sizes.insert(location.unwrap_or_else(|index| index), (slot, body_bytes));
+        }
         self.total_bytes += body_bytes.as_ref().map_or(0, compute_cost);
         self.total_bytes -= previous_size.as_ref().map_or(0, compute_cost);
         if sizes.is_empty() {

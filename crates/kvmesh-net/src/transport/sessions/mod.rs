@@ -40,6 +40,11 @@ const MAX_SHORT_MESSAGE_BYTES: usize = 800;
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_QUEUED_MESSAGES_PER_PEER: usize = 32;
 const MAX_RESENDABLE_MESSAGES: usize = 256;
+/// After this long without a packet of a peer, the next message starts afresh, as after a restart.
+/// It travels in the initiation, so it takes no more packets or round trips.
+const PEER_IDLE_TIMEOUT: Duration = Duration::from_secs(2 * 86_400);
+/// Exceeds `PEER_IDLE_TIMEOUT`, so that a peer does not send under a session that is gone.
+const PEER_RETENTION_TIME: Duration = Duration::from_secs(2 * 86_400 + 3600);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Message {
@@ -75,6 +80,11 @@ struct Peer {
 }
 
 impl Peer {
+    fn is_idle_for(&self, duration: Duration) -> bool {
+        self.receive_time
+            .is_some_and(|time| time.elapsed() > duration)
+    }
+
     fn allocate_sequence(&mut self) -> u32 {
         self.next_sequence += 1;
         self.next_sequence
@@ -179,8 +189,9 @@ impl SessionTable {
     }
 
     pub fn send_message(&mut self, peer: NodeId, plaintext: Bytes) {
+        let entry = self.get_or_insert_peer(peer);
         // A new epoch, with new keys, begins long before the nonce could wrap.
-        if self.get_or_insert_peer(peer).next_sequence > u32::MAX / 2 {
+        if entry.next_sequence > u32::MAX / 2 || entry.is_idle_for(PEER_IDLE_TIMEOUT) {
             self.remove_peer(&peer);
         }
         let sequence = self.get_or_insert_peer(peer).allocate_sequence();
@@ -193,7 +204,18 @@ impl SessionTable {
         );
     }
 
+    fn remove_idle_peers(&mut self) {
+        let idle_peers: Vec<NodeId> = (self.peers.iter())
+            .filter(|(_, entry)| entry.is_idle_for(PEER_RETENTION_TIME))
+            .map(|(peer, _)| *peer)
+            .collect();
+        idle_peers.iter().for_each(|peer| self.remove_peer(peer));
+    }
+
     fn get_or_insert_peer(&mut self, peer: NodeId) -> &mut Peer {
+        if !self.peers.contains_key(&peer) {
+            self.remove_idle_peers();
+        }
         let mut create_peer = || Peer {
             local_epoch: self.rng.random(),
             ..Peer::default()

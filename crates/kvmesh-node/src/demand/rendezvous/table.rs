@@ -22,9 +22,9 @@ const SLOT_COUNT: u16 = 32;
 const UPDATE_FACTOR: f64 = 2.4;
 /// A template expires below this count: after six days if it had two uses.
 const MIN_USE_COUNT: f64 = 0.5;
-/// Spans a weekly cycle of use. A high count takes a month to decay, during which every box would
+/// Spans a weekend. A high count takes a month to decay, during which every box would
 /// keep the advertisement, and receive it again after each edit of its base.
-const MAX_ADVERTISED_IDLE_TIME_S: f64 = 8.0 * 86_400.0;
+const MAX_ADVERTISED_IDLE_TIME_S: f64 = 3.0 * 86_400.0;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Entry {
@@ -218,8 +218,11 @@ mod tests {
             suffix: "text".to_owned(),
         };
         let (slot, _) = table.assign_slot(&TEMPLATE_ID, text, 200.0).unwrap();
-        assert!(table.remove_expired(2.0 * DEMAND_HALF_LIFE_S).is_empty());
-        assert_eq!(table.remove_expired(3.0 * DEMAND_HALF_LIFE_S), [slot]);
+        assert!(table.remove_expired(MAX_ADVERTISED_IDLE_TIME_S).is_empty());
+        assert_eq!(table.remove_expired(2.0 * DEMAND_HALF_LIFE_S), [slot]);
+        assert!(table.0.contains_key(&TEMPLATE_ID));
+        assert!(table.remove_expired(3.0 * DEMAND_HALF_LIFE_S).is_empty());
+        assert!(table.0.is_empty());
     }
 
     #[test]
