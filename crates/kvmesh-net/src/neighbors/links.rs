@@ -11,14 +11,12 @@ use tokio::time::sleep;
 
 use super::messages::{Message, decode, encode};
 use super::state::State;
-use super::table::{Admission, Measurement, compute_max_neighbor_count};
+use super::table::{Admission, compute_max_neighbor_count};
 use super::{NeighborChange, Shared};
-use crate::transport::Service;
+use crate::transport::{Priority, Service};
 
 const REQUEST_ATTEMPT_COUNT: u32 = 4;
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-/// For a path that is or may be congested. A late acceptance would leave a one-sided relation.
-const CONGESTED_REQUEST_TIMEOUT: Duration = Duration::from_secs(16);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const UNLINK_RETRY_DELAYS_S: [u64; 5] = [0, 20, 60, 180, 540];
 /// How often one peer becomes a neighbor. Each time it can displace another, at the cost of snapshots.
 pub(super) const ADMISSION_LIMIT: BudgetLimit = BudgetLimit {
@@ -27,22 +25,18 @@ pub(super) const ADMISSION_LIMIT: BudgetLimit = BudgetLimit {
 };
 
 impl Shared {
-    /// Returns the payload of the response.
-    pub(super) async fn call(
-        &self,
-        peer: NodeId,
-        message: &Message,
-        timeout: Duration,
-    ) -> Option<Bytes> {
+    /// Returns the payload of the response. Callers pace their first attempts themselves.
+    pub(super) async fn call(&self, peer: NodeId, message: &Message) -> Option<Bytes> {
         let (transport, payload) = (self.mesh.transport(), encode(message));
-        let call = transport.call(
+        let call = transport.call_with_priority(
             peer,
             Service::Neighbors,
             &payload,
             REQUEST_ATTEMPT_COUNT,
-            timeout,
+            REQUEST_TIMEOUT,
+            Priority::Immediate,
         );
-        call.await.ok()
+        call.await
     }
 
     /// Proposes the relation to the measured `peer`, or sends a neighbor the latest measurement.
@@ -55,14 +49,8 @@ impl Shared {
             is_isolated,
         };
         self.state.lock().proposals.insert(peer);
-        let is_measured = measurement != Measurement::PLACEHOLDER;
-        let timeout = if is_measured && !self.mesh.transport().is_congested() {
-            REQUEST_TIMEOUT
-        } else {
-            CONGESTED_REQUEST_TIMEOUT
-        };
         let answer: Option<bool> =
-            (self.call(peer, &message, timeout).await).and_then(|bytes| decode(&bytes));
+            (self.call(peer, &message).await).and_then(|bytes| decode(&bytes));
         // An `Unlink` that arrived meanwhile cancelled the proposal.
         let is_current = self.state.lock().proposals.remove(&peer);
         if answer == Some(true) && is_current {
@@ -114,12 +102,7 @@ impl Shared {
                     let state = shared.state.lock();
                     state.is_neighbor(&peer) || state.proposals.contains(&peer)
                 };
-                if is_obsolete
-                    || shared
-                        .call(peer, &Message::Unlink, REQUEST_TIMEOUT)
-                        .await
-                        .is_some()
-                {
+                if is_obsolete || shared.call(peer, &Message::Unlink).await.is_some() {
                     return;
                 }
             }

@@ -11,7 +11,6 @@ use kvmesh_core::identity::NodeId;
 use rand::seq::SliceRandom;
 
 use super::Shared;
-use super::links::REQUEST_TIMEOUT;
 use super::messages::{IdPrefix, MAX_LISTED_PEERS, Message, PeerList, decode, get_id_prefix};
 use super::probe::{ANY_SAMPLE, NO_BOUND, Prober};
 use super::table::Measurement;
@@ -201,7 +200,7 @@ impl Search<'_> {
             return;
         };
         let request = Message::ListPeers { measurement };
-        let response = shared.call(peer, &request, REQUEST_TIMEOUT).await;
+        let response = shared.call(peer, &request).await;
         let Some(list) = response.and_then(|bytes| decode::<PeerList>(&bytes)) else {
             self.silent_peers.insert(peer);
             return;
