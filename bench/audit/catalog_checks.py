@@ -4,10 +4,11 @@ from functools import cache
 
 from audit.file_checks import get_block_key
 from audit.findings import Findings
-from audit.record import ERASING_ACTIONS, PARTITION_ACTIONS, STOPPING_ACTIONS, Record, Trace
+from audit.record import ERASING_ACTIONS, PACKET_LIFETIME_S, PARTITION_ACTIONS, STOPPING_ACTIONS, Record, Trace
 from audit.stand_in import mix_hash
 
 CATALOG_LIMIT_S = 30.0
+CATCH_UP_TIMEOUT_S = 10.0
 
 
 @cache
@@ -58,6 +59,21 @@ def find_arrival_time(summaries: list[tuple[float, bytes]], key: str, deadline: 
     return arrived_at
 
 
+def has_no_witness(record: Record, node: int, sent_at: float) -> bool:
+    """Whether node started on an old or empty disk, and has since been in a partition for at least 10 s.
+
+    It then sends its summary to every neighbor, although it may lack a revocation.
+    """
+    return any(
+        fault.started_at + CATCH_UP_TIMEOUT_S < sent_at
+        and link_fault.started_at < fault.ended_at < sent_at < link_fault.ended_at + PACKET_LIFETIME_S
+        for fault in record.faults
+        if fault.node == node and fault.action in ERASING_ACTIONS
+        for link_fault in record.link_faults
+        if link_fault.action in PARTITION_ACTIONS
+    )
+
+
 def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> None:
     """Each node's copy of a summary gains every saved shared block in time, and has no other bit.
 
@@ -95,7 +111,11 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
                     other_bits &= ~compute_summary_bits(key, 8 * len(summary))
                 findings.add_trial("summary_bits", not other_bits, f"{name} at {updated_at}")
             if receiver == record.revoked_node:
-                late_times = [updated_at for updated_at, _ in summaries if updated_at > record.revoked_at]
+                late_times = [
+                    updated_at
+                    for updated_at, _ in summaries
+                    if updated_at > record.revoked_at and not has_no_witness(record, holder, updated_at)
+                ]
                 findings.add_trial("revoked_summaries", not late_times, f"{name} at {late_times}")
             # Catalogs are in memory, so a restart discards the copy.
             summaries += [

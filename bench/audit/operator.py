@@ -13,14 +13,13 @@ from harness.lab_mesh import TIMEOUT_S
 
 from audit.faults import MAX_LINK_FAULT_S, FaultInjector
 from audit.mesh import Mesh, run_kvmesh
-from audit.record import NEVER, Change, Observation
+from audit.record import NEVER, PACKET_LIFETIME_S, Change, Observation
 
 # Prompts use this template, which alternates between the record's published_texts.
 TEMPLATE_NAME = "house"
 # Each version of this template has a unique text, which a search of the nodes' files can find.
 NOTICE_NAME = "notice"
 SPREAD_LIMIT_S = 60.0
-PACKET_LIFETIME_S = 1.0
 # Edits pause in every other such period, so that prompts have one expected text.
 EDIT_PERIOD_S = 40.0
 

@@ -16,6 +16,7 @@ ERASING_ACTIONS = {"wipe", "restore"}
 STOPPING_ACTIONS = {"kill", "terminate", *ERASING_ACTIONS}
 
 NEVER = 1e20
+PACKET_LIFETIME_S = 1.0
 
 Messages = list[dict[str, str]]
 TraceEvent = dict[str, Any]
