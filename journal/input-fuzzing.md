@@ -22,7 +22,8 @@ files after their checksum, which no disk fault can do.
 
 After the first 20 minutes, the corpora covered these shares of lines (`llvm-cov`): core 95 %, net 93 %,
 node 91 %, the API and answer parsers 91 %, llama 88 %, store 87 %. The gaps led to `stored_files`, and to
-grants and query strings as inputs. The operator's history files and `config set` have no target.
+grants and query strings as inputs. `config set` got a target later. The operator's history files
+are plain `serde_json` and have none.
 
 cargo-fuzz did not install without `--locked` on this toolchain. Its flags work on stable, so
 `fuzz/run` passes them through a wrapper for the workspace's crates. That reuses the dependencies'
