@@ -22,7 +22,7 @@ use crate::transport::RetryTimer;
 const PING_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(125);
 /// Each neighbor gets two pings within the 30 s in which a catalog must be current.
-const PING_CYCLE: Duration = Duration::from_secs(12);
+const PING_CYCLE: Duration = Duration::from_millis(13_500);
 /// After this outage, only observed loss raises the rate of pings.
 const SHORT_OUTAGE: Duration = Duration::from_secs(240);
 /// After this outage, the cycle is longer.
@@ -82,7 +82,7 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
             let cycle = timer.retry_timer.stretch_interval(cycle);
             if timer.time + cycle.mul_f64(timer.cycle_share) <= now {
                 shared.send(*id, &Message::Ping);
-                (timer.time, timer.cycle_share) = (now, rng.random_range(0.9..1.1));
+                (timer.time, timer.cycle_share) = (now, rng.random_range(0.98..1.02));
                 if outage > MAX_OUTAGE {
                     shared.forget_peer(id);
                 }

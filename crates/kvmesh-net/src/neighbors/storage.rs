@@ -15,6 +15,8 @@ use super::state::SavedState;
 
 const STATE_PATH: &str = "state/neighbors";
 const ADDRESSES_PATH: &str = "state/neighbor-addresses";
+/// A card whose reads fail at times also loses member records at a start, so the addresses matter.
+const READ_ATTEMPT_COUNT: u32 = 6;
 
 #[derive(Clone, PartialEq)]
 pub struct Files {
@@ -51,7 +53,13 @@ impl Files {
 }
 
 async fn read_file<T: DeserializeOwned>(disk: &dyn Disk, path: &str) -> Option<T> {
-    let bytes = disk.read(path).await.ok()?;
+    let mut result = disk.read(path).await;
+    for _ in 1..READ_ATTEMPT_COUNT {
+        if matches!(&result, Err(error) if error.kind() != io::ErrorKind::NotFound) {
+            result = disk.read(path).await;
+        }
+    }
+    let bytes = result.ok()?;
     let (checksum, body) = bytes.split_first_chunk()?;
     decode(body).filter(|_| Digest::compute(body).0 == *checksum)
 }
@@ -60,4 +68,19 @@ async fn write_file(disk: &dyn Disk, path: &str, value: &impl Serialize) -> io::
     let body = encode(value);
     let checksum = Digest::compute(&body).0.to_vec();
     commit_file(disk, path, vec![checksum.into(), body.into()]).await
+}
+
+#[test]
+fn file_is_read_despite_occasional_errors() {
+    kvmesh_sim::run_simulation(async {
+        let disk = kvmesh_sim::SimDisk::new(1);
+        write_file(&disk, ADDRESSES_PATH, &7_u8).await.unwrap();
+        disk.set_faults(kvmesh_sim::DiskFaults {
+            read_error_share: 0.2,
+            ..Default::default()
+        });
+        for _ in 0..50 {
+            assert_eq!(read_file(&disk, ADDRESSES_PATH).await, Some(7_u8));
+        }
+    });
 }

@@ -26,13 +26,13 @@ const UNREACHABLE_PART_TIMEOUT: Duration = Duration::from_millis(750);
 const MAX_UNCONGESTED_INTERVAL: Duration = Duration::from_millis(2750);
 /// The base intervals, which the retry factor divides.
 const INITIAL_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_millis(4500);
 const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
 /// A reachable neighbor gets this many attempts, however long congestion makes them take.
 const MIN_ATTEMPT_COUNT: u32 = 10;
 /// Between a box's retransmissions to all neighbors together, at a retry factor of 1. Many silent
 /// neighbors mean a partition or a power cut, and each gets fewer extra attempts.
-const RETRANSMISSION_GAP: Duration = Duration::from_millis(800);
+const RETRANSMISSION_GAP: Duration = Duration::from_millis(900);
 const MAX_SHARED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(7);
 /// A neighbor is running if it was heard from since this long before the first attempt.
 const CONTACT_LEAD_TIME: Duration = Duration::from_secs(4);

@@ -167,6 +167,7 @@ fn new_mesh_settles_within_its_packet_budget() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::building(100), 24).await;
         let packet_count = cluster.network.take_counters().count_packets();
+        println!("a new mesh sent {packet_count} packets");
         assert!(packet_count < 70_000, "packet_count is {packet_count}");
         assert!(cluster.count_packets_during(300).await < 200);
     });

@@ -51,7 +51,8 @@ fn retransmissions_do_not_congest_slow_links_after_a_power_cut() {
         sleep_seconds(10).await;
         cluster.start_nodes(0..22).await;
         let is_current = || cluster.are_catalogs_current(0..22);
-        cluster.wait_until(2 * PROMISED_DELAY_S, is_current).await;
+        let delay = cluster.wait_until(2 * PROMISED_DELAY_S, is_current).await;
+        println!("catalogs were current after {delay:?}");
         sleep_seconds(120).await;
         let packet_count = cluster.count_packets_during(60).await;
         assert!(packet_count < 30, "packet_count is {packet_count} in 60 s");
@@ -120,5 +121,25 @@ fn wiped_box_that_regains_its_neighbors_does_not_search() {
         actual.sort_unstable();
         expected.sort_unstable();
         assert_eq!(actual, expected);
+    });
+}
+
+/// No other box is reachable, so neither can download the other's address with the member list.
+#[test]
+fn neighbors_that_lost_their_records_exchange_summaries() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(20), 24).await;
+        let pair = [7, 8];
+        (cluster.network).apply_fault(&LinkFault::Partition(pair.to_vec()));
+        for round in 0..2 {
+            for index in pair {
+                cluster.network.kill_node(index);
+                cluster.network.get_disk(index).delete_files("records/");
+            }
+            cluster.start_nodes(pair).await;
+            let keys = cluster.save_blocks(7, round..round + 1, None).await;
+            let has_update = || cluster.is_in_catalog(8, 7, &keys[0]);
+            cluster.wait_until(PROMISED_DELAY_S, has_update).await;
+        }
     });
 }
