@@ -206,7 +206,13 @@ impl PeerTable {
         let Some(peer) = self.peers.get(id) else {
             return Admission::Refuse;
         };
-        if self.neighbors.contains(id) || self.neighbors.len() < neighbor_count {
+        // A free reserve slot comes before a replacement, or isolated boxes would evict each other.
+        let slot_count = if uses_reserve {
+            compute_max_neighbor_count(neighbor_count)
+        } else {
+            neighbor_count
+        };
+        if self.neighbors.contains(id) || self.neighbors.len() < slot_count {
             return Admission::Accept;
         }
         let matching_count = self.count_matching_neighbors();
@@ -223,11 +229,6 @@ impl PeerTable {
                 if is_needed || peer.compute_cost() < cost * REPLACEMENT_COST_RATIO =>
             {
                 Admission::Replace(neighbor)
-            }
-            _ if uses_reserve
-                && self.neighbors.len() < compute_max_neighbor_count(neighbor_count) =>
-            {
-                Admission::Accept
             }
             _ => Admission::Refuse,
         }
@@ -262,4 +263,22 @@ impl PeerTable {
         });
         reserve.map(|(id, _)| (*id, true))
     }
+}
+
+#[test]
+fn isolated_peer_takes_a_free_reserve_slot_before_it_replaces_a_neighbor() {
+    let create_id = |index: u8| kvmesh_core::identity::PublicKey([index; 32]);
+    let mut table = PeerTable::default();
+    for (index, probe_us) in [(0, 9000), (1, 3000), (2, 3000)] {
+        table.record_measurement(create_id(index), Measurement::from_probe_us(probe_us), true);
+    }
+    table.neighbors.insert(create_id(0));
+    let replacement = Admission::Replace(create_id(0));
+    assert_eq!(table.decide_admission(&create_id(1), 1, false), replacement);
+    assert_eq!(
+        table.decide_admission(&create_id(1), 1, true),
+        Admission::Accept
+    );
+    table.neighbors.insert(create_id(1));
+    assert_eq!(table.decide_admission(&create_id(2), 1, true), replacement);
 }
