@@ -4,6 +4,8 @@
 seeds of 600 nodes. All figures are from the simulator. A temporary patch logged every packet with its
 message type, route and delivery, and I read the log of the late pair for each failing seed.
 
+[Congestion control](congestion-control.md) later replaced the floors and backoffs below, and explains the failures under Remaining.
+
 ## Causes
 
 | Class | What the log showed | Fix | Regression test |

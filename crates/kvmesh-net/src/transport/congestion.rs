@@ -1,4 +1,4 @@
-//! How far congestion slows a box's datagrams. See journal/summary-retries.md.
+//! How far congestion slows a box's datagrams. See journal/congestion-control.md.
 //!
 //! Radio loss and dead peers also leave requests unanswered, so only delay counts as congestion.
 //! Radios take turns, so on a saturated channel a relay sends no more frames than any other box,
