@@ -31,7 +31,7 @@ frames per link take a minute to drain. Meanwhile the boxes around it measure on
 Three things follow:
 
 - The target must be a channel that is **not saturated**. A window that holds the delay at 1 s is already too late.
-- Relays are limited by frames, not bytes. Distant packets were a fifth of the packets but most of the frames.
+- Relays are limited by frames, not bytes. Distant packets were a fifth of the packets but half of the frames.
 - Silence carries no information, and a box that waits gets no samples, so the estimate must outlast the evidence.
 
 ## Steps
@@ -85,5 +85,5 @@ The old schedule rounded every interval up to 250 ms, which is my unverified exp
 - Block transfers do not yield. At 0.5 Mbps they take 2 to 3 s/s with frames of 24 ms, and that keeps a few relay links
   full. Pairs that cross one are late, above all a joining box and its first neighbor, 10 to 16 hops apart.
 - After 10 minutes, an unreachable neighbor gets a ping every 22 s. If only that neighbor returns, over a link that began to lose
-  20 % during the outage, two lost pings make it late (seed 98). More pings would cost an idle mesh 1 packet/s per dead box each.
+  20 % during the outage, two lost pings make it late (seed 98). Doubling the pings would cost an idle mesh another 1 packet/s per dead box.
 - One member that answers late makes a box drop hints and slow its distant traffic for a minute.
