@@ -10,10 +10,10 @@ from pathlib import Path
 from typing import TypeVar
 
 import pytest
+from harness.lab_mesh import MODEL_PATH, run_process
 
 REPOSITORY = Path(__file__).parent.parent
 BINARY_DIRECTORY = Path(os.environ.get("KVMESH_BINARY_DIRECTORY", REPOSITORY / "target/debug"))
-MODEL_PATH = REPOSITORY / "models/SmolLM2-135M-Instruct-Q8_0.gguf"
 API_KEY = "key-of-the-client-tests"
 TIMEOUT_S = 120
 
@@ -30,15 +30,6 @@ def wait_until(poll_condition: Callable[[], T | None]) -> T:
 
 
 @contextmanager
-def run_process(*arguments: str | Path) -> Iterator[subprocess.Popen[str]]:
-    with subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield process
-        finally:
-            process.terminate()
-
-
-@contextmanager
 def run_box(data_directory: Path, settings: str) -> Iterator[str]:
     """Run `kvmesh serve` with an API key and the TOML text settings, and yield its URL."""
     config_path = data_directory.with_suffix(".toml")
@@ -46,18 +37,19 @@ def run_box(data_directory: Path, settings: str) -> Iterator[str]:
         f'data_directory = "{data_directory}"\n'
         f'http = {{ listen_address = "127.0.0.1:0", api_key = "{API_KEY}" }}\n{settings}'
     )
-    endpoint_path = data_directory / "endpoint.json"
-    with run_process(BINARY_DIRECTORY / "kvmesh", "serve", "--config", config_path) as process:
-        wait_until(lambda: endpoint_path.exists() or process.poll() is not None)
-        yield json.loads(endpoint_path.read_text())["url"]
+    command = [str(BINARY_DIRECTORY / "kvmesh"), "serve", "--json", "--config", str(config_path)]
+    with run_process(command, stdout=subprocess.PIPE) as process:
+        assert process.stdout
+        yield json.loads(process.stdout.readline())["url"]
 
 
 @pytest.fixture(scope="session")
 def echo_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
     """A server whose model "echo" repeats the last message byte by byte, and fails at a NUL."""
-    with run_process(BINARY_DIRECTORY / "examples/echo_server", tmp_path_factory.mktemp("echo")) as process:
+    command = [str(BINARY_DIRECTORY / "examples/echo_server"), str(tmp_path_factory.mktemp("echo"))]
+    with run_process(command, stdout=subprocess.PIPE) as process:
         assert process.stdout
-        yield process.stdout.readline().strip()
+        yield process.stdout.readline().decode().strip()
 
 
 @pytest.fixture(scope="session")

@@ -131,9 +131,11 @@ def test_full_context_is_saved_within_the_memory_limit(tmp_path: Path) -> None:
     messages = [{"role": "system", "content": system_text}, {"role": "user", "content": "Which room is open?"}]
     request = {"messages": messages, "max_tokens": 8}
     with run_mesh(BINARY_DIRECTORY, tmp_path, "--nodes", "1") as [node]:
+        print(f"peak RSS after the start: {read_peak_rss_mb(node.pid):.0f} MB")
         cold = send_chat(node.url, request)
         assert cold.usage_chunk["usage"]["prompt_tokens"] > 4000
         wait_until(lambda: any(node.data_directory.glob("blocks/*-private-15-*.block")), "the last block is saved")
+        print(f"peak RSS with a full context: {read_peak_rss_mb(node.pid):.0f} MB")
         assert read_peak_rss_mb(node.pid) < MAX_RSS_MB
         node.restart()
         restarted = send_chat(node.url, request)

@@ -284,7 +284,8 @@ fn check_new_name(session: &Session, name: &str) -> anyhow::Result<()> {
     for model in models["data"].as_array().into_iter().flatten().skip(1) {
         let other_name = model["id"].as_str().unwrap_or_default();
         ensure!(
-            !other_name.eq_ignore_ascii_case(name),
+            // The name itself is listed if another command has just created it.
+            other_name == name || !other_name.eq_ignore_ascii_case(name),
             "{name:?} differs from the template {other_name:?} only in case; pass --name {other_name} to edit that, or another --name"
         );
     }

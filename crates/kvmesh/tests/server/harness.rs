@@ -11,7 +11,9 @@ use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
-use kvmesh_net::mesh::{Credentials, MeshView, Operator, TemplateEdit, TemplateHistory};
+use kvmesh_net::mesh::{
+    Credentials, MeshView, Operator, SignedChange, SignedEdit, TemplateEdit, TemplateHistory,
+};
 use kvmesh_platform::os::{OsDisk, TraceRecord};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -190,19 +192,25 @@ impl TestBox {
 
     /// Confirms the first step of the next edit of "house", so that a fault can hit the second.
     pub fn confirm_backup(&self) {
+        let backup = self.sign_edit(TemplateEdit::Remove).backup.unwrap();
+        assert_eq!(self.submit_change(&backup, Value::Null).status, 200);
+    }
+
+    pub fn submit_change(&self, change: &SignedChange, base: Value) -> Response {
+        let request = json!({"records_hex": hex::encode(&change.encoded), "base": base});
+        self.post_json("/admin/mesh/changes", &request)
+    }
+
+    /// Signs `edit` for the box's version of "house".
+    pub fn sign_edit(&self, edit: TemplateEdit) -> SignedEdit {
         let request = json!({"scope": {"template": "house"}, "requires_catch_up": false});
         let response = self.post_json("/admin/mesh/view", &request).parse_json();
         let encoded = hex::decode(response["view_hex"].as_str().unwrap()).unwrap();
         let operator = create_operator();
         let view = MeshView::decode(operator.public_key(), &encoded).unwrap();
-        let edit = TemplateHistory::new(&view, "house").sign_edit(
-            &operator,
-            &view,
-            TemplateEdit::Remove,
-            0,
-        );
-        let request = json!({"records_hex": hex::encode(edit.unwrap().backup.unwrap().encoded)});
-        assert_eq!(self.post_json("/admin/mesh/changes", &request).status, 200);
+        TemplateHistory::new(&view, "house")
+            .sign_edit(&operator, &view, edit, 0)
+            .unwrap()
     }
 
     pub fn write_file(&self, name: &str, content: &str) -> String {
@@ -360,6 +368,21 @@ impl TestBox {
                 >= token_count)
                 .then_some(blocks)
         })
+    }
+
+    /// Whether this box has held a summary of the box `label` with all of `blocks`.
+    pub fn has_seen_blocks(&self, label: &str, blocks: &[BlockId]) -> bool {
+        let holder = create_credentials(label).key_pair.public_key();
+        self.read_events().iter().any(|event| {
+        matches!(event, Event::SummaryUpdated { neighbor, summary }
+            if *neighbor == holder && blocks.iter().all(|id| summary.contains(id.key.to_key_hash())))
+    })
+    }
+
+    pub fn wait_for_summary(&self, label: &str, blocks: &[BlockId]) {
+        wait_until("the summary arrives", || {
+            self.has_seen_blocks(label, blocks).then_some(())
+        });
     }
 
     /// Runs `action` while the subdirectory `name` of the data directory cannot be read or written.

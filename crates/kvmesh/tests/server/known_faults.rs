@@ -4,7 +4,7 @@
 use kvmesh_core::trace::Event;
 use rustix::process::Signal;
 
-use crate::harness::{CHAT_PATH, TestBox, create_chat_request, create_text, wait_until};
+use crate::harness::{CHAT_PATH, TestBox, create_chat_request, create_text};
 
 const TEXT_TOKENS: usize = 800;
 const FULL_BLOCK_TOKENS: usize = 768;
@@ -27,11 +27,7 @@ fn start_holder_and_requester(text: &str) -> (TestBox, TestBox) {
     let mut blocks = holder.wait_until_saved(FULL_BLOCK_TOKENS);
     blocks.retain(|id| id.token_count == 256);
     let requester = start_member("requester", Some(&holder), 0);
-    wait_until("the summary arrives", || {
-        requester.read_events().into_iter().find(|event| {
-            matches!(event, Event::SummaryUpdated { summary, .. } if blocks.iter().all(|id| summary.contains(id.key.to_key_hash())))
-        })
-    });
+    requester.wait_for_summary("holder", &blocks);
     (holder, requester)
 }
 
@@ -65,9 +61,7 @@ fn state_of_a_member_with_other_weights_is_not_fetched() {
     let text = create_text("rule", TEXT_TOKENS);
     let (holder, _requester) = start_holder_and_requester(&text);
     let other_box = start_member("other", Some(&holder), 1);
-    wait_until("the box has joined", || {
-        (other_box.get_json("/status")["membership"]["member_count"] == 3).then_some(())
-    });
+    other_box.wait_for_members(3);
     assert_eq!(
         other_box
             .check_answer(&text, "question", true)

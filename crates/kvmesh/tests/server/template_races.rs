@@ -3,8 +3,9 @@
 use std::io::{Read, Write};
 use std::process::Stdio;
 
+use kvmesh_net::mesh::TemplateEdit;
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::{SAVE_MESSAGE, TestBox, open_terminal};
 
@@ -158,6 +159,21 @@ fn edit_is_refused_if_the_template_changes_while_its_question_is_open() {
 }
 
 #[test]
+fn box_refuses_the_second_edit_of_one_version() {
+    let test_box = TestBox::start_member("1A", None);
+    let edits =
+        ["first", "second"].map(|text| test_box.sign_edit(TemplateEdit::Publish(text.into())));
+    let responses = edits
+        .map(|edit| test_box.submit_change(&edit.change, json!({"name": "house", "version": 0})));
+    assert_eq!(
+        responses.each_ref().map(|response| response.status),
+        [200, 409]
+    );
+    assert!(responses[1].text.contains("nothing was changed"));
+    assert_eq!(get_text(&test_box), "first");
+}
+
+#[test]
 fn concurrent_publications_are_confirmed_under_different_versions() {
     let test_box = TestBox::start_member("1A", None);
     let processes: Vec<_> = (0..8)
@@ -192,7 +208,12 @@ fn concurrent_publications_are_confirmed_under_different_versions() {
     for (index, output) in outputs.iter().enumerate() {
         let result: Value = serde_json::from_slice(&output.stdout).unwrap();
         if let Some(error) = result["error"].as_str() {
-            assert!(error.starts_with("nothing was changed"), "{error}");
+            // A later version can replace an edit between its insertion and its confirmation.
+            let is_replaced = error.contains("a concurrent change replaced this one");
+            assert!(
+                error.starts_with("nothing was changed") || is_replaced,
+                "{error}"
+            );
         } else {
             let version = result["version"].to_string();
             let stored =

@@ -41,21 +41,6 @@ fn wait_for_shared_blocks(test_box: &TestBox, text_count: usize) -> Vec<BlockId>
     })
 }
 
-/// Whether `observer` has held a summary of the box `label` with all of `blocks`.
-fn has_seen_blocks(observer: &TestBox, label: &str, blocks: &[BlockId]) -> bool {
-    let holder = create_credentials(label).key_pair.public_key();
-    observer.read_events().iter().any(|event| {
-        matches!(event, Event::SummaryUpdated { neighbor, summary }
-            if *neighbor == holder && blocks.iter().all(|id| summary.contains(id.key.to_key_hash())))
-    })
-}
-
-fn wait_for_summary(observer: &TestBox, label: &str, blocks: &[BlockId]) {
-    wait_until("the summary arrives", || {
-        has_seen_blocks(observer, label, blocks).then_some(())
-    });
-}
-
 /// Restarts the dishonest box with one byte of every slice changed, under its own valid signature.
 fn replace_state(test_box: &mut TestBox) {
     let status = test_box.get_json("/status");
@@ -117,7 +102,7 @@ fn wrong_state_of_a_published_template_changes_no_answer() {
         };
         let test_box = start_member(label, Some(&office), policy);
         for holder in ["office", DISHONEST_LABEL] {
-            wait_for_summary(&test_box, holder, &blocks);
+            test_box.wait_for_summary(holder, &blocks);
         }
         test_box
     };
@@ -141,8 +126,8 @@ fn wrong_state_of_a_published_template_changes_no_answer() {
     }
     replace_state(&mut dishonest);
     victim.start_process();
-    wait_for_summary(&victim, DISHONEST_LABEL, &blocks);
-    wait_for_summary(&dishonest, "victim", &[]);
+    victim.wait_for_summary(DISHONEST_LABEL, &blocks);
+    dishonest.wait_for_summary("victim", &[]);
     assert_eq!(
         victim.check_answer(&text, "question", false).fetched_tokens,
         0
@@ -162,7 +147,7 @@ fn wrong_state_of_a_marked_template_is_confined_and_shown_to_the_operator() {
     let blocks = wait_for_shared_blocks(&dishonest, 2);
     replace_state(&mut dishonest);
     let victim = start_member("victim", Some(&office), Policy::DEFAULT);
-    wait_for_summary(&victim, DISHONEST_LABEL, &blocks);
+    victim.wait_for_summary(DISHONEST_LABEL, &blocks);
 
     // The stated limit of trust: a marked prompt uses a member's state before the audit.
     let header = [("Kvmesh-Shared-Prefix-Bytes", &*text.len().to_string())];
@@ -216,7 +201,7 @@ fn member_that_marks_correct_guesses_observes_nothing() {
         guesser.check_answer(text, "guess", true);
     }
     let blocks = wait_for_shared_blocks(&guesser, 2);
-    wait_for_summary(&victim, DISHONEST_LABEL, &blocks);
+    victim.wait_for_summary(DISHONEST_LABEL, &blocks);
     let list_requested_keys = || -> Vec<_> {
         let get_keys = |event| match event {
             Event::LookupReceived { keys, .. } => keys,
@@ -248,11 +233,11 @@ fn member_that_marks_correct_guesses_observes_nothing() {
     victim.check_answer(&public_text, "public", true);
     assert!(!list_requested_keys().is_empty());
     let public_blocks = wait_for_shared_blocks(&victim, 1);
-    wait_for_summary(&guesser, "victim", &public_blocks);
+    guesser.wait_for_summary("victim", &public_blocks);
     let mut guessed_blocks = wait_for_shared_blocks(&guesser, 3);
     guessed_blocks.retain(|id| !public_blocks.contains(id));
     // One block could be a false positive of the filter.
     for blocks in guessed_blocks.chunks(FULL_BLOCK_TOKENS / 256) {
-        assert!(!has_seen_blocks(&guesser, "victim", blocks));
+        assert!(!guesser.has_seen_blocks("victim", blocks));
     }
 }
