@@ -282,7 +282,9 @@ impl Shared {
         let mut held_blocks: BTreeSet<_> = template.key_hashes.iter().copied().collect();
         // The front of a short template is computed during the fetch, and is rarely worth a copy.
         let minimum_tokens = (new_blocks.values().sum::<usize>() / 2).clamp(1, MIN_COPY_TOKENS);
-        let price = COPY_FACTOR * self.get_reserve_price().max(self.get_eviction_price());
+        let price = COPY_FACTOR
+            * self.get_churn_factor()
+            * self.get_reserve_price().max(self.get_eviction_price());
         while new_blocks.values().sum::<usize>() >= minimum_tokens {
             let values = valuation
                 .evaluate_template(template, &held_blocks)

@@ -2,6 +2,7 @@
 
 mod advertisements;
 mod advertiser_share;
+mod churn;
 mod rendezvous;
 
 mod replication;
@@ -15,6 +16,7 @@ pub use texts::run_text_server;
 
 use advertisements::Advertisements;
 use advertiser_share::AdvertiserBudgets;
+use churn::ChurnMeter;
 use replication::ReviewSchedule;
 use texts::RecentTexts;
 
@@ -22,6 +24,7 @@ pub struct Demand {
     pub advertisements: Mutex<Advertisements>,
     pub rendezvous_table: Mutex<RendezvousTable>,
     advertiser_budgets: AdvertiserBudgets,
+    churn: Mutex<ChurnMeter>,
     recent_texts: Mutex<RecentTexts>,
     reviews: ReviewSchedule,
 }
@@ -32,6 +35,7 @@ impl Demand {
             advertisements: Mutex::default(),
             rendezvous_table: Mutex::new(rendezvous_table),
             advertiser_budgets: AdvertiserBudgets::default(),
+            churn: Mutex::default(),
             recent_texts: Mutex::default(),
             reviews: ReviewSchedule::default(),
         }

@@ -83,6 +83,16 @@ impl Shared {
         }
     }
 
+    fn charge_jobs(&self, job_count: f64) {
+        // Boxes that spent their bursts on the same event would otherwise resume at the same time.
+        let cost = job_count + self.rng.lock().random_range(-0.5..0.5);
+        (self.demand.reviews.job_budget.lock()).spend(
+            self.get_job_limit(),
+            cost,
+            self.get_uptime_s(),
+        );
+    }
+
     pub fn is_replica_useful(&self, template_id: &TemplateId) -> bool {
         !self.select_useful_templates(&[*template_id]).is_empty()
     }
@@ -118,13 +128,7 @@ impl Shared {
         (self.has_replica_budget() && self.is_replica_useful(&template_id)).then_some(())?;
         self.admit_advertised_copy(source, &template)
             .then_some(())?;
-        // Boxes that spent their bursts on the same event would otherwise resume at the same time.
-        let job_cost = self.rng.lock().random_range(0.5..1.5);
-        (self.demand.reviews.job_budget.lock()).spend(
-            self.get_job_limit(),
-            job_cost,
-            self.get_uptime_s(),
-        );
+        self.charge_jobs(1.0);
         // A neighbor with a copy probably has the text, and is several hops nearer than its advertiser.
         let holders: Vec<_> = template
             .key_hashes
@@ -162,6 +166,10 @@ impl Shared {
 
 pub async fn run_replication(shared: Arc<Shared>) {
     let reviews = &shared.demand.reviews;
+    // The budget is not saved, and a power cut must not grant every box a new burst.
+    if shared.store.get_used_bytes() > 0 {
+        shared.charge_jobs(JOB_BURST + 0.5);
+    }
     loop {
         let Some(next_due_at) = reviews.due_at.lock().values().min().copied() else {
             reviews.changed.notified().await;
