@@ -3,8 +3,8 @@
 
 use crate::shared::Shared;
 
-/// The usual rate of deltas from one neighbor at the peak.
-const NORMAL_DELTAS_PER_S: f64 = 0.0015;
+/// In the whole mesh: about the rate of 600 boxes at the peak. A small mesh stays far below it.
+const NORMAL_DELTAS_PER_S: f64 = 21.6;
 /// An edit of a published template also causes churn, and the copies that it needs must go on.
 const MAX_CHURN_FACTOR: f64 = 3.0;
 const AVERAGING_TIME_S: f64 = 300.0;
@@ -38,8 +38,8 @@ impl Shared {
             peers.summaries.get_change_count(),
             self.started_at.elapsed().as_secs_f64(),
         );
-        let neighbor_count = self.list_neighbor_rates().len().max(1) as f64;
-        (deltas_per_s / neighbor_count / NORMAL_DELTAS_PER_S)
+        let member_count = peers.mesh.get_members().len() as f64;
+        (deltas_per_s * member_count / NORMAL_DELTAS_PER_S)
             .powi(2)
             .clamp(1.0, MAX_CHURN_FACTOR)
     }
