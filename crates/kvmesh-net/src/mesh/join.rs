@@ -105,6 +105,7 @@ impl Mesh {
             return None;
         }
         self.lock_state().is_joining = true;
+        self.lock_state().peer_search.record_join_peer(peer);
         let mut result = None;
         for _ in 0..JOIN_CALL_COUNT {
             result = self.request_join(peer).await;
@@ -114,6 +115,7 @@ impl Mesh {
         }
         if result.is_some() {
             self.lock_state().clearance.is_join_pending = false;
+            self.lock_state().peer_search.record_join();
             self.sample_members(peer).await;
         }
         let mut state = self.lock_state();

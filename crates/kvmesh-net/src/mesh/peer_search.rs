@@ -1,6 +1,7 @@
 //! Finds peers to catch up with, after a start and after each loss of all links.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ const START_JITTER_PER_MEMBER: Duration = Duration::from_millis(2);
 const MAX_START_JITTER: Duration = Duration::from_millis(1500);
 /// Lets a replacement link sync first.
 const LINK_LOSS_DELAY: Duration = Duration::from_secs(3);
+/// When a joining box asks the box at its join address. A join that succeeds at once needs none.
+const JOIN_PEER_PERIOD: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(60);
 const SENDERS_PER_ROUND: usize = 2;
 /// Per peer. Across a one-way partition, the busiest senders do not hear this box.
 const SENDER_LIMIT: BudgetLimit = BudgetLimit {
@@ -43,6 +46,8 @@ pub struct PeerSearch {
     survey_deadline: Instant,
     /// From then on, the box syncs with any member that it hears. `None` after a sync.
     sync_time: Option<Instant>,
+    /// The first box that responded at a join address, and when it did.
+    join_peer: Option<(NodeId, Instant)>,
     is_restarted: bool,
     link_loss_wakeup: Arc<Notify>,
 }
@@ -53,6 +58,7 @@ impl PeerSearch {
             respondents: BTreeSet::new(),
             survey_deadline: Instant::now() + SURVEY_DURATION,
             sync_time: Some(Instant::now() + CATCH_UP_TIMEOUT),
+            join_peer: None,
             is_restarted: false,
             link_loss_wakeup: Arc::default(),
         }
@@ -62,6 +68,16 @@ impl PeerSearch {
         if self.respondents.len() < WITNESS_COUNT {
             self.respondents.insert(peer);
         }
+    }
+
+    /// A joining box lists no member to survey, and its `Join` may take a minute on a lossy path.
+    pub fn record_join_peer(&mut self, peer: NodeId) {
+        (self.join_peer).get_or_insert((peer, Instant::now()));
+    }
+
+    /// Gives the members that a join has listed a whole survey.
+    pub fn record_join(&mut self) {
+        self.survey_deadline = Instant::now() + SURVEY_DURATION;
     }
 
     pub fn record_sync(&mut self, peer: NodeId) {
@@ -86,6 +102,7 @@ impl PeerSearch {
 struct RoundPlan {
     needs_respondents: bool,
     is_surveying: bool,
+    join_peer: Option<NodeId>,
     needs_sync: bool,
     /// Whether a survey has ended, and this box still withholds its data from some member.
     is_stalled: bool,
@@ -106,6 +123,11 @@ impl State {
         (needs_respondents || search.sync_time.is_some() || !is_cleared).then_some(RoundPlan {
             needs_respondents,
             is_surveying: needs_respondents && now < search.survey_deadline,
+            join_peer: (search.join_peer)
+                .filter(|(_, time)| {
+                    search.respondents.is_empty() && JOIN_PEER_PERIOD.contains(&time.elapsed())
+                })
+                .map(|(peer, _)| peer),
             needs_sync: search.sync_time.is_some_and(|time| time <= now),
             is_stalled: !is_cleared && now >= search.survey_deadline,
         })
@@ -157,7 +179,7 @@ impl Mesh {
                      serves a peer only after a third box has confirmed its revocations"
                 );
             }
-            let mut peers = BTreeSet::new();
+            let mut peers = BTreeSet::from_iter(plan.join_peer);
             if plan.is_surveying {
                 if survey.count_asked_peers() == 0 {
                     // Neighbors often share an outage, and then lack the same revocation.

@@ -124,18 +124,26 @@ impl ListResponse {
 #[derive(Clone, Copy)]
 pub struct RetryPolicy {
     attempt_count: u32,
+    max_interval: Duration,
     is_urgent: bool,
 }
 
 impl RetryPolicy {
     pub const NORMAL: Self = Self {
         attempt_count: 6,
+        max_interval: RESPONSE_TIMEOUT,
         is_urgent: false,
     };
     /// For a peer that is probably down.
     pub const PROBE: Self = Self {
         attempt_count: 1,
-        is_urgent: false,
+        ..Self::NORMAL
+    };
+    /// For a revocation that a running peer has just listed, on a box that may reach no other.
+    pub const PERSISTENT: Self = Self {
+        attempt_count: 30,
+        max_interval: Duration::from_millis(500),
+        is_urgent: true,
     };
 
     /// For small requests with a deadline, such as those of a revocation, which must not wait
@@ -175,7 +183,11 @@ impl Mesh {
         .map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL);
         let choose_step = |CallProgress { attempt_count, .. }| {
             if attempt_count < policy.attempt_count {
-                RetryStep::RetryAfter(RESPONSE_TIMEOUT.min(interval * (1 << (attempt_count - 1))))
+                RetryStep::RetryAfter(
+                    policy
+                        .max_interval
+                        .min(interval * (1 << (attempt_count - 1))),
+                )
             } else {
                 RetryStep::FailAfter(RESPONSE_TIMEOUT)
             }
@@ -196,6 +208,10 @@ impl Mesh {
         let response = transport
             .call_with_retries(peer, Service::Records, &payload, turn, choose_step)
             .await?;
+        // Its small packets would make a distant peer look like a fast link.
+        if matches!(request, Request::ListRevocations { .. }) {
+            return decode_message(&response.payload);
+        }
         let sample = response.round_trip_time;
         let smoothed = round_trip_time.map_or(sample, |time| sample.max((3 * time + sample) / 4));
         (self.lock_state().link_table.round_trip_times).insert(peer, smoothed);

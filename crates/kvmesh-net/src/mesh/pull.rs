@@ -258,9 +258,17 @@ impl Mesh {
 
     async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {
         let is_nearby = self.lock_state().link_table.is_nearby(&peer);
-        let may_be_revocation = group.size_bytes <= MAX_URGENT_GROUP_BYTES
-            && (is_nearby || self.lock_state().clearance.download_count > 0);
-        let policy = RetryPolicy::NORMAL.with_urgency(may_be_revocation);
+        let (is_comparing, has_witness) = {
+            let clearance = &self.lock_state().clearance;
+            (clearance.download_count > 0, clearance.has_witness())
+        };
+        let may_be_revocation =
+            group.size_bytes <= MAX_URGENT_GROUP_BYTES && (is_nearby || is_comparing);
+        let policy = if may_be_revocation && is_comparing && !has_witness {
+            RetryPolicy::PERSISTENT
+        } else {
+            RetryPolicy::NORMAL.with_urgency(may_be_revocation)
+        };
         let mut calls = Vec::new();
         for offset in (0..group.size_bytes as u32).step_by(MAX_CHUNK_BYTES) {
             let request = Request::Pull {

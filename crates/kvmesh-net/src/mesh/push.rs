@@ -20,6 +20,8 @@ const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
 /// The delay of a membership record grows with the member count, so that the rate of pushes stays
 /// constant when a whole building joins at once.
 const MEMBERSHIP_PUSH_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
+/// That delay doubles up to this value, because a small mesh can afford to wait for larger batches.
+const MAX_DOUBLED_PUSH_DELAY: Duration = Duration::from_secs(2);
 /// Membership records wait this much longer on a distant link, where they cost several hops.
 const DISTANT_DELAY_FACTOR: u32 = 4;
 /// A member's new fingerprint waits this much longer, so that the boxes of one upgrade share pushes.
@@ -144,7 +146,8 @@ impl State {
     }
 
     fn get_membership_push_delay(&self) -> Duration {
-        MEMBERSHIP_PUSH_DELAY_PER_MEMBER * self.records.members().len() as u32
+        let delay = MEMBERSHIP_PUSH_DELAY_PER_MEMBER * self.records.members().len() as u32;
+        delay.max(MAX_DOUBLED_PUSH_DELAY.min(2 * delay))
     }
 
     pub fn is_member_list_growing(&self) -> bool {

@@ -18,7 +18,6 @@ use super::Mesh;
 const ROUND_DURATION: Duration = Duration::from_millis(1500);
 /// The requests per round double up to this number, which covers 1,000 members in 42 s.
 const MAX_WINDOW_SIZE: usize = 40;
-const MAX_ATTEMPT_COUNT: u32 = 8;
 pub const SURVEY_DURATION: Duration = Duration::from_secs(45);
 
 /// The comparisons of one survey.
@@ -61,7 +60,6 @@ impl Survey {
         let get_attempt_count = |id: &NodeId| self.attempt_counts.get(id).copied().unwrap_or(0);
         let mut peers: Vec<_> = (neighbors.into_iter().chain(others))
             .filter(|id| !self.respondents.contains(id))
-            .filter(|id| get_attempt_count(id) < MAX_ATTEMPT_COUNT)
             .collect();
         peers.sort_by_key(get_attempt_count);
         peers.truncate(self.window_size);

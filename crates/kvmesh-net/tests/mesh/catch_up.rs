@@ -1,5 +1,6 @@
 //! What a box gives its peers between a start and its catching up.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -186,13 +187,20 @@ fn two_of_three_boxes_serve_each_other_once_the_dead_one_is_revoked() {
 /// Over the 16 hops across a lossy building, only one round trip in six succeeds.
 #[test]
 fn joining_box_gets_the_revocations_in_time_after_24_lost_requests() {
+    check_lossy_join(1..=24);
+    // The first packet identifies the box at the join address.
+    check_lossy_join(2..=25);
+}
+
+/// Drops the packets of a joining box whose numbers, from 1, are in `lost_packets`.
+fn check_lossy_join(lost_packets: RangeInclusive<usize>) {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::flat(5), 4).await;
         cluster.revoke_box(0, 3).await;
         let mut packet_count = 0;
         cluster.network.set_packet_filter(move |packet| {
             packet_count += usize::from(packet.source == 4);
-            packet.source != 4 || packet_count > 24
+            packet.source != 4 || !lost_packets.contains(&packet_count)
         });
         cluster.start_box(4).await;
         let has_revocation = |mesh: &Mesh| {
