@@ -186,7 +186,7 @@ must gain `p * exp(d / c)` tokens of the least valuable flash, where `d` is the 
 | p 150, c 0.001, replacement factor 1.6, 6 reviews (6 or 7 seeds) | 12.4, 98 | | 18.9, 258 | | |
 
 It saves packets at an equal p99, except where it matters most. An edit of the house text makes every box save at once, so
-the price is highest just when all templates on that text need new copies, and the tail grows by 5 to 7 s. It was reverted.
+the price is highest just when all templates on that text need new copies, and the tail grows by 5 to 7 s. It was reverted, and [a bounded form](#a-bounded-churn-factor) kept.
 
 On machines, boxes that had spent their bursts on the same event resumed copying together, with 400 packets/s for two minutes.
 Each copy is now charged a random 0.5 to 1.5 jobs. I did not measure that change by itself.
@@ -206,3 +206,22 @@ p99 of 13.2 at 76 packets/s, none of these single changes is outside the noise. 
 | Neighbor rate factor 0.7 | 13.6 | 63 |
 | Sole-copy factor 1.5 | 13.4 | 74 |
 | Contention threshold 0.8 | 13.2 | 77 |
+
+## A bounded churn factor
+
+With the fixed price, `faults-building` averaged 232 packets/s on seeds 1 to 8, but three of them exceeded the budget of 250.
+The [price above](#a-price-that-follows-churn) had failed only because it had no bound. So the copy threshold of 4 is now multiplied by
+`(d / c)^2`, between 1 and a maximum. After an edit the old blocks are worthless and flash is cheap, so the copies that it needs
+pass even the highest threshold.
+
+| Maximum, c | `faults-building` packets/s, worst seed | Its p99 | `house-update-building` p99 | `peak-building` p99, packets/s |
+| --- | --- | --- | --- | --- |
+| No factor | 232, 261 | 18.1 | 14.9 | 12.8, 77 |
+| **3, 0.0015** | 201, 222 | 18.4 | 15.0 | |
+| 8, 0.0015 | 204, 231 | 19.0 | 15.1 | 12.5, 74 |
+| 4, 0.001 | 192, 208 | 19.0 | 14.6 | 12.6, 71 |
+
+The mildest setting that leaves a margin was kept. Two changes followed, which were not measured separately. A test with six boxes
+failed, because one publication made them skip a copy; `d` now counts the deltas of the whole mesh, which is the same at 600 boxes.
+And on machines, a power cut had granted every box a new burst of copies, with up to 870 packets/s for 140 s; a box that starts
+with blocks on its flash now has no burst.
