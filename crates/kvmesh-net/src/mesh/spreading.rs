@@ -19,6 +19,10 @@ const SPREAD_WINDOW_SIZE: usize = 8;
 const SPREAD_RESPONSE_COUNT: usize = 16;
 /// Enough if at most a quarter of the requests are unanswered, so that there is no partition nearby.
 const HEALTHY_RESPONSE_COUNT: usize = 6;
+/// With fewer responses from all members, few other holders make up for a lost request.
+const REDUNDANT_RESPONSE_COUNT: usize = 3;
+/// The window of such a box, which gives each of 600 members about four attempts in all.
+const RETRY_WINDOW_SIZE: usize = 120;
 /// Successors are distant, so their requests do not grow: congested relays look like a partition.
 const SUCCESSORS_PER_ROUND: usize = 3;
 
@@ -65,6 +69,11 @@ impl Mesh {
             if !has_spread_enough(&survey) {
                 let mut neighbors = self.lock_state().link_table.get_nearby_peers();
                 neighbors.shuffle(&mut self.lock_state().rng);
+                if survey.respondents.len() < REDUNDANT_RESPONSE_COUNT
+                    && survey.count_asked_peers() >= successors.len().max(RETRY_WINDOW_SIZE)
+                {
+                    survey.window_size = RETRY_WINDOW_SIZE;
+                }
                 peers.extend(survey.select_window(neighbors));
             }
             let (asked, remaining) = successors.split_at(successor_count);

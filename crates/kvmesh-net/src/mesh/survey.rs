@@ -25,7 +25,7 @@ pub struct Survey {
     mesh: Mesh,
     attempt_counts: BTreeMap<NodeId, u32>,
     pub respondents: BTreeSet<NodeId>,
-    window_size: usize,
+    pub window_size: usize,
     response_sender: mpsc::UnboundedSender<NodeId>,
     responses: mpsc::UnboundedReceiver<NodeId>,
 }
