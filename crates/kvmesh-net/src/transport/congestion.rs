@@ -25,12 +25,6 @@ const RETRY_GAP: Backoff = Backoff {
     gain: 6.0,
     max_wait: Duration::from_secs(2),
 };
-/// That gap adds at most this to the interval of one message. Otherwise the attempts to many dead
-/// peers, such as those across a partition, leave none for a live one on a lossy link.
-const MAX_RETRY_STRETCH: Backoff = Backoff {
-    gain: 20.0,
-    max_wait: Duration::MAX,
-};
 /// Between two attempts of one message, by the present delay.
 const LOSS_TIMEOUT: Backoff = Backoff {
     gain: 10.0,
@@ -188,12 +182,9 @@ impl RetryTimer {
         state.retry_rate_millihertz -= self.rate_millihertz;
         self.rate_millihertz = 1_000_000 / (interval.as_millis() as u64).max(1);
         state.retry_rate_millihertz += self.rate_millihertz;
-        let delay = state.delays.compute_delay();
-        let gap = RETRY_GAP.compute_wait(delay, 1.0);
+        let gap = RETRY_GAP.compute_wait(state.delays.compute_delay(), 1.0);
         let factor = state.retry_rate_millihertz as f64 / 1e3 * gap.as_secs_f64();
-        let max_interval = interval + MAX_RETRY_STRETCH.compute_wait(delay, 1.0);
-        (interval.mul_f64(factor).clamp(interval, max_interval))
-            .max(state.compute_loss_timeout(&self.peer))
+        (interval.mul_f64(factor.max(1.0))).max(state.compute_loss_timeout(&self.peer))
     }
 }
 
