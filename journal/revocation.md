@@ -74,6 +74,19 @@ Six of the first eight tests in `tests/mesh/{catch_up,partitions}.rs` fail on 0.
   12 attempts instead of 3, rounds are at most 24 s apart, and a failed `Join` is repeated without a new
   identification. A regression test with random loss did not separate the versions (0 late joins of 100 for
   both at 60 % loss, 14 against 7 at 75 %), so the test drops exactly 24 packets.
+- **That was not enough.** Seed 47 still took 102 s, and seed 55 failed with two of four neighbor counts. The logs showed
+  three more causes. The survey's 45 s ran from the start, and had ended before the join listed any member. A
+  box compared with its join address only after hearing from it, 3 times and then every 30 s. And the download of the
+  revocation had 6 attempts. Fixing the first two gave 13 to 80 s over eight runs of both seeds; with 30 attempts for
+  the download, 17 to 40 s over five.
+- **Comparisons as round-trip samples.** Asking the join address at once slowed a lone join (mean of 12 seeds: 20.0
+  against 17.4 s, which may be noise). A small packet makes a distant box look like a near source of the member list,
+  so comparisons no longer count as samples, and the join address is asked only after 3 s.
+- **A test on its limit.** A new mesh of 100 boxes may send 70,000 packets. Over 12 link seeds the mean was 70,900 before
+  these fixes and 70,100 after, and the test's own seed flipped from passing to failing. Doubling the delay of membership
+  pushes in meshes under 200 boxes gave 69,200, which is hardly above the noise. The test passes, but 3 of the 12 seeds would not.
+- **A side of two boxes in 600 took 88 s** in one of 15 trials on three versions: each member got about two requests, and both were
+  lost. A holder that has asked everyone and has under 3 responses now triples its rate; the same trial took 36 s.
 - **Small seed 3344, a catalog 17 s late.** I suspected the new wait for a witness. The box needed 42 s to
   start: its card had refused writes for three hours, and each retry had left a temporary file under a new name.
 - A box without saved neighbors waited 2 s for them. It now waits only until they are loaded.
