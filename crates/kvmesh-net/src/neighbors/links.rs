@@ -161,6 +161,7 @@ impl Shared {
 
     pub(super) fn confirm_neighbor(&self, peer: &NodeId) -> bool {
         self.mark_reachable(peer);
+        let has_slot_for_all = self.config.uses_discovery() && self.is_small_mesh();
         let mut state = self.state.lock();
         let (is_neighbor, is_proposed) = (state.is_neighbor(peer), state.proposals.contains(peer));
         let has_searched = state.saved.searched_member_count > 0;
@@ -171,7 +172,7 @@ impl Shared {
         }
         drop(state);
         if !is_neighbor && !is_proposed {
-            let message = if may_have_lost_state {
+            let message = if may_have_lost_state || has_slot_for_all {
                 Message::RepeatLink
             } else {
                 Message::Unlink

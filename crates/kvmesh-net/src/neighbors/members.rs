@@ -45,6 +45,11 @@ impl Shared {
         member.is_none_or(|member| member.fingerprint == self.get_local_fingerprint())
     }
 
+    /// Whether every member can be a neighbor, and so should be one.
+    pub(super) fn is_small_mesh(&self) -> bool {
+        self.mesh.get_members().len() <= self.config.neighbor_count + 1
+    }
+
     /// The other members with this box's fingerprint.
     pub(super) fn list_matching_members(&self) -> Vec<NodeId> {
         let (fingerprint, local_id) = (self.get_local_fingerprint(), self.mesh.local_id());

@@ -35,7 +35,8 @@ pub enum Message {
     Pong,
     /// The sender's distances to the landmarks.
     Distances(Distances),
-    /// Replaces `Unlink` from a box that may have lost its state. A neighbor repeats its `Link`.
+    /// Replaces `Unlink` from a box that may have lost its state, or has a slot for every member.
+    /// A neighbor repeats its `Link`.
     RepeatLink,
 }
 

@@ -92,19 +92,23 @@ impl SearchSchedule {
     fn needs_retry(&self) -> bool {
         let config = &self.shared.config;
         let member_count = self.shared.mesh.get_members().len();
+        let is_small_mesh = self.shared.is_small_mesh();
         let table = &self.shared.state.lock().saved.table;
         let is_isolated = table.is_isolated(config.neighbor_count);
         let has_few_neighbors = 3 * table.neighbors.len() < 2 * config.neighbor_count;
         config.uses_discovery()
             && table.neighbors.len() + 1 < member_count
-            && ((is_isolated && self.may_have_missed_peers)
+            && (is_small_mesh
+                || (is_isolated && self.may_have_missed_peers)
                 || (has_few_neighbors && self.is_first_attempt))
     }
 
     fn has_grown(&self, member_count: usize) -> bool {
-        // Where every member can be a neighbor, none may be missed.
-        let is_small = member_count <= self.shared.config.neighbor_count + 1;
-        let growth_ratio = if is_small { 1.0 } else { SEARCH_GROWTH_RATIO };
+        let growth_ratio = if self.shared.is_small_mesh() {
+            1.0
+        } else {
+            SEARCH_GROWTH_RATIO
+        };
         let searched_count = self.shared.state.lock().saved.searched_member_count;
         member_count as f64 > searched_count as f64 * growth_ratio
     }

@@ -6,7 +6,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, create_operator, sleep_seconds};
+use crate::cluster::{Cluster, PROMISED_DELAY_S, create_operator, sleep_seconds};
 
 const OTHER_FINGERPRINT: Fingerprint = Fingerprint([1; 32]);
 /// The head start of the search, and a few attempts.
@@ -159,6 +159,53 @@ fn neighbor_that_is_replaced_during_a_partition_learns_of_it() {
         assert_eq!(cluster.list_asymmetric_pairs(), [(1, 0)]);
         cluster.network.apply_fault(&LinkFault::Heal);
         (cluster.wait_until(60, || cluster.list_asymmetric_pairs().is_empty())).await;
+    });
+}
+
+#[test]
+fn small_mesh_links_the_pairs_that_a_partition_hid_from_the_search() {
+    run_simulation(async {
+        let mut cluster = start_all_but_last(LinkConfig::flat(12), 24).await;
+        cluster.network.apply_fault(&LinkFault::Partition(vec![1]));
+        cluster.start_nodes([11]).await;
+        sleep_seconds(40).await;
+        // Node 1 learns of the new member, and searches while that is paused.
+        cluster.network.pause_node(11);
+        cluster.network.apply_fault(&LinkFault::Heal);
+        cluster.start_nodes([1]).await;
+        sleep_seconds(40).await;
+        assert_eq!(cluster.nodes[1].mesh.get_members().len(), 12);
+        cluster.network.kill_node(11);
+        cluster.start_nodes([11]).await;
+        (cluster.wait_until(60, || cluster.list_neighbors(11).len() == 11)).await;
+    });
+}
+
+#[test]
+fn wiped_box_in_a_small_mesh_keeps_a_neighbor_that_could_not_hear_its_search() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(12), 24).await;
+        // A process that has searched would repeat the search once.
+        cluster.start_nodes([1]).await;
+        sleep_seconds(120).await;
+        cluster.network.kill_node(3);
+        cluster.network.get_disk(3).delete_files("state/");
+        cluster.start_nodes([3]).await;
+        // Node 1 is measured, but misses the proposal.
+        while cluster.nodes[3]
+            .neighbors
+            .get_path(&cluster.get_id(1))
+            .is_none()
+        {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert!(!cluster.list_neighbors(3).contains(&1));
+        let senders = (0..12).filter(|index| *index != 1).collect();
+        (cluster.network).apply_fault(&LinkFault::OneWayPartition(senders));
+        sleep_seconds(300).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        let key = cluster.save_blocks(1, 0..1, None).await[0];
+        (cluster.wait_until(PROMISED_DELAY_S, || cluster.is_in_catalog(3, 1, &key))).await;
     });
 }
 
