@@ -35,7 +35,7 @@ separate records. A rollback through a box that had the first but not yet the se
 the bad text again. The stored history showed this for seed 1; seed 5 has the same pattern, but its history was overwritten. The
 operator's computer now remembers which version it last replaced. In the final runs that refused 9 attempts for 57 rollbacks, so the race
 was common, and earlier runs had passed only because the next edit hid the wrong text. The audit now checks each edit at once.
-It does not cover another computer's edit: that needs a field in the template record, which 0.1.0 could not read.
+That did not cover another computer's edit, which wrongly seemed to need a new field in the template record.
 The other checks passed on that commit, with 2,344 answers of the stand-in and 334 of the real model, 159 of them with fetched state.
 Three more stand-in runs on `9d6537b`, after late changes to the commands, passed with 1,108 answers.
 
@@ -44,10 +44,47 @@ than 1; with 125 they exceed it. Q8_0 weights keep activations in f32, so the de
 Rejecting large values at import was the other option, but smaller ones could still overflow a later layer.
 Erasing at every `truncate(0)` would write the whole cache (94 MB) on the path of ordinary prompts.
 
-One finding remains. A member that restarts on an old or empty disk treats a revoked box as a member until its
+One finding remained in 0.2.0. A member that restarts on an old or empty disk treats a revoked box as a member until its
 first sync. In one run the revoked box thus received a template that was published 3 s after its revocation. A box
-cannot know that its disk is old, and after a power cut some box must answer first. The audit therefore stops its
-random wipes at the revocation, and does not judge the revoked box while the mesh recovers from a kill with wipes.
+cannot know that its disk is old, and after a power cut some box must answer first. The audit therefore stopped its
+random wipes at the revocation. That was given up too early: a box can wait for any other box.
+
+## Bugs found in 0.2.0
+
+The audit had run on the lab's lossless links, stopped its wipes at the revocation, and had one operator computer. It now enrols
+its own mesh and carries the packets through its own relay, with 2 % loss, duplication, reordering, corruption and partitions.
+Outages are skewed to a few nodes: with uniform ones, almost every 30 s deadline had fallen into the quiet end of the run.
+
+| Bug | Reproduction | Fix |
+| --- | --- | --- |
+| A confirmed text could vanish from every box | An edit's template record spread, its box was wiped before the record with the replaced text did, and the repeated command confirmed the edit without it. 246 rollbacks then failed | [The replaced text is confirmed first](template-history.md) |
+| A rollback after another computer's edit confirmed the bad text again | The first three runs with two computers | [An index of the history](template-history.md) |
+| A box with an old or empty disk served a revoked one | Its summary arrived in 4 of 44 pairs. The checks of records and state had missed it in the same runs | [A witness before serving](revocation.md) |
+| A `publish --stage` whose records were lost could never be repeated | Reading | The journal of unconfirmed edits covers it |
+| A required tool with `$defs` was a 400 | Reading, then one request. pydantic emits them for every enum | References are rewritten |
+| A directory that existed counted as durable | Reading. ext4's journal hides it | One fsync of its parent per process |
+| Two boxes with free slots stopped being neighbors for good | One was wiped during a one-way partition from the other | [A small mesh links every pair](neighbor-discovery.md) |
+
+Four failures changed the audit instead of the product:
+
+- A wiped box that is revoked, or cut off, answers 404 to a template's name. It cannot know the name, so exactly that is accepted.
+- A revoked box that was paused read three older summaries from its socket just after the last member had the revocation. The
+  check now starts 1 s after the box runs again.
+- A box that started on an old disk inside a partition sent its summary to the revoked box after 10 s. That is the stated limit
+  of [the fix](revocation.md), so exactly that is accepted. Records and state have no such exception.
+- One wrong rollback made every later comparison fail. It now counts once.
+
+### What is in the packets
+
+Three ways to see the plaintext were considered. Decrypting a capture needs each session's ephemeral keys. The fuzzer's decode
+hook needs another build, and misses whatever is not decoded. So the audit searches the receivers' memory instead: half of the
+conversations have a unique secret, which must appear in no other node.
+
+The first version read each process's memory before killing it, and passed. It also passed on a build that sent every tenth user
+message to a neighbor, because the buffer was reused within milliseconds. A preloaded library now searches each buffer
+as it is freed, and reported that build in 10 of 82 processes within 100 s. It would miss text that is compressed, or sent as tokens,
+until the receiver expands it. The capture itself shows only that text and state are encrypted, and that every packet has one member as its
+destination. One node runs under strace, because a relay cannot see a packet that bypasses it.
 
 ## Assumptions, checked against the source
 
@@ -61,6 +98,11 @@ random wipes at the revocation, and does not judge the revoked box while the mes
 | Dropping a QUIC send stream finishes it, so a cancelled upload must reset it first | quinn 0.11.12 `SendStream::drop`; `StreamWriter::drop` resets | Yes |
 | No 0-RTT data, which could be replayed | quinn enables it only in the TLS configurations that it builds; ours has no tickets either | Yes |
 | A save is write, fsync, rename, directory fsync, and a failed fsync is not retried | The system calls of a real process, with injected `EIO` and `ENOSPC` (`bench/audit_disk.py`) | Yes |
+| An idle connection ends without a packet, also with a peer of 0.2.0, which sets no timeout | quinn-proto 0.11.19 `negotiate_max_idle_timeout` takes the one value that is set; `Timer::Idle` calls `kill`, which sends nothing | Yes |
+| An evicted connection closes | quinn closes it when the last handle is dropped, and the pool's own task now holds one. Every eviction calls `close` itself | Yes |
+| `stopped` on a finished empty stream proves that the peer is alive | It returns `Ok` only once the stream is acknowledged or stopped, and the connection's error otherwise | Yes |
+| A directory that exists is durable | POSIX requires an fsync of its parent, which a kill can skip | No; see above |
+| A schema keeps its meaning inside another | JSON Schema resolves `#/...` from the root | No; see above |
 | Clients take a stream that ends cleanly for a success | `openai` 3.80.0 `_stream_events` and `ollama` 0.6.5 `_request` require no final event. A killed box never ends the chunked body | Yes |
 
 Eight prompts of up to 120 KB of one repeated character did not crash or stall llama.cpp's tokenizer. Sampled answers to
@@ -77,6 +119,24 @@ fetch waits for too. The package test has a longer text, because a 99-token fetc
 bound follows its raised limit. The only node with its model needs no neighbor, since it can share nothing. The soak checks
 the growth of state files from 24 days instead of 6, on condition that such a run is made. The benchmark of
 advertisements requires 98 % of them after 50 s and all within an hour, which follows from gossip and touches no promise.
+
+### Changes of tests for 0.3.0
+
+The commits that change the product or a checker were read as they landed. No limit, seed or workload was loosened.
+
+| Change | Decision |
+| --- | --- |
+| The lab's checker measures delays, needs a mutual neighbor, requires blocks to stay in a summary, bounds every prompt's delay, and drops the 30 s exemption after an outage | Stricter |
+| The soak's limits move into other files | Unchanged |
+| The control rate on machines is a sum instead of an extrapolation | Accepted: it is the simulator's definition |
+| Two rollback tests move, and lose their check of a file that no longer exists; two others confirm an edit's first step in advance | Accepted: the faults still hit the edit, and the assertions on texts are the same |
+| `wrong_state_of_a_published_template_changes_no_answer` gets a third running box | Accepted: two restarted boxes no longer serve each other without one. The assertions are the same |
+| A transfer that fails while its prompt is queued records no `FetchAbandoned` | Accepted: the prompt cannot be computed yet, and `prompt_delay` bounds it |
+| `revoked_contact_after_start`, which is new, stops counting requests that a node receives and does not answer | Accepted: the promise is about what a node gives |
+| The test of concurrent publications also allows the error "a concurrent change replaced this one" | Accepted: that outcome is documented, and the refusal has a deterministic test of its own |
+| The package test revokes its purged third box, after it failed because a restarted box fetched nothing | Accepted with a `doctor` problem and an upgrade step. It is the price of the witness rule: a request would tell a revoked box which template is in use |
+
+`new_mesh_settles_within_its_packet_budget` kept its limit, but passes partly by its seed: 3 of 12 link seeds exceed it.
 
 ## Can the checker fail?
 
