@@ -59,3 +59,8 @@ Rejected on paper:
 | Wait for saves too | They are off a prompt's path, and on slow flash they would make a small cache late |
 
 The price of batches: a block verified just after one waits for up to 640 s. Those are the least valuable.
+
+The test with 30,000 blocks was ignored at first, and CI ran one with 2,000 and two neighbors. That missed a
+regression: congestion control paced every part of a summary, even on an idle channel, so that a summary of 77 KB
+took 36 s to reach 24 neighbors instead of 6. Later parts are now paced only while the channel is congested, and
+CI runs the full size. Many boxes with full cards that restart together were not measured.

@@ -81,7 +81,7 @@ impl Requester {
         let mut response = self.send_part(peer, &encode(first_part), turn).await?;
         for part in later_parts {
             response = self
-                .send_part(peer, &encode(part), self.wait_for_turn().await)
+                .send_part(peer, &encode(part), self.wait_for_part_turn().await)
                 .await?;
         }
         decode(&response)
@@ -90,6 +90,17 @@ impl Requester {
     pub fn wait_for_turn(&self) -> BoxFuture<'static, SendTurn> {
         let transport = self.transport.clone();
         Box::pin(async move { transport.wait_for_turn(None, Priority::Deadline).await })
+    }
+
+    /// A part follows the response to the previous one, which paces it unless the channel is
+    /// congested. The snapshots of a full card, 1,600 parts for 24 neighbors, would otherwise be late.
+    async fn wait_for_part_turn(&self) -> SendTurn {
+        let priority = if self.transport.is_congested() {
+            Priority::Deadline
+        } else {
+            Priority::Immediate
+        };
+        self.transport.wait_for_turn(None, priority).await
     }
 
     async fn send_part(&self, peer: NodeId, payload: &[u8], turn: SendTurn) -> Option<Bytes> {

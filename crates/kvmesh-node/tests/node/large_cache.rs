@@ -15,6 +15,9 @@ use crate::harness::*;
 const HOLDER: usize = 1;
 /// A block of 1 MB at 20 MB/s. Every other disk operation takes as long.
 const BLOCK_READ_TIME: Duration = Duration::from_millis(50);
+/// Nearly 32 GB, on a box with 24 neighbors.
+const BLOCK_COUNT: u32 = 30_000;
+const NODE_COUNT: usize = 25;
 const PROMISED_DELAY: Duration = Duration::from_secs(30);
 
 struct Scenario {
@@ -117,60 +120,49 @@ async fn save_block(mesh: &TestMesh, number: u32) -> BlockKey {
     id.key
 }
 
-async fn check_return_to_catalogs(node_count: usize, block_count: u32) {
-    let scenario = Scenario::restart_holder(node_count, block_count).await;
-    sleep_until(scenario.restart_time + PROMISED_DELAY).await;
-    let used_count = scenario.count_advertised_keys(&scenario.used_keys);
-    let early_count = scenario.count_advertised_keys(&scenario.unused_keys);
-    let store = scenario.mesh.nodes[HOLDER].store();
-    store.wait_until_verified().await;
-    let verification_time = scenario.restart_time.elapsed();
-    sleep(PROMISED_DELAY).await;
-    let update_count = scenario.count_summary_updates();
-    println!(
-        "{block_count} blocks: {used_count} of {} used and {early_count} others advertised at 30 s, \
-         verified in {verification_time:.0?}, {update_count} summary updates, {} packets",
-        scenario.used_keys.len(),
-        scenario.mesh.network.take_counters().count_packets(),
-    );
-    assert_eq!(used_count, scenario.used_keys.len());
-    // The card reads 600 blocks in 30 s.
-    assert!((350..600).contains(&early_count), "{early_count}");
-    assert!(verification_time < (BLOCK_READ_TIME * block_count).mul_f64(1.05));
-    assert!(update_count <= 3 + (block_count / 200).ilog2() as usize);
-    let advertised_count = scenario.count_advertised_keys(&scenario.unused_keys);
-    assert_eq!(advertised_count, block_count as usize);
-}
-
-async fn check_new_blocks(node_count: usize, block_count: u32) {
-    let scenario = Scenario::restart_holder(node_count, block_count).await;
-    sleep_seconds(5).await;
-    let mut max_delay = Duration::ZERO;
-    let mut number = block_count;
-    while scenario.restart_time.elapsed() < BLOCK_READ_TIME * block_count + PROMISED_DELAY {
-        max_delay = max_delay.max(scenario.measure_catalog_delay(number).await);
-        number += 1;
-    }
-    let new_count = number - block_count;
-    println!("{block_count} blocks: {new_count} new ones advertised within {max_delay:.1?}");
-    assert!(max_delay < PROMISED_DELAY);
-}
-
 #[test]
 fn large_cache_is_advertised_by_value_at_the_speed_of_the_card() {
-    run_simulation(check_return_to_catalogs(3, 2000));
+    run_simulation(async {
+        let scenario = Scenario::restart_holder(NODE_COUNT, BLOCK_COUNT).await;
+        sleep_until(scenario.restart_time + PROMISED_DELAY).await;
+        let used_count = scenario.count_advertised_keys(&scenario.used_keys);
+        let early_count = scenario.count_advertised_keys(&scenario.unused_keys);
+        let store = scenario.mesh.nodes[HOLDER].store();
+        store.wait_until_verified().await;
+        let verification_time = scenario.restart_time.elapsed();
+        sleep(PROMISED_DELAY).await;
+        let update_count = scenario.count_summary_updates();
+        println!(
+            "{BLOCK_COUNT} blocks: {used_count} of {} used and {early_count} others advertised at 30 s, \
+         verified in {verification_time:.0?}, {update_count} summary updates, {} packets",
+            scenario.used_keys.len(),
+            scenario.mesh.network.take_counters().count_packets(),
+        );
+        assert_eq!(used_count, scenario.used_keys.len());
+        // The card reads 600 blocks in 30 s.
+        assert!((350..600).contains(&early_count), "{early_count}");
+        assert!(verification_time < (BLOCK_READ_TIME * BLOCK_COUNT).mul_f64(1.05));
+        assert!(update_count <= 3 + (BLOCK_COUNT / 200).ilog2() as usize);
+        let advertised_count = scenario.count_advertised_keys(&scenario.unused_keys);
+        assert_eq!(advertised_count, BLOCK_COUNT as usize);
+    });
 }
 
 #[test]
 fn block_saved_during_verification_is_advertised_in_time() {
-    run_simulation(check_new_blocks(3, 2000));
-}
-
-#[test]
-#[ignore = "a measurement; docs/storage.md has its figures"]
-fn largest_cache_returns_to_24_neighbors() {
-    run_simulation(check_return_to_catalogs(25, 30_000));
-    run_simulation(check_new_blocks(25, 30_000));
+    run_simulation(async {
+        let scenario = Scenario::restart_holder(NODE_COUNT, BLOCK_COUNT).await;
+        sleep_seconds(5).await;
+        let mut max_delay = Duration::ZERO;
+        let mut number = BLOCK_COUNT;
+        while scenario.restart_time.elapsed() < BLOCK_READ_TIME * BLOCK_COUNT + PROMISED_DELAY {
+            max_delay = max_delay.max(scenario.measure_catalog_delay(number).await);
+            number += 1;
+        }
+        let new_count = number - BLOCK_COUNT;
+        println!("{BLOCK_COUNT} blocks: {new_count} new ones advertised within {max_delay:.1?}");
+        assert!(max_delay < PROMISED_DELAY);
+    });
 }
 
 #[test]
