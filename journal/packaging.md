@@ -31,3 +31,7 @@ A prompt that fills the context would take too long there, so that RSS is measur
 With one layer and a 99-token text, the requester once fetched nothing, with the right answer. The prefill
 took about a second, so the fetch was probably not worth its handshake; we did not confirm this. The text now
 has 650 tokens.
+
+With 0.3.0 the upgrade stage failed: the test had purged a box without revoking it, so the restarted box had no third one as
+its [witness](revocation.md), and fetched nothing. That rule is intended, but `doctor` took the missing status report for a
+refusal, and would have advised a new key. It now tells the two apart with an empty push, and the test revokes its purged boxes.

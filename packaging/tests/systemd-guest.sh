@@ -86,9 +86,19 @@ check_mesh() {
     install_package ./kvmesh.deb
     systemctl start kvmesh
     assert_equal "the identity after a removal" "$box_id" "$(get_box_id)"
+    revoke_packaged_box
     check_purge
     check_upgrade
+    revoke_packaged_box
     check_purge
+}
+
+# A restarted box shares nothing with its only peer while a third member is missing.
+revoke_packaged_box() {
+    local box_id
+    box_id=$(get_box_id)
+    systemctl stop kvmesh
+    peer_box revoke "${box_id//\"/}" --yes
 }
 
 check_purge() {

@@ -59,6 +59,15 @@ impl Mesh {
         }
     }
 
+    /// Returns whether `peer` accepts this box as a member. It sends an empty push, which every
+    /// release answers, and also a box that has no witness yet.
+    pub async fn ping_peer(&self, peer: NodeId) -> bool {
+        let is_selected = self.lock_state().link_table.is_selected(&peer);
+        let request = Request::create_announcement_push(is_selected, Vec::new());
+        let policy = RetryPolicy::NORMAL.with_urgency(true);
+        self.call_peer::<()>(peer, &request, policy).await.is_some()
+    }
+
     /// Encodes the records in `scope` for [`super::MeshView::decode`].
     pub fn export_view(&self, scope: &ViewScope) -> Bytes {
         encode_view(self.local_id(), &self.lock_state().records, scope)

@@ -8,7 +8,7 @@ use kvmesh_net::mesh::{Mesh, MeshView, ViewScope};
 use kvmesh_node::NodeStatus;
 use serde::{Deserialize, Serialize};
 
-use super::probe::ProbeResult;
+use super::probe::{ProbeOutcome, ProbeResult};
 use super::problems::{MeshSummary, find_problems};
 use super::report::BoxReport;
 use super::{Problem, ProblemKind, Reporter, list_neighbors};
@@ -72,7 +72,12 @@ impl LocalStatus {
             report.failed_save_count += u64::from(!probe.is_flash_writable);
         }
         let mut problems = find_problems(&report, &MeshSummary::new(&members));
-        let is_refused = probe.is_some_and(|probe| probe.is_refused());
+        let outcome = probe.and_then(|probe| probe.get_best_outcome());
+        if outcome == Some(ProbeOutcome::AwaitsWitness) {
+            let summary = "This box or its neighbor has restarted and has reached no third box, so they share nothing yet";
+            problems.push(Problem::new(ProblemKind::NoWitness, summary));
+        }
+        let is_refused = outcome == Some(ProbeOutcome::Refused);
         problems.extend(find_membership_problem(
             node.mesh(),
             join_addresses,

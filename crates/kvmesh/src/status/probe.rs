@@ -9,16 +9,21 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_node::Node;
 use kvmesh_platform::Disk;
+use tokio::time::timeout;
 
 use super::list_neighbors;
 use super::poller::request_report;
 
 const WRITE_CHECK_PATH: &str = "state/write-check";
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
+const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum ProbeOutcome {
+/// The best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ProbeOutcome {
     Answered,
+    /// Both are members, but one has restarted and has reached no third box.
+    AwaitsWitness,
     /// The box gives its ID to anyone, but answers only members.
     Refused,
     TimedOut,
@@ -59,17 +64,18 @@ impl ProbeResult {
 
     /// Returns `None` for a box that was not probed.
     pub fn is_reachable(&self, id: &NodeId) -> Option<bool> {
-        Some(*self.neighbor_outcomes.get(id)? == ProbeOutcome::Answered)
+        let outcome = self.neighbor_outcomes.get(id)?;
+        Some(matches!(
+            outcome,
+            ProbeOutcome::Answered | ProbeOutcome::AwaitsWitness
+        ))
     }
 
-    /// Whether other boxes are running, and none of them accepts this one.
-    pub fn is_refused(&self) -> bool {
-        let outcomes: Vec<_> = self
-            .neighbor_outcomes
-            .values()
-            .chain(&self.join_outcomes)
-            .collect();
-        outcomes.contains(&&ProbeOutcome::Refused) && !outcomes.contains(&&ProbeOutcome::Answered)
+    /// Returns the best outcome of any box.
+    pub fn get_best_outcome(&self) -> Option<ProbeOutcome> {
+        (self.neighbor_outcomes.values().chain(&self.join_outcomes))
+            .min()
+            .copied()
     }
 }
 
@@ -77,16 +83,15 @@ async fn probe_neighbor(mesh: &Mesh, id: NodeId) -> ProbeOutcome {
     if request_report(mesh, id, None).await.is_some() {
         return ProbeOutcome::Answered;
     }
-    match mesh.get_member(&id) {
-        Some(member)
-            if mesh
-                .transport()
-                .identify_peer(member.address, IDENTIFY_TIMEOUT)
-                .await
-                == Some(id) =>
-        {
-            ProbeOutcome::Refused
-        }
+    let Some(member) = mesh.get_member(&id) else {
+        return ProbeOutcome::TimedOut;
+    };
+    match mesh
+        .transport()
+        .identify_peer(member.address, IDENTIFY_TIMEOUT)
+        .await
+    {
+        Some(peer) if peer == id => classify_missing_report(mesh, id).await,
         _ => ProbeOutcome::TimedOut,
     }
 }
@@ -97,9 +102,18 @@ async fn probe_address(mesh: &Mesh, address: SocketAddr) -> ProbeOutcome {
         .identify_peer(address, IDENTIFY_TIMEOUT)
         .await
     {
-        Some(id) if id != mesh.local_id() => request_report(mesh, id, None)
-            .await
-            .map_or(ProbeOutcome::Refused, |_| ProbeOutcome::Answered),
+        Some(id) if id != mesh.local_id() => match request_report(mesh, id, None).await {
+            Some(_) => ProbeOutcome::Answered,
+            None => classify_missing_report(mesh, id).await,
+        },
         _ => ProbeOutcome::TimedOut,
+    }
+}
+
+/// For a running box `id` that has sent no report.
+async fn classify_missing_report(mesh: &Mesh, id: NodeId) -> ProbeOutcome {
+    match timeout(PING_TIMEOUT, mesh.ping_peer(id)).await {
+        Ok(true) => ProbeOutcome::AwaitsWitness,
+        _ => ProbeOutcome::Refused,
     }
 }

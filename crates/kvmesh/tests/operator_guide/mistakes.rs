@@ -177,3 +177,22 @@ fn relabeling_needs_an_invitation_that_admits_the_box() {
     building.follow_step("box2", "systemctl start kvmesh", &[]);
     building.follow_step("laptop", "kvmesh members", &["2B ... (open)", "Boxes: 2"]);
 }
+
+#[test]
+fn doctor_reports_a_missing_third_box_until_it_is_revoked() {
+    let mut building = Building::start_boxes(3);
+    for name in ["box1", "box2"] {
+        building.follow_step(name, "kvmesh status", &["2 of 2 neighbors reachable"]);
+    }
+    building.follow_step("box3", "systemctl stop kvmesh", &[]);
+    building.follow_step("box2", "systemctl restart kvmesh", &[]);
+    for name in ["box1", "box2"] {
+        let output = building.run_script(name, "kvmesh doctor").unwrap_err();
+        assert!(
+            output.contains("no third box") && !output.contains("admit"),
+            "{name}: {output}"
+        );
+    }
+    building.follow_step("laptop", "kvmesh revoke box3 --yes", &[]);
+    building.follow_step("box2", "kvmesh doctor", &["no problems found"]);
+}
