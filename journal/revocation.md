@@ -30,8 +30,9 @@ it rarely shares an outage with the neighbors.
 **Summaries are the exception.** Two neighbors that reach no third box owe each other their catalogs within
 30 s. To the restarted one, that is the same as being alone with a revoked box. One of the two rules had to
 yield, and a summary is the least that a box can give, so it goes out after 10 s. Blocks, texts and records
-never do. The price: two restarted boxes of a larger mesh do not fetch from each other while all others are
-down. One real-process test relied on that and got a third box.
+never do. The price: a restarted box of a larger mesh neither serves nor fetches from the only peer that it
+reaches. I first wrote that this needs two restarted boxes, but one is enough, as the package's upgrade test
+showed. That test and one other real-process test had relied on such a pair.
 
 A refused `Compare` gets no response. A partial list would have passed for a complete sync, and the
 operator's edits rely on that. Writing this showed that a sync whose downloads timed out already counted
@@ -62,6 +63,7 @@ Rejected on paper:
 | --- | --- | --- |
 | Seed 16 of 600 nodes, slowest revocation | 77 s | 5.0 and 6.5 s on two versions |
 | `faults-building`, control packets/s, seeds 1 and 2 | 216.5, 212.0 | 217.3, 210.3 |
+| `measure_revocation`, slowest of 56 trials: running boxes; restarted ones | 12.7 s; 7.6 s | 6.2 s; 3.2 s |
 | 200 boxes, sides of 2, 10 and 24 | The first is not reached in 30 s | 6.5, 11.0, 9.2 s |
 
 Six of the first eight tests in `tests/mesh/{catch_up,partitions}.rs` fail on 0.2.0. The other two bound the cost.
