@@ -37,7 +37,7 @@ answer (seeds 2280 and 2926). It now counts what reaches the revoked node.
 ## Planted bugs
 
 No planted bug had ever been reported as `unanswered`, `slow_fallback`, `broadcast` or `has_neighbors`; each has one now.
-`member_list` still has none. A box that skips its catch-up was reported by 0 of 40 seeds and 2 of 300, because it
+`member_list` has none of its own, but reports the missing fsync of records. A box that skips its catch-up was reported by 0 of 40 seeds and 2 of 300, because it
 needs an old disk, a revoked neighbor and a race. A case written for it reports it, so the script also runs the saved cases.
 
 ## Gaps that remain
