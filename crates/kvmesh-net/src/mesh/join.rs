@@ -93,7 +93,7 @@ impl Mesh {
     }
 
     async fn join_through(&self, address: SocketAddr) -> Option<()> {
-        let peer = self
+        let mut peer = self
             .transport()
             .identify_peer(address, IDENTIFY_TIMEOUT)
             .await?;
@@ -106,12 +106,15 @@ impl Mesh {
         }
         self.lock_state().is_joining = true;
         self.lock_state().peer_search.record_join_peer(peer);
-        let mut result = None;
-        for _ in 0..JOIN_CALL_COUNT {
-            result = self.request_join(peer).await;
+        let mut result = self.request_join(peer).await;
+        for _ in 1..JOIN_CALL_COUNT {
             if result.is_some() {
                 break;
             }
+            // The ID was not authenticated, so a damaged packet may have changed it.
+            let identification = self.transport().identify_peer(address, IDENTIFY_TIMEOUT);
+            peer = (identification.await.filter(|id| *id != self.local_id())).unwrap_or(peer);
+            result = self.request_join(peer).await;
         }
         if result.is_some() {
             self.lock_state().clearance.is_join_pending = false;
