@@ -64,8 +64,13 @@ download of the member list had made longer.
   and see nothing else.
 - **Confirming a delay by the samples older than 0.75 s** failed on busy boxes, whose 12 samples are all younger. A unit
   test found that, not the seeds.
-- **Capping the stretched retry interval**, so that pings of dead peers cannot starve a live one, helped no seed clearly. With
-  6 s, 22 boxes at 0.5 Mbps missed the 60 s after a power cut. With 4 s plus 8 delays they took 40 s, and without a cap 21 s.
+- **Limiting how far the shared retry budget stretches one message.** Attempts to many partitioned peers can leave a live,
+  lossy neighbor one attempt per 8 to 18 s. Seed 39 passed in both runs with a limit, and failed in all five without one. But
+  the other heavy seeds were no better, and 22 boxes at 0.5 Mbps recovered from a power cut in 21 s without a limit, in 30 s with
+  20 times the excess delay (commit `5505236`), in 40 s with 4 s plus 8 delays, and not within 60 s with 6 s. Serving peers
+  that were recently heard first is the untried alternative.
+- Pacing every part of a large summary held an idle channel to 40 parts a second, so a full card's snapshot took 36 s instead
+  of 6. No fuzz seed has such a summary. Later parts now wait only in congestion.
 - A wait that was recomputed until it reached zero never ended, because the retry factor decays continuously: 31 of 400 small seeds failed.
 - Counting only the delay above the shortest round trip is untested on real radios. Without it, a mesh with 200 ms of
   latency would download a member list at one datagram per 3 s.
@@ -80,10 +85,18 @@ download of the member list had made longer.
 
 The old schedule rounded every interval up to 250 ms, which is my unverified explanation for the rise on `faults`.
 
+## Result
+
+At `fe0fb04`, 59 of the 600-node seeds 0 to 59 pass every check, with catalogs current within 21.6 s. Seed 39 takes 32.7 s. I had
+read logs of seeds 1, 11, 13, 15, 19, 39 and 47, and rerun 20, 37, 45 and 55, while tuning. Small seed 8351 found another bug: a corrupted
+identify response sent a joining box's calls to a wrong ID for 60 s.
+
 ## Remaining
 
 - Block transfers do not yield. At 0.5 Mbps they take 2 to 3 s/s with frames of 24 ms, and that keeps a few relay links
-  full. Pairs that cross one are late, above all a joining box and its first neighbor, 10 to 16 hops apart.
+  full. Pairs that cross one are late, above all a joining box and its first neighbor, 10 to 16 hops apart. Small seed 7831 is
+  0.5 s late for this reason, behind a queue of 7 s.
 - After 10 minutes, an unreachable neighbor gets a ping every 22 s. If only that neighbor returns, over a link that began to lose
   20 % during the outage, two lost pings make it late (seed 98). Doubling the pings would cost an idle mesh another 1 packet/s per dead box.
+- A build just before `fe0fb04` had late catalogs in seeds 43 and 58, by 15 and 2 s, which I could not reproduce or diagnose.
 - One member that answers late makes a box drop hints and slow its distant traffic for a minute.
