@@ -70,6 +70,7 @@ and such a pair's catalog is the first to be late on a saturated channel.
 The audit found a pair in a mesh of 12 that stayed unlinked for good, with free slots at both ends: a proposal that times out
 counts as a refusal, and only an isolated box searched again. Where every member has a slot, a box now repeats its
 search until it has them all, and answers a former neighbor with `RepeatLink`. Both tests named `...small_mesh...` fail without that.
+On 5d5250b, which has it, seeds 0 to 19 of 600 nodes pass every check, and the latest box without a matching neighbor is at 40 s.
 
 ## The packets of a new mesh (0.3.0)
 
