@@ -35,7 +35,8 @@ rarely lived long enough to finish discovery. This run tests durability, not the
 
 ## 51 machines, and 612 boxes
 
-[The manual](../docs/machines.md) has the method and the last two runs. The first run had left three
+[The manual](../docs/machines.md) has the method and the latest runs, and
+[another entry](control-traffic-on-machines.md) explains their control traffic. The first run had left three
 gaps: no fetches, no revocations, and scripts that were not kept.
 
 ### Decisions
@@ -60,6 +61,7 @@ None had a violation, except the control run. Figures are TTFT p50 / p95 / p99 i
 | 3, control | `b74b300` | 101 | 51 | 31; 1 | 5,948, of which 4,022 lost | 33, of which 18 lost; 10, of which 6 lost | |
 | 4 | `e57e2ce` | 101 | 252 | 542; 94 of 508 | 101,453 | 300; 35 | 1.9 / 27.7 / 47.2 |
 | 5 | `ceb58cf` | 612 | 61 | 2,043; 189 of 790 | 43,423 | 15; 12 | 0.8 / 15.9 / 29.8 |
+| 6 | `760541c` | 101 | 257 | 557; 99 of 529 | 112,287 | 324; 40 | |
 
 TTFT and fetches omit the warm-up and the prompts of paused machines. In runs 2 and 5, every box listed
 all 612 after 36 and 31 s. Before the faults, a publication reached all within 2.3 and 2.7 s, and a
@@ -77,8 +79,18 @@ revocation within 3.4 and 2.7 s.
   mesh was 6 to 10 minutes old, and the mean number of neighbors was still rising, so the rest is probably
   discovery and the first replicas. The boxes have no counters per service, so that is not proven.
 - **Traffic within a machine** could not be shaped: the kernel lacks the `prio` queueing discipline.
-- **In the final power-loss run**, the last power loss came about 25 s later than scheduled, after the
+  Later runs limit each box's rate with `htb`, by its UDP port. Delay and loss would need `netem`, which it lacks too.
+- **In run 6**, the last power loss came about 25 s later than scheduled, after the
   records had been copied. The two replaced machines' records therefore lack their last 17 s. The operator's
   record is complete: one of the two confirmed a revocation 0.3 s before the power loss, and never ran again.
   Only 22 of the 257 power losses left a temporary file. That is a lower bound of the interrupted saves,
   because a file whose creation was not synced disappears.
+
+### The run of `fe0fb04`
+
+- TTFT p50 / p95 / p99 was 3.4 / 30.3 / 49.0 s, and 98 of the 255 power losses left a temporary file.
+- Of the 156 unconfirmed changes, 122 met a box that was not running, and 33 a timeout of 60 s. One revocation went
+  through a replaced box 2 s after its start, which had not yet downloaded the member and said that no box had that label.
+- The two replaced machines returned 20 and 10 s before the workload's end, with unshaped links.
+- A publication took up to 53 s to reach the last running box, and a revocation 26 s. Partitions lasted up to 80 s.
+- The only warning in the logs was that no other box responded. It came only from the boxes that were there to be revoked.
