@@ -92,5 +92,5 @@ revocation within 3.4 and 2.7 s.
 - Of the 156 unconfirmed changes, 122 met a box that was not running, and 33 a timeout of 60 s. One revocation went
   through a replaced box 2 s after its start, which had not yet downloaded the member and said that no box had that label.
 - The two replaced machines returned 20 and 10 s before the workload's end, with unshaped links.
-- A publication took up to 53 s to reach the last running box, and a revocation 26 s. Partitions lasted up to 80 s.
+- A publication took up to 53 s to reach the last running box, and a revocation 26 s. Partitions lasted up to 83 s.
 - The only warning in the logs was that no other box responded. It came only from the boxes that were there to be revoked.
