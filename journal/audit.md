@@ -74,6 +74,10 @@ Four failures changed the audit instead of the product:
   of [the fix](revocation.md), so exactly that is accepted. Records and state have no such exception.
 - One wrong rollback made every later comparison fail. It now counts once.
 
+The nine final runs passed on `fe0fb04`, and again on `6f2fe62`. The longest catalog delay was 9.6 s on the first, and 23 s in one
+run on the second, where another run took 24 s to converge after a kill of the whole mesh. Neither was diagnosed: their records had
+been deleted, and four repetitions of the latter's seed took at most 6.3 s. Single runs with 5, 6 and 24 nodes passed on `fe0fb04`.
+
 ### What is in the packets
 
 Three ways to see the plaintext were considered. Decrypting a capture needs each session's ephemeral keys. The fuzzer's decode
