@@ -91,6 +91,10 @@ At `fe0fb04`, 59 of the 600-node seeds 0 to 59 pass every check, with catalogs c
 read logs of seeds 1, 11, 13, 15, 19, 39 and 47, and rerun 20, 37, 45 and 55, while tuning. Small seed 8351 found another bug: a corrupted
 identify response sent a joining box's calls to a wrong ID for 60 s.
 
+That fix, `6f2fe62`, changed the timing of every seed with joining boxes. Seed 39 then passed with 26.6 s, and **seed 1 failed**: one pair
+took 32.9 s, behind a relay's queue of 13 s. Both seeds are at the limit, not fixed with a margin. Seeds 200 to 223, which I had never
+seen, all pass at `241f1ad`, within 19.5 s.
+
 ## Remaining
 
 - Block transfers do not yield. At 0.5 Mbps they take 2 to 3 s/s with frames of 24 ms, and that keeps a few relay links
