@@ -9,7 +9,7 @@ use kvmesh_core::identity::KeyPair;
 use kvmesh_platform::MAX_UDP_PAYLOAD_BYTES;
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn::{AckFrequencyConfig, EndpointConfig, TransportConfig};
-use quinn_proto::HashedConnectionIdGenerator;
+use quinn_proto::{HashedConnectionIdGenerator, RttEstimator};
 
 use super::TrafficClass;
 use super::pool::CONNECTION_IDLE_TIMEOUT;
@@ -18,6 +18,9 @@ use super::pool::CONNECTION_IDLE_TIMEOUT;
 const MTU: u16 = MAX_UDP_PAYLOAD_BYTES as u16 - 1;
 /// Three such windows fit a link's queue of 64 frames.
 const BLOCK_WINDOW_BYTES: u64 = 21 * MTU as u64;
+/// A full window crosses an idle building in about 0.35 s. Beyond this, it only fills a slow link's queue.
+const MAX_FULL_WINDOW_ROUND_TRIP: Duration = Duration::from_millis(500);
+const MIN_WINDOW_SHARE: f64 = 0.2;
 const MAX_STREAMS_PER_CONNECTION: u32 = 32;
 pub(super) const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
 /// The unread data that a server buffers for a client whose credential it has not checked, and for
@@ -75,33 +78,47 @@ pub(super) fn create_transport_config(class: TrafficClass) -> TransportConfig {
             config
                 .send_window(192 << 10)
                 .ack_frequency_config(Some(ack_frequency))
-                .congestion_controller_factory(Arc::new(FixedWindow))
+                .congestion_controller_factory(Arc::new(BlockWindow::FULL))
         }
     };
     config
 }
 
-/// Radio loss is not congestion, so the window ignores it. Holders limit their uploads instead.
+/// Radio loss is not congestion, so the window ignores it, and shrinks only with the round trip.
 #[derive(Clone)]
-struct FixedWindow;
+struct BlockWindow {
+    window_bytes: u64,
+}
 
-impl ControllerFactory for FixedWindow {
+impl BlockWindow {
+    const FULL: Self = Self {
+        window_bytes: BLOCK_WINDOW_BYTES,
+    };
+}
+
+impl ControllerFactory for BlockWindow {
     fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
-        Box::new(Self)
+        Box::new(Self::FULL)
     }
 }
 
-impl Controller for FixedWindow {
+impl Controller for BlockWindow {
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
 
     fn on_mtu_update(&mut self, _: u16) {}
 
+    fn on_ack(&mut self, _: Instant, _: Instant, _: u64, _: bool, round_trip: &RttEstimator) {
+        let ratio = MAX_FULL_WINDOW_ROUND_TRIP.div_duration_f64(round_trip.get());
+        let share = ratio.powi(2).clamp(MIN_WINDOW_SHARE, 1.0);
+        self.window_bytes = (BLOCK_WINDOW_BYTES as f64 * share) as u64;
+    }
+
     fn window(&self) -> u64 {
-        BLOCK_WINDOW_BYTES
+        self.window_bytes
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self)
+        Box::new(self.clone())
     }
 
     fn initial_window(&self) -> u64 {

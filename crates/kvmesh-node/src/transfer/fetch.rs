@@ -12,7 +12,7 @@ use kvmesh_core::layout::{Layout, count_common_tokens};
 use kvmesh_core::template::TemplateId;
 use kvmesh_core::trace::{Event, LookupId};
 use tokio::sync::MutexGuard;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Inbox;
 use super::download::{Download, DownloadError};
@@ -91,7 +91,7 @@ impl Fetch {
 
         // Another box may be computing the same blocks, and a holder that was slow or busy may recover.
         while session.plan.count_remaining_s() >= 2.0 * RETRY_INTERVAL.as_secs_f64() {
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            sleep(RETRY_INTERVAL).await;
             session.plan.read_summaries();
             session.run_round().await;
         }
@@ -196,9 +196,16 @@ impl Session<'_> {
             let Err(error) = self.run_transfer(&transfer, &mut block_id).await else {
                 continue;
             };
+            if !self.record_error(&transfer, &block_id, error) {
+                continue;
+            }
             // Without overlap the engine is waiting, and must start within 2 s (promise 2).
-            if self.record_error(&transfer, &block_id, error) && !self.plan.is_overlapped {
+            if !self.plan.is_overlapped {
                 return;
+            }
+            // One stall is usually radio loss. More mean full queues, which each attempt adds to.
+            if let Some(exponent) = self.plan.count_failures().checked_sub(2) {
+                sleep(RETRY_INTERVAL * (1 << exponent.min(4))).await;
             }
         }
     }
@@ -288,7 +295,12 @@ impl Session<'_> {
                 {
                     return Ok(());
                 }
-                let slice = download.read_slice(&header, slice_index).await?;
+                let read = download.read_slice(&header, slice_index);
+                let Ok(slice) = timeout(self.plan.compute_slice_timeout(), read).await else {
+                    self.plan.give_up_holder(holder);
+                    return Ok(());
+                };
+                let slice = slice?;
                 let rate = meter.record_tokens(slice.token_range().len());
                 slices.push(slice);
                 // A sequential fetch uses whole blocks only.

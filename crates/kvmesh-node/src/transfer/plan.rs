@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use kvmesh_core::block::{SLICE_TOKENS, count_slices, get_slice_range};
 use kvmesh_core::identity::NodeId;
@@ -9,7 +10,7 @@ use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_core::layout::Layout;
 use tokio::time::Instant;
 
-use super::Inbox;
+use super::{Inbox, STALL_TIMEOUT};
 use crate::FetchMode;
 use crate::shared::Shared;
 
@@ -200,6 +201,14 @@ impl<'a> Plan<'a> {
         factor * self.shared.get_prefill_tokens_per_s()
     }
 
+    /// A slice that takes longer arrives below the lowest useful rate.
+    pub fn compute_slice_timeout(&self) -> Duration {
+        if !self.is_overlapped {
+            return Duration::MAX;
+        }
+        Duration::from_secs_f64(SLICE_TOKENS as f64 / self.get_min_rate()).max(STALL_TIMEOUT)
+    }
+
     /// The usable holders of `block` with their rates, fastest first.
     fn rank_holders(&self, block: &SharedBlock) -> Vec<(NodeId, f64)> {
         let min_rate = self.get_min_rate();
@@ -298,7 +307,7 @@ impl<'a> Plan<'a> {
     pub fn record_rate(&mut self, holder: NodeId, id: &BlockId, measured_rate: f64) -> bool {
         self.failure_counts.remove(&holder);
         if measured_rate <= self.get_min_rate() {
-            self.rates.remove(&holder);
+            self.give_up_holder(holder);
             return false;
         }
         if !self.is_overlapped {
@@ -329,6 +338,17 @@ impl<'a> Plan<'a> {
         for block in self.blocks.iter_mut().filter(|block| block.id == *id) {
             block.holders.retain(|other| *other != holder);
         }
+    }
+
+    /// Excludes a holder that is too slow for the rest of this prompt.
+    pub fn give_up_holder(&mut self, holder: NodeId) {
+        self.rates.remove(&holder);
+        self.failure_counts.insert(holder, MAX_FAILURE_COUNT);
+    }
+
+    /// The consecutive failures of all holders together.
+    pub fn count_failures(&self) -> u32 {
+        self.failure_counts.values().sum()
     }
 
     /// Returns the number of consecutive failures of `holder`.

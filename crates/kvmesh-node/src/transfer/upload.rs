@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::{Request, Response, STALL_TIMEOUT, SliceRange};
 use crate::shared::Shared;
 
-/// Three fixed-window flows fit a link's queue, so that summary deltas still get through.
+/// The windows of three uploads fit a link's queue, so that summary deltas still get through.
 const MAX_UPLOAD_COUNT: usize = 3;
 /// Streams that are open for any reason, including refusals.
 const MAX_STREAM_COUNT: usize = 64;
