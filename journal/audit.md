@@ -77,6 +77,8 @@ Four failures changed the audit instead of the product:
 The nine final runs passed on `fe0fb04`, and again on `6f2fe62`. The longest catalog delay was 9.6 s on the first, and 23 s in one
 run on the second, where another run took 24 s to converge after a kill of the whole mesh. Neither was diagnosed: their records had
 been deleted, and four repetitions of the latter's seed took at most 6.3 s. Single runs with 5, 6 and 24 nodes passed on `fe0fb04`.
+Four shorter runs passed on `bfe9550`. Its timeout for a slice equals the stall timeout on an engine above 160 tokens/s, so a holder that
+dies there between slices is given up without a `FetchAbandoned` event or a count in the metrics. The prompt loses no time.
 
 ### What is in the packets
 
