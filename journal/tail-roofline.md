@@ -124,3 +124,4 @@ certain, so none was built. The oracle was six lines, and was not committed.
 ## Seeds differ more than versions
 
 Seeds 11 to 15 are easier than most. 0.2.0 has a p99 of 11.9 on them, 13.2 on seeds 1 to 8, and 13.3 on seeds 21 to 36.
+Three late commits of 0.3.0, which differ only in fault handling, gave 12.4 (`fe0fb04`), 11.5 (`6f2fe62`) and 12.1 (`bfe9550`) on seeds 11 to 15.
