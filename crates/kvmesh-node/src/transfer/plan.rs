@@ -201,12 +201,12 @@ impl<'a> Plan<'a> {
         factor * self.shared.get_prefill_tokens_per_s()
     }
 
-    /// A slice that takes longer arrives below the lowest useful rate.
+    /// A slice that takes longer arrives below the lowest useful rate. A dead holder stalls sooner.
     pub fn compute_slice_timeout(&self) -> Duration {
         if !self.is_overlapped {
             return Duration::MAX;
         }
-        Duration::from_secs_f64(SLICE_TOKENS as f64 / self.get_min_rate()).max(STALL_TIMEOUT)
+        Duration::from_secs_f64(SLICE_TOKENS as f64 / self.get_min_rate()).max(2 * STALL_TIMEOUT)
     }
 
     /// The usable holders of `block` with their rates, fastest first.
