@@ -97,7 +97,7 @@ seen, all pass at `241f1ad`, within 19.5 s.
 
 ## Remaining
 
-- Block transfers do not yield. At 0.5 Mbps they take 2 to 3 s/s with frames of 24 ms, and that keeps a few relay links
+- Block transfers do not yield ([since halved](slow-transfers.md)). At 0.5 Mbps they take 2 to 3 s/s with frames of 24 ms, and that keeps a few relay links
   full. Pairs that cross one are late, above all a joining box and its first neighbor, 10 to 16 hops apart. Small seed 7831 is
   0.5 s late for this reason, behind a queue of 7 s.
 - After 10 minutes, an unreachable neighbor gets a ping every 22 s. If only that neighbor returns, over a link that began to lose

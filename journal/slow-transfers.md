@@ -31,3 +31,14 @@ from fetching at all.
 
 The cost, on 7 seeds each: p99 excess TTFT went from 12.8 to 12.5 s on `peak-building`, from 18.8 to 19.2 s on `faults-building`, and from
 18.4 to 18.8 s on `faults-flat`. The first is noise; the others may be the wait after two attempts on a dead holder.
+
+## What the final sweep left
+
+At `bfe9550`, the case of 7831 takes 10.1 s, large seed 1 takes 27.7 s, and all 10,000 small seeds and large seeds 0 to 59 pass.
+Of large seeds 60 to 99, five fail. None of them is fixed or a regression test yet.
+
+| Seed | Failure | What is known |
+| --- | --- | --- |
+| 65, 69, 90 | Catalogs after 38.5, 33.6 and 30.2 s | Not diagnosed. 65 and 90 had also failed while congestion control was tuned |
+| 98 | Catalogs after 55.8 s | On an earlier build, two lost pings after a long outage; see [congestion control](congestion-control.md#remaining) |
+| 95 | A revocation after up to 217 s | At least three boxes began their first join 20 s before a power cut. Two that I looked at had no neighbor for 200 s after it, and one got the revocation 4 s after 19 lossy boxes were repaired. My guess is that its path to the only join address crossed several of them, because routes follow airtime and these had 8 Mbps. I did not verify that |
