@@ -39,6 +39,6 @@ Of large seeds 60 to 99, five fail. None of them is fixed or a regression test y
 
 | Seed | Failure | What is known |
 | --- | --- | --- |
-| 65, 69, 90 | Catalogs after 38.5, 33.6 and 30.2 s | Not diagnosed. 65 and 90 had also failed while congestion control was tuned |
-| 98 | Catalogs after 55.8 s | On an earlier build, two lost pings after a long outage; see [congestion control](congestion-control.md#remaining) |
-| 95 | A revocation after up to 217 s | At least three boxes began their first join 20 s before a power cut. Two that I looked at had no neighbor for 200 s after it, and one got the revocation 4 s after 19 lossy boxes were repaired. My guess is that its path to the only join address crossed several of them, because routes follow airtime and these had 8 Mbps. I did not verify that |
+| 65, 69, 90 | Catalogs after 38.5, 33.6 and 30.2 s | 140 to 200 boxes are at 0.5 Mbps at once. With fetching disabled they take 37.1, 24.2 and 28.4 s, so control traffic alone nearly fills those links |
+| 98 | Catalogs after 55.8 s | 164 boxes are at 0.5 Mbps; 31.2 s with fetching disabled. On an earlier build, two lost pings after a long outage; see [congestion control](congestion-control.md#remaining) |
+| 95 | A revocation after up to 217 s | At least three boxes began their first join 20 s before a power cut. Two that I looked at had no neighbor for 200 s after it, and one got the revocation 4 s after 19 lossy boxes were repaired. Without that loss, the worst delay is 10.0 s. My guess is that the paths to the only join address cross several of them, because routes follow airtime and these had 8 Mbps |

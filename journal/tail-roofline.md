@@ -85,7 +85,13 @@ prompt, whose template had three earlier users. 0.1.0 had copied it to that very
 [fewer copies](placement.md#fewer-copies-for-the-control-budget-under-faults), had in one, and otherwise fetched it at 18 to 26
 tokens/s, beside a distant transfer that had begun 0.6 s earlier.
 
-Rows after the fifth build on it, and several changed two or three parameters, so their separate gains
+| Run | 0.1.0: TTFT p50 / p95 / p99 | p99 excess | 0.2.0: TTFT p50 / p95 / p99 | p99 excess |
+| --- | --- | --- | --- | --- |
+| 1 | 1.2 / 16.5 / 46.5 | 15.8 | 1.2 / 18.0 / 46.5 | 19.3 |
+| 2 | 1.2 / 16.9 / 46.5 | 16.2 | 1.2 / 17.1 / 46.5 | 16.6 |
+| 3 | 1.2 / 16.3 / 46.5 | 15.7 | 1.2 / 17.8 / 46.5 | 17.4 |
+
+Rows after the fifth of the first table build on it, and several changed two or three parameters, so their separate gains
 are within the noise or unknown. Commit `57e2f50` has the losing designs and the switches.
 
 - **Parallel holders.** Senders get equal turns, so a starved prompt fetched from up to three

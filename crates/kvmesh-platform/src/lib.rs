@@ -5,6 +5,7 @@
 //! because an unbiased one draws from a per-process generator.
 
 mod disk;
+mod lock_map;
 pub mod os;
 mod socket;
 
@@ -18,6 +19,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 pub use disk::{Disk, FileEntry, TEMPORARY_SUFFIX, commit_file};
+pub use lock_map::LockMap;
 pub use socket::{MAX_UDP_PAYLOAD_BYTES, Socket};
 
 /// Runs a node's tasks. The simulator kills or pauses a node through its spawner.

@@ -1,15 +1,14 @@
 //! Saving, reading and removing blocks.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_core::trace::Event;
-use kvmesh_platform::{Platform, commit_file};
+use kvmesh_platform::{LockMap, Platform, commit_file};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as AsyncMutex, Notify, OwnedMutexGuard, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedMutexGuard, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::format::{FileName, decode_block_file, encode_block_file};
@@ -26,7 +25,7 @@ pub(crate) struct Shared {
     pub index: Mutex<Index>,
     /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
     /// Keys share no lock, because a prompt waits for the removal of a damaged block.
-    file_locks: Mutex<BTreeMap<BlockKey, Weak<AsyncMutex<()>>>>,
+    file_locks: LockMap<BlockKey>,
     pub verifier: Verifier,
     /// Cancelled once recovery has finished.
     pub recovery_finished: CancellationToken,
@@ -136,14 +135,7 @@ impl Shared {
     }
 
     pub async fn lock_file(&self, key: &BlockKey) -> OwnedMutexGuard<()> {
-        let lock = {
-            let mut locks = self.file_locks.lock();
-            locks.retain(|_, lock| lock.strong_count() > 0);
-            let lock = locks.get(key).and_then(Weak::upgrade).unwrap_or_default();
-            locks.insert(*key, Arc::downgrade(&lock));
-            lock
-        };
-        lock.lock_owned().await
+        self.file_locks.lock_key(*key).await
     }
 
     /// Runs `operation` as a task. A cancelled caller then cannot release a file lock while a disk

@@ -3,15 +3,14 @@
 //! Only the client of a connection opens streams. Its first unidirectional stream holds its
 //! credential, and later ones are empty liveness checks.
 
-use std::collections::BTreeMap;
 use std::error::Error;
 use std::net::SocketAddr;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::{KeyPair, NodeId};
-use kvmesh_platform::Platform;
+use kvmesh_platform::{LockMap, Platform};
 use parking_lot::Mutex;
 use quinn::{Connection, Incoming};
 use rand::RngExt;
@@ -52,7 +51,7 @@ pub(super) struct QuicEndpoint {
     stream_sink: Arc<StreamSink>,
     pub pool: ConnectionPool,
     /// Makes concurrent callers share one handshake.
-    connect_locks: Mutex<BTreeMap<NodeId, Weak<tokio::sync::Mutex<()>>>>,
+    connect_locks: LockMap<NodeId>,
     /// The sources of the incoming handshakes in progress.
     handshake_sources: Mutex<Vec<SocketAddr>>,
 }
@@ -114,7 +113,7 @@ impl QuicEndpoint {
             packet_sender,
             stream_sink,
             pool: ConnectionPool::new(platform),
-            connect_locks: Mutex::default(),
+            connect_locks: LockMap::default(),
             handshake_sources: Mutex::default(),
         });
         platform.spawn(endpoint.clone().accept_connections());
@@ -147,8 +146,7 @@ impl QuicEndpoint {
         peer: NodeId,
         address: SocketAddr,
     ) -> Result<Arc<PooledConnection>, BoxedError> {
-        let connect_lock = self.get_connect_lock(peer);
-        let _guard = connect_lock.lock().await;
+        let _guard = self.connect_locks.lock_key(peer).await;
         if let Some(entry) = self.pool.find_outgoing(&peer) {
             if entry.get_idle_time() < LIVENESS_CHECK_IDLE_TIME {
                 return Ok(entry);
@@ -174,14 +172,6 @@ impl QuicEndpoint {
             .write_chunk(self.directory.get_credential())
             .await?;
         Ok(self.pool.insert(peer, connection))
-    }
-
-    fn get_connect_lock(&self, peer: NodeId) -> Arc<tokio::sync::Mutex<()>> {
-        let mut locks = self.connect_locks.lock();
-        locks.retain(|_, lock| lock.strong_count() > 0);
-        let lock = locks.get(&peer).and_then(Weak::upgrade).unwrap_or_default();
-        locks.insert(peer, Arc::downgrade(&lock));
-        lock
     }
 
     async fn accept_connections(self: Arc<Self>) {
