@@ -99,10 +99,10 @@ impl Fetch {
 
     /// Returns `None` if the engine takes up the prompt first.
     async fn wait_for_turn(&self) -> Option<MutexGuard<'_, Vec<Token>>> {
-        let is_overlapped = self.shared.policy.fetch_mode == FetchMode::Overlapped;
+        let may_fetch_early = self.shared.policy.fetch_mode == FetchMode::Overlapped;
         let turn = tokio::select! {
             biased;
-            turn = self.shared.fetch_turn.lock(), if is_overlapped => turn,
+            turn = self.shared.fetch_turn.lock(), if may_fetch_early => turn,
             () = self.inbox.wait_until_started() => return None,
         };
         // The running prompt leaves these tokens in the engine, though perhaps not yet in the cache.
@@ -130,10 +130,13 @@ impl Session<'_> {
 
     async fn apply_locator(&mut self) {
         let shared = &self.fetch.shared;
-        let ids = self.plan.list_needed_blocks();
-        let Some(locator) = shared.locator.as_ref().filter(|_| !ids.is_empty()) else {
+        let Some(locator) = &shared.locator else {
             return;
         };
+        let ids = self.plan.list_needed_blocks();
+        if ids.is_empty() {
+            return;
+        }
         let candidates = locator
             .locate_holders(&Node::from_shared(shared), self.fetch.lookup_id, &ids)
             .await;

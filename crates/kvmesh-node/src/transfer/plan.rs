@@ -123,7 +123,6 @@ impl<'a> Plan<'a> {
             is_overlapped,
             submitted_at,
         };
-        plan.read_cache();
         plan.read_summaries();
         plan
     }
@@ -147,7 +146,8 @@ impl<'a> Plan<'a> {
         self.airtime_share = 1.0;
     }
 
-    pub fn list_needed_blocks(&self) -> Vec<BlockId> {
+    pub fn list_needed_blocks(&mut self) -> Vec<BlockId> {
+        self.read_cache();
         (self.blocks.iter())
             .filter(|block| block.find_needed_slices(self.inbox).is_some())
             .map(|block| block.id)
