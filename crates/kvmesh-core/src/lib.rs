@@ -4,6 +4,7 @@ pub mod block;
 pub mod budget;
 pub mod catalog;
 pub mod codec;
+pub mod decay;
 pub mod digest;
 pub mod filter;
 pub mod identity;

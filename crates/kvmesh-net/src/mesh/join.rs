@@ -9,11 +9,11 @@ use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
 use rand::seq::IteratorRandom;
 
-use super::deadline::add_jitter;
 use super::protocol::{JoinResponse, Request, RetryPolicy};
 use super::record::{MembershipBody, Topic};
 use super::state::State;
 use super::{Mesh, Urgency};
+use crate::timing::add_jitter;
 
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(6);
 /// A box that has identified itself is running, so its silence is loss.

@@ -14,8 +14,8 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use super::Member;
-use super::deadline::{add_jitter, advance_deadline};
 use super::record::RecordId;
+use crate::timing::{add_jitter, advance_deadline};
 
 /// Besides the successor. The members with the shortest round trips replace missing nearby peers.
 pub const NEARBY_LINK_COUNT: usize = 3;

@@ -7,7 +7,6 @@ mod administration;
 mod admission;
 mod clearance;
 mod credentials;
-mod deadline;
 mod directory;
 mod join;
 mod known_members;

@@ -8,13 +8,13 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use super::deadline::{add_jitter, advance_deadline};
 use super::links::Link;
 use super::protocol::{MAX_ANNOUNCEMENT_BYTES, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request};
 use super::record::{Record, RecordId, Topic};
 use super::record_set::RecordSet;
 use super::state::State;
 use super::{MemberTopic, Urgency};
+use crate::timing::{add_jitter, advance_deadline};
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
 /// The delay of a membership record grows with the member count, so that the rate of pushes stays

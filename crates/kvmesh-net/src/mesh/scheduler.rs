@@ -8,10 +8,10 @@ use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 use super::Mesh;
-use super::deadline::{add_jitter, advance_deadline, take_expired};
 use super::protocol::{Request, RetryPolicy};
 use super::push::{Push, create_push};
 use super::state::State;
+use crate::timing::{add_jitter, advance_deadline, take_expired};
 
 /// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
 /// and is the only traffic of an idle mesh.

@@ -8,9 +8,9 @@ use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use super::Mesh;
-use super::deadline::add_jitter;
 use super::links::iter_successors;
 use super::survey::{SURVEY_DURATION, Survey};
+use crate::timing::add_jitter;
 
 /// Lets the pushes deliver a revocation to most boxes first.
 const SPREAD_DELAY: Duration = Duration::from_secs(3);

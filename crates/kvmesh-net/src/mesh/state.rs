@@ -13,7 +13,6 @@ use tokio::time::Instant;
 
 use super::admission::Admission;
 use super::clearance::Clearance;
-use super::deadline::{add_jitter, advance_deadline};
 use super::links::{Link, LinkTable};
 use super::peer_search::PeerSearch;
 use super::pull::PullQueue;
@@ -23,6 +22,7 @@ use super::record_set::{InsertError, RecordSet};
 use super::revocations::COMPARISON_LIMIT;
 use super::{Credentials, MemberRecord, MeshChange, MeshConfig, MeshError, Urgency};
 use crate::rate_limiter::RateLimiter;
+use crate::timing::{add_jitter, advance_deadline};
 
 /// A box has lost its links if one fails and none was heard from for this long.
 const LINK_LOSS_SILENCE: Duration = Duration::from_secs(15);

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep};
 
 use super::Shared;
 use crate::mesh::Mesh;
+use crate::timing::{add_jitter, compute_decay_since};
 
 /// The mean interval between probes is a pacing times the number of members.
 const MIN_PACING: Duration = Duration::from_micros(500);
@@ -45,10 +45,9 @@ impl ReceivedProbes {
     }
 
     fn compute_count(&self) -> f64 {
-        let age = self
-            .update_time
-            .map_or(Duration::ZERO, |time| time.elapsed());
-        self.count * 0.5_f64.powf(age.div_duration_f64(RECEIVED_PROBE_HALF_LIFE))
+        self.update_time.map_or(0.0, |time| {
+            self.count * compute_decay_since(time, RECEIVED_PROBE_HALF_LIFE)
+        })
     }
 }
 
@@ -71,8 +70,9 @@ impl Pacer {
     /// Waits for a random time whose mean is `interval_count` intervals, and longer in congestion.
     pub async fn wait_intervals(&mut self, interval_count: f64) {
         let mesh = &self.shared.mesh;
-        let factor = count_paced_members(mesh) * interval_count * self.rng.random_range(0.5..1.5);
-        sleep(self.compute_pacing().mul_f64(factor)).await;
+        let factor = count_paced_members(mesh) * interval_count;
+        let mean_delay = self.compute_pacing().mul_f64(factor);
+        sleep(add_jitter(mean_delay, &mut self.rng)).await;
         mesh.transport().yield_to_congestion().await;
     }
 

@@ -10,6 +10,8 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use tokio::time::Instant;
 
+use crate::timing::compute_decay_since;
+
 const MAX_RETRY_FACTOR: f64 = 16.0;
 /// In a large mesh, faster retries to one neighbor can fill the queue of a congested link.
 const MAX_LOSS_FACTOR: f64 = MAX_RETRY_FACTOR / MAX_SMALL_MESH_FACTOR;
@@ -105,8 +107,7 @@ impl RetryHistory {
 
     fn get_shared_loss_factor(&self) -> f64 {
         self.shared_loss.map_or(1.0, |(factor, time)| {
-            let half_life_count = time.elapsed().div_duration_f64(SHARED_LOSS_HALF_LIFE);
-            (factor * 0.5_f64.powf(half_life_count)).max(1.0)
+            (factor * compute_decay_since(time, SHARED_LOSS_HALF_LIFE)).max(1.0)
         })
     }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use tokio::time::Instant;
 
+use crate::timing::compute_decay_since;
+
 /// A request is remembered beyond its timeout, because in the worst congestion every response is late.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_REQUEST_COUNT: usize = 512;
@@ -50,8 +52,8 @@ impl Sample {
     }
 
     fn compute_decayed(self, half_life: Duration) -> Duration {
-        let half_life_count = self.time.elapsed().div_duration_f64(half_life);
-        self.duration.mul_f64(0.5_f64.powf(half_life_count))
+        let factor = compute_decay_since(self.time, half_life);
+        self.duration.mul_f64(factor)
     }
 }
 

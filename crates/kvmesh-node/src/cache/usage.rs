@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use kvmesh_core::decay::compute_decay_factor;
 use kvmesh_core::key::{KeyHash, Scope};
 use kvmesh_core::layout::Layout;
 use serde::{Deserialize, Serialize};
@@ -35,8 +36,8 @@ pub struct Usage {
 
 impl Usage {
     fn decay_count(&self, prompt_count: u64) -> f32 {
-        let age_prompts = (prompt_count - self.last_prompt_number) as f32;
-        self.use_count * 0.5f32.powf(age_prompts / HALF_LIFE_PROMPTS)
+        let age_prompts = (prompt_count - self.last_prompt_number) as f64;
+        self.use_count * compute_decay_factor(age_prompts, HALF_LIFE_PROMPTS.into()) as f32
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use kvmesh_core::decay::compute_decay_factor;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::LookupId;
 use serde::{Deserialize, Serialize};
@@ -45,7 +46,7 @@ impl UseCounter {
     }
 
     pub fn get_count(&self, now_s: f64) -> f64 {
-        self.use_count * 0.5f64.powf(self.get_idle_time_s(now_s) / DEMAND_HALF_LIFE_S)
+        self.use_count * compute_decay_factor(self.get_idle_time_s(now_s), DEMAND_HALF_LIFE_S)
     }
 
     pub fn get_idle_time_s(&self, now_s: f64) -> f64 {

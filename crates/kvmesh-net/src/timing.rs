@@ -1,7 +1,8 @@
-//! Optional deadlines, and jitter for their intervals.
+//! Optional deadlines, jitter and decay, on the runtime's clock.
 
 use std::time::Duration;
 
+use kvmesh_core::decay::compute_decay_factor;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -19,4 +20,9 @@ pub fn take_expired(deadline: &mut Option<Instant>, now: Instant) -> bool {
 /// Returns 0.5 to 1.5 times `interval`, so that boxes do not act in step.
 pub fn add_jitter(interval: Duration, rng: &mut StdRng) -> Duration {
     interval.mul_f64(rng.random_range(0.5..1.5))
+}
+
+/// Returns the share of a value that remains now, if it has decayed since `time`.
+pub fn compute_decay_since(time: Instant, half_life: Duration) -> f64 {
+    compute_decay_factor(time.elapsed().as_secs_f64(), half_life.as_secs_f64())
 }
