@@ -48,13 +48,13 @@ pub use administration::REPLICA_COUNT;
 pub use admission::MAX_BOXES_PER_OPEN_INVITATION;
 pub use credentials::{Credentials, Invitation, MAX_LABEL_BYTES};
 pub use known_members::KnownMembers;
-pub use operator::{HISTORY_LENGTH, Operator, SignedChange, TemplateEdit};
+pub use operator::{HISTORY_LENGTH, Operator, SignedChange, SignedEdit, TemplateEdit};
 use record::{Content, Topic};
 pub use record::{MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, RecordError};
 pub use record_set::InsertError;
 use state::State;
 use storage::Storage;
-pub use template_history::{HistoryError, SignedEdit, TemplateHistory};
+pub use template_history::{HistoryError, TemplateHistory};
 pub use view::{MeshView, ViewScope};
 
 /// After a power cut, the syncs of this many boxes saturate the channel that the summaries need.

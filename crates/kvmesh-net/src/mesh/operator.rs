@@ -39,6 +39,13 @@ pub struct SignedChange {
     pub version: u64,
 }
 
+/// An edit in two steps, so that no failure between its records loses the text that it replaces.
+pub struct SignedEdit {
+    /// Stores the replaced text, and changes nothing else. Confirm it before submitting `change`.
+    pub backup: Option<SignedChange>,
+    pub change: SignedChange,
+}
+
 #[derive(Clone)]
 pub struct Operator {
     key_pair: KeyPair,
@@ -85,9 +92,8 @@ impl Operator {
         MeshView::decode(self.public_key(), &mesh.export_view(scope))
     }
 
-    /// Signs the next version of the template `name`, which trusts the box that exported `view`.
-    /// The version also exceeds those signed here before and `last_signed_version`, in case that
-    /// box is in a partition that missed the previous edit.
+    /// Signs an edit as one change, with its backup and without an index, as 0.2.0 did.
+    /// [`TemplateHistory::sign_edit`](super::TemplateHistory::sign_edit) keeps the history exact.
     pub fn sign_template_edit(
         &self,
         view: &MeshView,
@@ -95,6 +101,24 @@ impl Operator {
         edit: TemplateEdit,
         last_signed_version: u64,
     ) -> Result<SignedChange, MeshError> {
+        let SignedEdit { backup, mut change } =
+            self.sign_template_records(view, name, edit, last_signed_version)?;
+        if let Some(backup) = backup {
+            change.encoded = [backup.encoded, change.encoded].concat().into();
+        }
+        Ok(change)
+    }
+
+    /// Signs the next version of the template `name`, which trusts the box that exported `view`.
+    /// The version also exceeds those signed here before and `last_signed_version`, in case that
+    /// box is in a partition that missed the previous edit.
+    pub(super) fn sign_template_records(
+        &self,
+        view: &MeshView,
+        name: &str,
+        edit: TemplateEdit,
+        last_signed_version: u64,
+    ) -> Result<SignedEdit, MeshError> {
         validate_edit(name, &edit)?;
         let slot = derive_slot(name);
         let get_version = |topic, slot| {
@@ -117,7 +141,7 @@ impl Operator {
             TemplateEdit::Stage(text) => (current_text.clone(), Some(text)),
             TemplateEdit::Remove => (None, None),
         };
-        let mut encoded = Vec::new();
+        let mut backup = None;
         if let Some((current, current_text)) = current.zip(current_text)
             && text.as_ref() != Some(&current_text)
         {
@@ -142,7 +166,8 @@ impl Operator {
                 text: current_text,
             };
             let slot = oldest_slot.expect("HISTORY_LENGTH is not 0");
-            encoded.extend(self.sign_record(Topic::TemplateHistory, slot, version, &revision)?);
+            let encoded = self.sign_record(Topic::TemplateHistory, slot, version, &revision)?;
+            backup = Some(SignedChange { encoded, version });
         }
         let mut trusted_boxes = vec![view.box_id];
         let earlier_boxes = current.iter().flat_map(|template| &template.trusted_boxes);
@@ -158,11 +183,9 @@ impl Operator {
             staged_text,
             trusted_boxes,
         };
-        encoded.extend(self.sign_record(Topic::Template, slot, version, &template)?);
-        Ok(SignedChange {
-            encoded: encoded.into(),
-            version,
-        })
+        let encoded = self.sign_record(Topic::Template, slot, version, &template)?;
+        let change = SignedChange { encoded, version };
+        Ok(SignedEdit { backup, change })
     }
 
     /// A revocation is permanent. The box can enrol again under a new key.

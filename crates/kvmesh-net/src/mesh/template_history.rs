@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::record::{Content, Record, RecordError, Topic, derive_slot};
+use super::record::{Content, RecordError, Topic, derive_slot};
 use super::{
-    HISTORY_LENGTH, MeshError, MeshView, Operator, SignedChange, TemplateEdit, TemplateRevision,
+    HISTORY_LENGTH, MeshError, MeshView, Operator, SignedEdit, TemplateEdit, TemplateRevision,
     ViewScope,
 };
 
@@ -45,13 +45,6 @@ struct StoredText {
     replacing_version: u64,
     slot_index: u8,
     text: Arc<str>,
-}
-
-/// An edit in two steps, so that no failure between its records loses the text that it replaces.
-pub struct SignedEdit {
-    /// Stores the replaced text, and changes nothing else. Confirm it before submitting `change`.
-    pub backup: Option<SignedChange>,
-    pub change: SignedChange,
 }
 
 pub struct TemplateHistory {
@@ -177,23 +170,11 @@ impl TemplateHistory {
         // A backup with a lower version than that of an aborted edit would be outdated at once.
         let latest_version =
             (signed_version.max(self.latest_version)).max(self.backup_version.saturating_sub(1));
-        let SignedChange { encoded, version } =
-            operator.sign_template_edit(view, &self.name, edit, latest_version)?;
-        let mut records = vec![self.sign_index(operator, version, new_text.as_deref())?];
-        let mut backup = None;
-        for record in Record::verify_all(&view.operator, &encoded) {
-            let record = record?;
-            let encoded = record.encoded.clone();
-            match record.header.key.topic {
-                Topic::TemplateHistory => backup = Some(SignedChange { encoded, version }),
-                _ => records.push(encoded),
-            }
-        }
-        let encoded = records.concat().into();
-        Ok(SignedEdit {
-            backup,
-            change: SignedChange { encoded, version },
-        })
+        let SignedEdit { backup, mut change } =
+            operator.sign_template_records(view, &self.name, edit, latest_version)?;
+        let index_record = self.sign_index(operator, change.version, new_text.as_deref())?;
+        change.encoded = [index_record, change.encoded].concat().into();
+        Ok(SignedEdit { backup, change })
     }
 
     /// `new_text` is the text in effect after the edit `version`.
@@ -265,6 +246,7 @@ mod tests {
     use kvmesh_core::identity::KeyPair;
     use proptest::prelude::*;
 
+    use super::super::record::Record;
     use super::*;
 
     const NAME: &str = "house";
