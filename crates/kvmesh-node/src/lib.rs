@@ -13,7 +13,6 @@ mod prefill;
 mod request;
 mod scheduler;
 mod shared;
-mod state_file;
 mod status;
 pub mod summaries;
 mod templates;

@@ -3,20 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_platform::Platform;
+use kvmesh_platform::{HeaderOrder, Platform, StateFile};
 
 use crate::cache::CacheHistory;
 use crate::demand::RendezvousTable;
 use crate::shared::Shared;
-use crate::state_file::{encode_state, load_state, save_state};
 
-const STATE_PATH: &str = "state/node";
+const STATE_FILE: StateFile = StateFile {
+    path: "state/node",
+    header_order: HeaderOrder::VersionFirst,
+    max_read_count: 1,
+};
 /// A crash loses at most this much of the usage statistics, and none of the blocks.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1800);
 
 /// The uptime in seconds, and the tables that refer to it.
 pub async fn load_node_state(platform: &Platform) -> (f64, CacheHistory, RendezvousTable) {
-    let state: (f64, CacheHistory, _) = load_state(platform, STATE_PATH).await;
+    let state: (f64, CacheHistory, _) = STATE_FILE.load(&*platform.disk).await.unwrap_or_default();
     let (uptime_s, history, _) = &state;
     if Duration::try_from_secs_f64(*uptime_s).is_ok() && history.usage.is_consistent() {
         state
@@ -28,12 +31,17 @@ pub async fn load_node_state(platform: &Platform) -> (f64, CacheHistory, Rendezv
 impl Shared {
     pub async fn save_node_state(&self) {
         let _writer = self.state_writer.lock().await;
-        let state = encode_state(&(
-            self.get_uptime_s(),
-            &*self.cache.history.lock(),
-            &*self.demand.rendezvous_table.lock(),
-        ));
-        save_state(&self.platform, STATE_PATH, state).await;
+        let save = STATE_FILE.save(
+            &*self.platform.disk,
+            &(
+                self.get_uptime_s(),
+                &*self.cache.history.lock(),
+                &*self.demand.rendezvous_table.lock(),
+            ),
+        );
+        if let Err(error) = save.await {
+            tracing::warn!("cannot save {}: {error}", STATE_FILE.path);
+        }
     }
 }
 

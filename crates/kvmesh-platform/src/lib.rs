@@ -8,6 +8,7 @@ mod disk;
 mod lock_map;
 pub mod os;
 mod socket;
+mod state_file;
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -21,6 +22,7 @@ use rand::rngs::StdRng;
 pub use disk::{Disk, FileEntry, TEMPORARY_SUFFIX, commit_file};
 pub use lock_map::LockMap;
 pub use socket::{MAX_UDP_PAYLOAD_BYTES, Socket};
+pub use state_file::{HeaderOrder, StateFile};
 
 /// Runs a node's tasks. The simulator kills or pauses a node through its spawner.
 pub trait Spawner: Send + Sync {
