@@ -60,7 +60,6 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_check_and_fault() {
     ];
     assert_eq!(exercised_checks, expected_checks.into());
     let expected_faults = [
-        "clock_jump",
         "corrupt_blocks",
         "corrupt_frames",
         "degraded_links",

@@ -2,7 +2,8 @@
 //!
 //! Node code reads monotonic time from `tokio::time`, which the simulator pauses. It spawns,
 //! draws random numbers and performs I/O only through a [`Platform`]. Every `select!` is `biased`,
-//! because an unbiased one draws from a per-process generator.
+//! because an unbiased one draws from a per-process generator. There is no calendar time: a box
+//! has no real-time clock, and `clippy.toml` disallows reading one.
 
 mod disk;
 mod lock_map;
@@ -11,7 +12,6 @@ mod socket;
 mod state_file;
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use kvmesh_core::trace::Event;
@@ -29,11 +29,6 @@ pub trait Spawner: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
 }
 
-/// Calendar time, for display only: a box has no real-time clock, so it may be wrong or jump.
-pub trait WallClock: Send + Sync {
-    fn now(&self) -> SystemTime;
-}
-
 pub trait Observer: Send + Sync {
     fn record_event(&self, event: Event);
 }
@@ -41,7 +36,6 @@ pub trait Observer: Send + Sync {
 #[derive(Clone)]
 pub struct Platform {
     pub spawner: Arc<dyn Spawner>,
-    pub wall_clock: Arc<dyn WallClock>,
     pub socket: Arc<dyn Socket>,
     pub disk: Arc<dyn Disk>,
     pub observer: Arc<dyn Observer>,

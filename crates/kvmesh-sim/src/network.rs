@@ -5,11 +5,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::trace::Event;
-use kvmesh_platform::{Observer, Platform, Socket, Spawner, WallClock};
+use kvmesh_platform::{Observer, Platform, Socket, Spawner};
 use parking_lot::Mutex;
 use rand::rngs::{StdRng, Xoshiro256PlusPlus};
 use rand::{RngExt, SeedableRng};
@@ -23,7 +23,6 @@ use crate::process::Process;
 
 /// Like a kernel's receive buffer, this fills while a node is paused.
 const INBOX_CAPACITY_PACKETS: usize = 256;
-const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct TracedEvent {
@@ -50,8 +49,6 @@ struct Host {
     process: Option<Process>,
     /// In a process that was killed since.
     has_panicked: bool,
-    /// The wall clock's last setting, and when it was made.
-    clock_setting: (SystemTime, Instant),
     inbox: VecDeque<(SocketAddr, Bytes)>,
     receive_waker: Option<Waker>,
 }
@@ -159,7 +156,6 @@ impl SimNetwork {
             disk: SimDisk::new(rng.random()),
             process: None,
             has_panicked: false,
-            clock_setting: (SystemTime::UNIX_EPOCH + START_UNIX_TIME, Instant::now()),
             inbox: VecDeque::new(),
             receive_waker: None,
         });
@@ -202,7 +198,6 @@ impl SimNetwork {
         });
         Platform {
             spawner: Arc::new(process),
-            wall_clock: handle.clone(),
             socket: handle.clone(),
             disk: Arc::new(state.hosts[node].disk.clone()),
             observer: handle,
@@ -257,11 +252,6 @@ impl SimNetwork {
     pub fn resume_node(&self, node: usize) {
         self.get_process(node)
             .inspect(|process| process.set_paused(false));
-    }
-
-    /// Makes the wall clock of `node` jump to `time`. It keeps running from there, across restarts.
-    pub fn set_wall_clock(&self, node: usize, time: SystemTime) {
-        self.state.lock().hosts[node].clock_setting = (time, Instant::now());
     }
 
     /// Whether any task of `node` has panicked, across restarts.
@@ -381,13 +371,6 @@ impl Socket for NodeHandle {
             return Poll::Pending;
         };
         Poll::Ready(Ok(datagram))
-    }
-}
-
-impl WallClock for NodeHandle {
-    fn now(&self) -> SystemTime {
-        let (time, set_at) = self.network.state.lock().hosts[self.node].clock_setting;
-        time + set_at.elapsed()
     }
 }
 

@@ -36,6 +36,10 @@ impl ViewerOptions {
                 .membership
                 .context("the box is not enrolled; run `kvmesh join` on it")?;
             check_operator(membership.operator, &operator)?;
+            #[expect(
+                clippy::disallowed_methods,
+                reason = "the operator's clock; see PollGrant"
+            )]
             let serial_number = jiff::Timestamp::now().as_microsecond();
             anyhow::Ok(Grant::create_token(
                 operator.key_pair(),

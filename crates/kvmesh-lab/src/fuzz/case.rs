@@ -9,6 +9,8 @@ use crate::workload::{Workload, parse_workload};
 
 /// Begins the line of an injection.
 const INJECTION_PREFIX: &str = "{\"inject\":";
+/// Cases of 0.3.0 and earlier set a wall clock that no node read. These lines are skipped.
+const OBSOLETE_INJECTION_PREFIX: &str = "{\"inject\":\"set_clock\",";
 
 pub struct Case {
     pub workload: Workload,
@@ -47,8 +49,6 @@ pub enum Action {
     },
     /// Makes the `partition` fault of the same time drop only what its nodes send, or receive.
     OneWay { is_outbound: bool },
-    /// Sets the node's wall clock, in seconds since the Unix epoch.
-    SetClock { node: usize, unix_time_s: u32 },
     /// The operator changes the template `name` through `node`.
     Edit {
         node: usize,
@@ -80,7 +80,6 @@ impl Action {
             | Self::DiskFaults { node, .. }
             | Self::CopyDisk { node }
             | Self::RestoreDisk { node, .. }
-            | Self::SetClock { node, .. }
             | Self::Edit { node, .. }
             | Self::CloseInvitation { node } => vec![node],
             Self::Revoke { node, revoked_node } => vec![node, revoked_node],
@@ -101,6 +100,7 @@ impl Case {
         for (text, line) in injection_text
             .lines()
             .zip(workload_text.lines().count() + 1..)
+            .filter(|(text, _)| !text.starts_with(OBSOLETE_INJECTION_PREFIX))
         {
             case.add_injection(text)
                 .with_context(|| format!("line {line}"))?;

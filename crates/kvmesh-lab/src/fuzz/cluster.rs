@@ -4,7 +4,7 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use async_trait::async_trait;
@@ -112,12 +112,6 @@ impl<'a> FaultyCluster<'a> {
                     reorder_share,
                     max_delay: Duration::try_from_secs_f64(max_delay_s).unwrap_or_default(),
                 });
-            }
-            Action::SetClock { node, unix_time_s } => {
-                network.set_wall_clock(
-                    node,
-                    SystemTime::UNIX_EPOCH + Duration::from_secs(unix_time_s.into()),
-                );
             }
             Action::Edit {
                 node,

@@ -90,7 +90,6 @@ fn classify_injection(action: &Action) -> Vec<&'static str> {
         }
         Action::LateJoin { .. } => vec![("late_join", true)],
         Action::OneWay { .. } => vec![("one_way_partition", true)],
-        Action::SetClock { .. } => vec![("clock_jump", true)],
         Action::Revoke { .. } => vec![("revocation", true)],
         _ => Vec::new(),
     };

@@ -351,7 +351,7 @@ impl Generator {
                     remaining_change_count: 2 * self.rng.random_range(2..8),
                 });
             }
-            41 => nodes.into_iter().for_each(|node| self.add_clock_jump(node)),
+            41 => nodes.iter().for_each(|_| self.skip_clock_draws()),
             42..44 => nodes
                 .into_iter()
                 .for_each(|node| self.add_disk_faults(node)),
@@ -385,14 +385,11 @@ impl Generator {
         self.add_fault("start", self.list_all_nodes());
     }
 
-    /// To a time between 1970 and 2106.
-    fn add_clock_jump(&mut self, node: usize) {
-        let unix_time_s = if self.rng.random() {
-            0
-        } else {
-            self.rng.random()
-        };
-        self.inject(Action::SetClock { node, unix_time_s });
+    /// Discards the draws of a former wall-clock fault, so that each seed keeps its other events.
+    fn skip_clock_draws(&mut self) {
+        if !self.rng.random::<bool>() {
+            self.rng.random::<u32>();
+        }
     }
 
     fn add_disk_faults(&mut self, node: usize) {

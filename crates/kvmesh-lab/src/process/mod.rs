@@ -308,6 +308,7 @@ impl Cluster for ProcessCluster {
 
     fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>> {
         let events = self.nodes[node].take_trace_events()?;
+        #[expect(clippy::disallowed_methods, reason = "traces have wall-clock times")]
         let (now, system_now) = (Instant::now(), SystemTime::now());
         let convert_time = |(time, event)| {
             (

@@ -97,7 +97,12 @@ impl RelaySocket {
                 }
                 ControlMessageOwned::ScmTimestampns(time) => {
                     let arrival_time = SystemTime::UNIX_EPOCH + Duration::from(time);
-                    queueing_delay = arrival_time.elapsed().unwrap_or_default();
+                    #[expect(
+                        clippy::disallowed_methods,
+                        reason = "the kernel stamps wall-clock times"
+                    )]
+                    let elapsed_time = arrival_time.elapsed();
+                    queueing_delay = elapsed_time.unwrap_or_default();
                 }
                 ControlMessageOwned::RxqOvfl(count) => overflow_count = count,
                 _ => {}

@@ -8,7 +8,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -16,7 +15,7 @@ use rand::SeedableRng;
 use rand::rngs::{StdRng, SysRng};
 use tokio::runtime::Handle;
 
-use crate::{Platform, Spawner, WallClock};
+use crate::{Platform, Spawner};
 pub use disk::OsDisk;
 use socket::OsSocket;
 use trace_file::TraceFile;
@@ -43,7 +42,6 @@ pub fn create_platform(config: OsConfig) -> io::Result<Platform> {
     let rng = StdRng::try_from_rng(&mut SysRng).map_err(io::Error::other)?;
     Ok(Platform {
         spawner: Arc::new(runtime),
-        wall_clock: Arc::new(SystemClock),
         socket: Arc::new(socket),
         disk: Arc::new(OsDisk::new(config.data_directory)),
         observer: Arc::new(TraceFile::open(config.trace_file.as_deref())?),
@@ -54,14 +52,6 @@ pub fn create_platform(config: OsConfig) -> io::Result<Platform> {
 impl Spawner for Handle {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         Handle::spawn(self, task);
-    }
-}
-
-struct SystemClock;
-
-impl WallClock for SystemClock {
-    fn now(&self) -> SystemTime {
-        SystemTime::now()
     }
 }
 

@@ -39,6 +39,7 @@ impl Observer for TraceFile {
         let Some(mut file) = self.0.as_ref() else {
             return;
         };
+        #[expect(clippy::disallowed_methods, reason = "only the lab reads a trace")]
         let unix_time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
         if let Ok(mut line) = serde_json::to_vec(&TraceRecord { unix_time_s, event }) {
             line.push(b'\n');

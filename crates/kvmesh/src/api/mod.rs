@@ -86,7 +86,7 @@ pub async fn create_router(
             .as_ref()
             .and_then(|path| path.metadata().ok())
             .map_or(0, |metadata| metadata.len()),
-        start_time: jiff::Timestamp::now(),
+        start_time: read_wall_clock(),
     });
     let router = Router::new()
         .route("/healthz", get(async || Json(json!({"status": "ok"}))))
@@ -118,4 +118,10 @@ pub async fn create_router(
             access::enforce_access_policy,
         ))
         .layer(middleware::from_fn(error::translate_ollama_errors))
+}
+
+/// For the `created` fields that the APIs require. It may be wrong by decades.
+#[expect(clippy::disallowed_methods, reason = "for display only")]
+fn read_wall_clock() -> jiff::Timestamp {
+    jiff::Timestamp::now()
 }

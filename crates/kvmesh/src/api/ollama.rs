@@ -238,7 +238,7 @@ struct Renderer {
 
 impl Renderer {
     fn create_object(&self, text: &str, tool_calls: &[ToolCall]) -> Value {
-        let mut object = json!({"model": self.model_name, "created_at": jiff::Timestamp::now().to_string(), "done": false});
+        let mut object = json!({"model": self.model_name, "created_at": super::read_wall_clock().to_string(), "done": false});
         if self.is_chat {
             object["message"] = json!({"role": "assistant", "content": text});
         } else {

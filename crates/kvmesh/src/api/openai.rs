@@ -208,7 +208,7 @@ impl Renderer {
     fn new(model_name: &str, is_chat: bool, includes_usage: bool) -> Self {
         Self {
             id: create_id(if is_chat { "chatcmpl-" } else { "cmpl-" }),
-            created_unix_s: jiff::Timestamp::now().as_second(),
+            created_unix_s: super::read_wall_clock().as_second(),
             model_name: model_name.to_owned(),
             is_chat,
             includes_usage,
