@@ -204,14 +204,13 @@ impl Mesh {
         let credentials = &config.credentials;
         let (storage, records) = Storage::load(&*platform.disk, &credentials.operator).await?;
         let mut state = State::new(&config, &records, platform.fork_rng());
-        if !storage.is_load_durable {
-            // This box must not confirm them before it has written them again.
-            let loaded_records = state.records.iter_after(None);
-            let operator_records =
-                loaded_records.filter(|record| record.header.key.topic.is_operator_topic());
-            state.unsaved_ids = operator_records.map(|record| record.id).collect();
-            state.save_deadline = Some(Instant::now());
-        }
+        // A segment whose sync failed before a kill is readable, but no later sync makes it durable.
+        // So this box confirms no loaded record before it has written it again.
+        let loaded_records = state.records.iter_after(None);
+        let operator_records =
+            loaded_records.filter(|record| record.header.key.topic.is_operator_topic());
+        state.unsaved_ids = operator_records.map(|record| record.id).collect();
+        state.save_deadline = Some(Instant::now());
         let state = Arc::new(Mutex::new(state));
         let inner = Inner {
             platform: platform.clone(),

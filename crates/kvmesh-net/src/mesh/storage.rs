@@ -27,8 +27,6 @@ pub struct Storage {
     segments: BTreeMap<u64, Segment>,
     next_segment_index: u64,
     pub(super) seed_members: SeedMembers,
-    /// Whether the loaded records are certain to survive a power cut.
-    pub(super) is_load_durable: bool,
 }
 
 fn format_path(segment_index: u64) -> String {
@@ -43,8 +41,6 @@ impl Storage {
     ) -> io::Result<(Self, Vec<Arc<Record>>)> {
         let mut storage = Self::default();
         let mut records = Vec::new();
-        // A loaded record counts as saved, but a kill can precede the sync of its segment's name.
-        storage.is_load_durable = disk.sync_directory(DIRECTORY).await.is_ok();
         for file in disk.list(DIRECTORY).await? {
             let path = format!("{DIRECTORY}/{}", file.name);
             if file.name.ends_with(TEMPORARY_SUFFIX) {
