@@ -66,7 +66,7 @@ impl Prefill<'_> {
             .keep_prefix(self.shared, self.layout, self.goal.is_none())
             .await?;
         self.sources.local_tokens = self.truncate_to_import_limit().await?;
-        while self.import_cached_block().await? {}
+        self.import_cached_blocks().await?;
         Ok(())
     }
 
@@ -75,7 +75,7 @@ impl Prefill<'_> {
         while self.get_position() < self.layout.tokens().len() && !self.interrupt.is_cancelled() {
             // Inside a block that is being computed, the cache has nothing new.
             let may_be_cached = !is_computing || self.get_position().is_multiple_of(BLOCK_TOKENS);
-            if (may_be_cached && self.import_cached_block().await?)
+            if (may_be_cached && self.import_cached_blocks().await?)
                 || self.import_fetched_slices(inbox).await?
             {
                 is_computing = false;
@@ -95,6 +95,17 @@ impl Prefill<'_> {
         Ok(())
     }
 
+    /// Returns whether it imported any. A prompt has the disk to itself until the last of them.
+    async fn import_cached_blocks(&mut self) -> Result<bool, EngineError> {
+        let disk = &self.shared.platform.disk;
+        let _deferral = self.goal.map(|_| disk.defer_background_operations());
+        let mut has_imported = false;
+        while self.import_cached_block().await? {
+            has_imported = true;
+        }
+        Ok(has_imported)
+    }
+
     async fn import_cached_block(&mut self) -> Result<bool, EngineError> {
         let position = self.get_position();
         let allows_unaudited = self.goal.is_some() && self.layout.boundaries().is_marked();
@@ -105,7 +116,9 @@ impl Prefill<'_> {
         let Some(id) = id.flatten() else {
             return Ok(false);
         };
-        let read = self.shared.read_cached_block(&id, allows_unaudited);
+        let read = self
+            .shared
+            .read_cached_block(&id, allows_unaudited, self.goal.is_some());
         let read = self.interrupt.run_until_cancelled(read);
         let Ok(cached) = timeout(BLOCK_READ_TIMEOUT, read).await else {
             tracing::warn!("flash returned no block within {BLOCK_READ_TIMEOUT:?}; computing");

@@ -4,6 +4,7 @@ use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::sync::OwnedMutexGuard;
 
 /// Files with this suffix are incomplete writes. Their owner deletes them at start.
 pub const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -29,10 +30,16 @@ pub trait Disk: Send + Sync {
 
     async fn remove(&self, path: &str) -> io::Result<()>;
 
+    /// After a failure, a later success says nothing about the changes that preceded the failure.
     async fn sync_directory(&self, directory: &str) -> io::Result<()>;
 
     /// Lists files in name order. A missing directory is empty.
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>>;
+
+    /// Excludes other commits in `directory`. A disk without concurrent users needs no lock.
+    async fn lock_directory(&self, _directory: &str) -> Option<OwnedMutexGuard<()>> {
+        None
+    }
 }
 
 /// Replaces `path` atomically and durably. Calls for one path must not overlap.
@@ -41,6 +48,8 @@ pub async fn commit_file(disk: &dyn Disk, path: &str, parts: Vec<Bytes>) -> io::
     let temporary_path = format!("{path}{TEMPORARY_SUFFIX}");
     let result = async {
         disk.write(&temporary_path, parts, true).await?;
+        // If another commit's sync failed after this rename, this one's would succeed without it.
+        let _guard = disk.lock_directory(directory).await;
         disk.rename(&temporary_path, path).await?;
         disk.sync_directory(directory).await
     }

@@ -6,6 +6,7 @@
 //! has no real-time clock, and `clippy.toml` disallows reading one.
 
 mod disk;
+mod disk_scheduler;
 mod lock_map;
 pub mod os;
 mod socket;
@@ -20,6 +21,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 pub use disk::{Disk, FileEntry, TEMPORARY_SUFFIX, commit_file};
+pub use disk_scheduler::{Deferral, DiskScheduler};
 pub use lock_map::LockMap;
 pub use socket::{MAX_UDP_PAYLOAD_BYTES, Socket};
 pub use state_file::{HeaderOrder, StateFile};
@@ -37,7 +39,7 @@ pub trait Observer: Send + Sync {
 pub struct Platform {
     pub spawner: Arc<dyn Spawner>,
     pub socket: Arc<dyn Socket>,
-    pub disk: Arc<dyn Disk>,
+    pub disk: Arc<DiskScheduler>,
     pub observer: Arc<dyn Observer>,
     /// A cryptographic generator, seeded differently at every start.
     pub rng: Arc<Mutex<StdRng>>,

@@ -1,7 +1,9 @@
-//! An in-memory data directory that loses what was not synced.
+//! An in-memory data directory that serves one operation at a time, like an SD card, and loses
+//! what was not synced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,11 +20,13 @@ use crate::part_pool::PartPool;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskFaults {
-    /// Precedes every operation, so that a kill can fall between two of them.
+    /// The duration of every operation. Operations wait for each other in order of arrival.
     pub latency: Duration,
     /// The probability that a `read` or `list` fails.
     pub read_error_share: f64,
-    /// The probability that any other operation fails. A failed `write` leaves a torn file.
+    /// The probability that any other operation fails. A failed `write` leaves a torn file, or one
+    /// that reads as intact until a power loss. After a failed `sync_directory`, no later one makes
+    /// the same changes durable, because Linux marks their pages clean.
     pub write_error_share: f64,
     /// A `write` beyond this total size fails with `StorageFull`.
     pub capacity_bytes: Option<u64>,
@@ -63,8 +67,10 @@ struct State {
     files: BTreeMap<String, File>,
     /// For each directory entry that changed since its directory's last sync, the durable one.
     durable_entries: BTreeMap<String, Option<File>>,
+    /// The keys of `durable_entries` whose latest change a failed sync has marked clean.
+    unsyncable_paths: BTreeSet<String>,
     faults: DiskFaults,
-    /// On a serial disk, when the last operation that has begun will end.
+    /// When the last queued operation will end.
     queue_end_time: Option<Instant>,
     is_node_starting: bool,
     pool: Option<PartPool>,
@@ -73,13 +79,13 @@ struct State {
 }
 
 impl State {
-    /// Returns the time until the operation ends.
-    fn enqueue_operation(&mut self) -> Duration {
-        let Some(end_time) = &mut self.queue_end_time else {
-            return self.faults.latency;
-        };
-        *end_time = Instant::now().max(*end_time) + self.faults.latency;
-        *end_time - Instant::now()
+    /// Returns the period in which the disk will serve the operation.
+    fn enqueue_operation(&mut self) -> Range<Instant> {
+        let now = Instant::now();
+        let start_time = self.queue_end_time.map_or(now, |time| time.max(now));
+        let end_time = start_time + self.faults.latency;
+        self.queue_end_time = Some(end_time);
+        start_time..end_time
     }
 
     fn inject_error(&mut self, share: f64, path: &str) -> io::Result<()> {
@@ -121,10 +127,37 @@ impl State {
     fn set_unsynced_entry(&mut self, path: &str, file: Option<File>) {
         allocate_for(None, || {
             let previous = self.set_entry(path, file);
+            self.unsyncable_paths.remove(path);
             self.durable_entries
                 .entry(path.to_owned())
                 .or_insert(previous);
         });
+    }
+
+    fn set_content(&mut self, path: &str, file: File) {
+        match self.files.get_mut(path) {
+            // Truncation destroys the old content, whether or not the directory is synced.
+            Some(existing) => *existing = file,
+            None => self.set_unsynced_entry(path, Some(file)),
+        }
+    }
+
+    /// Stores `parts` as unsynced content, which a kill or a power loss during the write leaves.
+    fn start_write(&mut self, path: &str, parts: &[Bytes]) -> io::Result<File> {
+        // The copies belong to the disk, and not to the node's heap.
+        allocate_for(None, || {
+            let copy_part = |part: &Bytes| match &self.pool {
+                Some(pool) => pool.intern_part(part),
+                None => Bytes::copy_from_slice(part),
+            };
+            let file = File {
+                parts: parts.iter().map(copy_part).collect(),
+                is_synced: false,
+            };
+            self.check_capacity(file.count_bytes())?;
+            self.set_content(path, file.clone());
+            Ok(file)
+        })
     }
 
     fn list_files(&self, directory: &str) -> Vec<FileEntry> {
@@ -154,6 +187,7 @@ impl SimDisk {
         Self(Arc::new(Mutex::new(State {
             files: BTreeMap::new(),
             durable_entries: BTreeMap::new(),
+            unsyncable_paths: BTreeSet::new(),
             faults: DiskFaults::default(),
             queue_end_time: None,
             is_node_starting: false,
@@ -167,11 +201,6 @@ impl SimDisk {
         self.0.lock().faults = faults;
     }
 
-    /// From now on, operations wait for each other's latency in order of arrival, as on an SD card.
-    pub fn serialize_operations(&self) {
-        self.0.lock().queue_end_time = Some(Instant::now());
-    }
-
     /// While set, listings and reads of the identity succeed: a box cannot start without them.
     pub fn set_node_starting(&self, is_starting: bool) {
         self.0.lock().is_node_starting = is_starting;
@@ -181,9 +210,12 @@ impl SimDisk {
         self.0.lock().pool = Some(pool);
     }
 
-    /// Reverts each unsynced directory entry with probability 1/2, and tears unsynced content.
+    /// Reverts each unsynced directory entry with probability 1/2, and tears unsynced content,
+    /// which includes that of a write in flight.
     pub fn lose_power(&self) {
         let state = &mut *self.0.lock();
+        state.queue_end_time = None;
+        state.unsyncable_paths.clear();
         for (path, durable) in std::mem::take(&mut state.durable_entries) {
             if state.rng.random() {
                 state.set_entry(&path, durable);
@@ -258,10 +290,15 @@ impl SimDisk {
     }
 
     async fn wait_for_latency(&self) {
-        let delay = self.0.lock().enqueue_operation();
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
+        let period = self.0.lock().enqueue_operation();
+        wait_until(period.end).await;
+    }
+}
+
+/// Unlike `sleep_until`, does not yield if `time` has passed.
+async fn wait_until(time: Instant) {
+    if time > Instant::now() {
+        tokio::time::sleep_until(time).await;
     }
 }
 
@@ -280,29 +317,19 @@ impl Disk for SimDisk {
     }
 
     async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
-        self.wait_for_latency().await;
+        let period = self.0.lock().enqueue_operation();
+        wait_until(period.start).await;
+        let mut file = self.0.lock().start_write(path, &parts)?;
+        wait_until(period.end).await;
         let state = &mut *self.0.lock();
-        // The copies belong to the disk, and not to the node's heap.
-        let copy_part = |part: &Bytes| match &state.pool {
-            Some(pool) => pool.intern_part(part),
-            None => Bytes::copy_from_slice(part),
-        };
-        let parts = allocate_for(None, || parts.iter().map(copy_part).collect());
-        let mut file = File {
-            parts,
-            is_synced: sync,
-        };
-        state.check_capacity(file.count_bytes())?;
         let result = state.inject_write_error(path);
-        if result.is_err() {
+        file.is_synced = sync && result.is_ok();
+        // Otherwise only the fsync failed, and the page cache has the whole content.
+        if result.is_err() && (!sync || state.rng.random()) {
             allocate_for(None, || file.tear(&mut state.rng));
         }
         state.written_bytes += file.count_bytes();
-        match state.files.get_mut(path) {
-            // Truncation destroys the old content, whether or not the directory is synced.
-            Some(existing) => *existing = file,
-            None => state.set_unsynced_entry(path, Some(file)),
-        }
+        state.set_content(path, file);
         result
     }
 
@@ -327,12 +354,18 @@ impl Disk for SimDisk {
 
     async fn sync_directory(&self, directory: &str) -> io::Result<()> {
         self.wait_for_latency().await;
-        let mut state = self.0.lock();
-        state.inject_write_error(directory)?;
-        state
-            .durable_entries
-            .retain(|path, _| strip_directory(path, directory).is_none());
-        Ok(())
+        let state = &mut *self.0.lock();
+        let result = state.inject_write_error(directory);
+        state.durable_entries.retain(|path, _| {
+            if strip_directory(path, directory).is_none() {
+                return true;
+            }
+            if result.is_err() {
+                allocate_for(None, || state.unsyncable_paths.insert(path.clone()));
+            }
+            state.unsyncable_paths.contains(path)
+        });
+        result
     }
 
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::trace::Event;
-use kvmesh_platform::{Observer, Platform, Socket, Spawner};
+use kvmesh_platform::{DiskScheduler, Observer, Platform, Socket, Spawner};
 use parking_lot::Mutex;
 use rand::rngs::{StdRng, Xoshiro256PlusPlus};
 use rand::{RngExt, SeedableRng};
@@ -196,10 +196,11 @@ impl SimNetwork {
             node,
             process: process.clone(),
         });
+        let (spawner, device) = (Arc::new(process), Arc::new(state.hosts[node].disk.clone()));
         Platform {
-            spawner: Arc::new(process),
+            spawner: spawner.clone(),
             socket: handle.clone(),
-            disk: Arc::new(state.hosts[node].disk.clone()),
+            disk: Arc::new(DiskScheduler::new(device, spawner)),
             observer: handle,
             rng: Arc::new(Mutex::new(StdRng::from_rng(&mut state.rng))),
         }

@@ -1,6 +1,7 @@
 //! The attribution of heap memory to nodes.
 
 use kvmesh_core::trace::Event;
+use kvmesh_platform::Disk;
 use kvmesh_sim::{CountingAllocator, LinkConfig, SimNetwork, get_heap_bytes, run_simulation};
 
 #[global_allocator]

@@ -11,6 +11,7 @@ use kvmesh_core::block::{SLICE_TOKENS, VerifiedBlock, count_slices};
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, derive_shared_chain};
+use kvmesh_platform::Disk;
 use kvmesh_platform::os::{OsConfig, create_platform};
 use kvmesh_store::format::{FileName, encode_block_file};
 use kvmesh_store::{Store, StoreConfig};

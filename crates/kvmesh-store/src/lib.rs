@@ -13,7 +13,6 @@ use kvmesh_core::key::BlockId;
 
 pub use format::{BLOCK_DIRECTORY, verify_block_file};
 pub use store::Store;
-pub use verification::Deferral;
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join;
 use kvmesh_core::key::BlockKey;
 use kvmesh_core::trace::Event;
-use kvmesh_platform::{FileEntry, TEMPORARY_SUFFIX};
+use kvmesh_platform::{Disk, FileEntry, TEMPORARY_SUFFIX};
 use tokio::time::sleep;
 
 use crate::StoredBlock;
@@ -106,15 +106,19 @@ fn classify_files(store: &Shared, files: Vec<FileEntry>) -> (Vec<StoredBlock>, V
     (blocks, stale_paths)
 }
 
-/// Removes each of `paths` that is not the file of an indexed block, as it is after a new save.
-async fn remove_stale_files(store: &Shared, paths: Vec<String>) {
+async fn remove_stale_files(store: &Arc<Shared>, paths: Vec<String>) {
     for path in paths {
-        let name = path[BLOCK_DIRECTORY.len() + 1..].trim_end_matches(TEMPORARY_SUFFIX);
-        let key = FileName::parse(name).map_or_else(BlockKey::default, |name| name.id.key);
-        let _guard = store.lock_file(&key).await;
-        let entry = store.get_entry(&key);
-        if entry.is_none_or(|entry| store.get_path(entry.block.id) != path) {
-            store.remove_file(&path).await;
-        }
+        remove_stale_file(store.clone(), path).await;
+    }
+}
+
+/// Removes `path` unless it is the file of an indexed block, as it is after a new save.
+pub(crate) async fn remove_stale_file(store: Arc<Shared>, path: String) {
+    let name = path[BLOCK_DIRECTORY.len() + 1..].trim_end_matches(TEMPORARY_SUFFIX);
+    let key = FileName::parse(name).map_or_else(BlockKey::default, |name| name.id.key);
+    let _guard = store.lock_file(&key).await;
+    let entry = store.get_entry(&key);
+    if entry.is_none_or(|entry| store.get_path(entry.block.id) != path) {
+        store.remove_file(&path).await;
     }
 }

@@ -3,17 +3,18 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_core::trace::Event;
-use kvmesh_platform::{LockMap, Platform, commit_file};
+use kvmesh_platform::{Deferral, Disk, LockMap, Platform, commit_file};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::format::{FileName, decode_block_file, encode_block_file};
 use crate::index::{Entry, Index};
-use crate::verification::{Deferral, Verifier};
+use crate::verification::Verifier;
 use crate::{StoreChange, StoreConfig, StoreError, StoredBlock, recovery};
 
 #[derive(Clone)]
@@ -24,7 +25,6 @@ pub(crate) struct Shared {
     pub config: StoreConfig,
     pub index: Mutex<Index>,
     /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
-    /// Keys share no lock, because a prompt waits for the removal of a damaged block.
     file_locks: LockMap<BlockKey>,
     pub verifier: Verifier,
     /// Cancelled once recovery has finished.
@@ -82,6 +82,23 @@ impl Store {
         let block = self.0.read_entry(entry).await?;
         self.0.index.lock().mark_verified(&entry);
         Some(block)
+    }
+
+    /// Like `read`, but precedes queued disk operations, and does not wait for the deletion of a
+    /// damaged file.
+    pub async fn read_in_foreground(&self, key: &BlockKey) -> Option<VerifiedBlock> {
+        let entry = self.0.get_entry(key)?;
+        let _deferral = self.0.verifier.defer_for_read();
+        let path = self.0.get_path(entry.block.id);
+        let content = self.0.platform.disk.read_in_foreground(&path).await;
+        let block = self.0.decode_entry(&entry, content);
+        if block.is_some() {
+            self.0.index.lock().mark_verified(&entry);
+        } else if self.0.remove_from_index(&entry) {
+            let deletion = recovery::remove_stale_file(self.0.clone(), path);
+            self.0.platform.spawn(deletion);
+        }
+        block
     }
 
     /// Returns once the block is durable. Does nothing if the store has it.
@@ -190,37 +207,46 @@ impl Shared {
 
     /// Removes a block that is unreadable, but does not announce an intact one.
     pub async fn read_entry(self: &Arc<Self>, entry: Entry) -> Option<VerifiedBlock> {
+        let path = self.get_path(entry.block.id);
+        let block = self.decode_entry(&entry, self.platform.disk.read(&path).await);
+        if block.is_none() {
+            self.remove_entry(entry).await;
+        }
+        block
+    }
+
+    fn decode_entry(&self, entry: &Entry, content: io::Result<Bytes>) -> Option<VerifiedBlock> {
         let id = entry.block.id;
-        let result = (self.platform.disk.read(&self.get_path(id)).await).and_then(|content| {
+        let result = content.and_then(|content| {
             decode_block_file(content, &self.config.fingerprint, &id).map_err(io::Error::other)
         });
-        match result {
-            Ok(block) => Some(block),
-            Err(error) => {
-                // A concurrent removal also fails the read, and is no damage.
-                if self.index.lock().is_current(&entry) {
-                    tracing::warn!(key = ?id.key, %error, "removing an unreadable block");
-                    self.remove_entry(entry).await;
-                }
-                None
-            }
+        // A concurrent removal also fails the read, and is no damage.
+        if let Err(error) = &result
+            && self.index.lock().is_current(entry)
+        {
+            tracing::warn!(key = ?id.key, %error, "removing an unreadable block");
         }
+        result.ok()
     }
 
     /// Removes the file of `entry`, but not a newer file of the same block.
     async fn remove_entry(self: &Arc<Self>, entry: Entry) {
-        let shared = self.clone();
-        let id = entry.block.id;
-        let operation = async move {
-            let _guard = shared.lock_file(&id.key).await;
-            if shared.index.lock().is_current(&entry) {
-                (shared.platform.observer).record_event(Event::BlockRemoved { key: id.key });
-                shared.index.lock().remove(&id.key);
-                shared.remove_file(&shared.get_path(id)).await;
-            }
-        };
-        // Fails only at shutdown.
-        let _ = self.run_to_completion(operation).await;
+        if self.remove_from_index(&entry) {
+            let deletion = recovery::remove_stale_file(self.clone(), self.get_path(entry.block.id));
+            // Fails only at shutdown.
+            let _ = self.run_to_completion(deletion).await;
+        }
+    }
+
+    /// Returns whether `entry` was current, in which case the caller must delete its file.
+    fn remove_from_index(&self, entry: &Entry) -> bool {
+        let (mut index, key) = (self.index.lock(), entry.block.id.key);
+        let is_current = index.is_current(entry);
+        if is_current {
+            (self.platform.observer).record_event(Event::BlockRemoved { key });
+            index.remove(&key);
+        }
+        is_current
     }
 
     /// Does not sync: a file that reappears after a power cut is verified like any other.

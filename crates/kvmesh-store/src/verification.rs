@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::key::{BlockId, BlockKey, Scope};
+use kvmesh_platform::Deferral;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -27,23 +28,6 @@ const MAX_COUNTED_READ_TIME: Duration = Duration::from_secs(1);
 const FOREGROUND_IDLE_TIME: Duration = Duration::from_millis(100);
 /// Keeps a foreground read that hangs from stopping verification.
 const FOREGROUND_READ_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Makes verification wait until it is dropped.
-#[must_use]
-pub struct Deferral(watch::Sender<usize>);
-
-impl Deferral {
-    fn new(count: &watch::Sender<usize>) -> Self {
-        count.send_modify(|count| *count += 1);
-        Self(count.clone())
-    }
-}
-
-impl Drop for Deferral {
-    fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Verifier {

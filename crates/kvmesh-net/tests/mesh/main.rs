@@ -15,6 +15,7 @@ use kvmesh_core::identity::KeyPair;
 use kvmesh_net::mesh::{
     Credentials, MemberTopic, Mesh, MeshError, Operator, TemplateEdit, Urgency, ViewScope,
 };
+use kvmesh_platform::Disk;
 use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, SimDisk, run_simulation};
 
 const TOPIC: MemberTopic = MemberTopic::TemplateAdvertisement;
@@ -86,6 +87,36 @@ fn change_is_not_confirmed_while_a_required_disk_fails() {
         );
         disk.set_faults(DiskFaults::default());
         cluster.publish_template(0, "first").await.unwrap();
+    });
+}
+
+#[test]
+fn loaded_record_whose_sync_failed_is_written_again_without_duplicates() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        let text = "rule ".repeat(4000);
+        cluster.publish_template(0, &text).await.unwrap();
+        cluster.network.kill_node(2);
+        // Leaves the segments as after a failed directory sync: readable, but not durable.
+        let disk = cluster.network.get_disk(2);
+        let files = disk.copy_files("records/");
+        disk.delete_files("records/");
+        for (path, content) in files {
+            disk.write(&path, vec![content], true).await.unwrap();
+        }
+        disk.set_faults(DiskFaults {
+            write_error_share: 1.0,
+            ..DiskFaults::default()
+        });
+        disk.sync_directory("records").await.unwrap_err();
+        disk.set_faults(DiskFaults::default());
+        for _ in 0..3 {
+            cluster.start_box(2).await;
+            sleep_seconds(1).await;
+            let files = disk.list_durable_files("records/");
+            let has_text = |file: &&Bytes| String::from_utf8_lossy(file).contains(&text);
+            assert_eq!(files.iter().filter(has_text).count(), 1);
+        }
     });
 }
 

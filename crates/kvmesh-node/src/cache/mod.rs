@@ -165,8 +165,14 @@ impl Shared {
         &self,
         id: &BlockId,
         allows_unaudited: bool,
+        is_foreground: bool,
     ) -> Option<CachedBlock> {
-        match self.store.read(&id.key).await {
+        let stored_block = if is_foreground {
+            self.store.read_in_foreground(&id.key).await
+        } else {
+            self.store.read(&id.key).await
+        };
+        match stored_block {
             Some(block) => Some(CachedBlock {
                 block,
                 unaudited_headers: Vec::new(),

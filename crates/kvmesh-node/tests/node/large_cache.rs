@@ -53,7 +53,6 @@ impl Scenario {
         mesh.nodes[HOLDER].flush().await;
 
         let disk = mesh.network.get_disk(HOLDER);
-        disk.serialize_operations();
         disk.set_faults(DiskFaults {
             latency: BLOCK_READ_TIME,
             ..DiskFaults::default()

@@ -15,7 +15,7 @@ use rand::SeedableRng;
 use rand::rngs::{StdRng, SysRng};
 use tokio::runtime::Handle;
 
-use crate::{Platform, Spawner};
+use crate::{DiskScheduler, Platform, Spawner};
 pub use disk::OsDisk;
 use socket::OsSocket;
 use trace_file::TraceFile;
@@ -40,10 +40,12 @@ pub fn create_platform(config: OsConfig) -> io::Result<Platform> {
         io::Error::new(error.kind(), message)
     })?;
     let rng = StdRng::try_from_rng(&mut SysRng).map_err(io::Error::other)?;
+    let spawner = Arc::new(runtime);
+    let device = Arc::new(OsDisk::new(config.data_directory));
     Ok(Platform {
-        spawner: Arc::new(runtime),
+        spawner: spawner.clone(),
         socket: Arc::new(socket),
-        disk: Arc::new(OsDisk::new(config.data_directory)),
+        disk: Arc::new(DiskScheduler::new(device, spawner)),
         observer: Arc::new(TraceFile::open(config.trace_file.as_deref())?),
         rng: Arc::new(Mutex::new(rng)),
     })

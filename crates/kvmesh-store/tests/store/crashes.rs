@@ -10,7 +10,7 @@ use crate::{CONFIG, Host, create_block, list_announced_blocks};
 
 const TRIAL_COUNT: u64 = 600;
 
-/// Cuts the power between every two disk operations of overlapping saves and removals, in half of
+/// Cuts the power within every disk operation of overlapping saves and removals, in half of
 /// the trials with failing writes, renames and syncs.
 #[test]
 fn every_block_reported_saved_survives_a_power_cut() {
@@ -40,7 +40,7 @@ async fn run_power_cut_trial(seed: u64) -> usize {
             }
         }));
     }
-    sleep(Duration::from_millis(seed / 2 % 20)).await;
+    sleep(Duration::from_millis(seed / 2 % 30)).await;
     host.network.power_off_node(0);
     host.set_error_shares(0.0, 0.0);
 

@@ -6,7 +6,7 @@ use kvmesh_sim::{DiskFaults, run_simulation};
 use kvmesh_store::Store;
 use tokio::time::{sleep, timeout};
 
-use crate::{CONFIG, Host, create_block, list_announced_blocks};
+use crate::{CONFIG, Host, create_block, get_path, list_announced_blocks};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -84,9 +84,14 @@ fn removing_a_damaged_block_waits_for_no_save_of_another() {
         host.truncate_file(&blocks[0]);
         let other_blocks: Vec<_> = (1..=u8::MAX).map(create_block).collect();
         let saves = join_all(other_blocks.iter().map(|block| store.save(block)));
-        // One read and one removal, whereas a save takes three operations.
-        let read = timeout(SECOND.mul_f64(2.5), store.read(&blocks[0].id().key));
-        let (_, result) = tokio::join!(saves, read);
-        assert!(matches!(result, Ok(None)));
+        let key = blocks[0].id().key;
+        let read = async {
+            sleep(SECOND / 10).await;
+            // The write in flight and one read, whereas a save takes three operations.
+            let result = timeout(2 * SECOND, store.read_in_foreground(&key)).await;
+            assert!(matches!(result, Ok(None)) && store.get(&key).is_none());
+        };
+        tokio::join!(saves, read);
+        assert!(host.disk.get_file(&get_path(&blocks[0])).is_none());
     });
 }

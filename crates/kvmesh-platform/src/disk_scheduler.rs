@@ -1,0 +1,157 @@
+//! Orders a node's disk operations, so that a prompt's reads do not queue behind the others.
+//!
+//! An SD card serves one operation at a time and has no priorities. So the queue is kept here,
+//! where it can be paused, and the card gets at most one background read and one background write.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::time::timeout;
+
+use crate::{Disk, FileEntry, LockMap, Spawner};
+
+/// Keeps a long or hung run of foreground reads from starving the writes of records.
+const MAX_PAUSE_WAIT: Duration = Duration::from_secs(3);
+
+/// Counts as one in a watched counter until it is dropped.
+#[must_use]
+pub struct Deferral(watch::Sender<usize>);
+
+impl Deferral {
+    pub fn new(count: &watch::Sender<usize>) -> Self {
+        count.send_modify(|count| *count += 1);
+        Self(count.clone())
+    }
+}
+
+impl Drop for Deferral {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}
+
+/// Its methods of [`Disk`] are background operations.
+pub struct DiskScheduler {
+    device: Arc<dyn Disk>,
+    spawner: Arc<dyn Spawner>,
+    /// Separate from `write_lock`, so that a read from the page cache waits for no fsync.
+    read_lock: Arc<Mutex<()>>,
+    write_lock: Arc<Mutex<()>>,
+    directory_locks: LockMap<String>,
+    deferral_count: watch::Sender<usize>,
+}
+
+impl DiskScheduler {
+    pub fn new(device: Arc<dyn Disk>, spawner: Arc<dyn Spawner>) -> Self {
+        Self {
+            device,
+            spawner,
+            read_lock: Arc::default(),
+            write_lock: Arc::default(),
+            directory_locks: LockMap::default(),
+            deferral_count: watch::Sender::default(),
+        }
+    }
+
+    /// Until the result is dropped, each background operation waits for up to [`MAX_PAUSE_WAIT`].
+    pub fn defer_background_operations(&self) -> Deferral {
+        Deferral::new(&self.deferral_count)
+    }
+
+    /// Waits only for the operations in flight.
+    pub async fn read_in_foreground(&self, path: &str) -> io::Result<Bytes> {
+        self.device.read(path).await
+    }
+
+    async fn run_in_background<T: 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        lock: &Arc<Mutex<()>>,
+        path: &str,
+        create_operation: impl FnOnce(Arc<dyn Disk>, String) -> F,
+    ) -> T {
+        let guard = lock.clone().lock_owned().await;
+        if *self.deferral_count.borrow() > 0 {
+            let mut deferral_count = self.deferral_count.subscribe();
+            let _ = timeout(MAX_PAUSE_WAIT, deferral_count.wait_for(|count| *count == 0)).await;
+        }
+        let operation = create_operation(self.device.clone(), path.to_owned());
+        let mut in_flight = OperationInFlight {
+            future: None,
+            spawner: &*self.spawner,
+        };
+        let future = operation.inspect(move |_| drop(guard)).boxed();
+        let result = in_flight.future.insert(future).await;
+        in_flight.future = None;
+        result
+    }
+}
+
+/// A card cannot cancel an operation, so one whose caller is cancelled keeps its lock to its end.
+struct OperationInFlight<'a, T: 'static> {
+    future: Option<BoxFuture<'static, T>>,
+    spawner: &'a dyn Spawner,
+}
+
+impl<T> Drop for OperationInFlight<'_, T> {
+    fn drop(&mut self) {
+        if let Some(future) = self.future.take() {
+            self.spawner.spawn(future.map(drop).boxed());
+        }
+    }
+}
+
+#[async_trait]
+impl Disk for DiskScheduler {
+    async fn read(&self, path: &str) -> io::Result<Bytes> {
+        self.run_in_background(&self.read_lock, path, |disk, path| async move {
+            disk.read(&path).await
+        })
+        .await
+    }
+
+    async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
+        self.run_in_background(&self.write_lock, path, |disk, path| async move {
+            disk.write(&path, parts, sync).await
+        })
+        .await
+    }
+
+    async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {
+        let destination = destination.to_owned();
+        self.run_in_background(&self.write_lock, source, |disk, source| async move {
+            disk.rename(&source, &destination).await
+        })
+        .await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        self.run_in_background(&self.write_lock, path, |disk, path| async move {
+            disk.remove(&path).await
+        })
+        .await
+    }
+
+    async fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        self.run_in_background(&self.write_lock, directory, |disk, directory| async move {
+            disk.sync_directory(&directory).await
+        })
+        .await
+    }
+
+    async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
+        self.run_in_background(&self.read_lock, directory, |disk, directory| async move {
+            disk.list(&directory).await
+        })
+        .await
+    }
+
+    async fn lock_directory(&self, directory: &str) -> Option<OwnedMutexGuard<()>> {
+        Some(self.directory_locks.lock_key(directory.to_owned()).await)
+    }
+}
