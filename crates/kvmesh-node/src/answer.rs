@@ -7,6 +7,7 @@ use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
 use kvmesh_core::template::TemplateId;
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::{EngineError, Prompt, Role, Sampling};
+use kvmesh_platform::Deferral;
 use rand::RngExt;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -34,6 +35,8 @@ pub struct PromptJob {
     events: mpsc::UnboundedSender<CompletionEvent>,
     pub cancellation: CancellationToken,
     inbox: Arc<Inbox>,
+    /// Lets the disk finish its operations while the engine finishes a background job's step.
+    disk_deferral: Option<Deferral>,
     _close_inbox_on_drop: DropGuard,
 }
 
@@ -95,6 +98,8 @@ pub fn submit_prompt(
         events,
         cancellation: cancellation.clone(),
         inbox: fetch.inbox.clone(),
+        disk_deferral: (shared.work.has_only_background_job())
+            .then(|| shared.platform.disk.defer_queued_operations()),
         _close_inbox_on_drop: inbox_closed.drop_guard(),
     })?;
     shared.platform.spawn(fetch.run());
@@ -127,8 +132,13 @@ fn find_marked_text<'a>(
 }
 
 /// Returns `false` after an engine error.
-pub async fn answer_prompt(shared: &Arc<Shared>, context: &mut Context, job: PromptJob) -> bool {
-    let result = generate_answer(shared, context, &job).await;
+pub async fn answer_prompt(
+    shared: &Arc<Shared>,
+    context: &mut Context,
+    mut job: PromptJob,
+) -> bool {
+    let disk_deferral = job.disk_deferral.take();
+    let result = generate_answer(shared, context, &job, disk_deferral).await;
     shared.record_event(Event::PromptFinished {
         lookup_id: job.lookup_id,
     });
@@ -145,6 +155,7 @@ async fn generate_answer(
     shared: &Arc<Shared>,
     context: &mut Context,
     job: &PromptJob,
+    disk_deferral: Option<Deferral>,
 ) -> Result<(), EngineError> {
     let PromptJob {
         layout,
@@ -170,6 +181,7 @@ async fn generate_answer(
         interrupt: cancellation,
         sources: TokenSources::default(),
         has_import_failed: false,
+        disk_deferral,
     };
     let mut fetched_headers = prefill.run_with_inbox(&job.inbox).await?;
     let sources = prefill.sources;

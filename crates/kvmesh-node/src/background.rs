@@ -131,6 +131,7 @@ pub async fn run_background_job(
         interrupt,
         sources: TokenSources::default(),
         has_import_failed: false,
+        disk_deferral: None,
     }
     .run_locally()
     .await?;

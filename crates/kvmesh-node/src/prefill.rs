@@ -8,6 +8,7 @@ use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::{EngineError, Sampling};
+use kvmesh_platform::{Deferral, ReadPriority};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -35,6 +36,8 @@ pub struct Prefill<'a> {
     pub sources: TokenSources,
     /// The engine refused state or flash timed out, so all remaining tokens are computed.
     pub has_import_failed: bool,
+    /// Ends after the first run of cached blocks.
+    pub disk_deferral: Option<Deferral>,
 }
 
 impl Prefill<'_> {
@@ -98,7 +101,8 @@ impl Prefill<'_> {
     /// Returns whether it imported any. A prompt has the disk to itself until the last of them.
     async fn import_cached_blocks(&mut self) -> Result<bool, EngineError> {
         let disk = &self.shared.platform.disk;
-        let _deferral = self.goal.map(|_| disk.defer_background_operations());
+        let _deferral = (self.disk_deferral.take())
+            .or_else(|| self.goal.map(|_| disk.defer_queued_operations()));
         let mut has_imported = false;
         while self.import_cached_block().await? {
             has_imported = true;
@@ -116,9 +120,13 @@ impl Prefill<'_> {
         let Some(id) = id.flatten() else {
             return Ok(false);
         };
+        let priority = match self.goal {
+            Some(_) => ReadPriority::Prompt,
+            None => ReadPriority::Background,
+        };
         let read = self
             .shared
-            .read_cached_block(&id, allows_unaudited, self.goal.is_some());
+            .read_cached_block(&id, allows_unaudited, priority);
         let read = self.interrupt.run_until_cancelled(read);
         let Ok(cached) = timeout(BLOCK_READ_TIMEOUT, read).await else {
             tracing::warn!("flash returned no block within {BLOCK_READ_TIMEOUT:?}; computing");

@@ -59,6 +59,12 @@ impl WorkQueue {
         !state.background_jobs.is_empty() || state.running_job.is_some()
     }
 
+    /// Whether a new prompt would wait for nothing but the interruption of a background job.
+    pub fn has_only_background_job(&self) -> bool {
+        let state = self.state.lock();
+        state.running_job.is_some() && state.prompts.is_empty()
+    }
+
     pub fn push_prompt(&self, job: PromptJob) -> Result<(), SubmitError> {
         let mut state = self.state.lock();
         state.prompts.retain(|job| !job.cancellation.is_cancelled());

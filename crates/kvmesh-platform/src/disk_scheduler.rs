@@ -1,7 +1,7 @@
 //! Orders a node's disk operations, so that a prompt's reads do not queue behind the others.
 //!
 //! An SD card serves one operation at a time and has no priorities. So the queue is kept here,
-//! where it can be paused, and the card gets at most one background read and one background write.
+//! where it can be paused, and the card gets at most one background operation and one read for a peer.
 
 use std::io;
 use std::sync::Arc;
@@ -16,8 +16,8 @@ use tokio::time::timeout;
 
 use crate::{Disk, FileEntry, LockMap, Spawner};
 
-/// Keeps a long or hung run of foreground reads from starving the writes of records.
-const MAX_PAUSE_WAIT: Duration = Duration::from_secs(3);
+/// Keeps a long or hung run of a prompt's reads from starving the writes of records.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Counts as one in a watched counter until it is dropped.
 #[must_use]
@@ -36,13 +36,22 @@ impl Drop for Deferral {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadPriority {
+    /// Queues with the writes.
+    Background,
+    /// Has its own queue, so that an upload from the page cache waits for no fsync.
+    Upload,
+    /// Waits only for the operations in flight.
+    Prompt,
+}
+
 /// Its methods of [`Disk`] are background operations.
 pub struct DiskScheduler {
     device: Arc<dyn Disk>,
     spawner: Arc<dyn Spawner>,
-    /// Separate from `write_lock`, so that a read from the page cache waits for no fsync.
-    read_lock: Arc<Mutex<()>>,
-    write_lock: Arc<Mutex<()>>,
+    upload_lock: Arc<Mutex<()>>,
+    background_lock: Arc<Mutex<()>>,
     directory_locks: LockMap<String>,
     deferral_count: watch::Sender<usize>,
 }
@@ -52,24 +61,37 @@ impl DiskScheduler {
         Self {
             device,
             spawner,
-            read_lock: Arc::default(),
-            write_lock: Arc::default(),
+            upload_lock: Arc::default(),
+            background_lock: Arc::default(),
             directory_locks: LockMap::default(),
             deferral_count: watch::Sender::default(),
         }
     }
 
-    /// Until the result is dropped, each background operation waits for up to [`MAX_PAUSE_WAIT`].
-    pub fn defer_background_operations(&self) -> Deferral {
+    /// Until the result is dropped, each queued operation waits for up to [`DEFERRAL_TIMEOUT`].
+    pub fn defer_queued_operations(&self) -> Deferral {
         Deferral::new(&self.deferral_count)
     }
 
-    /// Waits only for the operations in flight.
-    pub async fn read_in_foreground(&self, path: &str) -> io::Result<Bytes> {
-        self.device.read(path).await
+    pub async fn read_with_priority(
+        &self,
+        path: &str,
+        priority: ReadPriority,
+    ) -> io::Result<Bytes> {
+        let lock = match priority {
+            ReadPriority::Background => &self.background_lock,
+            ReadPriority::Upload => &self.upload_lock,
+            ReadPriority::Prompt => return self.device.read(path).await,
+        };
+        self.run_queued(
+            lock,
+            path,
+            |disk, path| async move { disk.read(&path).await },
+        )
+        .await
     }
 
-    async fn run_in_background<T: 'static, F: Future<Output = T> + Send + 'static>(
+    async fn run_queued<T: 'static, F: Future<Output = T> + Send + 'static>(
         &self,
         lock: &Arc<Mutex<()>>,
         path: &str,
@@ -78,7 +100,11 @@ impl DiskScheduler {
         let guard = lock.clone().lock_owned().await;
         if *self.deferral_count.borrow() > 0 {
             let mut deferral_count = self.deferral_count.subscribe();
-            let _ = timeout(MAX_PAUSE_WAIT, deferral_count.wait_for(|count| *count == 0)).await;
+            let _ = timeout(
+                DEFERRAL_TIMEOUT,
+                deferral_count.wait_for(|count| *count == 0),
+            )
+            .await;
         }
         let operation = create_operation(self.device.clone(), path.to_owned());
         let mut in_flight = OperationInFlight {
@@ -109,14 +135,13 @@ impl<T> Drop for OperationInFlight<'_, T> {
 #[async_trait]
 impl Disk for DiskScheduler {
     async fn read(&self, path: &str) -> io::Result<Bytes> {
-        self.run_in_background(&self.read_lock, path, |disk, path| async move {
-            disk.read(&path).await
-        })
-        .await
+        self.read_with_priority(path, ReadPriority::Background)
+            .await
     }
 
     async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
-        self.run_in_background(&self.write_lock, path, |disk, path| async move {
+        let lock = &self.background_lock;
+        self.run_queued(lock, path, |disk, path| async move {
             disk.write(&path, parts, sync).await
         })
         .await
@@ -124,28 +149,34 @@ impl Disk for DiskScheduler {
 
     async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {
         let destination = destination.to_owned();
-        self.run_in_background(&self.write_lock, source, |disk, source| async move {
+        let lock = &self.background_lock;
+        self.run_queued(lock, source, |disk, source| async move {
             disk.rename(&source, &destination).await
         })
         .await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {
-        self.run_in_background(&self.write_lock, path, |disk, path| async move {
-            disk.remove(&path).await
-        })
+        let lock = &self.background_lock;
+        self.run_queued(
+            lock,
+            path,
+            |disk, path| async move { disk.remove(&path).await },
+        )
         .await
     }
 
     async fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        self.run_in_background(&self.write_lock, directory, |disk, directory| async move {
+        let lock = &self.background_lock;
+        self.run_queued(lock, directory, |disk, directory| async move {
             disk.sync_directory(&directory).await
         })
         .await
     }
 
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
-        self.run_in_background(&self.read_lock, directory, |disk, directory| async move {
+        let lock = &self.background_lock;
+        self.run_queued(lock, directory, |disk, directory| async move {
             disk.list(&directory).await
         })
         .await

@@ -21,7 +21,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 pub use disk::{Disk, FileEntry, TEMPORARY_SUFFIX, commit_file};
-pub use disk_scheduler::{Deferral, DiskScheduler};
+pub use disk_scheduler::{Deferral, DiskScheduler, ReadPriority};
 pub use lock_map::LockMap;
 pub use socket::{MAX_UDP_PAYLOAD_BYTES, Socket};
 pub use state_file::{HeaderOrder, StateFile};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kvmesh_platform::{Disk, DiskScheduler, commit_file};
+use kvmesh_platform::{Disk, DiskScheduler, ReadPriority, commit_file};
 use kvmesh_sim::{DiskFaults, LinkConfig, SimDisk, SimNetwork, run_simulation};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,21 +24,25 @@ fn start_scheduler(write_error_share: f64) -> (Arc<DiskScheduler>, SimDisk) {
 }
 
 #[test]
-fn foreground_reads_wait_only_for_one_read_and_one_write() {
+fn prompt_waits_only_for_one_upload_read_and_one_background_operation() {
     run_simulation(async {
         let (disk, _) = start_scheduler(0.0);
         let start_time = Instant::now();
         let reads = join_all((0..10).map(|_| disk.read(PATH)));
+        let upload_reads =
+            join_all((0..10).map(|_| disk.read_with_priority(PATH, ReadPriority::Upload)));
         let writes = join_all((0..10).map(|_| disk.write("state/file", Vec::new(), true)));
-        let foreground_reads = async {
-            let _deferral = disk.defer_background_operations();
+        let prompt_reads = async {
+            let _deferral = disk.defer_queued_operations();
             for _ in 0..8 {
-                disk.read_in_foreground(PATH).await.unwrap();
+                disk.read_with_priority(PATH, ReadPriority::Prompt)
+                    .await
+                    .unwrap();
             }
             assert_eq!(start_time.elapsed(), (2 + 8) * LATENCY);
         };
-        futures::join!(reads, writes, foreground_reads);
-        assert_eq!(start_time.elapsed(), (20 + 8) * LATENCY);
+        futures::join!(reads, upload_reads, writes, prompt_reads);
+        assert_eq!(start_time.elapsed(), (30 + 8) * LATENCY);
     });
 }
 
@@ -50,7 +54,9 @@ fn cancelled_operations_do_not_accumulate_on_the_card() {
         for _ in 0..5 {
             assert!(timeout(LATENCY / 10, disk.read(PATH)).await.is_err());
         }
-        disk.read_in_foreground(PATH).await.unwrap();
+        disk.read_with_priority(PATH, ReadPriority::Prompt)
+            .await
+            .unwrap();
         assert_eq!(start_time.elapsed(), 2 * LATENCY);
         disk.read(PATH).await.unwrap();
     });
@@ -61,7 +67,7 @@ fn a_deferral_delays_an_operation_by_at_most_3_s() {
     run_simulation(async {
         let (disk, _) = start_scheduler(0.0);
         let start_time = Instant::now();
-        let _deferral = disk.defer_background_operations();
+        let _deferral = disk.defer_queued_operations();
         disk.remove(PATH).await.unwrap();
         assert_eq!(start_time.elapsed(), Duration::from_secs(3) + LATENCY);
     });

@@ -3,11 +3,11 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt};
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_core::trace::Event;
-use kvmesh_platform::{Deferral, Disk, LockMap, Platform, commit_file};
+use kvmesh_platform::{Deferral, Disk, LockMap, Platform, ReadPriority, commit_file};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -75,30 +75,22 @@ impl Store {
         self.0.add_padding(file_bytes as u64, block.id())
     }
 
-    /// Reads and verifies a block. A missing or damaged one is removed, and is a miss.
+    /// Reads with the priority of an upload.
     pub async fn read(&self, key: &BlockKey) -> Option<VerifiedBlock> {
-        let entry = self.0.get_entry(key)?;
-        let _deferral = self.0.verifier.defer_for_read();
-        let block = self.0.read_entry(entry).await?;
-        self.0.index.lock().mark_verified(&entry);
-        Some(block)
+        self.read_with_priority(key, ReadPriority::Upload).await
     }
 
-    /// Like `read`, but precedes queued disk operations, and does not wait for the deletion of a
-    /// damaged file.
-    pub async fn read_in_foreground(&self, key: &BlockKey) -> Option<VerifiedBlock> {
+    /// Reads and verifies a block. A missing or damaged one is removed, and is a miss.
+    pub async fn read_with_priority(
+        &self,
+        key: &BlockKey,
+        priority: ReadPriority,
+    ) -> Option<VerifiedBlock> {
         let entry = self.0.get_entry(key)?;
         let _deferral = self.0.verifier.defer_for_read();
-        let path = self.0.get_path(entry.block.id);
-        let content = self.0.platform.disk.read_in_foreground(&path).await;
-        let block = self.0.decode_entry(&entry, content);
-        if block.is_some() {
-            self.0.index.lock().mark_verified(&entry);
-        } else if self.0.remove_from_index(&entry) {
-            let deletion = recovery::remove_stale_file(self.0.clone(), path);
-            self.0.platform.spawn(deletion);
-        }
-        block
+        let block = self.0.read_entry(entry, priority).await?;
+        self.0.index.lock().mark_verified(&entry);
+        Some(block)
     }
 
     /// Returns once the block is durable. Does nothing if the store has it.
@@ -110,8 +102,12 @@ impl Store {
     }
 
     pub async fn remove(&self, key: &BlockKey) {
-        if let Some(entry) = self.0.get_entry(key) {
-            self.0.remove_entry(entry).await;
+        if let Some(deletion) = self
+            .0
+            .get_entry(key)
+            .and_then(|entry| self.0.remove_entry(entry))
+        {
+            deletion.await;
         }
     }
 
@@ -155,17 +151,18 @@ impl Shared {
         self.file_locks.lock_key(*key).await
     }
 
-    /// Runs `operation` as a task. A cancelled caller then cannot release a file lock while a disk
-    /// operation is in flight, or leave a file that the index lacks.
-    async fn run_to_completion<T: Send + 'static>(
+    /// Starts `operation` as a task, which runs even if the result is dropped. A cancelled caller
+    /// then cannot release a file lock while a disk operation is in flight, or leave a file that
+    /// the index lacks.
+    fn run_to_completion<T: Send + 'static>(
         &self,
         operation: impl Future<Output = T> + Send + 'static,
-    ) -> io::Result<T> {
+    ) -> impl Future<Output = io::Result<T>> {
         let (sender, receiver) = oneshot::channel();
         self.platform.spawn(async move {
             let _ = sender.send(operation.await);
         });
-        (receiver.await).map_err(|_| io::Error::other("the node is shutting down"))
+        receiver.map_err(|_| io::Error::other("the node is shutting down"))
     }
 
     async fn commit_block(&self, block: &VerifiedBlock, size_bytes: u64) -> Result<(), StoreError> {
@@ -206,47 +203,41 @@ impl Shared {
     }
 
     /// Removes a block that is unreadable, but does not announce an intact one.
-    pub async fn read_entry(self: &Arc<Self>, entry: Entry) -> Option<VerifiedBlock> {
-        let path = self.get_path(entry.block.id);
-        let block = self.decode_entry(&entry, self.platform.disk.read(&path).await);
-        if block.is_none() {
-            self.remove_entry(entry).await;
-        }
-        block
-    }
-
-    fn decode_entry(&self, entry: &Entry, content: io::Result<Bytes>) -> Option<VerifiedBlock> {
-        let id = entry.block.id;
+    pub async fn read_entry(
+        self: &Arc<Self>,
+        entry: Entry,
+        priority: ReadPriority,
+    ) -> Option<VerifiedBlock> {
+        let (id, disk) = (entry.block.id, &self.platform.disk);
+        let content = disk.read_with_priority(&self.get_path(id), priority).await;
         let result = content.and_then(|content| {
             decode_block_file(content, &self.config.fingerprint, &id).map_err(io::Error::other)
         });
         // A concurrent removal also fails the read, and is no damage.
         if let Err(error) = &result
-            && self.index.lock().is_current(entry)
+            && let Some(deletion) = self.remove_entry(entry)
         {
             tracing::warn!(key = ?id.key, %error, "removing an unreadable block");
+            // The deletion queues behind the operations that a prompt defers.
+            if priority != ReadPriority::Prompt {
+                deletion.await;
+            }
         }
         result.ok()
     }
 
-    /// Removes the file of `entry`, but not a newer file of the same block.
-    async fn remove_entry(self: &Arc<Self>, entry: Entry) {
-        if self.remove_from_index(&entry) {
-            let deletion = recovery::remove_stale_file(self.clone(), self.get_path(entry.block.id));
-            // Fails only at shutdown.
-            let _ = self.run_to_completion(deletion).await;
+    /// If `entry` is current, removes it from the index and starts the deletion of its file.
+    fn remove_entry(self: &Arc<Self>, entry: Entry) -> Option<impl Future<Output = ()>> {
+        let (mut index, id) = (self.index.lock(), entry.block.id);
+        if !index.is_current(&entry) {
+            return None;
         }
-    }
-
-    /// Returns whether `entry` was current, in which case the caller must delete its file.
-    fn remove_from_index(&self, entry: &Entry) -> bool {
-        let (mut index, key) = (self.index.lock(), entry.block.id.key);
-        let is_current = index.is_current(entry);
-        if is_current {
-            (self.platform.observer).record_event(Event::BlockRemoved { key });
-            index.remove(&key);
-        }
-        is_current
+        (self.platform.observer).record_event(Event::BlockRemoved { key: id.key });
+        index.remove(&id.key);
+        drop(index);
+        let deletion = recovery::remove_stale_file(self.clone(), self.get_path(id));
+        // Fails only at shutdown.
+        Some(self.run_to_completion(deletion).map(drop))
     }
 
     /// Does not sync: a file that reappears after a power cut is verified like any other.

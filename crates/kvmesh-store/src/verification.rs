@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::key::{BlockId, BlockKey, Scope};
-use kvmesh_platform::Deferral;
+use kvmesh_platform::{Deferral, ReadPriority};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -98,7 +98,7 @@ impl Verifier {
             self.announce_batch(store);
         }
         let entry = store.get_entry(&key).filter(|entry| !entry.is_verified)?;
-        store.read_entry(entry).await?;
+        store.read_entry(entry, ReadPriority::Background).await?;
         self.batch.lock().push(entry);
         Some(())
     }

@@ -18,6 +18,7 @@ use kvmesh_core::key::{BLOCK_TOKENS, BlockId, KeyHash};
 use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateId;
 use kvmesh_core::trace::LookupId;
+use kvmesh_platform::ReadPriority;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
@@ -165,14 +166,9 @@ impl Shared {
         &self,
         id: &BlockId,
         allows_unaudited: bool,
-        is_foreground: bool,
+        priority: ReadPriority,
     ) -> Option<CachedBlock> {
-        let stored_block = if is_foreground {
-            self.store.read_in_foreground(&id.key).await
-        } else {
-            self.store.read(&id.key).await
-        };
-        match stored_block {
+        match self.store.read_with_priority(&id.key, priority).await {
             Some(block) => Some(CachedBlock {
                 block,
                 unaudited_headers: Vec::new(),

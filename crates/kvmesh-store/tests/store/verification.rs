@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kvmesh_core::block::VerifiedBlock;
+use kvmesh_platform::ReadPriority;
 use kvmesh_sim::{DiskFaults, run_simulation};
 use kvmesh_store::Store;
 use tokio::time::{sleep, timeout};
@@ -88,7 +89,11 @@ fn removing_a_damaged_block_waits_for_no_save_of_another() {
         let read = async {
             sleep(SECOND / 10).await;
             // The write in flight and one read, whereas a save takes three operations.
-            let result = timeout(2 * SECOND, store.read_in_foreground(&key)).await;
+            let result = timeout(
+                2 * SECOND,
+                store.read_with_priority(&key, ReadPriority::Prompt),
+            )
+            .await;
             assert!(matches!(result, Ok(None)) && store.get(&key).is_none());
         };
         tokio::join!(saves, read);
