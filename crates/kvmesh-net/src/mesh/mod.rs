@@ -210,7 +210,7 @@ impl Mesh {
         let operator_records =
             loaded_records.filter(|record| record.header.key.topic.is_operator_topic());
         state.unsaved_ids = operator_records.map(|record| record.id).collect();
-        state.save_deadline = Some(Instant::now());
+        state.save_deadline = (!state.unsaved_ids.is_empty()).then(Instant::now);
         let state = Arc::new(Mutex::new(state));
         let inner = Inner {
             platform: platform.clone(),

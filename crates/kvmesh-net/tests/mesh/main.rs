@@ -113,9 +113,10 @@ fn loaded_record_whose_sync_failed_is_written_again_without_duplicates() {
         for _ in 0..3 {
             cluster.start_box(2).await;
             sleep_seconds(1).await;
-            let files = disk.list_durable_files("records/");
-            let has_text = |file: &&Bytes| String::from_utf8_lossy(file).contains(&text);
-            assert_eq!(files.iter().filter(has_text).count(), 1);
+            let has_text = |file: &Bytes| String::from_utf8_lossy(file).contains(&text);
+            assert!(disk.list_durable_files("records/").iter().any(has_text));
+            let files = disk.copy_files("records/");
+            assert_eq!(files.iter().filter(|(_, file)| has_text(file)).count(), 1);
         }
     });
 }
