@@ -156,6 +156,20 @@ BUGS = [
         " disk.write(path, parts, true).await?; return disk.sync_directory(directory).await; } ORIGINAL",
     ),
     Bug(
+        "loaded records count as durable",
+        "confirmed_change",
+        "kvmesh-net/src/mesh/mod.rs",
+        "(!state.unsaved_ids.is_empty()).then(Instant::now);",
+        "ORIGINAL if IS_PLANTED { state.unsaved_ids.clear(); }",
+    ),
+    Bug(
+        "a prompt defers no disk operation",
+        "prompt_delay",
+        "kvmesh-platform/src/disk_scheduler.rs",
+        "*self.deferral_count.borrow() > 0",
+        "!IS_PLANTED && ORIGINAL",
+    ),
+    Bug(
         "no neighbor is admitted",
         "has_neighbors",
         "kvmesh-net/src/neighbors/links.rs",
