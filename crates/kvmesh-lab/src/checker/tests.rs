@@ -242,6 +242,17 @@ fn only_an_injected_fault_excuses_a_missing_answer() {
 }
 
 #[test]
+fn a_pause_of_a_stopped_node_excuses_nothing_after_its_start() {
+    let mut fixture = Fixture::new();
+    fixture.evidence.prompts[0].outcome = PromptOutcome::NodeDown;
+    fixture.add_fault(2.0, FaultAction::Kill, &[REQUESTER]);
+    fixture.add_fault(3.0, FaultAction::Pause, &[REQUESTER]);
+    fixture.add_fault(4.0, FaultAction::Start, &[REQUESTER]);
+    fixture.add_neighbor(4.0, REQUESTER, HOLDER);
+    fixture.assert_violations(&[Unanswered]);
+}
+
+#[test]
 fn a_late_fallback_is_reported_unless_the_node_was_down() {
     let mut fixture = Fixture::new();
     fixture.abandon_fetch(103.1);

@@ -197,7 +197,8 @@ impl NodeTimeline {
                 self.stopped.set_active(time_s, false);
                 self.is_powered_off = false;
             }
-            FaultAction::Pause => self.paused.set_active(time_s, true),
+            // The replay ignores a pause of a stopped node, which then starts unpaused.
+            FaultAction::Pause => self.paused.set_active(time_s, !self.stopped.is_active()),
             FaultAction::Resume => self.paused.set_active(time_s, false),
             FaultAction::Wipe => self.reset_times_s.push(time_s),
             FaultAction::ChangeModel | FaultAction::ChangeTokenizer => {

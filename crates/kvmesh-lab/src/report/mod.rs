@@ -37,7 +37,7 @@ pub struct Report {
     pub node_policy: Policy,
     pub is_simulated: bool,
     pub violations: BTreeMap<ViolationKind, usize>,
-    /// Whether the policy breaks promises by design, so that violations do not fail the run.
+    /// Whether the policy breaks promises by design. The run fails regardless.
     pub violations_are_expected: bool,
     pub violation_examples: Vec<Violation>,
     /// How many cases each check examined.
