@@ -52,12 +52,19 @@ def resolve_texts(records: Sequence[Record]) -> dict[str, list[Span]]:
 def find_outages(records: Sequence[Record]) -> dict[int, list[list[float]]]:
     """Return the [start_s, end_s] intervals in which each node is killed or paused."""
     outages: dict[int, list[list[float]]] = defaultdict(list)
+    # The action that ends the current outage of a node. The replay ignores the other one.
+    ending_actions: dict[int, str] = {}
     for record in records:
         for node in record.get("nodes", ()) if record["type"] == "fault" else ():
-            if record["action"] in ("kill", "power_off", "pause"):
+            action = record["action"]
+            if action in ("kill", "power_off", "pause") and node not in ending_actions:
                 outages[node].append([record["at_s"], math.inf])
-            elif record["action"] in ("start", "resume"):
+                ending_actions[node] = "resume"
+            if action in ("kill", "power_off"):
+                ending_actions[node] = "start"
+            elif action == ending_actions.get(node):
                 outages[node][-1][1] = record["at_s"]
+                del ending_actions[node]
     return outages
 
 
