@@ -79,7 +79,7 @@ def main() -> None:
     schedule = build_schedule(
         args.changes_from_s, workload.scenario["duration_s"], args.publication_interval_s, args.revoke
     )
-    with ThreadPoolExecutor(len(schedule)) as executor:
+    with ThreadPoolExecutor(len(schedule) or 1) as executor:
         for at_s, kind, index in (change for change in schedule if change[0] >= start_s):
             recorder.sleep_until(at_s)
             if kind == "publication":
