@@ -31,6 +31,7 @@ use crate::tokenizer::LlamaTokenizer;
 const FINGERPRINT_CONTEXT: &str = "kvmesh llama.cpp 0.1.161 fingerprint 1";
 /// Small models gain little from more threads, and a box has four cores.
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+pub const DEFAULT_CONTEXT_TOKENS: usize = 4096;
 pub const MAX_THREAD_COUNT: usize = 256;
 
 /// The data type of the keys and values. Boxes share state only if their formats are equal.
@@ -61,7 +62,7 @@ impl Default for LlamaConfig {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             model_path: PathBuf::new(),
-            context_tokens: 4096,
+            context_tokens: DEFAULT_CONTEXT_TOKENS,
             state_format: StateFormat::default(),
             thread_count: core_count.min(MAX_DEFAULT_THREAD_COUNT),
         }

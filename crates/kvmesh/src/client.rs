@@ -13,6 +13,7 @@ use ureq::{Agent, Body};
 use crate::cli::ConfigOptions;
 use crate::config::DEFAULT_HTTP_PORT;
 use crate::data_directory::{DirectoryLock, Endpoint};
+use crate::status::local::{LocalStatus, STATUS_PATH};
 use crate::terminal::sanitize_text;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -95,6 +96,10 @@ impl Client {
             token,
             agent: config.into(),
         }
+    }
+
+    pub fn fetch_status(&self) -> anyhow::Result<LocalStatus> {
+        self.get_json(STATUS_PATH)
     }
 
     pub fn get_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {

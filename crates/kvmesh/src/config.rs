@@ -121,7 +121,7 @@ impl Default for ModelConfig {
         Self {
             path: None,
             name: None,
-            context_tokens: 4096,
+            context_tokens: kvmesh_llama::DEFAULT_CONTEXT_TOKENS,
             state_format: kvmesh_llama::StateFormat::default(),
             thread_count: None,
             default_temperature: 0.0,
@@ -155,7 +155,7 @@ impl Default for MeshSettings {
             listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_MESH_PORT).into(),
             join_addresses: Vec::new(),
             sharing: true,
-            neighbor_count: 24,
+            neighbor_count: kvmesh_net::neighbors::NeighborConfig::default().neighbor_count,
         }
     }
 }

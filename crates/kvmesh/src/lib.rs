@@ -14,8 +14,9 @@ pub mod operator;
 mod serve;
 mod shared_texts;
 mod status;
+pub mod template_file;
 mod terminal;
-pub mod text_file;
+mod text_file;
 mod viewer;
 
 pub use api::{check_expanded_size, create_router};

@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use kvmesh_core::template::MAX_TEMPLATE_TEXT_BYTES;
 use kvmesh_node::Node;
 use kvmesh_platform::{Disk, commit_file};
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,6 @@ use crate::model::check_context;
 
 pub const SHARED_TEXTS_PATH: &str = "/admin/shared-texts";
 pub const RESIDENT_DIRECTORY: &str = "resident";
-pub const MAX_TEXT_BYTES: usize = kvmesh_core::template::MAX_TEMPLATE_TEXT_BYTES;
 const MAX_TEXT_COUNT: usize = 16;
 const MAX_NAME_BYTES: usize = 128;
 const FILE_PATH: &str = "resident/shared-texts.v1.json";
@@ -66,8 +66,8 @@ impl SharedTexts {
                     "the name must have 1 to {MAX_NAME_BYTES} bytes"
                 );
                 ensure!(
-                    (1..=MAX_TEXT_BYTES).contains(&text.len()),
-                    "the text has {} bytes, but must have 1 to {MAX_TEXT_BYTES}",
+                    (1..=MAX_TEMPLATE_TEXT_BYTES).contains(&text.len()),
+                    "the text has {} bytes, but must have 1 to {MAX_TEMPLATE_TEXT_BYTES}",
                     text.len()
                 );
                 let tokens = self.node.tokenizer().encode_template(&text)?;

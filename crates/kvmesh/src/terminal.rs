@@ -98,6 +98,11 @@ pub fn sanitize_text(text: &str) -> String {
     text.replace(char::is_control, "\u{fffd}")
 }
 
+/// Sanitizes a line of a template, in which a tab is ordinary whitespace.
+pub fn sanitize_line(line: &str) -> String {
+    sanitize_text(&line.replace('\t', " "))
+}
+
 /// Aligns the cells of `rows` in columns, and sanitizes them.
 pub fn format_table(rows: &[impl AsRef<[String]>]) -> String {
     let mut column_widths = Vec::new();

@@ -11,7 +11,6 @@ use crate::client::{Client, ClientOptions};
 use crate::operator::{KeyOptions, check_operator};
 use crate::status::building::BuildingStatus;
 use crate::status::grant::Grant;
-use crate::status::local::LocalStatus;
 use crate::terminal::PROGRESS_INTERVAL;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,7 +27,7 @@ impl ViewerOptions {
     /// Returns a client for the building view, and whether it has the operator's grant.
     pub fn connect(&self) -> anyhow::Result<(Client, bool)> {
         let client = self.client_options.connect()?;
-        let status: LocalStatus = client.get_json("/status")?;
+        let status = client.fetch_status()?;
         let is_enrolled = status.membership.is_some();
         let create_token = || {
             let operator = self.key_options.load_operator()?;

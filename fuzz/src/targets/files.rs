@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use kvmesh::config::Config;
 use kvmesh::data_directory::Endpoint;
 use kvmesh::operator::{KeyOptions, enrol_from_image, load_join_addresses};
-use kvmesh::text_file::read_template_file;
+use kvmesh::template_file::read_template_file;
 use kvmesh_core::digest::Digest;
 use kvmesh_net::mesh::Credentials;
 use kvmesh_platform::os::OsDisk;

@@ -16,7 +16,7 @@ use super::{ApiError, Server};
 use crate::shared_texts::{SHARED_TEXTS_PATH, SharedTextChange, TextsByName};
 use crate::status::building::{BoxFilter, BuildingStatus};
 use crate::status::grant::PollGrant;
-use crate::status::local::LocalStatus;
+use crate::status::local::{LocalStatus, STATUS_PATH};
 use crate::status::probe::ProbeResult;
 
 pub const BUILDING_PATH: &str = "/admin/building";
@@ -24,7 +24,7 @@ pub const GRANT_PATH: &str = "/admin/grant";
 
 pub fn create_router() -> Router<Arc<Server>> {
     Router::new()
-        .route("/status", get(get_local_status))
+        .route(STATUS_PATH, get(get_local_status))
         .route(BUILDING_PATH, get(get_building_status))
         .route(GRANT_PATH, post(activate_grant))
         .route(

@@ -7,17 +7,14 @@ use axum::http::header;
 use axum::response::IntoResponse;
 
 use super::Server;
-use crate::status::list_neighbors;
+use crate::status::{count_reachable, list_neighbors};
 
 pub async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse {
     let node = &server.node;
     let status = node.get_status();
     let sources = status.token_sources;
     let neighbors = list_neighbors(node);
-    let reachable_count = neighbors
-        .iter()
-        .filter(|neighbor| neighbor.is_reachable)
-        .count();
+    let reachable_count = count_reachable(&neighbors);
     let member_count = node.mesh().map_or(0, |mesh| mesh.get_members().len());
     let traffic = node
         .mesh()

@@ -7,9 +7,8 @@ use serde_json::json;
 
 use crate::client::ClientOptions;
 use crate::shared_texts::{SHARED_TEXTS_PATH, SharedTextChange, TextsByName};
-use crate::status::local::LocalStatus;
-use crate::terminal::{Confirmation, Output, sanitize_text};
-use crate::text_file::{choose_template_name, read_template_file};
+use crate::template_file::{choose_template_name, read_template_file};
+use crate::terminal::{Confirmation, Output, sanitize_line};
 
 #[derive(Args)]
 pub struct ShareOptions {
@@ -39,7 +38,7 @@ pub fn share_text(options: ShareOptions, output: Output) -> anyhow::Result<()> {
     if !options.confirmation.is_given {
         // A control character could hide part of the text from the preview.
         for line in text.lines() {
-            eprintln!("{}", sanitize_text(&line.replace('\t', " ")));
+            eprintln!("{}", sanitize_line(line));
         }
         eprintln!(
             "\nEvery member of the building will be able to read these {} bytes, and to keep a copy.",
@@ -52,7 +51,7 @@ pub fn share_text(options: ShareOptions, output: Output) -> anyhow::Result<()> {
         text: Some(text),
     };
     client.post_json(SHARED_TEXTS_PATH, &change)?;
-    if !client.get_json::<LocalStatus>("/status")?.report.is_sharing {
+    if !client.fetch_status()?.report.is_sharing {
         eprintln!("warning: this has no effect until the box is enrolled and mesh.sharing is true");
     }
     output.print_result(

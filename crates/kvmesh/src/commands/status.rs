@@ -24,7 +24,7 @@ pub fn print_status(options: StatusOptions, output: Output) -> anyhow::Result<()
         return output.print_result(&status, &format_building(&status));
     }
     let client = options.viewer_options.client_options.connect()?;
-    let status: LocalStatus = client.get_json("/status")?;
+    let status = client.fetch_status()?;
     output.print_result(&status, &format_status(&status))
 }
 

@@ -13,8 +13,9 @@ use serde_json::json;
 
 use super::journal::{Journal, warn_if_unsaved};
 use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
+use super::requests::fetch_view;
 use super::secret_file::{INVITATION_HEADER, read_secret_file, write_secret_file};
-use super::session::{ChangeOptions, Session, fetch_view};
+use super::session::{ChangeOptions, Session};
 use crate::config::{DEFAULT_HTTP_PORT, parse_join_address};
 use crate::label::create_sort_key;
 use crate::status::local::LocalStatus;
@@ -83,7 +84,7 @@ fn create_invitation(path: &Path, options: &InviteOptions, output: Output) -> an
     let operator = key_options.load_operator()?;
     // The command works offline, so a box that does not answer is no error.
     let client_options = &options.change_options.viewer_options.client_options;
-    let fetch_status = || client_options.connect()?.get_json::<LocalStatus>("/status");
+    let fetch_status = || client_options.connect()?.fetch_status();
     if client_options.url.is_some()
         && let Ok(LocalStatus {
             membership: Some(membership),
@@ -117,7 +118,7 @@ fn create_invitation(path: &Path, options: &InviteOptions, output: Output) -> an
         );
     }
     write_secret_file(path, INVITATION_HEADER, &file)?;
-    warn_if_unsaved(Journal::new(&key_options.get_path()?).save_invitation(id, path));
+    warn_if_unsaved(key_options.open_journal()?.save_invitation(id, path));
     let text = format!(
         "Wrote the invitation {id:?} to {}, with the join addresses {:?}.\n\
          Anyone with this file can enrol a box until you run `kvmesh invite --close {id}`.",
@@ -142,7 +143,7 @@ fn count_boxes(view: &MeshView, journal: &Journal) -> BTreeMap<PublicKey, usize>
 
 fn list_invitations(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
     let view = fetch_view(&options.client_options.connect()?, ViewScope::Members)?;
-    let journal = Journal::new(&options.key_options.get_path()?);
+    let journal = options.key_options.open_journal()?;
     let paths = journal.load_invitations();
     let mut table = vec![["ID", "STATE", "BOXES", "FILE"].map(String::from)];
     let mut entries = Vec::new();

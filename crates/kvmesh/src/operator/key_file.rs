@@ -40,6 +40,10 @@ impl KeyOptions {
             .context("HOME is not set; pass --operator-key")
     }
 
+    pub(super) fn open_journal(&self) -> anyhow::Result<Journal> {
+        Ok(Journal::new(&self.get_path()?))
+    }
+
     pub fn load_operator(&self) -> anyhow::Result<Operator> {
         let seed = read_secret_file(&self.get_path()?, KEY_HEADER).map_err(|error| {
             anyhow!("{error:#}; pass --operator-key, or see `kvmesh init --help`")

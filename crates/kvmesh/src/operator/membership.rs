@@ -8,8 +8,8 @@ use kvmesh_core::identity::PublicKey;
 use kvmesh_net::mesh::{Member, MeshView, ViewScope};
 use serde_json::json;
 
-use super::journal::Journal;
-use super::session::{ChangeOptions, Session, fetch_view, remember_members};
+use super::requests::fetch_view;
+use super::session::{ChangeOptions, Session, remember_members};
 use crate::label::{create_sort_key, find_duplicates};
 use crate::terminal::{Output, format_table};
 use crate::viewer::ViewerOptions;
@@ -44,7 +44,7 @@ pub fn list_members(options: &ViewerOptions, output: Output) -> anyhow::Result<(
     if (options.key_options.load_operator())
         .is_ok_and(|operator| operator.public_key() == view.operator)
     {
-        remember_members(&Journal::new(&options.key_options.get_path()?), &view);
+        remember_members(&options.key_options.open_journal()?, &view);
     }
     let mut members = view.get_members().to_vec();
     members.sort_by_cached_key(|member| create_sort_key(&member.label));

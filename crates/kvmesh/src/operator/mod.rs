@@ -6,8 +6,10 @@ mod journal;
 mod key_file;
 mod membership;
 pub(crate) mod messages;
+mod publication;
 mod quorum;
 mod relabel;
+mod requests;
 mod secret_file;
 mod session;
 mod template;
@@ -23,10 +25,10 @@ use crate::viewer::ViewerOptions;
 pub use enrolment::{enrol_from_image, load_join_addresses};
 pub use key_file::KeyOptions;
 pub use key_file::write_key_file;
+pub use publication::publish_template;
 pub(crate) use secret_file::SECRET_HEADERS;
 pub use secret_file::read_secret_file;
 pub(crate) use session::check_operator;
-pub use session::publish_template;
 
 #[derive(Subcommand)]
 pub(crate) enum Command {

@@ -3,7 +3,6 @@
 use crate::api::BUILDING_PATH;
 use crate::status::ProblemKind;
 use crate::status::building::BuildingStatus;
-use crate::status::local::LocalStatus;
 use crate::terminal::{run_with_progress_details, sanitize_text};
 use crate::viewer::ViewerOptions;
 
@@ -20,7 +19,7 @@ pub fn wait_for_quorum<T>(
     let describe_boxes = move || {
         if viewer.is_none() {
             let client = options.client_options.connect().ok()?;
-            let status: LocalStatus = client.get_json("/status").ok()?;
+            let status = client.fetch_status().ok()?;
             (status.membership)
                 .filter(|membership| membership.member_count <= MAX_POLLED_BOX_COUNT)?;
             viewer = Some(options.connect().ok()?.0);

@@ -1,21 +1,18 @@
-//! The exchange with the box through which the operator changes the building.
+//! The checks and waits around the changes that one command makes through one box.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, ensure};
 use clap::Args;
-use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_core::identity::PublicKey;
 use kvmesh_net::mesh::{
-    KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange, SignedEdit,
-    TemplateEdit, ViewScope,
+    KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange, ViewScope,
 };
 
 use super::journal::{Journal, warn_if_unsaved};
-use super::messages::{
-    CHANGE_PATH, ChangeRequest, TemplateVersion, UNCHANGED_PREFIX, VIEW_PATH, ViewRequest,
-    ViewResponse,
-};
+use super::messages::TemplateVersion;
 use super::quorum::wait_for_quorum;
+use super::requests::{fetch_records, fetch_view, submit_backup, submit_change};
 use super::template_view::TemplateView;
 use crate::client::Client;
 use crate::terminal::Confirmation;
@@ -56,7 +53,7 @@ impl Session {
     pub fn open(options: &ChangeOptions, requires_catch_up: bool) -> anyhow::Result<Self> {
         let viewer_options = options.viewer_options.clone();
         let operator = viewer_options.key_options.load_operator()?;
-        let journal = Journal::new(&viewer_options.key_options.get_path()?);
+        let journal = viewer_options.key_options.open_journal()?;
         let client = viewer_options.client_options.connect()?;
         let start_time = Instant::now();
         let (view, _) = wait_for_quorum(&viewer_options, CATCH_UP_MESSAGE, || {
@@ -125,18 +122,13 @@ impl Session {
         }
     }
 
-    /// Confirms the `backup` of a [`SignedEdit`].
     pub fn submit_backup(
         &self,
         backup: &SignedChange,
         base: TemplateVersion,
     ) -> anyhow::Result<()> {
         wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
-            post_change(&self.client, backup, Some(base))
-        })
-        .map_err(|error| match is_refusal(&error) {
-            true => error,
-            false => error.context(UNCHANGED_PREFIX),
+            submit_backup(&self.client, backup, base)
         })
     }
 
@@ -152,7 +144,7 @@ impl Session {
         let member_count = self.members_view.get_members().len();
         if member_count < REPLICA_COUNT {
             eprintln!(
-                "warning: copies of this change: only {member_count}, because no other box has joined"
+                "warning: copies of this change: only {member_count}, because the mesh has no other box"
             );
         }
         Ok(())
@@ -183,76 +175,4 @@ pub fn check_operator(box_operator: PublicKey, operator: &Operator) -> anyhow::R
         operator.public_key()
     );
     Ok(())
-}
-
-/// Publishes `text` unchanged through the box at `url`. Resolves when the change is confirmed.
-pub async fn publish_template(
-    url: &str,
-    operator: &Operator,
-    name: &str,
-    text: &str,
-) -> anyhow::Result<()> {
-    let (client, operator) = (Client::new(url, None), operator.clone());
-    let (name, edit) = (name.to_owned(), TemplateEdit::Publish(text.into()));
-    let publish = move || {
-        let view = TemplateView::fetch(&client, &name, true)?;
-        let SignedEdit { backup, change } = view.sign_edit(&operator, edit, 0)?;
-        (backup.iter().chain([&change])).try_for_each(|change| submit_change(&client, change, None))
-    };
-    tokio::task::spawn_blocking(publish).await?
-}
-
-/// Returns the box's records as they are, which works while its peers are down.
-pub fn fetch_view(client: &Client, scope: ViewScope) -> anyhow::Result<MeshView> {
-    Ok(fetch_records(client, [scope], false)?.0)
-}
-
-/// Returns the view of all `scopes`, and its signed records.
-pub fn fetch_records(
-    client: &Client,
-    scopes: impl IntoIterator<Item = ViewScope>,
-    mut requires_catch_up: bool,
-) -> anyhow::Result<(MeshView, Vec<u8>)> {
-    // An encoded view is the box's ID, followed by the records.
-    const ID_BYTES: usize = size_of::<NodeId>();
-    let (mut operator, mut encoded) = (None, Vec::new());
-    for scope in scopes {
-        let request = ViewRequest {
-            scope,
-            requires_catch_up: std::mem::take(&mut requires_catch_up),
-        };
-        let response: ViewResponse = client.exchange_json(VIEW_PATH, &request)?;
-        let skipped_bytes = if encoded.is_empty() { 0 } else { ID_BYTES };
-        encoded.extend(hex::decode(response.view_hex)?.iter().skip(skipped_bytes));
-        operator = Some(response.operator);
-    }
-    let view = MeshView::decode(operator.context("no scope was requested")?, &encoded)?;
-    Ok((view, encoded.split_off(ID_BYTES)))
-}
-
-fn submit_change(
-    client: &Client,
-    change: &SignedChange,
-    base: Option<TemplateVersion>,
-) -> anyhow::Result<()> {
-    post_change(client, change, base).map_err(|error| match is_refusal(&error) {
-        true => error,
-        false => error.context("the change is not confirmed, but may still take effect"),
-    })
-}
-
-fn post_change(
-    client: &Client,
-    change: &SignedChange,
-    base: Option<TemplateVersion>,
-) -> anyhow::Result<()> {
-    let request = ChangeRequest {
-        records_hex: hex::encode(&change.encoded),
-        base,
-    };
-    client.post_json(CHANGE_PATH, &request).map(drop)
-}
-
-fn is_refusal(error: &anyhow::Error) -> bool {
-    error.to_string().starts_with(UNCHANGED_PREFIX)
 }

@@ -8,14 +8,14 @@ use clap::Subcommand;
 use kvmesh_net::mesh::ViewScope;
 use serde_json::json;
 
-use super::session::fetch_view;
+use super::requests::fetch_view;
 use super::template_edit::{EditOptions, edit_template, republish_templates};
 use super::template_plan::Action;
 use super::template_view::TemplateView;
 use crate::client::ClientOptions;
 use crate::commands::share;
+use crate::template_file::{choose_template_name, read_template_file};
 use crate::terminal::{Output, format_table};
-use crate::text_file::{choose_template_name, read_template_file};
 use crate::viewer::ViewerOptions;
 
 #[derive(Subcommand)]

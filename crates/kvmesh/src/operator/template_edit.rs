@@ -10,7 +10,8 @@ use serde_json::Value;
 
 use super::journal::{UnconfirmedEdit, warn_if_unsaved};
 use super::messages::Preview;
-use super::session::{ChangeOptions, Session, fetch_view};
+use super::requests::fetch_view;
+use super::session::{ChangeOptions, Session};
 use super::template_plan::Action;
 use super::template_preview::{format_diff, preview_adoption, preview_cost};
 use super::template_view::TemplateView;

@@ -8,7 +8,7 @@ use similar::{ChangeTag, TextDiff};
 use super::messages::{PREVIEW_PATH, Preview, PreviewRequest};
 use crate::client::Client;
 use crate::status::building::TemplateAdoption;
-use crate::terminal::sanitize_text;
+use crate::terminal::sanitize_line;
 use crate::viewer::ViewerOptions;
 
 const MAX_DIFF_LINE_COUNT: usize = 40;
@@ -26,13 +26,7 @@ pub fn format_diff(old_text: Option<&str>, new_text: &str) -> String {
         .iter_all_changes()
         .filter(|change| change.tag() != ChangeTag::Equal);
     let mut lines: Vec<_> = changes
-        .map(|change| {
-            format!(
-                "{} {}\n",
-                change.tag(),
-                sanitize_text(&change.value().replace('\t', " "))
-            )
-        })
+        .map(|change| format!("{} {}\n", change.tag(), sanitize_line(change.value())))
         .collect();
     if lines.len() > MAX_DIFF_LINE_COUNT {
         let hidden_count = lines.drain(MAX_DIFF_LINE_COUNT..).count();

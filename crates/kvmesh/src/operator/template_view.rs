@@ -8,7 +8,7 @@ use kvmesh_net::mesh::{
 };
 
 use super::messages::TemplateVersion;
-use super::session::fetch_records;
+use super::requests::fetch_records;
 use crate::client::Client;
 
 pub struct TemplateView {

@@ -4,14 +4,16 @@ use std::net::SocketAddr;
 
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_engine::StateReuse;
-use kvmesh_net::mesh::{Mesh, MeshView, ViewScope};
+use kvmesh_net::mesh::Mesh;
 use kvmesh_node::NodeStatus;
 use serde::{Deserialize, Serialize};
 
 use super::probe::{ProbeOutcome, ProbeResult};
 use super::problems::{MeshSummary, find_problems};
 use super::report::BoxReport;
-use super::{Problem, ProblemKind, Reporter, list_neighbors};
+use super::{Problem, ProblemKind, Reporter, count_reachable, list_neighbors};
+
+pub const STATUS_PATH: &str = "/status";
 
 #[derive(Serialize, Deserialize)]
 pub struct LocalStatus {
@@ -65,10 +67,7 @@ impl LocalStatus {
                     .is_reachable(&neighbor.id)
                     .unwrap_or(neighbor.is_reachable);
             }
-            report.reachable_neighbor_count = neighbors
-                .iter()
-                .filter(|neighbor| neighbor.is_reachable)
-                .count();
+            report.reachable_neighbor_count = count_reachable(&neighbors);
             report.failed_save_count += u64::from(!probe.is_flash_writable);
         }
         let mut problems = find_problems(&report, &MeshSummary::new(&members));
@@ -131,7 +130,7 @@ fn find_membership_problem(
     let is_alone = mesh.get_members().len() == 1;
     // Other boxes tell a non-member nothing, so only its own records can narrow the cause.
     let summary = match mesh.get_member(&id).map(|member| member.invitation) {
-        None if is_revoked(mesh) => "The operator has revoked this box".to_owned(),
+        None if mesh.is_revoked(&id) => "The operator has revoked this box".to_owned(),
         None => "The operator has closed the invitation of this box without it".to_owned(),
         Some(invitation) if is_refused && is_alone => format!(
             "The other boxes have never admitted this one. If the operator's `kvmesh invite --list` shows its invitation \
@@ -148,9 +147,4 @@ fn find_membership_problem(
         }
     };
     Some(Problem::new(ProblemKind::NotAdmitted, summary))
-}
-
-fn is_revoked(mesh: &Mesh) -> bool {
-    MeshView::decode(mesh.operator_key(), &mesh.export_view(&ViewScope::Members))
-        .is_ok_and(|view| view.get_revoked_boxes().contains(&mesh.local_id()))
 }

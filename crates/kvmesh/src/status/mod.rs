@@ -11,4 +11,4 @@ mod report;
 
 pub use poller::{Poller, answer_status_requests};
 pub use problems::{Problem, ProblemKind};
-pub use report::{Reporter, list_neighbors};
+pub use report::{Reporter, count_reachable, list_neighbors};

@@ -130,10 +130,7 @@ impl Reporter {
             failed_save_count: status.failed_save_count,
             failed_audit_count: status.failed_audit_count,
             neighbor_count: neighbors.len(),
-            reachable_neighbor_count: neighbors
-                .iter()
-                .filter(|neighbor| neighbor.is_reachable)
-                .count(),
+            reachable_neighbor_count: count_reachable(&neighbors),
             templates: templates.collect(),
             usage: Some(summarize_usage(&status, self.node.mesh())),
         }
@@ -143,6 +140,11 @@ impl Reporter {
 /// Returns no neighbors if the box is not enrolled, or does not share.
 pub fn list_neighbors(node: &Node) -> Vec<Neighbor> {
     (node.neighbors()).map_or_else(Vec::new, |neighbors| neighbors.get_neighbors())
+}
+
+pub fn count_reachable(neighbors: &[Neighbor]) -> usize {
+    let is_reachable = |neighbor: &&Neighbor| neighbor.is_reachable;
+    neighbors.iter().filter(is_reachable).count()
 }
 
 fn summarize_usage(status: &NodeStatus, mesh: Option<&Mesh>) -> Usage {

@@ -1,0 +1,24 @@
+//! Publishes a template without prompts or a journal, for programs such as the lab.
+
+use kvmesh_net::mesh::{Operator, SignedEdit, TemplateEdit};
+
+use super::requests::submit_change;
+use super::template_view::TemplateView;
+use crate::client::Client;
+
+/// Publishes `text` unchanged through the box at `url`. Resolves when the change is confirmed.
+pub async fn publish_template(
+    url: &str,
+    operator: &Operator,
+    name: &str,
+    text: &str,
+) -> anyhow::Result<()> {
+    let (client, operator) = (Client::new(url, None), operator.clone());
+    let (name, edit) = (name.to_owned(), TemplateEdit::Publish(text.into()));
+    let publish = move || {
+        let view = TemplateView::fetch(&client, &name, true)?;
+        let SignedEdit { backup, change } = view.sign_edit(&operator, edit, 0)?;
+        (backup.iter().chain([&change])).try_for_each(|change| submit_change(&client, change, None))
+    };
+    tokio::task::spawn_blocking(publish).await?
+}
