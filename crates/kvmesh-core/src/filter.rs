@@ -53,6 +53,15 @@ impl FilterKey {
 pub struct BloomFilter(#[serde(with = "hex_or_bytes")] Vec<u8>);
 
 impl BloomFilter {
+    /// Returns the filter of `byte_count` bytes that holds exactly `key_hashes`.
+    pub fn from_keys(byte_count: usize, key_hashes: impl IntoIterator<Item = KeyHash>) -> Self {
+        let mut filter = CountingFilter::new(byte_count);
+        for key_hash in key_hashes {
+            filter.insert(key_hash);
+        }
+        filter.bits().clone()
+    }
+
     /// Has false positives, and no false negatives.
     pub fn contains(&self, key: impl Into<FilterKey>) -> bool {
         let mut indexes = key.into().iter_indexes(self.bit_count());

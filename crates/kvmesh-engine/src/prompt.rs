@@ -10,6 +10,18 @@ pub enum Role {
     Tool,
 }
 
+impl Role {
+    /// The role's name in chat templates and in the HTTP APIs.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::System => "system",
+            Self::User => "user",
+            Self::Assistant => "assistant",
+            Self::Tool => "tool",
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct ToolCall {
     pub name: String,

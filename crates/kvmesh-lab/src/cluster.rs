@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use async_trait::async_trait;
@@ -14,7 +15,7 @@ use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Policy, TokenSources};
 use kvmesh_platform::Disk;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::policy::LabPolicy;
 use crate::workload::{LinkFault, Publication, Scenario};
@@ -203,4 +204,22 @@ pub trait Cluster {
 
     /// Called once the last prompt has finished, before the nodes are stopped.
     fn end_measurement(&self) {}
+}
+
+/// Waits, for at most 3 minutes, until the control traffic of starting nodes has subsided.
+pub async fn wait_until_mesh_is_idle(cluster: &dyn Cluster) {
+    const WINDOW: Duration = Duration::from_secs(3);
+    const TIMEOUT: Duration = Duration::from_secs(180);
+    /// At most one packet per this many nodes in a window counts as idle.
+    const NODES_PER_PACKET: u64 = 10;
+
+    let start_time = Instant::now();
+    while start_time.elapsed() < TIMEOUT {
+        let before = cluster.get_traffic();
+        sleep(WINDOW).await;
+        let packet_count = cluster.get_traffic().control_packets - before.control_packets;
+        if packet_count * NODES_PER_PACKET <= before.nodes.len() as u64 {
+            return;
+        }
+    }
 }

@@ -210,13 +210,7 @@ fn append_paragraph(text: &mut String, paragraph: &str) {
 }
 
 fn convert_message(message: &Message, escape: EscapeText) -> Value {
-    let role = match message.role {
-        Role::System => "system",
-        Role::User => "user",
-        Role::Assistant => "assistant",
-        Role::Tool => "tool",
-    };
-    let mut value = json!({"role": role, "content": escape(&message.content)});
+    let mut value = json!({"role": message.role.as_str(), "content": escape(&message.content)});
     if !message.tool_calls.is_empty() {
         let convert_call = |call| json!({"type": "function", "function": escape_json(&convert_tool_call(call), escape)});
         value["tool_calls"] = message.tool_calls.iter().map(convert_call).collect();

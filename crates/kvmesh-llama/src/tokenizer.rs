@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kvmesh_core::Token;
+use kvmesh_core::layout::count_common_tokens;
 use kvmesh_engine::{EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer};
 use serde_json::Value;
 
@@ -172,7 +173,7 @@ impl Tokenizer for LlamaTokenizer {
                 preamble.push(Message::new(Role::User, "~"));
                 let preamble_token_count = (self.encode_chat(&preamble, tools))
                     .map_or(0, |other_tokens| {
-                        count_common_prefix(&tokens, &other_tokens)
+                        count_common_tokens(&tokens, &other_tokens)
                     });
                 Ok(EncodedPrompt {
                     tokens,
@@ -201,7 +202,7 @@ impl Tokenizer for LlamaTokenizer {
             .into_iter()
             .chain([format!("{stable_text} a"), format!("{stable_text}\n\na")])
         {
-            tokens.truncate(count_common_prefix(&tokens, &encode_system_text(&probe)?));
+            tokens.truncate(count_common_tokens(&tokens, &encode_system_text(&probe)?));
         }
         Ok(tokens)
     }
@@ -226,11 +227,4 @@ fn unescape_text(text: &str) -> String {
         }
     }
     unescaped
-}
-
-fn count_common_prefix(left: &[Token], right: &[Token]) -> usize {
-    left.iter()
-        .zip(right)
-        .take_while(|(left, right)| left == right)
-        .count()
 }

@@ -301,9 +301,7 @@ impl PromptJob {
     fn record_prefill(&self, shared: &Shared, sources: TokenSources, started_at: Instant) {
         let mut status = shared.status.lock();
         status.prompt_count += 1;
-        status.token_sources.local_tokens += sources.local_tokens;
-        status.token_sources.fetched_tokens += sources.fetched_tokens;
-        status.token_sources.computed_tokens += sources.computed_tokens;
+        status.token_sources += sources;
         if sources.count_cached_tokens() > 0 {
             let uncached_time_s =
                 sources.count_prompt_tokens() as f64 / status.prefill_tokens_per_s;

@@ -34,6 +34,14 @@ impl TokenSources {
     }
 }
 
+impl std::ops::AddAssign for TokenSources {
+    fn add_assign(&mut self, other: Self) {
+        self.local_tokens += other.local_tokens;
+        self.fetched_tokens += other.fetched_tokens;
+        self.computed_tokens += other.computed_tokens;
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FinishReason {
     /// The model ended its answer.

@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::shared::Shared;
 
-/// The slots of [`MemberTopic::Evidence`].
-const EVIDENCE_SLOT_COUNT: usize = 4;
+const EVIDENCE_SLOT_COUNT: usize = MemberTopic::Evidence.get_slot_count() as usize;
 
 type DigestList = Vec<(BlockKey, Digest)>;
 

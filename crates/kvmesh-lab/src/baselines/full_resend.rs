@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::codec::encode;
-use kvmesh_core::filter::CountingFilter;
+use kvmesh_core::filter::BloomFilter;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::Scope;
 use kvmesh_net::transport::{Service, Stream, Transport, TransportError};
@@ -57,13 +57,10 @@ pub(super) fn start(
 }
 
 fn encode_filter(node: &Node) -> Bytes {
-    let mut filter = CountingFilter::new(FILTER_BYTES);
-    for block in node.store().list_blocks() {
-        if block.id.scope == Scope::Shared {
-            filter.insert(block.id.key.to_key_hash());
-        }
-    }
-    encode(filter.bits()).into()
+    let key_hashes = (node.store().list_blocks().into_iter())
+        .filter(|block| block.id.scope == Scope::Shared)
+        .map(|block| block.id.key.to_key_hash());
+    encode(&BloomFilter::from_keys(FILTER_BYTES, key_hashes)).into()
 }
 
 async fn send_filter(

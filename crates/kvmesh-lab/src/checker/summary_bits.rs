@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use kvmesh_core::filter::{BloomFilter, CountingFilter};
+use kvmesh_core::filter::BloomFilter;
 use kvmesh_core::key::Scope;
 use kvmesh_core::trace::Event;
 
@@ -61,9 +61,10 @@ pub(super) fn find_unexplained_bits(run: &Run) -> Vec<Violation> {
 }
 
 fn build_filter<'a>(byte_count: usize, holdings: impl Iterator<Item = &'a Holding>) -> BloomFilter {
-    let mut filter = CountingFilter::new(byte_count);
-    holdings.for_each(|holding| filter.insert(holding.id.key.to_key_hash()));
-    filter.bits().clone()
+    BloomFilter::from_keys(
+        byte_count,
+        holdings.map(|holding| holding.id.key.to_key_hash()),
+    )
 }
 
 fn check_summary(run: &Run, holder: usize, received: &ReceivedSummary) -> Option<Violation> {

@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep};
 
+use super::outcome::to_exit_code;
+use super::signals::StopSignals;
 use super::up::{MeshOptions, start_mesh};
-use super::{StopSignals, VIOLATION_EXIT_CODE};
 use crate::cluster::{Answer, ChatRequest, Cluster};
 
 const NODE_COUNT: usize = 3;
@@ -50,7 +51,7 @@ async fn compare_sources(options: &MeshOptions) -> Result<ExitCode> {
 
     if computed.text != fetched.text || computed.text != local.text {
         println!("\nThe answers differ: promise 1 was violated.");
-        return Ok(ExitCode::from(VIOLATION_EXIT_CODE));
+        return Ok(to_exit_code(false));
     }
     println!("\nThe three answers are identical.");
     ensure!(

@@ -2,21 +2,20 @@
 
 use std::num::NonZero;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use parking_lot::Mutex;
 
-use super::{PolicyOptions, VIOLATION_EXIT_CODE};
+use super::PolicyOptions;
+use super::outcome::{
+    print_case_counts, print_counts, print_failures, to_exit_code, write_failed_case,
+};
 use crate::checker::{CaseCounts, WorstDelays};
-use crate::files::{create_directory, read_text_file, write_file};
+use crate::files::{create_directory, read_text_file};
 use crate::fuzz::{Case, FaultCounts, FuzzOutcome, count_faults, generate_case, run_case};
-use crate::report::write_trace;
-
-/// Per seed. A limit across kinds could hide a rare kind behind a frequent one.
-const MAX_PRINTED_FAILURES_PER_KIND: usize = 3;
 
 #[derive(Args)]
 pub struct FuzzOptions {
@@ -103,29 +102,7 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
         totals.failed_names.len(),
         totals.failed_names.join(", "),
     );
-    Ok(ExitCode::from(if totals.failed_names.is_empty() {
-        0
-    } else {
-        VIOLATION_EXIT_CODE
-    }))
-}
-
-pub(super) fn print_failures(prefix: &str, failures: &[String]) {
-    let kinds = failures.chunk_by(|left, right| left.split(':').next() == right.split(':').next());
-    for failure in kinds.flat_map(|kind| kind.iter().take(MAX_PRINTED_FAILURES_PER_KIND)) {
-        println!("{prefix}{failure}");
-    }
-}
-
-pub(super) fn print_case_counts(case_counts: &CaseCounts) {
-    print_counts("checked cases", case_counts);
-}
-
-fn print_counts(heading: &str, counts: &CaseCounts) {
-    let counts: Vec<_> = (counts.iter())
-        .map(|(name, count)| format!("{name} {count}"))
-        .collect();
-    println!("{heading}: {}", counts.join(", "));
+    Ok(to_exit_code(totals.failed_names.is_empty()))
 }
 
 fn run_named_case(options: &FuzzOptions, name: &str, content: &str) -> Result<(Case, FuzzOutcome)> {
@@ -143,19 +120,6 @@ fn run_named_case(options: &FuzzOptions, name: &str, content: &str) -> Result<(C
         write_failed_case(directory, name, content, result.as_ref().ok())?;
     }
     Ok((case, result?))
-}
-
-pub(super) fn write_failed_case(
-    directory: &Path,
-    name: &str,
-    content: &str,
-    outcome: Option<&FuzzOutcome>,
-) -> Result<()> {
-    write_file(&directory.join(format!("{name}.case.jsonl")), content)?;
-    let trace_path = directory.join(format!("{name}.trace.jsonl"));
-    outcome.map_or(Ok(()), |outcome| {
-        write_trace(&outcome.evidence, &trace_path)
-    })
 }
 
 impl Totals {

@@ -2,27 +2,25 @@
 
 mod demo;
 mod fuzz;
+mod outcome;
 mod run;
+mod signals;
 mod soak;
 mod up;
 
 use std::process::ExitCode;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Parser, Subcommand};
 use kvmesh_net::neighbors::NeighborConfig;
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, ClusterSettings};
+use crate::cluster::ClusterSettings;
 use crate::policy::{LabPolicy, apply_overrides};
 use crate::process::child;
 use crate::workload::Scenario;
 
-const VIOLATION_EXIT_CODE: u8 = 1;
 /// The run could not be made, or is invalid.
 const ERROR_EXIT_CODE: u8 = 2;
 
@@ -108,51 +106,4 @@ fn create_runtime() -> Result<Runtime> {
 
 fn block_on<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     create_runtime()?.block_on(task)
-}
-
-/// Catches SIGINT and SIGTERM from its creation on, so that destructors can clean up.
-struct StopSignals([Signal; 2]);
-
-impl StopSignals {
-    fn new() -> Result<Self> {
-        Ok(Self([
-            signal(SignalKind::interrupt())?,
-            signal(SignalKind::terminate())?,
-        ]))
-    }
-
-    /// Returns `None` if a signal arrives before `task` has finished.
-    async fn run_until_signal<T>(&mut self, task: impl Future<Output = T>) -> Option<T> {
-        let [interrupt, terminate] = &mut self.0;
-        tokio::select! {
-            biased;
-            _ = interrupt.recv() => None,
-            _ = terminate.recv() => None,
-            output = task => Some(output),
-        }
-    }
-
-    async fn fail_on_signal<T>(&mut self, task: impl Future<Output = Result<T>>) -> Result<T> {
-        self.run_until_signal(task)
-            .await
-            .context("interrupted by a signal")?
-    }
-}
-
-/// Waits, for at most 3 minutes, until the control traffic of starting nodes has subsided.
-async fn wait_until_mesh_is_idle(cluster: &dyn Cluster) {
-    const WINDOW: Duration = Duration::from_secs(3);
-    const TIMEOUT: Duration = Duration::from_secs(180);
-    /// At most one packet per this many nodes in a window counts as idle.
-    const NODES_PER_PACKET: u64 = 10;
-
-    let start_time = Instant::now();
-    while start_time.elapsed() < TIMEOUT {
-        let before = cluster.get_traffic();
-        sleep(WINDOW).await;
-        let packet_count = cluster.get_traffic().control_packets - before.control_packets;
-        if packet_count * NODES_PER_PACKET <= before.nodes.len() as u64 {
-            return;
-        }
-    }
 }

@@ -10,13 +10,13 @@ use kvmesh_engine::stand_in::STATE_BYTES_PER_TOKEN;
 use kvmesh_sim::{create_simulation_runtime, run_simulation};
 use tokio::time::Instant;
 
-use super::{
-    PolicyOptions, StopSignals, VIOLATION_EXIT_CODE, create_runtime, wait_until_mesh_is_idle,
-};
-use crate::cluster::{Cluster, ClusterSettings};
+use super::outcome::to_exit_code;
+use super::signals::StopSignals;
+use super::{PolicyOptions, create_runtime};
+use crate::cluster::{Cluster, ClusterSettings, wait_until_mesh_is_idle};
 use crate::evidence::Evidence;
 use crate::files::{create_directory, write_file};
-use crate::process::{EngineSettings, PortReservation, ProcessCluster};
+use crate::process::{EngineSettings, PortReservation, ProcessCluster, count_file_descriptors};
 use crate::replay::Replay;
 use crate::report::{RESULT_FILE_NAMES, Report, write_trace};
 use crate::resources::{Requirements, check_resources, release_free_memory};
@@ -84,7 +84,7 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
         directory: parent_directory,
         disk_bytes: estimate_state_bytes(&workload, settings.node_policy.replicates) + OUTPUT_BYTES,
         memory_bytes: node_count * PROCESS_MEMORY_BYTES,
-        file_descriptor_count: 4 * node_count + 64,
+        file_descriptor_count: count_file_descriptors(node_count),
     })?;
 
     let start_time = std::time::Instant::now();
@@ -167,11 +167,7 @@ fn finish_run(options: &ReplayOptions, report: &Report, evidence: &Evidence) -> 
     if let Some(reason) = &report.invalid_reason {
         bail!("the run is invalid: {reason}");
     }
-    Ok(ExitCode::from(if report.count_violations() > 0 {
-        VIOLATION_EXIT_CODE
-    } else {
-        0
-    }))
+    Ok(to_exit_code(report.count_violations() == 0))
 }
 
 /// Estimates the state that all nodes have saved at the end, within the cache budget: that of their

@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Args;
 
-use super::fuzz::{print_case_counts, print_failures, write_failed_case};
-use super::{PolicyOptions, VIOLATION_EXIT_CODE};
+use super::PolicyOptions;
+use super::outcome::{print_case_counts, print_failures, to_exit_code, write_failed_case};
 use crate::fuzz::Case;
 use crate::soak::{generate_soak_case, run_soak};
 
@@ -60,11 +60,10 @@ pub fn soak_mesh(options: SoakOptions) -> Result<ExitCode> {
     print_case_counts(&outcome.case_counts);
     print_failures("", &outcome.failures);
     println!("{} violations", outcome.failures.len());
-    if outcome.failures.is_empty() {
-        return Ok(ExitCode::SUCCESS);
-    }
-    if let Some(directory) = &options.output_directory {
+    if let Some(directory) = &options.output_directory
+        && !outcome.failures.is_empty()
+    {
         write_failed_case(directory, "soak", &content, Some(&outcome))?;
     }
-    Ok(ExitCode::from(VIOLATION_EXIT_CODE))
+    Ok(to_exit_code(outcome.failures.is_empty()))
 }

@@ -9,10 +9,11 @@ use clap::Args;
 use futures::future::try_join_all;
 use serde_json::json;
 
-use super::{PolicyOptions, StopSignals, wait_until_mesh_is_idle};
-use crate::cluster::{Cluster, ModelVariant};
+use super::PolicyOptions;
+use super::signals::StopSignals;
+use crate::cluster::{Cluster, ModelVariant, wait_until_mesh_is_idle};
 use crate::files::{create_directory, write_file};
-use crate::process::{EngineSettings, PortReservation, ProcessCluster};
+use crate::process::{EngineSettings, PortReservation, ProcessCluster, count_file_descriptors};
 use crate::resources::{Requirements, check_resources};
 use crate::workload::{Scenario, Topology};
 
@@ -129,7 +130,7 @@ pub async fn start_mesh(
         directory,
         disk_bytes: 0,
         memory_bytes: 0,
-        file_descriptor_count: 4 * node_count as u64 + 64,
+        file_descriptor_count: count_file_descriptors(node_count as u64),
     })?;
     let port = PortReservation::new()?;
     let settings = options

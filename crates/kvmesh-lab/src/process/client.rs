@@ -1,7 +1,6 @@
 //! A streaming client of a node's OpenAI API.
 
 use anyhow::{Context, Result, bail, ensure};
-use kvmesh_engine::Role;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -87,15 +86,10 @@ pub async fn count_reachable_neighbors(client: &reqwest::Client, url: &str) -> R
 }
 
 fn format_body(request: &ChatRequest) -> Value {
-    let messages = request.to_messages().into_iter().map(|message| {
-        let role = match message.role {
-            Role::System => "system",
-            Role::User => "user",
-            Role::Assistant => "assistant",
-            Role::Tool => "tool",
-        };
-        json!({ "role": role, "content": message.content })
-    });
+    let messages = request
+        .to_messages()
+        .into_iter()
+        .map(|message| json!({ "role": message.role.as_str(), "content": message.content }));
     json!({
         "messages": messages.collect::<Vec<_>>(),
         "max_tokens": request.max_tokens,

@@ -69,6 +69,11 @@ pub struct ProcessCluster {
     outcome: RefCell<ProcessOutcome>,
 }
 
+/// The number of file descriptors that a [`ProcessCluster`] of `node_count` nodes opens at most.
+pub fn count_file_descriptors(node_count: u64) -> u64 {
+    4 * node_count + 64
+}
+
 impl ProcessCluster {
     /// Starts the emulator. The nodes are stopped, and their data directories are empty.
     pub fn new(

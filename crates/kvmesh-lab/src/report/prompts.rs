@@ -109,11 +109,7 @@ fn sum_prompts(prompts: &[&PromptEvidence]) -> PromptTotals {
     };
     for prompt in prompts {
         match &prompt.outcome {
-            PromptOutcome::Answered { sources, .. } => {
-                totals.sources.local_tokens += sources.local_tokens;
-                totals.sources.fetched_tokens += sources.fetched_tokens;
-                totals.sources.computed_tokens += sources.computed_tokens;
-            }
+            PromptOutcome::Answered { sources, .. } => totals.sources += *sources,
             PromptOutcome::NodeDown => totals.node_down_count += 1,
             PromptOutcome::Failed { .. } => totals.failed_count += 1,
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvmesh_core::filter::{BloomFilter, CountingFilter};
+use kvmesh_core::filter::BloomFilter;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, Scope};
 use kvmesh_core::trace::Event;
@@ -86,7 +86,6 @@ fn is_exact_summary(summary: Option<&BloomFilter>, blocks: &[BlockId]) -> bool {
     let Some(summary) = summary.filter(|summary| summary.byte_count() > 0) else {
         return shared_blocks.next().is_none();
     };
-    let mut expected = CountingFilter::new(summary.byte_count());
-    shared_blocks.for_each(|id| expected.insert(id.key.to_key_hash()));
-    expected.bits() == summary
+    let key_hashes = shared_blocks.map(|id| id.key.to_key_hash());
+    *summary == BloomFilter::from_keys(summary.byte_count(), key_hashes)
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use kvmesh_engine::stand_in::CONTEXT_TOKENS;
 use serde::Deserialize;
 
 use super::text::{TOKEN_BYTES, generate_text};
@@ -13,8 +14,6 @@ use super::{
 };
 
 const MAX_NODE_COUNT: usize = 10_000;
-/// The stand-in engine's context.
-const CONTEXT_TOKENS: usize = 8192;
 /// One year, in either direction.
 const MAX_TIME_S: f64 = 365.0 * 86_400.0;
 

@@ -1,4 +1,4 @@
-//! Signs invitations and operator records. It needs no network: a [`MeshView`] is its input.
+//! Signs invitations and operator records. Signing needs no network: a [`MeshView`] is its input.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -55,7 +55,12 @@ pub struct TopicLimits {
 }
 
 impl MemberTopic {
-    pub(super) fn get_limits(self) -> TopicLimits {
+    /// The number of records of this topic that one member may hold.
+    pub const fn get_slot_count(self) -> u16 {
+        self.get_limits().slot_count as u16
+    }
+
+    pub(super) const fn get_limits(self) -> TopicLimits {
         let (slot_count, body_bytes, member_bytes, total_bytes) = match self {
             Self::DigestList => (1024, 9 << 10, 4 << 20, 8 << 20),
             Self::TemplateAdvertisement => (32, 64 << 10, 128 << 10, 12 << 20),

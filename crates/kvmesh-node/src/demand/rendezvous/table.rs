@@ -6,7 +6,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::Position;
 use kvmesh_core::template::{TemplateId, TemplateText};
 use kvmesh_core::trace::LookupId;
-use kvmesh_net::mesh::Urgency;
+use kvmesh_net::mesh::{MemberTopic, Urgency};
 use serde::{Deserialize, Serialize};
 
 use super::Hint;
@@ -16,8 +16,7 @@ use super::uses::{RECENT_USE_COUNT, UseCounter};
 const MAX_TEMPLATE_COUNT: usize = 1024;
 /// Templates that only one member has used, per member. A flood of one-offs displaces only its own.
 const MAX_UNCONFIRMED_PER_MEMBER: usize = 64;
-/// The slots of `MemberTopic::TemplateAdvertisement`.
-const SLOT_COUNT: u16 = 32;
+const SLOT_COUNT: u16 = MemberTopic::TemplateAdvertisement.get_slot_count();
 /// A new count is advertised once it has grown this much. Each update reaches every box.
 const UPDATE_FACTOR: f64 = 2.4;
 /// A template expires below this count: after six days if it had two uses.
