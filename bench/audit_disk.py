@@ -5,7 +5,6 @@ Exits with 1 if a promise was violated, and with 2 if the checker missed a plant
 """
 
 import argparse
-import json
 import os
 import re
 import signal
@@ -15,7 +14,7 @@ from pathlib import Path
 from audit.findings import Findings
 from audit.record import Messages
 from audit.stand_in import run_stand_in
-from harness.lab_mesh import run_process, send_chat, wait_until
+from harness.lab_mesh import BINARY_DIRECTORY, run_process, send_chat, wait_for_endpoint
 
 # The directory operations have other names on aarch64.
 RENAME_CALLS = "?rename,renameat,renameat2"
@@ -64,8 +63,7 @@ def check_save_order(calls: list[str], findings: Findings) -> None:
 def run_box(options: argparse.Namespace, directory: Path, injection: list[str], findings: Findings) -> list[str]:
     """Send each prompt to a box on the data in directory, and return its system calls."""
     config_path, calls_path = directory / "kvmesh.toml", directory / "calls.txt"
-    endpoint_path = directory / "data/endpoint.json"
-    endpoint_path.unlink(missing_ok=True)
+    (directory / "data/endpoint.json").unlink(missing_ok=True)
     settings = (
         f'trace_file = "{directory}/trace.jsonl", stand_in = {{ prefill_tokens_per_s = 2000, decode_time_s = 0 }}'
     )
@@ -73,8 +71,7 @@ def run_box(options: argparse.Namespace, directory: Path, injection: list[str], 
     command = ["strace", "-f", "-y", "-s", "400", "-o", str(calls_path), "-e", f"trace={TRACED_CALLS}", *injection]
     command += [str(options.binary_directory / "kvmesh"), "serve", "--config", str(config_path)]
     with run_process([*command, "--http-address", "127.0.0.1:0", "--log-level", "error"]) as process:
-        wait_until(lambda: endpoint_path.exists() or process.poll() is not None, "the box is ready")
-        endpoint = json.loads(endpoint_path.read_text())
+        endpoint = wait_for_endpoint(process, directory / "data")
         try:
             for index in range(options.prompt_count):
                 messages: Messages = [
@@ -92,7 +89,7 @@ def run_box(options: argparse.Namespace, directory: Path, injection: list[str], 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output-directory", type=Path, required=True, help="must not exist")
-    parser.add_argument("--binary-directory", type=Path, default=Path("target/release"))
+    parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
     parser.add_argument("--prompt-count", type=int, default=40)
     options = parser.parse_args()
     findings, all_calls = Findings(), []

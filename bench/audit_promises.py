@@ -24,6 +24,7 @@ from audit.operator import Operator
 from audit.plants import list_undetected_violations
 from audit.record import Record
 from audit.reference import compute_real_references
+from harness.lab_mesh import BINARY_DIRECTORY
 
 
 def run_load_with_faults(options: argparse.Namespace, mesh: Mesh) -> None:
@@ -81,7 +82,7 @@ def print_totals(record: Record) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output-directory", type=Path, required=True, help="must not exist; receives record.json")
-    parser.add_argument("--binary-directory", type=Path, default=Path("target/release"))
+    parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
     parser.add_argument("--old-binary", type=Path, help="an earlier release, which every other node runs at first")
     parser.add_argument("--model", type=Path, help="a GGUF file (default: the stand-in engine)")
     parser.add_argument("--nodes", type=int, choices=range(5, 25), metavar="5..24", default=12)

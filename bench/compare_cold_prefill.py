@@ -14,8 +14,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness.lab_mesh import MODEL_PATH, Node, run_mesh, run_process, send_chat
-from harness.real_model import BINARY_DIRECTORY, COLD_QUESTION, create_request, create_system_text, pin_process
+from harness.lab_mesh import BINARY_DIRECTORY, MODEL_PATH, Node, run_mesh, run_process, send_chat
+from harness.real_model import COLD_QUESTION, create_request, create_system_text, pin_process
 
 PROMPT_TOKENS = 1222
 

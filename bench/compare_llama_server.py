@@ -20,6 +20,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from harness.lab_mesh import (
+    BINARY_DIRECTORY,
     MODEL_PATH,
     Answer,
     Node,
@@ -30,7 +31,7 @@ from harness.lab_mesh import (
     send_chat,
     wait_until,
 )
-from harness.real_model import BINARY_DIRECTORY, COLD_QUESTION, create_request, create_system_text, pin_process
+from harness.real_model import COLD_QUESTION, create_request, create_system_text, pin_process
 
 CATALOG_DELAY_S = 30
 STATE_FORMATS = ["f16", "q8_0"]

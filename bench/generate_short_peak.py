@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """Print a peak workload for 100 boxes and 120 s, short enough to time two commits alternately."""
 
-import json
-
 from workload.generator import Workload
+from workload.records import format_records
 
 NODE_COUNT = 100
 PROMPTS_PER_HOUR = 2_250
@@ -12,8 +11,7 @@ PROMPTS_PER_HOUR = 2_250
 def main() -> None:
     workload = Workload("short-peak", 11, "building", node_count=NODE_COUNT, duration_s=120, history_per_node=16)
     workload.add_traffic(PROMPTS_PER_HOUR)
-    for record in workload.iter_records():
-        print(json.dumps(record))
+    print(format_records(workload.iter_records()), end="")
 
 
 if __name__ == "__main__":

@@ -2,10 +2,10 @@
 """Write a workload for a run on separate machines. Prompts before time 0 fill the caches in real time."""
 
 import argparse
-import json
 from pathlib import Path
 
 from workload.generator import PEAK_PROMPTS_PER_HOUR, Workload
+from workload.records import format_records
 
 
 def main() -> None:
@@ -33,7 +33,7 @@ def main() -> None:
     for _ in range(args.warm_up_s * args.warm_up_prompts_per_hour // 3600):
         workload.add_typical_prompt(workload.rng.uniform(-args.warm_up_s, 0))
     workload.add_traffic(args.prompts_per_hour)
-    args.output_file.write_text("".join(json.dumps(record) + "\n" for record in workload.iter_records()))
+    args.output_file.write_text(format_records(workload.iter_records()))
 
 
 if __name__ == "__main__":

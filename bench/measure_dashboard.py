@@ -6,7 +6,6 @@ Prints the time until the view is complete, and the traffic before, while and af
 
 import argparse
 import json
-import re
 import shutil
 import subprocess
 import time
@@ -14,6 +13,7 @@ import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 
+from harness.lab_mesh import parse_metrics
 from playwright.sync_api import expect, sync_playwright
 
 FILL_TIMEOUT_MS = 600_000
@@ -23,10 +23,9 @@ CLOSE_DELAY_S = 20
 
 def sum_control_traffic(urls: list[str]) -> tuple[float, float]:
     """Return the control packets and bytes that all boxes have sent."""
-    metrics = "".join(urllib.request.urlopen(f"{url}/metrics").read().decode() for url in urls)
+    metrics = [parse_metrics(urllib.request.urlopen(f"{url}/metrics").read().decode()) for url in urls]
     packet_count, byte_count = (
-        sum(map(float, re.findall(rf"^kvmesh_control_sent_{unit}_total (\S+)", metrics, re.MULTILINE)))
-        for unit in ("packets", "bytes")
+        sum(values[f"control_sent_{unit}_total"] for values in metrics) for unit in ("packets", "bytes")
     )
     return packet_count, byte_count
 

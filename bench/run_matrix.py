@@ -17,10 +17,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from harness.lab_mesh import BINARY_DIRECTORY
 from workload.reference import write_workloads
 from workload.scoring import score_runs
 
-BENCH_DIRECTORY = Path(__file__).resolve().parent
 # kvmesh-lab's exit code for a run that could not be made or is invalid.
 ERROR_EXIT_CODE = 2
 HEADINGS = [
@@ -134,7 +134,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--tags", nargs="+", default=[], help="also print a table for these tags")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel simulations")
-    parser.add_argument("--lab", type=Path, default=BENCH_DIRECTORY.parent / "target/release/kvmesh-lab")
+    parser.add_argument("--lab", type=Path, default=BINARY_DIRECTORY / "kvmesh-lab")
     parser.add_argument("--resume", action="store_true", help="skip the runs that already have a report.json")
     return parser.parse_args()
 

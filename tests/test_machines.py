@@ -80,22 +80,22 @@ def run(run_directory: Path) -> Run:
 
 
 def plant_lost_revocation(run: Run) -> None:
-    for final in run.select("final"):
+    for final in run.select_records("final"):
         final["members"].append(run.list_changes("confirmed", "revocation")[0]["id"])
 
 
 def get_final_state(run: Run) -> dict[str, object]:
-    return next(final for final in run.select("final") if final["box"] == 0)
+    return next(final for final in run.select_records("final") if final["box"] == 0)
 
 
 PLANTED_VIOLATIONS: list[tuple[str, Callable[[Run], object]]] = [
-    ("answered", lambda run: run.select("answer")[-1].update(type="failure")),
-    ("answered", lambda run: run.select("answer")[-1].update(type="deleted")),
-    ("answered", lambda run: run.select("answer")[-1].update(at_s=1000)),
-    ("identical", lambda run: run.select("answer")[0].update(text="planted")),
-    ("saved_blocks", lambda run: run.select("blocks")[0].update(lost_keys=["planted"])),
+    ("answered", lambda run: run.select_records("answer")[-1].update(type="failure")),
+    ("answered", lambda run: run.select_records("answer")[-1].update(type="deleted")),
+    ("answered", lambda run: run.select_records("answer")[-1].update(at_s=1000)),
+    ("identical", lambda run: run.select_records("answer")[0].update(text="planted")),
+    ("saved_blocks", lambda run: run.select_records("blocks")[0].update(lost_keys=["planted"])),
     ("no_crash", lambda run: run.hosts[0].records.append({"type": "exit", "at_s": run.hosts[0].start_s - 1})),
-    ("served_state", lambda run: run.select("sample")[0].update(failed_audits_total=1)),
+    ("served_state", lambda run: run.select_records("sample")[0].update(failed_audits_total=1)),
     ("clean_log", lambda run: run.logs.update(planted="removing an unreadable block")),
     ("membership", lambda run: get_final_state(run).update(members=[])),
     ("membership", lambda run: get_final_state(run).update(type="deleted")),

@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+from harness.lab_mesh import read_peak_rss_bytes
+
 from audit.file_checks import list_block_files
 from audit.mesh import Mesh
 from audit.record import ERASING_ACTIONS, NEVER, PARTITION_ACTIONS, STOPPING_ACTIONS, Fault, LinkFault
@@ -36,7 +38,7 @@ class FaultInjector:
         """Return the fault, which lasts until `start_node`."""
         node = self.nodes[index]
         if is_running := node.is_running():
-            self.record.peak_rss_bytes.append(node.read_peak_rss_bytes())
+            self.record.peak_rss_bytes.append(read_peak_rss_bytes(node.process.pid))
             self.record.memory_secrets.append((index, node.memory_scanner.find_secrets(node.process.pid)))
         fault = Fault(index, action, time.time(), ended_at=NEVER)
         self.record.faults.append(fault)

@@ -11,6 +11,11 @@ from audit.stand_in import STATE_BYTES_PER_TOKEN, compute_template_seeds
 MAX_RSS_BYTES = 512_000_000
 
 
+def get_block_payload(content: bytes) -> bytes:
+    """Return the state that follows the prefix and the header in the content of a block file."""
+    return content[8 + int.from_bytes(content[6:8], "little") :]
+
+
 def list_block_files(node_directory: Path) -> list[Path]:
     return sorted(node_directory.glob("data/blocks/*.block"))
 
@@ -48,9 +53,9 @@ def check_block_state(record: Record, node_seeds: list[set[int]], findings: Find
             if (node, path.name) in damaged_files:
                 continue
             _, scope, _, token_count, *_ = path.name.split("-")
-            content = path.read_bytes()
-            offsets = range(8 + int.from_bytes(content[6:8], "little"), len(content), STATE_BYTES_PER_TOKEN)
-            seeds = {int.from_bytes(content[offset : offset + 8], "little") for offset in offsets}
+            payload = get_block_payload(path.read_bytes())
+            offsets = range(0, len(payload), STATE_BYTES_PER_TOKEN)
+            seeds = {int.from_bytes(payload[offset : offset + 8], "little") for offset in offsets}
             allowed_seeds = shared_seeds if scope == "shared" else node_seeds[node]
             findings.add_trial("private_state", len(seeds) == int(token_count) and seeds <= allowed_seeds, str(path))
             if scope == "shared":

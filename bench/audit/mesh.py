@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import re
 import shutil
 import socket
 import subprocess
@@ -10,7 +9,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from harness.lab_mesh import read_url, run_process, wait_until
+from harness.lab_mesh import parse_metrics, read_url, run_process, wait_until
 
 from audit.memory_scan import MemoryScanner, build_library
 from audit.packet_checks import CALLS_FILE_NAME
@@ -63,11 +62,7 @@ class Node:
         return json.loads(body) if body else None
 
     def count_reachable_neighbors(self) -> int:
-        metrics = read_url(f"{self.url}/metrics") or ""
-        return sum(map(int, re.findall(r"^kvmesh_reachable_neighbors (\d+)", metrics, re.MULTILINE)))
-
-    def read_peak_rss_bytes(self) -> int:
-        return 1024 * int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())[0])
+        return int(parse_metrics(read_url(f"{self.url}/metrics") or "").get("reachable_neighbors", 0))
 
 
 class Mesh:

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from harness.lab_mesh import run_process, send_chat, wait_until
+from harness.lab_mesh import run_process, send_chat, wait_for_endpoint
 
 from audit.answer_checks import format_reference_key
 from audit.record import Record
@@ -17,13 +17,12 @@ def compute_real_reference(options: argparse.Namespace, key: str) -> tuple[str, 
     """Answer in a new process with an empty data directory."""
     messages, max_tokens = json.loads(key)
     with tempfile.TemporaryDirectory(dir=options.output_directory) as directory:
-        config_path, endpoint_path = Path(directory, "kvmesh.toml"), Path(directory, "data/endpoint.json")
+        config_path = Path(directory, "kvmesh.toml")
         config_path.write_text("model.thread_count = 1\ncache.budget_bytes = 1000000\n")
         command = [str(options.binary_directory / "kvmesh"), "serve", "--config", str(config_path)]
         command += ["--data-directory", f"{directory}/data", "--model", str(options.model)]
-        with run_process([*command, "--http-address", "127.0.0.1:0", "--log-level", "error"]):
-            wait_until(endpoint_path.exists, "the reference process is ready")
-            url = json.loads(endpoint_path.read_text())["url"]
+        with run_process([*command, "--http-address", "127.0.0.1:0", "--log-level", "error"]) as process:
+            url = wait_for_endpoint(process, Path(directory, "data"))["url"]
             answer = send_chat(url, {"messages": messages, "max_tokens": max_tokens})
     usage = answer.usage_chunk["usage"]
     if usage["prompt_tokens_details"]["cached_tokens"]:

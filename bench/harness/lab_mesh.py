@@ -13,7 +13,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-MODEL_PATH = Path(__file__).parents[2] / "models/SmolLM2-135M-Instruct-Q8_0.gguf"
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY_DIRECTORY = REPOSITORY / "target/release"
+MODEL_PATH = REPOSITORY / "models/SmolLM2-135M-Instruct-Q8_0.gguf"
 TIMEOUT_S = 300
 
 
@@ -40,8 +42,24 @@ def read_url(url: str) -> str | None:
     return None
 
 
+def parse_metrics(text: str) -> dict[str, float]:
+    """Return the values of a /metrics response by name, without the prefix "kvmesh_"."""
+    return {name: float(value) for name, value in re.findall(r"^kvmesh_(\S+) (\S+)", text, re.MULTILINE)}
+
+
+def read_peak_rss_bytes(pid: int) -> int:
+    return 1024 * int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0])
+
+
 def read_peak_rss_mb(pid: int) -> float:
-    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) * 1024 / 1e6
+    return read_peak_rss_bytes(pid) / 1e6
+
+
+def wait_for_endpoint(process: subprocess.Popen[bytes], data_directory: Path) -> dict[str, Any]:
+    """Return the endpoint.json that process writes, or raise FileNotFoundError if it exits first."""
+    path = data_directory / "endpoint.json"
+    wait_until(lambda: path.exists() or process.poll() is not None, f"{path} exists")
+    return dict(json.loads(path.read_text()))
 
 
 def send_chat(url: str, request: dict[str, Any], is_marked: bool = False) -> Answer:

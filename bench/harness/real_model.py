@@ -5,7 +5,6 @@ import random
 from pathlib import Path
 from typing import Any
 
-BINARY_DIRECTORY = Path(__file__).parents[2] / "target/release"
 COLD_QUESTION = "Write a long story about the residents of this building."
 
 

@@ -4,13 +4,13 @@ import json
 from pathlib import Path
 from typing import Any
 
-from audit.file_checks import get_block_key
+from audit.file_checks import get_block_key, get_block_payload
 from audit.stand_in import MASK, STATE_BYTES_PER_TOKEN
 
 
 def has_intact_state(content: bytes, token_count: int) -> bool:
     """Derive the last word of each token's stand-in state from its first, which detects any lost page."""
-    payload = content[8 + int.from_bytes(content[6:8], "little") :]
+    payload = get_block_payload(content)
     if not content.startswith(b"KVMB") or len(payload) != token_count * STATE_BYTES_PER_TOKEN:
         return False
     for offset in range(0, len(payload), STATE_BYTES_PER_TOKEN):

@@ -10,7 +10,7 @@ from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
-from harness.lab_mesh import read_peak_rss_mb, read_url, run_process, send_chat
+from harness.lab_mesh import parse_metrics, read_peak_rss_mb, read_url, run_process, send_chat
 
 from machines.block_files import verify_saved_blocks
 from machines.recorder import ID_LENGTH, Recorder
@@ -93,8 +93,8 @@ class Box:
         return {member["id"][:ID_LENGTH] for member in self.recorder.run_kvmesh("members", "--url", self.url)}
 
     def record_sample(self, pid: int) -> None:
-        metrics = dict(line.split() for line in self.read_text("/metrics").splitlines() if line[0] != "#")
-        values = {name: int(metrics[f"kvmesh_{name}"]) for name in METRIC_NAMES}
+        metrics = parse_metrics(self.read_text("/metrics"))
+        values = {name: int(metrics[name]) for name in METRIC_NAMES}
         self.write_record("sample", peak_rss_mb=read_peak_rss_mb(pid), clock_error_s=self.get_clock_error_s(), **values)
 
     def get_clock_error_s(self) -> int:

@@ -13,7 +13,7 @@ FORBIDDEN_LOG_TEXTS = (CANARY, "panicked", "unreadable block")
 
 def check_prompts(run: Run, answer_timeout_s: float, findings: Findings) -> None:
     for host in run.hosts:
-        results = {record["index"]: record for record in host.select("answer") + host.select("failure")}
+        results = {record["index"]: record for record in host.select_records("answer") + host.select_records("failure")}
         for index, prompt in run.workload.prompts.items():
             if prompt["node"] not in host.boxes or not host.start_s <= prompt["at_s"] <= host.end_s:
                 continue
@@ -29,14 +29,14 @@ def check_prompts(run: Run, answer_timeout_s: float, findings: Findings) -> None
 
 
 def check_boxes(run: Run, findings: Findings) -> None:
-    for record in run.select("blocks"):
+    for record in run.select_records("blocks"):
         findings.trial_counts["saved_blocks"] += record["saved_count"] - len(record["lost_keys"])
         for key in record["lost_keys"]:
             findings.add_trial("saved_blocks", False, f"box {record['box']} at {record['at_s']} s: lost {key}")
     for host in run.hosts:
-        exits = [record for record in host.select("exit") if record["at_s"] < host.end_s - STOP_TOLERANCE_S]
+        exits = [record for record in host.select_records("exit") if record["at_s"] < host.end_s - STOP_TOLERANCE_S]
         findings.add_trial("no_crash", not exits, f"{host.name}: {exits}")
-        failed_audits = [record for record in host.select("sample") if record["failed_audits_total"]]
+        failed_audits = [record for record in host.select_records("sample") if record["failed_audits_total"]]
         findings.add_trial("served_state", not failed_audits, f"{host.name}: {failed_audits[-1:]}")
     for name, text in run.logs.items():
         matches = [pattern for pattern in FORBIDDEN_LOG_TEXTS if pattern in text]
@@ -44,8 +44,8 @@ def check_boxes(run: Run, findings: Findings) -> None:
 
 
 def check_final_states(run: Run, findings: Findings) -> None:
-    finals = {record["box"]: record for record in run.select("final")}
-    ids = {record["box"]: record["id"] for record in run.select("ready")}
+    finals = {record["box"]: record for record in run.select_records("final")}
+    ids = {record["box"]: record["id"] for record in run.select_records("ready")}
     remaining_boxes = run.list_remaining_boxes() | set(range(run.workload.scenario["nodes"]))
     publications, revocations = (run.list_changes("confirmed", kind) for kind in ("publication", "revocation"))
     for box in sorted(remaining_boxes):

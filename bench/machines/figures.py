@@ -25,7 +25,7 @@ def summarize_prompts(run: Run, from_s: float, to_s: float) -> dict[str, Any]:
     answers = [
         answer
         for host in run.hosts
-        for answer in host.select("answer")
+        for answer in host.select_records("answer")
         if from_s <= (due_s := prompts[answer["index"]]["at_s"]) < to_s and not host.is_paused(due_s, answer["at_s"])
     ]
     return {
@@ -46,8 +46,8 @@ def measure_propagation(run: Run, kind: str, from_s: float, to_s: float) -> list
     remaining_boxes = run.list_remaining_boxes()
     for host in run.hosts:
         for box in remaining_boxes.intersection(host.boxes):
-            updates = host.select("templates", box)
-            drops = [new for old, new in pairwise(host.select("members", box)) if new["count"] < old["count"]]
+            updates = host.select_records("templates", box)
+            drops = [new for old, new in pairwise(host.select_records("members", box)) if new["count"] < old["count"]]
             for change, change_delays in zip(changes, delays, strict=True):
                 start_s = change["started_at_s"]
                 if kind == "revocation":
@@ -66,7 +66,11 @@ def measure_propagation(run: Run, kind: str, from_s: float, to_s: float) -> list
 def measure_formation(run: Run) -> dict[str, Any]:
     """Return the times from the start of the first box until each box lists as many members as there are boxes."""
     box_count, start_s = len({box for host in run.hosts for box in host.boxes}), run.hosts[0].start_s
-    times = {row["box"]: row["at_s"] - start_s for row in reversed(run.select("members")) if row["count"] >= box_count}
+    times = {
+        row["box"]: row["at_s"] - start_s
+        for row in reversed(run.select_records("members"))
+        if row["count"] >= box_count
+    }
     return summarize_values(list(times.values()))
 
 
@@ -75,7 +79,7 @@ def measure_control_rate(run: Run, from_s: float, to_s: float) -> int:
     packet_count = 0.0
     for host in run.hosts:
         for box in host.boxes:
-            samples = [(row["at_s"], row["control_sent_packets_total"]) for row in host.select("sample", box)]
+            samples = [(row["at_s"], row["control_sent_packets_total"]) for row in host.select_records("sample", box)]
             for (start_s, start_count), (end_s, end_count) in pairwise([(host.start_s, 0), *samples]):
                 if (overlap_s := min(to_s, end_s) - max(from_s, start_s)) > 0:
                     packet_count += (end_count - start_count) * overlap_s / (end_s - start_s)
@@ -90,26 +94,28 @@ def summarize_faults(run: Run) -> dict[str, Any]:
             any(0 <= host.end_s - row["at_s"] <= RECENT_S for row in select_records(host)) for host in stopped_hosts
         )
 
-    ready_records = run.select("ready")
+    ready_records = run.select_records("ready")
     return {
         "machine_stops": len(stopped_hosts),
-        "stops_just_after_save": count_stops_after(lambda host: host.select("save")),
+        "stops_just_after_save": count_stops_after(lambda host: host.select_records("save")),
         "stops_just_after_publication": count_stops_after(lambda _: run.list_changes("confirmed", "publication")),
         "stops_just_after_revocation": count_stops_after(lambda _: run.list_changes("confirmed", "revocation")),
         "stops_that_left_temporary_files": sum(
-            any(row["temporary_file_count"] for row in host.select("blocks") if row["at_s"] < host.end_s)
+            any(row["temporary_file_count"] for row in host.select_records("blocks") if row["at_s"] < host.end_s)
             for host in run.hosts
         ),
         "pauses": sum(len(host.pauses) for host in run.hosts),
         "replaced_boxes": len({row["id"] for row in ready_records}) - len({row["box"] for row in ready_records}),
-        "boxes_with_wrong_clock": len({row["box"] for row in run.select("sample") if abs(row["clock_error_s"]) > 60}),
+        "boxes_with_wrong_clock": len(
+            {row["box"] for row in run.select_records("sample") if abs(row["clock_error_s"]) > 60}
+        ),
     }
 
 
 def summarize_run(run: Run, boundaries_s: list[float]) -> dict[str, Any]:
     peak_rss_mb = {
         record["box"]: record["peak_rss_mb"]
-        for record in sorted(run.select("sample"), key=lambda row: row["peak_rss_mb"])
+        for record in sorted(run.select_records("sample"), key=lambda row: row["peak_rss_mb"])
     }
     summary: dict[str, Any] = {
         "faults": summarize_faults(run),

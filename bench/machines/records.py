@@ -20,13 +20,13 @@ class HostRun:
         self.name, self.records = name, records
         self.boxes: list[int] = records[0]["boxes"]
         self.start_s: float = records[0]["at_s"]
-        ends = self.select("end")
+        ends = self.select_records("end")
         self.is_interrupted = not ends
         self.end_s: float = (ends or records)[-1]["at_s"]
-        times = [record["at_s"] for record in self.select("heartbeat")]
+        times = [record["at_s"] for record in self.select_records("heartbeat")]
         self.pauses = [(low, high) for low, high in pairwise(times) if high - low > MIN_PAUSE_S]
 
-    def select(self, record_type: str, box: int | None = None) -> list[Record]:
+    def select_records(self, record_type: str, box: int | None = None) -> list[Record]:
         return [row for row in self.records if row["type"] == record_type and box in (None, row.get("box"))]
 
     def get_running_time_s(self, from_s: float, to_s: float) -> float:
@@ -43,8 +43,8 @@ class Run:
     operator_records: list[Record]
     logs: dict[str, str]
 
-    def select(self, record_type: str) -> list[Record]:
-        return [record for host in self.hosts for record in host.select(record_type)]
+    def select_records(self, record_type: str) -> list[Record]:
+        return [record for host in self.hosts for record in host.select_records(record_type)]
 
     def list_changes(self, record_type: str, kind: str) -> list[Record]:
         return [record for record in self.operator_records if (record["type"], record["kind"]) == (record_type, kind)]

@@ -1,6 +1,7 @@
 """JSON Lines files: workloads (see docs/workloads.md) and a run's prompts.jsonl."""
 
 import json
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +10,10 @@ Record = dict[str, Any]
 
 def load_records(path: Path) -> list[Record]:
     return [json.loads(line) for line in path.read_text(encoding="utf-8").splitlines()]
+
+
+def format_records(records: Iterable[Record]) -> str:
+    return "".join(json.dumps(record, separators=(",", ":")) + "\n" for record in records)
 
 
 def load_run(directory: Path) -> tuple[list[Record], dict[int, Record]]:

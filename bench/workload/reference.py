@@ -1,10 +1,10 @@
 """The reference workloads of docs/workloads.md."""
 
-import json
 from collections.abc import Callable
 from pathlib import Path
 
 from workload.generator import MEAN_PROMPTS_PER_HOUR, PEAK_PROMPTS_PER_HOUR, Workload
+from workload.records import format_records
 
 
 def build_smoke(seed: int, topology: str) -> Workload:
@@ -133,6 +133,5 @@ def write_workloads(output_directory: Path, seed: int) -> list[Path]:
         for topology in ("building", "flat"):
             workload = build_workload(seed, topology)
             paths.append(output_directory / f"{workload.scenario['name']}.jsonl")
-            lines = (json.dumps(record, separators=(",", ":")) for record in workload.iter_records())
-            paths[-1].write_text("\n".join(lines) + "\n")
+            paths[-1].write_text(format_records(workload.iter_records()))
     return paths
