@@ -8,14 +8,21 @@ use futures::future::join_all;
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
 use rand::seq::IteratorRandom;
+use tokio::time::{sleep, timeout};
 
+use super::join_schedule::JoinSchedule;
+use super::peer_search::MAX_SMALL_MESH_MEMBER_COUNT;
 use super::protocol::{JoinResponse, Request, RetryPolicy};
 use super::record::{MembershipBody, Topic};
 use super::state::State;
+use super::survey::SURVEY_DURATION;
 use super::{Mesh, Urgency};
 use crate::timing::add_jitter;
+use crate::transport::Identification;
 
-const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long a join may take before its address is identified again.
+const FIRST_REIDENTIFICATION_DELAY: Duration = Duration::from_secs(3);
+const RESPONDENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A box that has identified itself is running, so its silence is loss.
 const JOIN_CALL_COUNT: usize = 3;
 const SAMPLE_ROUND_COUNT: usize = 2;
@@ -57,6 +64,7 @@ impl Mesh {
     pub(super) async fn keep_joined(self) {
         let mut interval = MIN_JOIN_INTERVAL;
         let mut has_joined = false;
+        let mut schedule = None;
         for &address in self.inner.join_addresses.iter().cycle() {
             // After the loss of its state, a box knows three members, which may all be down.
             let is_unconnected = !has_joined && {
@@ -67,21 +75,27 @@ impl Mesh {
             let is_overdue = is_unconnected
                 && self.lock_state().clearance.start_time.elapsed() > FIRST_LINK_TIMEOUT;
             let delay = if !is_overdue && !self.is_isolated() {
-                interval = MIN_JOIN_INTERVAL;
+                (interval, schedule) = (MIN_JOIN_INTERVAL, None);
                 if is_unconnected {
                     FIRST_LINK_TIMEOUT / 4
                 } else {
                     ISOLATION_CHECK_INTERVAL
                 }
-            } else if self.join_through(address).await.is_some() {
-                (interval, has_joined) = (MIN_JOIN_INTERVAL, true);
-                ISOLATION_CHECK_INTERVAL
             } else {
-                interval = (2 * interval).min(MAX_JOIN_INTERVAL);
-                interval
+                let schedule = schedule.get_or_insert_with(JoinSchedule::new);
+                let Some(identification) = self.run_identify_round(address, schedule).await else {
+                    continue;
+                };
+                if (self.join_through(address, identification, schedule).await).is_some() {
+                    (interval, has_joined) = (MIN_JOIN_INTERVAL, true);
+                    ISOLATION_CHECK_INTERVAL
+                } else {
+                    interval = (2 * interval).min(MAX_JOIN_INTERVAL);
+                    interval
+                }
             };
             let delay = add_jitter(delay, &mut self.lock_state().rng);
-            tokio::time::sleep(delay).await;
+            sleep(delay).await;
         }
     }
 
@@ -92,12 +106,31 @@ impl Mesh {
         !is_selection_pending && !state.link_table.has_working_link()
     }
 
-    async fn join_through(&self, address: SocketAddr) -> Option<()> {
-        let mut peer = self
+    async fn run_identify_round(
+        &self,
+        address: SocketAddr,
+        schedule: &mut JoinSchedule,
+    ) -> Option<Identification> {
+        // A box that lists more members has other paths to try.
+        let needs_probes = self.get_members().len() <= MAX_SMALL_MESH_MEMBER_COUNT;
+        let round = schedule.plan_round(needs_probes, &mut self.lock_state().rng);
+        let identification = self
             .transport()
-            .identify_peer(address, IDENTIFY_TIMEOUT)
+            .identify_on_schedule(address, round)
             .await?;
-        if peer == self.local_id() {
+        if identification.id != self.local_id() {
+            schedule.record_identification(&identification);
+        }
+        Some(identification)
+    }
+
+    async fn join_through(
+        &self,
+        address: SocketAddr,
+        mut identification: Identification,
+        schedule: &mut JoinSchedule,
+    ) -> Option<()> {
+        if identification.id == self.local_id() {
             let state = &mut *self.lock_state();
             state.clearance.is_join_pending = false;
             // The first box of a new mesh needs no witness.
@@ -105,26 +138,80 @@ impl Mesh {
             return None;
         }
         self.lock_state().is_joining = true;
-        self.lock_state().peer_search.record_join_peer(peer);
-        let mut result = self.request_join(peer).await;
-        for _ in 1..JOIN_CALL_COUNT {
-            if result.is_some() {
-                break;
+        let result = loop {
+            tokio::select! {
+                biased;
+                result = self.join_peer(address, identification) => break result,
+                next = self.reidentify_peer(address, identification, schedule) => {
+                    identification = next;
+                }
             }
-            // The ID was not authenticated, so a damaged packet may have changed it.
-            let identification = self.transport().identify_peer(address, IDENTIFY_TIMEOUT);
-            peer = (identification.await.filter(|id| *id != self.local_id())).unwrap_or(peer);
-            result = self.request_join(peer).await;
-        }
-        if result.is_some() {
-            self.lock_state().clearance.is_join_pending = false;
-            self.lock_state().peer_search.record_join();
-            self.sample_members(peer).await;
-        }
+        };
         let mut state = self.lock_state();
         state.is_joining = false;
         state.select_links_now();
         result
+    }
+
+    async fn join_peer(&self, address: SocketAddr, identification: Identification) -> Option<()> {
+        let Identification {
+            id: peer,
+            copy_count,
+            is_congested,
+        } = identification;
+        let _repetition = self.transport().repeat_packets(address, copy_count);
+        if !is_congested {
+            self.lock_state().peer_search.record_join_peer(peer);
+        }
+        // After a failure with copies, the path is measured again, because they may have congested it.
+        let (call_count, policy) = match copy_count {
+            1 => (JOIN_CALL_COUNT, RetryPolicy::NORMAL),
+            _ => (1, RetryPolicy::REPEATED),
+        };
+        let mut result = None;
+        for _ in 0..call_count {
+            if result.is_none() {
+                result = self.request_join(peer, policy).await;
+            }
+        }
+        result?;
+        self.lock_state().clearance.is_join_pending = false;
+        self.lock_state().peer_search.record_join(peer);
+        self.sample_members(peer).await;
+        if copy_count > 1 {
+            // The comparison of revocations needs the copies too.
+            let _ = timeout(SURVEY_DURATION, self.wait_for_respondent()).await;
+        }
+        Some(())
+    }
+
+    /// Resolves once this box holds the revocations of a member.
+    async fn wait_for_respondent(&self) {
+        while !self.lock_state().peer_search.has_respondent() {
+            sleep(RESPONDENT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Resolves if a join makes no progress, and its ID was damaged or its path is lossy.
+    async fn reidentify_peer(
+        &self,
+        address: SocketAddr,
+        current: Identification,
+        schedule: &mut JoinSchedule,
+    ) -> Identification {
+        let mut delay = FIRST_REIDENTIFICATION_DELAY;
+        sleep(delay).await;
+        while current.copy_count == 1 && !self.lock_state().peer_search.has_respondent() {
+            let Some(next) = self.run_identify_round(address, schedule).await else {
+                continue;
+            };
+            if next.copy_count > 1 || ![current.id, self.local_id()].contains(&next.id) {
+                return next;
+            }
+            delay *= 2;
+            sleep(delay).await;
+        }
+        std::future::pending().await
     }
 
     /// Measures a few members. The member list is large, so a near source for it saves airtime.
@@ -137,13 +224,14 @@ impl Mesh {
                 .map(|member| member.id)
                 .filter(|id| !asked_peers.contains(id));
             let peers = new_peers.sample(&mut self.lock_state().rng, PEERS_PER_SAMPLE_ROUND);
-            join_all(peers.iter().map(|peer| self.request_join(*peer))).await;
+            let request_join = |peer: &NodeId| self.request_join(*peer, RetryPolicy::NORMAL);
+            join_all(peers.iter().map(request_join)).await;
             asked_peers.extend(peers);
         }
     }
 
     /// Exchanges a few membership records with `peer`, which also measures the round trip.
-    async fn request_join(&self, peer: NodeId) -> Option<()> {
+    async fn request_join(&self, peer: NodeId, policy: RetryPolicy) -> Option<()> {
         let get_own_record = || {
             let state = self.lock_state();
             let record = state.records.get_membership_record(state.local_id)?;
@@ -155,8 +243,7 @@ impl Mesh {
             let request = Request::Join {
                 record: record.clone(),
             };
-            let response: JoinResponse =
-                self.call_peer(peer, &request, RetryPolicy::NORMAL).await?;
+            let response: JoinResponse = self.call_peer(peer, &request, policy).await?;
             self.publish_membership(Some(peer).zip(response.observed_address));
             self.lock_state().receive_records(peer, &response.records);
             if get_own_record()? == record {

@@ -9,6 +9,7 @@ mod clearance;
 mod credentials;
 mod directory;
 mod join;
+mod join_schedule;
 mod known_members;
 mod links;
 mod operator;

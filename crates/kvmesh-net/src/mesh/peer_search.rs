@@ -21,7 +21,7 @@ use super::survey::{SURVEY_DURATION, Survey};
 use crate::rate_limiter::RateLimiter;
 
 /// In a larger mesh, a starting box waits for its neighbors, because other members are distant.
-const MAX_SMALL_MESH_MEMBER_COUNT: usize = 25;
+pub const MAX_SMALL_MESH_MEMBER_COUNT: usize = 25;
 const NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(2);
 const NEIGHBOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Spreads the first requests after a power cut.
@@ -46,7 +46,7 @@ pub struct PeerSearch {
     survey_deadline: Instant,
     /// From then on, the box syncs with any member that it hears. `None` after a sync.
     sync_time: Option<Instant>,
-    /// The first box that responded at a join address, and when it did.
+    /// The box at a join address, and the time of the first response or of the last join.
     join_peer: Option<(NodeId, Instant)>,
     is_restarted: bool,
     link_loss_wakeup: Arc<Notify>,
@@ -72,12 +72,18 @@ impl PeerSearch {
 
     /// A joining box lists no member to survey, and its `Join` may take a minute on a lossy path.
     pub fn record_join_peer(&mut self, peer: NodeId) {
-        (self.join_peer).get_or_insert((peer, Instant::now()));
+        let start_time = (self.join_peer).map_or_else(Instant::now, |(_, time)| time);
+        self.join_peer = Some((peer, start_time));
     }
 
-    /// Gives the members that a join has listed a whole survey.
-    pub fn record_join(&mut self) {
+    /// Gives `peer`, and the members that it has listed, a whole survey.
+    pub fn record_join(&mut self, peer: NodeId) {
+        self.join_peer = Some((peer, Instant::now()));
         self.survey_deadline = Instant::now() + SURVEY_DURATION;
+    }
+
+    pub fn has_respondent(&self) -> bool {
+        !self.respondents.is_empty()
     }
 
     pub fn record_sync(&mut self, peer: NodeId) {
@@ -125,7 +131,7 @@ impl State {
             is_surveying: needs_respondents && now < search.survey_deadline,
             join_peer: (search.join_peer)
                 .filter(|(_, time)| {
-                    search.respondents.is_empty() && JOIN_PEER_PERIOD.contains(&time.elapsed())
+                    !search.has_respondent() && JOIN_PEER_PERIOD.contains(&time.elapsed())
                 })
                 .map(|(peer, _)| peer),
             needs_sync: search.sync_time.is_some_and(|time| time <= now),

@@ -146,6 +146,13 @@ impl RetryPolicy {
         is_urgent: true,
     };
 
+    /// For a join with repeated packets, whose round trip takes up to 0.6 s.
+    pub const REPEATED: Self = Self {
+        attempt_count: 10,
+        max_interval: Duration::from_millis(1500),
+        is_urgent: true,
+    };
+
     /// For small requests with a deadline, such as those of a revocation, which must not wait
     /// behind downloads in a congested mesh.
     pub const fn with_urgency(self, is_urgent: bool) -> Self {

@@ -167,7 +167,13 @@ impl DatagramLayer {
         })
     }
 
-    pub fn receive_packet(self: &Arc<Self>, kind: PacketKind, source: SocketAddr, body: &[u8]) {
+    /// Returns whether the packet is authentic and no duplicate.
+    pub fn receive_packet(
+        self: &Arc<Self>,
+        kind: PacketKind,
+        source: SocketAddr,
+        body: &[u8],
+    ) -> bool {
         let received = {
             let mut sessions = self.sessions.lock();
             match kind {
@@ -178,7 +184,9 @@ impl DatagramLayer {
                 _ => None,
             }
         };
-        let Some(received) = received else { return };
+        let Some(received) = received else {
+            return false;
+        };
         let peer = received.peer;
         if received.is_response_deferred {
             let layer = self.clone();
@@ -192,6 +200,7 @@ impl DatagramLayer {
         {
             self.dispatch_message(peer, message);
         }
+        true
     }
 
     fn dispatch_message(self: &Arc<Self>, peer: NodeId, message: Bytes) -> Option<()> {

@@ -1,32 +1,152 @@
-//! The cleartext exchange by which a joining box learns the ID at an address.
+//! The cleartext exchange by which a joining box learns the ID at an address, and the loss on the
+//! path from there. A plain request gets one response, and a loss probe [`MAX_COPY_COUNT`] copies.
 
+use std::collections::BTreeMap;
+use std::future::pending;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::budget::BudgetLimit;
+use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
+use tokio::sync::broadcast;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::limits::create_packet_limiter;
 use super::packet::{PacketKind, PacketSocket, take_array};
-use super::requests::PendingRequests;
-use crate::rate_limiter::NestedRateLimiter;
+use super::repetition::{COPY_INTERVAL, MAX_COPY_COUNT};
+use crate::rate_limiter::{NestedRateLimiter, RateLimiter};
 
-/// The join address can be 16 lossy hops away, where one round trip in six succeeds.
-const ATTEMPT_COUNT: u32 = 12;
-/// Makes a request as long as its response, which prevents amplification.
+/// Makes a plain request as long as its response without a trailer, which prevents amplification.
 const REQUEST_PADDING: [u8; 32] = [0; 32];
+/// Makes a loss probe a third as long as its responses, which is QUIC's limit on amplification.
+/// Boxes before 0.4.0 do not respond to it.
+const PROBE_PADDING: [u8; 221] = [0; 221];
+/// Above this round-trip time, full queues may have dropped the copies, and more would add to them.
+const MAX_UNCONGESTED_ROUND_TRIP_TIME: Duration = Duration::from_millis(600);
+/// A path that delivers this many of the copies needs no repetition.
+const MIN_HEALTHY_ARRIVAL_COUNT: usize = 11;
+/// The copies of a repeated packet that are expected to arrive.
+const TARGET_ARRIVAL_COUNT: f64 = 1.5;
+/// In a congested mesh, a response arrives during a later identification of its address.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
+const RESPONSE_QUEUE_CAPACITY: usize = 64;
+/// The probes that get copies. Others get one response.
+const ADDRESS_PROBE_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 12.0,
+    refill_per_s: 0.25,
+};
+const TOTAL_PROBE_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 100.0,
+    refill_per_s: 1.0,
+};
+/// The requests of all boxes together. A late join of a tenth of a building stays below it.
+const NORMAL_LOAD_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 150.0,
+    refill_per_s: 6.0,
+};
+const OVERLOAD_PERIOD: Duration = Duration::from_secs(10);
 
 type Nonce = [u8; 8];
+
+/// When to send requests. Each kind is spread evenly over `duration`.
+#[derive(Clone, Copy, Debug)]
+pub struct IdentifySchedule {
+    pub duration: Duration,
+    pub request_count: u32,
+    /// The first probe follows after one interval, so that a healthy path needs none.
+    pub probe_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identification {
+    /// Not authenticated.
+    pub id: NodeId,
+    /// How many copies of each packet the path needs. 1 unless a loss probe was answered.
+    pub copy_count: u8,
+    /// Whether the response was late, or its sender is overloaded.
+    pub is_congested: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    nonce: Nonce,
+    address: SocketAddr,
+    send_time: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Response {
+    request: Request,
+    id: NodeId,
+    kind: ResponseKind,
+}
+
+/// Told by the bytes after the ID, which boxes before 0.4.0 ignore.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ResponseKind {
+    /// No bytes.
+    Single,
+    /// One byte. The sender is congested, or hundreds of boxes are joining through it.
+    Overloaded,
+    /// A checksum of two bytes. One of the copies that answer a loss probe.
+    Copy,
+}
+
+/// Decides whether and how a request is answered.
+struct ResponseLimiter {
+    requests: NestedRateLimiter<SocketAddr>,
+    probes: NestedRateLimiter<SocketAddr>,
+    normal_load: RateLimiter,
+    overload_time: Option<Instant>,
+}
+
+impl ResponseLimiter {
+    fn new() -> Self {
+        Self {
+            requests: create_packet_limiter(),
+            probes: NestedRateLimiter::new(ADDRESS_PROBE_LIMIT, TOTAL_PROBE_LIMIT),
+            normal_load: RateLimiter::new(NORMAL_LOAD_LIMIT),
+            overload_time: None,
+        }
+    }
+
+    fn admit_request(
+        &mut self,
+        source: SocketAddr,
+        is_probe: bool,
+        is_congested: bool,
+    ) -> Option<ResponseKind> {
+        if !self.requests.try_spend(source, 1.0) {
+            return None;
+        }
+        if !self.normal_load.try_spend((), 1.0) {
+            self.overload_time = Some(Instant::now());
+        }
+        let is_overloaded =
+            (self.overload_time).is_some_and(|time| time.elapsed() < OVERLOAD_PERIOD);
+        Some(if is_congested || is_overloaded {
+            ResponseKind::Overloaded
+        } else if is_probe && self.probes.try_spend(source, 1.0) {
+            ResponseKind::Copy
+        } else {
+            ResponseKind::Single
+        })
+    }
+}
 
 pub(super) struct Identifier {
     local_id: NodeId,
     socket: Arc<PacketSocket>,
     rng: Mutex<StdRng>,
-    limiter: Mutex<NestedRateLimiter<SocketAddr>>,
-    requests: PendingRequests<Nonce, NodeId>,
+    limiter: Mutex<ResponseLimiter>,
+    requests: Mutex<BTreeMap<Nonce, Request>>,
+    responses: broadcast::Sender<Response>,
 }
 
 impl Identifier {
@@ -35,41 +155,145 @@ impl Identifier {
             local_id,
             socket,
             rng: Mutex::new(rng),
-            limiter: Mutex::new(create_packet_limiter()),
-            requests: PendingRequests::default(),
+            limiter: Mutex::new(ResponseLimiter::new()),
+            requests: Mutex::default(),
+            responses: broadcast::Sender::new(RESPONSE_QUEUE_CAPACITY),
         }
     }
 
-    pub async fn identify_peer(&self, address: SocketAddr, timeout: Duration) -> Option<NodeId> {
-        let nonce: Nonce = self.rng.lock().random();
-        let send_request = || {
-            self.socket.send_packet(
-                address,
-                PacketKind::IdentifyRequest,
-                &[&nonce, &REQUEST_PADDING],
-            )
+    pub async fn identify_peer(
+        &self,
+        address: SocketAddr,
+        schedule: IdentifySchedule,
+    ) -> Option<Identification> {
+        let mut responses = self.responses.subscribe();
+        let send_requests = async |padding: &[u8], indices: Range<u32>| {
+            let start_time = Instant::now();
+            for index in indices.clone() {
+                if index > 0 {
+                    sleep_until(start_time + schedule.duration * index / indices.end).await;
+                }
+                self.send_request(address, padding);
+            }
+            pending().await
         };
-        self.requests
-            .run_request(nonce, ATTEMPT_COUNT, timeout, send_request)
-            .await
+        let is_expected = |request: &Request| request.address == address;
+        let first = tokio::select! {
+            biased;
+            response = wait_for_response(&mut responses, is_expected) => Some(response),
+            () = sleep(schedule.duration) => None,
+            never = send_requests(&REQUEST_PADDING, 0..schedule.request_count) => never,
+            never = send_requests(&PROBE_PADDING, 1..schedule.probe_count + 1) => never,
+        }?;
+        let is_congested = first.kind == ResponseKind::Overloaded
+            || first.request.send_time.elapsed() > MAX_UNCONGESTED_ROUND_TRIP_TIME;
+        let copy_count = if first.kind == ResponseKind::Copy && !is_congested {
+            measure_copy_count(first, responses).await
+        } else {
+            1
+        };
+        // The next measurement must not count the remaining copies.
+        (self.requests.lock()).retain(|_, request| !is_expected(request));
+        Some(Identification {
+            id: first.id,
+            copy_count,
+            is_congested,
+        })
     }
 
-    pub fn receive_request(&self, source: SocketAddr, mut body: &[u8]) {
-        if let Some::<Nonce>(nonce) = take_array(&mut body)
-            && body == REQUEST_PADDING
-            && self.limiter.lock().try_spend(source, 1.0)
+    fn send_request(&self, address: SocketAddr, padding: &[u8]) {
+        let request = Request {
+            nonce: self.rng.lock().random(),
+            address,
+            send_time: Instant::now(),
+        };
+        let mut requests = self.requests.lock();
+        requests.retain(|_, request| request.send_time.elapsed() < REQUEST_LIFETIME);
+        requests.insert(request.nonce, request);
+        drop(requests);
+        (self.socket).send_packet(
+            address,
+            PacketKind::IdentifyRequest,
+            &[&request.nonce, padding],
+        );
+    }
+
+    pub fn receive_request(&self, source: SocketAddr, mut body: &[u8], is_congested: bool) {
+        let Some::<Nonce>(nonce) = take_array(&mut body) else {
+            return;
+        };
+        let is_probe = body == PROBE_PADDING;
+        if !is_probe && body != REQUEST_PADDING {
+            return;
+        }
+        let Some(kind) = self
+            .limiter
+            .lock()
+            .admit_request(source, is_probe, is_congested)
+        else {
+            return;
+        };
+        let (trailer, copy_count): (&[u8], _) = match kind {
+            ResponseKind::Single => (&[], 1),
+            ResponseKind::Overloaded => (&[0], 1),
+            ResponseKind::Copy => (&compute_checksum(&self.local_id), MAX_COPY_COUNT),
+        };
+        let header = [PacketKind::IdentifyResponse as u8];
+        let payload = [&header[..], &nonce, &self.local_id.0, trailer].concat();
+        self.socket.send_copies(source, payload, copy_count);
+    }
+
+    pub fn receive_response(&self, mut body: &[u8]) -> Option<()> {
+        let nonce: Nonce = take_array(&mut body)?;
+        let request = *self.requests.lock().get(&nonce)?;
+        let id = PublicKey(take_array(&mut body)?);
+        let kind = match body {
+            [] => ResponseKind::Single,
+            [_] => ResponseKind::Overloaded,
+            _ if body == compute_checksum(&id) => ResponseKind::Copy,
+            _ => return None,
+        };
+        self.responses.send(Response { request, id, kind }).ok()?;
+        Some(())
+    }
+}
+
+async fn wait_for_response(
+    responses: &mut broadcast::Receiver<Response>,
+    is_expected: impl Fn(&Request) -> bool,
+) -> Response {
+    loop {
+        // The `Identifier` keeps the queue open, so an error is an overflow, which equals loss.
+        if let Ok(response) = responses.recv().await
+            && is_expected(&response.request)
         {
-            self.socket.send_packet(
-                source,
-                PacketKind::IdentifyResponse,
-                &[&nonce, &self.local_id.0],
-            );
+            return response;
         }
     }
+}
 
-    pub fn receive_response(&self, mut body: &[u8]) {
-        if let (Some(nonce), Some(id)) = (take_array(&mut body), take_array(&mut body)) {
-            self.requests.complete_request(&nonce, PublicKey(id));
+/// Makes a damaged copy count as lost.
+fn compute_checksum(id: &NodeId) -> [u8; 2] {
+    let digest = Digest::compute(&id.0);
+    [digest.0[0], digest.0[1]]
+}
+
+/// Counts the copies that follow `first`.
+async fn measure_copy_count(first: Response, mut responses: broadcast::Receiver<Response>) -> u8 {
+    let mut arrival_count = 1;
+    let count_arrivals = async {
+        while arrival_count < MIN_HEALTHY_ARRIVAL_COUNT {
+            wait_for_response(&mut responses, |request| {
+                request.nonce == first.request.nonce
+            })
+            .await;
+            arrival_count += 1;
         }
+    };
+    let counting_period = 2 * COPY_INTERVAL * MAX_COPY_COUNT.into();
+    if timeout(counting_period, count_arrivals).await.is_ok() {
+        return 1;
     }
+    let delivery_share = arrival_count as f64 / f64::from(MAX_COPY_COUNT);
+    MAX_COPY_COUNT.min((TARGET_ARRIVAL_COUNT / delivery_share).round() as u8)
 }

@@ -11,6 +11,7 @@ mod pool;
 mod queueing_delay;
 mod quic_config;
 mod quic_runtime;
+mod repetition;
 mod replay;
 mod requests;
 mod retry;
@@ -35,14 +36,19 @@ use datagrams::DatagramLayer;
 pub use datagrams::{Datagram, Responder};
 use endpoint::{QuicEndpoint, StreamSink};
 use identify::Identifier;
+pub use identify::{Identification, IdentifySchedule};
 use limits::PeerLimiter;
 use packet::{PacketKind, PacketSocket};
 pub use packet::{Traffic, TrafficClass, TrafficCounters, classify_packet};
+pub use repetition::RepetitionGuard;
+use repetition::RepetitionTable;
 pub use retry::{CallProgress, CallResponse, RetryStep};
 pub use stream::{Stream, StreamReader, StreamWriter};
 
 pub const MAX_CREDENTIAL_BYTES: usize = 400;
 const STREAM_QUEUE_CAPACITY: usize = 256;
+/// A peer can be 16 lossy hops away, where one round trip in six succeeds.
+const IDENTIFY_REQUEST_COUNT: u32 = 12;
 const SOCKET_ERROR_DELAY: Duration = Duration::from_millis(10);
 
 /// The largest payload of a datagram, a request or a response.
@@ -165,6 +171,8 @@ impl Transport {
         let socket = Arc::new(PacketSocket {
             socket: platform.socket.clone(),
             traffic: Mutex::default(),
+            spawner: platform.spawner.clone(),
+            repetitions: Mutex::new(RepetitionTable::new()),
         });
         let tls =
             tls::create_tls_configs(key_pair).expect("rustls supports Ed25519 keys and TLS 1.3");
@@ -283,11 +291,25 @@ impl Transport {
         self.datagrams.sessions.lock().get_address(peer)
     }
 
-    /// Asks the box at `address` for its ID, for joining. Later traffic authenticates the answer.
+    /// Asks the box at `address` for its ID. Later traffic authenticates the answer.
     pub async fn identify_peer(&self, address: SocketAddr, timeout: Duration) -> Option<NodeId> {
-        let peer = self.identifier.identify_peer(address, timeout).await?;
-        self.suggest_address(peer, address);
-        Some(peer)
+        let schedule = IdentifySchedule {
+            duration: timeout,
+            request_count: IDENTIFY_REQUEST_COUNT,
+            probe_count: 0,
+        };
+        Some(self.identify_on_schedule(address, schedule).await?.id)
+    }
+
+    /// Like [`Transport::identify_peer`], and may also measure the loss on the path.
+    pub async fn identify_on_schedule(
+        &self,
+        address: SocketAddr,
+        schedule: IdentifySchedule,
+    ) -> Option<Identification> {
+        let identification = self.identifier.identify_peer(address, schedule).await?;
+        self.suggest_address(identification.id, address);
+        Some(identification)
     }
 
     /// Tries `address` for `peer` until a session or a timeout shows a better one.
@@ -355,9 +377,13 @@ impl Transport {
         match kind {
             PacketKind::BlockQuic => self.block_endpoint.receive_packet(source, payload),
             PacketKind::ControlQuic => self.control_endpoint.receive_packet(source, payload),
-            PacketKind::IdentifyRequest => self.identifier.receive_request(source, &payload[1..]),
-            PacketKind::IdentifyResponse => self.identifier.receive_response(&payload[1..]),
-            _ => self.datagrams.receive_packet(kind, source, &payload[1..]),
+            PacketKind::IdentifyRequest => {
+                self.identifier
+                    .receive_request(source, &payload[1..], self.is_congested())
+            }
+            PacketKind::IdentifyResponse => _ = self.identifier.receive_response(&payload[1..]),
+            PacketKind::Repeated => _ = self.receive_repeated_packet(source, &payload[1..]),
+            _ => _ = self.datagrams.receive_packet(kind, source, &payload[1..]),
         }
     }
 }

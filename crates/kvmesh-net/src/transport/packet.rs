@@ -4,9 +4,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
-use kvmesh_platform::Socket;
+use kvmesh_platform::{Socket, Spawner};
 use parking_lot::Mutex;
 use serde::Serialize;
+
+use super::repetition::{COPY_INTERVAL, RepetitionTable};
 
 /// The high nibble is the wire format version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,11 +22,12 @@ pub(super) enum PacketKind {
     UnknownSession = 0x15,
     IdentifyRequest = 0x16,
     IdentifyResponse = 0x17,
+    Repeated = 0x18,
 }
 
 impl PacketKind {
     pub fn parse(payload: &[u8]) -> Option<Self> {
-        const KINDS: [PacketKind; 8] = [
+        const KINDS: [PacketKind; 9] = [
             PacketKind::BlockQuic,
             PacketKind::ControlQuic,
             PacketKind::Data,
@@ -33,6 +36,7 @@ impl PacketKind {
             PacketKind::UnknownSession,
             PacketKind::IdentifyRequest,
             PacketKind::IdentifyResponse,
+            PacketKind::Repeated,
         ];
         let first_byte = *payload.first()?;
         KINDS.into_iter().find(|kind| *kind as u8 == first_byte)
@@ -83,24 +87,56 @@ impl Traffic {
 pub(super) struct PacketSocket {
     pub socket: Arc<dyn Socket>,
     pub traffic: Mutex<Traffic>,
+    pub spawner: Arc<dyn Spawner>,
+    pub repetitions: Mutex<RepetitionTable>,
 }
 
 impl PacketSocket {
     /// Sends the concatenation of `kind` and `parts`.
-    pub fn send_packet(&self, destination: SocketAddr, kind: PacketKind, parts: &[&[u8]]) {
+    pub fn send_packet(
+        self: &Arc<Self>,
+        destination: SocketAddr,
+        kind: PacketKind,
+        parts: &[&[u8]],
+    ) {
         let body_length: usize = parts.iter().map(|part| part.len()).sum();
         let mut payload = Vec::with_capacity(1 + body_length);
         payload.put_u8(kind as u8);
         for part in parts {
             payload.put_slice(part);
         }
+        let copy_count = (self.repetitions.lock()).prepare_copies(destination, &mut payload);
+        self.send_copies(destination, payload, copy_count);
+    }
+
+    /// Sends `payload` at once, and the other copies in the background.
+    pub fn send_copies(
+        self: &Arc<Self>,
+        destination: SocketAddr,
+        payload: Vec<u8>,
+        copy_count: u8,
+    ) {
+        let payload = Bytes::from(payload);
+        if copy_count > 1 {
+            let (socket, payload) = (self.clone(), payload.clone());
+            self.spawner.spawn(Box::pin(async move {
+                for _ in 1..copy_count {
+                    tokio::time::sleep(COPY_INTERVAL).await;
+                    socket.send_payload(destination, payload.clone());
+                }
+            }));
+        }
+        self.send_payload(destination, payload);
+    }
+
+    fn send_payload(&self, destination: SocketAddr, payload: Bytes) {
         {
             let mut traffic = self.traffic.lock();
             let counters = traffic.select_counters(&payload);
             counters.sent_packets += 1;
             counters.sent_bytes += payload.len() as u64;
         }
-        self.socket.send(destination, Bytes::from(payload));
+        self.socket.send(destination, payload);
     }
 
     pub fn count_received(&self, payload: &[u8]) {

@@ -4,12 +4,12 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_net::mesh::{Mesh, MeshView, ViewScope};
+use kvmesh_net::mesh::Mesh;
 use kvmesh_net::transport::Service;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, has_template_text, sleep_seconds};
+use crate::cluster::{Cluster, has_revocation, has_template_text, sleep_seconds};
 
 const DATAGRAM_SERVICES: [Service; 4] = [
     Service::Summaries,
@@ -128,8 +128,8 @@ fn box_that_reaches_only_the_revoked_box_gives_it_only_a_late_summary() {
         assert!(!has_template_text(&cluster.meshes[REVOKED], "for members"));
 
         cluster.network.apply_fault(&LinkFault::Heal);
-        let has_revocation = |mesh: &Mesh| mesh.get_members().len() == BOX_COUNT - 1;
-        cluster.wait_until([RESTORED], 60, has_revocation).await;
+        let is_updated = |mesh: &Mesh| mesh.get_members().len() == BOX_COUNT - 1;
+        cluster.wait_until([RESTORED], 60, is_updated).await;
         sleep_seconds(2).await;
         assert!(is_fully_served(&cluster, 0, RESTORED).await);
     });
@@ -203,11 +203,6 @@ fn check_lossy_join(lost_packets: RangeInclusive<usize>) {
             packet.source != 4 || !lost_packets.contains(&packet_count)
         });
         cluster.start_box(4).await;
-        let has_revocation = |mesh: &Mesh| {
-            let encoded = mesh.export_view(&ViewScope::Members);
-            let view = MeshView::decode(mesh.operator_key(), &encoded).unwrap();
-            !view.get_revoked_boxes().is_empty()
-        };
         let delay = cluster.wait_until([4], 30, has_revocation).await;
         assert!(delay > Duration::from_secs(10), "delay is {delay:?}");
     });

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{KeyPair, NodeId};
-use kvmesh_net::mesh::{Credentials, Invitation, Mesh, MeshConfig, MeshError, Operator, ViewScope};
+use kvmesh_net::mesh::{
+    Credentials, Invitation, Mesh, MeshConfig, MeshError, MeshView, Operator, ViewScope,
+};
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address};
 use tokio::time::{Instant, sleep};
 
@@ -139,4 +141,10 @@ pub fn has_template_text(mesh: &Mesh, expected_text: &str) -> bool {
     mesh.get_published_templates()
         .iter()
         .any(|template| template.text.as_deref() == Some(expected_text))
+}
+
+pub fn has_revocation(mesh: &Mesh) -> bool {
+    let encoded = mesh.export_view(&ViewScope::Members);
+    let view = MeshView::decode(mesh.operator_key(), &encoded).unwrap();
+    !view.get_revoked_boxes().is_empty()
 }

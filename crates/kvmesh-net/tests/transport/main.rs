@@ -3,6 +3,7 @@
 mod congestion;
 mod datagrams;
 mod limits;
+mod repetition;
 mod streams;
 
 use std::collections::BTreeSet;
