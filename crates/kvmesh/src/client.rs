@@ -102,6 +102,10 @@ impl Client {
         self.get_json(STATUS_PATH)
     }
 
+    pub fn is_enrolled(&self) -> anyhow::Result<bool> {
+        Ok(self.fetch_status()?.membership.is_some())
+    }
+
     pub fn get_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
         let result = self
             .authorize(self.agent.get(format!("{}{path}", self.url)))

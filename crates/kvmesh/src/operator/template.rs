@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Subcommand;
-use kvmesh_net::mesh::ViewScope;
+use kvmesh_net::mesh::{MeshView, ViewScope};
 use serde_json::json;
 
 use super::requests::fetch_view;
@@ -150,7 +150,12 @@ fn list_templates(
     options: &ViewerOptions,
     output: Output,
 ) -> anyhow::Result<()> {
-    let view = fetch_view(&options.client_options.connect()?, ViewScope::Templates)?;
+    let client = options.client_options.connect()?;
+    let shared_texts = share::fetch_shared_texts(&options.client_options)?;
+    // A box that is not enrolled has no records, but can have shared texts.
+    let view = (shared_texts.is_empty() || client.is_enrolled()?)
+        .then(|| fetch_view(&client, ViewScope::Templates))
+        .transpose()?;
     let building = counts_adoption
         .then(|| options.poll_building(Duration::MAX))
         .transpose()?;
@@ -161,7 +166,7 @@ fn list_templates(
     ];
     table[0].extend(counts_adoption.then(|| "ADOPTION".to_owned()));
     let mut entries = Vec::new();
-    for template in view.get_templates() {
+    for template in view.iter().flat_map(MeshView::get_templates) {
         let name = &template.name;
         let mut entry = json!({"name": name, "version": template.version});
         for (text, state, key_prefix) in [
@@ -188,13 +193,8 @@ fn list_templates(
         }
         entries.push(entry);
     }
-    for name in view.get_template_names() {
-        if view.get_template(&name).is_none() {
-            let version = view.get_template_version(&name);
-            table.push(vec![name, version.to_string(), "removed".to_owned()]);
-        }
-    }
-    for (name, text) in share::fetch_shared_texts(&options.client_options)? {
+    table.extend(view.iter().flat_map(list_removed_rows));
+    for (name, text) in shared_texts {
         // Programs written for 0.1.0 expect every entry to be a published template.
         if includes_shared_json {
             entries.push(
@@ -211,6 +211,14 @@ fn list_templates(
     output.print_result(entries, &format_table(&table))
 }
 
+fn list_removed_rows(view: &MeshView) -> impl Iterator<Item = Vec<String>> {
+    let names = view.get_template_names().into_iter();
+    (names.filter(|name| view.get_template(name).is_none())).map(|name| {
+        let version = view.get_template_version(&name);
+        vec![name, version.to_string(), "removed".to_owned()]
+    })
+}
+
 fn print_shared_text(name: &str, text: &str, output: Output) -> anyhow::Result<()> {
     if !output.is_json {
         eprintln!("Shared by you; not a published template.");
@@ -225,16 +233,18 @@ fn show_template(
     options: &ClientOptions,
     output: Output,
 ) -> anyhow::Result<()> {
-    let view = TemplateView::fetch(&options.connect()?, name, false)?;
+    let client = options.connect()?;
+    let fetch_template = || TemplateView::fetch(&client, name, false);
     if let Some(version) = version {
-        return show_version(&view, version, output);
+        return show_version(&fetch_template()?, version, output);
     }
     if !shows_staged
-        && view.get_template().is_none()
         && let Some(text) = share::fetch_shared_texts(options)?.get(name)
+        && (!client.is_enrolled()? || fetch_template()?.get_template().is_none())
     {
         return print_shared_text(name, text, output);
     }
+    let view = fetch_template()?;
     let template = view.require_template()?;
     let history = view.mesh_view.get_history(name);
     let text = match &template.text {

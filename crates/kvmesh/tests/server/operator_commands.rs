@@ -153,6 +153,19 @@ fn missed_quorum_names_the_box_that_does_not_answer() {
 }
 
 #[test]
+fn list_and_show_include_shared_texts_before_enrolment() {
+    let test_box = TestBox::start_default();
+    test_box.assert_failure(&["template", "list"], "not enrolled");
+    let path = test_box.write_file("recipes.txt", "shared text");
+    test_box.run_json_command(&["template", "share", &path, "--yes"]);
+    let (stdout, _) = test_box.run_text_command(&["template", "list"]);
+    assert!(stdout.contains("recipes"), "{stdout}");
+    let (stdout, _) = test_box.run_text_command(&["template", "show", "recipes"]);
+    assert_eq!(stdout, "shared text\n");
+    test_box.assert_failure(&["template", "show", "house"], "not enrolled");
+}
+
+#[test]
 fn list_and_show_include_shared_texts_only_for_the_owner() {
     let test_box = TestBox::start_member("1A", None);
     test_box.publish_text("published text", &[&test_box.write_operator_key()]);
