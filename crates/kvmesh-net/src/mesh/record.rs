@@ -158,9 +158,7 @@ impl Record {
         body: Bytes,
     ) -> Result<Arc<Self>, RecordError> {
         let signature = key_pair.sign(SIGNATURE_CONTEXT, &(operator, &header, &body));
-        let payload = encode(&(header, signature, body));
-        let length = (payload.len() as u32).to_le_bytes();
-        Self::verify(operator, &[&length[..], &payload].concat())
+        Self::verify(operator, &encode_fields(&(header, signature, body)))
     }
 
     /// Verifies each record of a concatenation.
@@ -191,8 +189,7 @@ impl Record {
         let fields: (Header, Signature, Bytes) =
             decode(&encoded[LENGTH_PREFIX_BYTES..]).map_err(RecordError::from_cause)?;
         // Otherwise anyone could derive a record with a new ID from a signed one.
-        let payload = encode(&fields);
-        if encoded != [&(payload.len() as u32).to_le_bytes()[..], &payload].concat() {
+        if encoded != encode_fields(&fields) {
             return Err(RecordError("non-canonical encoding".into()));
         }
         let (header, signature, body) = fields;
@@ -221,6 +218,12 @@ impl Record {
     pub fn is_newer_than(&self, other: &Self) -> bool {
         (self.header.version, self.id) > (other.header.version, other.id)
     }
+}
+
+/// Returns the canonical encoding of a record, with its length prefix.
+fn encode_fields(fields: &(Header, Signature, Bytes)) -> Vec<u8> {
+    let payload = encode(fields);
+    [&(payload.len() as u32).to_le_bytes()[..], &payload].concat()
 }
 
 /// Derives the slot of an operator record from the value that it is about.
