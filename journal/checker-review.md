@@ -42,6 +42,8 @@ needs an old disk, a revoked neighbor and a race. A case written for it reports 
 
 ## Gaps that remain
 
+The two gaps of the disk were [closed later](disk-model.md).
+
 - **One-sided neighbors.** In 32 of seeds 0..300, a connected node listed another that did not list it for over 30 s,
   once for 1,172 s. A lost `Unlink` was repaired only by the next message, and is now repeated for 13 minutes. The
   effect is a stale summary, which the promise allows, so it is no check.
