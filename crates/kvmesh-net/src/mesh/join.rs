@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
 use rand::seq::IteratorRandom;
@@ -18,7 +19,7 @@ use super::state::State;
 use super::survey::SURVEY_DURATION;
 use super::{Mesh, Urgency};
 use crate::timing::add_jitter;
-use crate::transport::Identification;
+use crate::transport::{Identification, PathLoad};
 
 /// How long a join may take before its address is identified again.
 const FIRST_REIDENTIFICATION_DELAY: Duration = Duration::from_secs(3);
@@ -27,6 +28,8 @@ const RESPONDENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const JOIN_CALL_COUNT: usize = 3;
 const SAMPLE_ROUND_COUNT: usize = 2;
 const PEERS_PER_SAMPLE_ROUND: usize = 7;
+/// From the first response of a round. It covers one retry.
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(1500);
 const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(1);
 /// A joining box is owed a revocation within a minute of the return of its join address.
 const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(12);
@@ -157,10 +160,10 @@ impl Mesh {
         let Identification {
             id: peer,
             copy_count,
-            is_congested,
+            path_load,
         } = identification;
         let _repetition = self.transport().repeat_packets(address, copy_count);
-        if !is_congested {
+        if path_load != PathLoad::Overloaded {
             self.lock_state().peer_search.record_join_peer(peer);
         }
         // After a failure with copies, the path is measured again, because they may have congested it.
@@ -177,7 +180,7 @@ impl Mesh {
         result?;
         self.lock_state().clearance.is_join_pending = false;
         self.lock_state().peer_search.record_join(peer);
-        self.sample_members(peer).await;
+        self.sample_members(peer, path_load).await;
         if copy_count > 1 {
             // The comparison of revocations needs the copies too.
             let _ = timeout(SURVEY_DURATION, self.wait_for_respondent()).await;
@@ -215,7 +218,7 @@ impl Mesh {
     }
 
     /// Measures a few members. The member list is large, so a near source for it saves airtime.
-    async fn sample_members(&self, join_peer: NodeId) {
+    async fn sample_members(&self, join_peer: NodeId, path_load: PathLoad) {
         let mut asked_peers = vec![self.local_id(), join_peer];
         for _ in 0..SAMPLE_ROUND_COUNT {
             let members = self.get_members();
@@ -225,7 +228,15 @@ impl Mesh {
                 .filter(|id| !asked_peers.contains(id));
             let peers = new_peers.sample(&mut self.lock_state().rng, PEERS_PER_SAMPLE_ROUND);
             let request_join = |peer: &NodeId| self.request_join(*peer, RetryPolicy::NORMAL);
-            join_all(peers.iter().map(request_join)).await;
+            let calls: FuturesUnordered<_> = peers.iter().map(request_join).collect();
+            let mut responses = calls.filter_map(std::future::ready);
+            responses.next().await;
+            if path_load == PathLoad::Normal {
+                // Without queues, the nearest members respond first.
+                let _ = timeout(SAMPLE_TIMEOUT, responses.count()).await;
+            } else {
+                responses.count().await;
+            }
             asked_peers.extend(peers);
         }
     }

@@ -1,7 +1,7 @@
 //! How often a box sends to its join addresses. No I/O happens here. See journal/lossy-joins.md.
 //!
 //! Until a response arrives, a very lossy path, a dead address and a building that joins at once all
-//! look the same, and only the first gains from more packets. So the rate of loss probes rises slowly,
+//! look the same, and only the first gains from more packets. So the rate of loss probes rises over seconds,
 //! and falls again with the first sign of congestion, or as an outage becomes the likelier cause.
 
 use std::time::Duration;
@@ -10,32 +10,34 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use crate::timing::add_jitter;
-use crate::transport::{Identification, IdentifySchedule};
+use crate::transport::{Identification, IdentifySchedule, PathLoad};
 
 /// The mean. All counts are per round.
 const ROUND_DURATION: Duration = Duration::from_secs(6);
+/// Repeats a request soon after an ordinary loss.
+const FIRST_ROUND_DURATION: Duration = Duration::from_secs(2);
 /// Plain requests, which are all that a box before 0.4.0 answers.
 const REQUEST_COUNT: u32 = 3;
 /// If one packet in ten arrives, a loss probe is then answered after 5 s on average.
 const MAX_PROBE_COUNT: u32 = 18;
-const RAMP_UP_PERIOD: Duration = Duration::from_secs(18);
+const RAMP_UP_PERIOD: Duration = Duration::from_secs(10);
 /// From then on, the rate of probes is inversely proportional to the time.
 const DECAY_START: Duration = Duration::from_secs(45);
-/// For this long after a sign of congestion, a round has one plain request and one probe.
-const CONGESTION_PERIOD: Duration = Duration::from_secs(120);
+/// For these periods after such a [`PathLoad`], a round has one plain request and one probe.
+const CONGESTION_PERIOD: Duration = Duration::from_secs(6);
+const OVERLOAD_PERIOD: Duration = Duration::from_secs(120);
 
 /// Lasts from a box's first attempt until it is connected.
 pub struct JoinSchedule {
     start_time: Instant,
-    /// When the last response arrived, if it showed congestion.
-    congestion_time: Option<Instant>,
+    backoff_end_time: Instant,
 }
 
 impl JoinSchedule {
     pub fn new() -> Self {
         Self {
             start_time: Instant::now(),
-            congestion_time: None,
+            backoff_end_time: Instant::now(),
         }
     }
 
@@ -46,11 +48,20 @@ impl JoinSchedule {
             .min(DECAY_START.div_duration_f64(elapsed))
             .min(1.0);
         let probe_count = (f64::from(MAX_PROBE_COUNT) * rate_share).ceil() as u32;
-        let is_congested =
-            (self.congestion_time).is_some_and(|time| time.elapsed() < CONGESTION_PERIOD);
-        let max_count = if is_congested { 1 } else { u32::MAX };
+        let max_count = if Instant::now() < self.backoff_end_time {
+            1
+        } else {
+            u32::MAX
+        };
         IdentifySchedule {
-            duration: add_jitter(ROUND_DURATION, rng),
+            duration: add_jitter(
+                if elapsed.is_zero() {
+                    FIRST_ROUND_DURATION
+                } else {
+                    ROUND_DURATION
+                },
+                rng,
+            ),
             request_count: REQUEST_COUNT.min(max_count),
             probe_count: if needs_probes {
                 probe_count.min(max_count)
@@ -61,6 +72,11 @@ impl JoinSchedule {
     }
 
     pub fn record_identification(&mut self, identification: &Identification) {
-        self.congestion_time = identification.is_congested.then(Instant::now);
+        let period = match identification.path_load {
+            PathLoad::Normal => Duration::ZERO,
+            PathLoad::Congested => CONGESTION_PERIOD,
+            PathLoad::Overloaded => OVERLOAD_PERIOD,
+        };
+        self.backoff_end_time = Instant::now() + period;
     }
 }

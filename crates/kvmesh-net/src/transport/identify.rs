@@ -69,8 +69,16 @@ pub struct Identification {
     pub id: NodeId,
     /// How many copies of each packet the path needs. 1 unless a loss probe was answered.
     pub copy_count: u8,
-    /// Whether the response was late, or its sender is overloaded.
-    pub is_congested: bool,
+    pub path_load: PathLoad,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PathLoad {
+    Normal,
+    /// The response was late. After a power cut, that lasts for seconds.
+    Congested,
+    /// Hundreds of boxes are joining through this address, which takes minutes.
+    Overloaded,
 }
 
 #[derive(Clone, Copy)]
@@ -92,7 +100,7 @@ struct Response {
 enum ResponseKind {
     /// No bytes.
     Single,
-    /// One byte. The sender is congested, or hundreds of boxes are joining through it.
+    /// One byte. Hundreds of boxes are joining through the sender.
     Overloaded,
     /// A checksum of two bytes. One of the copies that answer a loss probe.
     Copy,
@@ -130,9 +138,9 @@ impl ResponseLimiter {
         }
         let is_overloaded =
             (self.overload_time).is_some_and(|time| time.elapsed() < OVERLOAD_PERIOD);
-        Some(if is_congested || is_overloaded {
+        Some(if is_overloaded {
             ResponseKind::Overloaded
-        } else if is_probe && self.probes.try_spend(source, 1.0) {
+        } else if is_probe && !is_congested && self.probes.try_spend(source, 1.0) {
             ResponseKind::Copy
         } else {
             ResponseKind::Single
@@ -185,9 +193,14 @@ impl Identifier {
             never = send_requests(&REQUEST_PADDING, 0..schedule.request_count) => never,
             never = send_requests(&PROBE_PADDING, 1..schedule.probe_count + 1) => never,
         }?;
-        let is_congested = first.kind == ResponseKind::Overloaded
-            || first.request.send_time.elapsed() > MAX_UNCONGESTED_ROUND_TRIP_TIME;
-        let copy_count = if first.kind == ResponseKind::Copy && !is_congested {
+        let path_load = if first.kind == ResponseKind::Overloaded {
+            PathLoad::Overloaded
+        } else if first.request.send_time.elapsed() > MAX_UNCONGESTED_ROUND_TRIP_TIME {
+            PathLoad::Congested
+        } else {
+            PathLoad::Normal
+        };
+        let copy_count = if first.kind == ResponseKind::Copy && path_load == PathLoad::Normal {
             measure_copy_count(first, responses).await
         } else {
             1
@@ -197,7 +210,7 @@ impl Identifier {
         Some(Identification {
             id: first.id,
             copy_count,
-            is_congested,
+            path_load,
         })
     }
 
@@ -222,8 +235,9 @@ impl Identifier {
         let Some::<Nonce>(nonce) = take_array(&mut body) else {
             return;
         };
-        let is_probe = body == PROBE_PADDING;
-        if !is_probe && body != REQUEST_PADDING {
+        // The content of the padding is ignored, so that a damaged probe is still answered.
+        let is_probe = body.len() == PROBE_PADDING.len();
+        if !is_probe && body.len() != REQUEST_PADDING.len() {
             return;
         }
         let Some(kind) = self

@@ -36,7 +36,7 @@ use datagrams::DatagramLayer;
 pub use datagrams::{Datagram, Responder};
 use endpoint::{QuicEndpoint, StreamSink};
 use identify::Identifier;
-pub use identify::{Identification, IdentifySchedule};
+pub use identify::{Identification, IdentifySchedule, PathLoad};
 use limits::PeerLimiter;
 use packet::{PacketKind, PacketSocket};
 pub use packet::{Traffic, TrafficClass, TrafficCounters, classify_packet};

@@ -1,6 +1,6 @@
 //! Loss probes and repeated packets, and their limits.
 
-use kvmesh_net::transport::IdentifySchedule;
+use kvmesh_net::transport::{IdentifySchedule, PathLoad};
 use kvmesh_sim::run_simulation;
 
 use super::*;
@@ -56,7 +56,7 @@ fn slow_path_gets_no_copies_however_lossy() {
         });
         let identify = (client.transport).identify_on_schedule(get_node_address(1), PROBE_SCHEDULE);
         let identification = identify.await.unwrap();
-        assert!(identification.is_congested);
+        assert_eq!(identification.path_load, PathLoad::Congested);
         assert_eq!(identification.copy_count, 1);
     });
 }
@@ -135,7 +135,7 @@ fn copies_of_replies_to_one_member_are_limited() {
 }
 
 #[test]
-fn box_that_hundreds_join_through_reports_congestion_and_sends_no_copies() {
+fn box_that_hundreds_join_through_reports_overload_and_sends_no_copies() {
     run_simulation(async {
         let (_network, client, server) = start_pair(LinkConfig::flat(2));
         let address = get_node_address(1);
@@ -146,14 +146,11 @@ fn box_that_hundreds_join_through_reports_congestion_and_sends_no_copies() {
                 .await
                 .unwrap();
         }
-        for expected_is_congested in [true, false] {
+        for expected_load in [PathLoad::Overloaded, PathLoad::Normal] {
             let identification = client
                 .transport
                 .identify_on_schedule(address, PROBE_SCHEDULE);
-            assert_eq!(
-                identification.await.unwrap().is_congested,
-                expected_is_congested
-            );
+            assert_eq!(identification.await.unwrap().path_load, expected_load);
             sleep(10 * SECOND).await;
         }
         assert_eq!(count_sent_packets(&server), 200 + 1 + 16);
