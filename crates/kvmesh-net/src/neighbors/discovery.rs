@@ -54,12 +54,12 @@ impl Discovery {
         } else if is_automatic && let Some(peer) = self.choose_unmeasured_minority_peer() {
             self.attempted_minority_peers.insert(peer);
             self.prober.measure_peer(peer, ANY_SAMPLE).await;
-        } else if is_automatic && self.choose_proposal().is_some() {
+        } else if is_automatic && self.shared.choose_proposal().is_some() {
             self.prober
                 .pacer
                 .wait_intervals(PROPOSAL_INTERVAL_COUNT)
                 .await;
-            if let Some((peer, is_isolated)) = self.choose_proposal() {
+            if let Some((peer, is_isolated)) = self.shared.choose_proposal() {
                 self.shared.propose_link(peer, is_isolated).await;
                 self.verify_refusal(peer).await;
             }
@@ -95,12 +95,6 @@ impl Discovery {
         (self.search_schedule.list_minority_peers()?.into_iter()).find(|id| {
             !self.attempted_minority_peers.contains(id) && self.shared.get_measurement(id).is_none()
         })
-    }
-
-    fn choose_proposal(&self) -> Option<(NodeId, bool)> {
-        let local_id = self.shared.mesh.local_id();
-        let table = &self.shared.state.lock().saved.table;
-        table.choose_proposal(&local_id, self.shared.config.neighbor_count)
     }
 
     /// One end of each pair measures, and tells the other.

@@ -39,6 +39,13 @@ impl Shared {
         call.await
     }
 
+    /// Returns the next peer to propose to, and whether to ask it for a reserve slot.
+    pub(super) fn choose_proposal(&self) -> Option<(NodeId, bool)> {
+        let local_id = self.mesh.local_id();
+        let table = &self.state.lock().saved.table;
+        table.choose_proposal(&local_id, self.config.neighbor_count)
+    }
+
     /// Proposes the relation to the measured `peer`, or sends a neighbor the latest measurement.
     pub(super) async fn propose_link(self: &Arc<Self>, peer: NodeId, is_isolated: bool) {
         let Some(measurement) = self.get_measurement(&peer) else {

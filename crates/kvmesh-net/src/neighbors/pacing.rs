@@ -22,6 +22,10 @@ const CONCURRENT_SEARCH_PACING: Duration = Duration::from_millis(3);
 const RECEIVED_PROBE_HALF_LIFE: Duration = Duration::from_secs(20);
 /// A radio's range holds no more boxes than this, however large the mesh.
 const MAX_PACED_MEMBER_COUNT: usize = 600;
+/// In a tiny mesh, a probe would otherwise queue behind the first messages of a new neighbor.
+const MIN_PACED_MEMBER_COUNT: f64 = 16.0;
+/// Keeps the discovery of a small mesh within seconds.
+const MAX_CONTENTION_SCALE: f64 = 2.5;
 /// In equilibrium, about 4 of 10 measurements meet contention.
 const SLOWDOWN_FACTOR: f64 = 1.2;
 const SPEEDUP_FACTOR: f64 = 0.88;
@@ -42,6 +46,10 @@ impl ReceivedProbes {
     pub fn record_probe(&mut self) {
         self.count = self.compute_count() + 1.0;
         self.update_time = Some(Instant::now());
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.compute_count() < 0.5
     }
 
     fn compute_count(&self) -> f64 {
@@ -70,7 +78,7 @@ impl Pacer {
     /// Waits for a random time whose mean is `interval_count` intervals, and longer in congestion.
     pub async fn wait_intervals(&mut self, interval_count: f64) {
         let mesh = &self.shared.mesh;
-        let factor = count_paced_members(mesh) * interval_count;
+        let factor = count_paced_members(mesh).max(MIN_PACED_MEMBER_COUNT) * interval_count;
         let mean_delay = self.compute_pacing().mul_f64(factor);
         sleep(add_jitter(mean_delay, &mut self.rng)).await;
         mesh.transport().yield_to_congestion().await;
@@ -82,13 +90,28 @@ impl Pacer {
         } else {
             self.contention_pacing.mul_f64(SPEEDUP_FACTOR)
         };
-        self.contention_pacing = pacing.clamp(MIN_PACING, MAX_PACING);
+        self.contention_pacing = pacing.clamp(
+            MIN_PACING,
+            MAX_PACING.mul_f64(self.compute_contention_scale()),
+        );
+    }
+
+    /// Whether no other box has probed this one lately.
+    pub fn is_probing_alone(&self) -> bool {
+        self.shared.state.lock().received_probes.is_idle()
+    }
+
+    /// A smaller mesh has fewer boxes that probe, but also fewer radio cells to spread them over.
+    fn compute_contention_scale(&self) -> f64 {
+        let member_ratio = MAX_PACED_MEMBER_COUNT as f64 / count_paced_members(&self.shared.mesh);
+        member_ratio.sqrt().min(MAX_CONTENTION_SCALE)
     }
 
     fn compute_pacing(&self) -> Duration {
         let probe_count = self.shared.state.lock().received_probes.compute_count();
-        (MIN_PACING + PACING_PER_RECEIVED_PROBE.mul_f64(probe_count))
-            .min(CONCURRENT_SEARCH_PACING)
+        let scale = self.compute_contention_scale();
+        (MIN_PACING + PACING_PER_RECEIVED_PROBE.mul_f64(probe_count * scale))
+            .min(CONCURRENT_SEARCH_PACING.mul_f64(scale))
             .max(self.contention_pacing)
     }
 }

@@ -1,7 +1,8 @@
 //! Measurements of the path to one peer.
 //!
 //! Contention only adds delay, so the shortest sample counts. One sample suffices if it is within
-//! a bound that is known from other measurements. Otherwise two must agree.
+//! a bound that is known from other measurements. Otherwise a probe takes a second sample, and two
+//! samples of a train must agree.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +17,11 @@ use super::table::{Measurement, TRAIN_LENGTH};
 use crate::transport::Service;
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
+/// While no other box probes, a first attempt times out after this many loss timeouts.
+const FIRST_TIMEOUT_FACTOR: u32 = 4;
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_LOST_PROBES: usize = 3;
-const MAX_PROBE_SAMPLES: usize = 3;
+const MAX_PROBE_SAMPLES: usize = 2;
 const MAX_TRAIN_SAMPLES: usize = 6;
 
 /// The bounds with which a measurement takes one sample, or at least two.
@@ -48,9 +52,10 @@ impl Prober {
     }
 
     /// Times one small request. Without a session it includes the handshake, a few hundred bytes.
-    pub async fn time_small_probe(&mut self, peer: NodeId) -> Option<u32> {
+    pub async fn time_small_probe(&mut self, peer: NodeId, lost_count: usize) -> Option<u32> {
         self.pacer.wait_intervals(0.5).await;
-        self.time_train(peer, 1, 0).await
+        self.time_train(peer, 1, 0, self.compute_timeout(&peer, lost_count))
+            .await
     }
 
     /// Measures and records the probe time of `peer`. The first sample of at most `bound_us` ends
@@ -65,7 +70,9 @@ impl Prober {
 
     /// Measures and records the goodput to `peer`. Returns whether it answered.
     pub async fn measure_goodput(&mut self, peer: NodeId) -> bool {
-        let measurement = self.shared.get_measurement(&peer);
+        // A small mesh probes at short intervals, and can afford a second sample of every path.
+        let measurement =
+            (self.shared.get_measurement(&peer)).filter(|_| !self.shared.is_small_mesh());
         let bound_us = measurement.map_or(NO_BOUND, Measurement::compute_train_bound_us);
         let train_us =
             (self.measure_round_trip(peer, TRAIN_LENGTH, bound_us, MAX_TRAIN_SAMPLES)).await;
@@ -89,12 +96,16 @@ impl Prober {
         while samples_us.len() < max_sample_count && lost_count < MAX_LOST_PROBES {
             // A single probe fills the handshake's packet, but a train would wait for its end.
             if train_length > 1 && !transport.has_session(&peer) {
-                lost_count += usize::from(self.time_small_probe(peer).await.is_none());
+                lost_count += usize::from(self.time_small_probe(peer, lost_count).await.is_none());
                 continue;
             }
             self.pacer.wait_intervals(f64::from(train_length)).await;
             let size_bytes = transport.get_packet_capacity(&peer);
-            let Some(sample_us) = self.time_train(peer, train_length, size_bytes).await else {
+            let timeout = self.compute_timeout(&peer, lost_count);
+            let Some(sample_us) = self
+                .time_train(peer, train_length, size_bytes, timeout)
+                .await
+            else {
                 lost_count += 1;
                 continue;
             };
@@ -117,15 +128,30 @@ impl Prober {
         samples_us.first().copied()
     }
 
+    /// `lost_count` is the number of unanswered probes in this measurement.
+    fn compute_timeout(&self, peer: &NodeId, lost_count: usize) -> Duration {
+        if lost_count > 0 || !self.pacer.is_probing_alone() {
+            return PROBE_TIMEOUT;
+        }
+        let loss_timeout = self.shared.mesh.transport().get_loss_timeout(peer);
+        (FIRST_TIMEOUT_FACTOR * loss_timeout).clamp(MIN_PROBE_TIMEOUT, PROBE_TIMEOUT)
+    }
+
     /// Sends `train_length` probes of `size_bytes` back to back. Only the last is answered.
-    async fn time_train(&self, peer: NodeId, train_length: u32, size_bytes: usize) -> Option<u32> {
+    async fn time_train(
+        &self,
+        peer: NodeId,
+        train_length: u32,
+        size_bytes: usize,
+        timeout: Duration,
+    ) -> Option<u32> {
         let payload = encode(&Message::create_probe(size_bytes));
         let transport = self.shared.mesh.transport();
         let start_time = Instant::now();
         for _ in 1..train_length {
             transport.send(peer, Service::Neighbors, &payload);
         }
-        let call = transport.call(peer, Service::Neighbors, &payload, 1, PROBE_TIMEOUT);
+        let call = transport.call(peer, Service::Neighbors, &payload, 1, timeout);
         call.await.ok()?;
         start_time.elapsed().as_micros().try_into().ok()
     }

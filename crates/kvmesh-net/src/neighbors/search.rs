@@ -98,7 +98,7 @@ impl Search<'_> {
             .filter(|id| !transport.has_session(id));
         let mut sample = Vec::new();
         for id in members.take(SAMPLE_SIZE) {
-            let round_trip_us = self.prober.time_small_probe(*id).await;
+            let round_trip_us = self.prober.time_small_probe(*id, 0).await;
             sample.extend(round_trip_us.map(|round_trip_us| (round_trip_us, *id)));
         }
         sample.sort_unstable();
@@ -146,6 +146,21 @@ impl Search<'_> {
             {
                 return;
             }
+            if has_arrived && self.prober.pacer.is_probing_alone() {
+                self.propose_first_links().await;
+            }
+        }
+    }
+
+    /// Gives an isolated box neighbors before its search ends. Later rounds rarely displace the
+    /// nearest peers. In a new mesh, their summaries would distort the other boxes' samples.
+    async fn propose_first_links(&self) {
+        let (shared, neighbor_count) = (self.shared, self.shared.config.neighbor_count);
+        while shared.state.lock().saved.table.is_isolated(neighbor_count) {
+            let Some((peer, false)) = shared.choose_proposal() else {
+                return;
+            };
+            shared.propose_link(peer, false).await;
         }
     }
 

@@ -27,7 +27,15 @@ impl Shared {
             self.mark_reachable(&peer);
         }
         match message {
-            Message::Probe { .. } => self.state.lock().received_probes.record_probe(),
+            Message::Probe { .. } => {
+                let mut state = self.state.lock();
+                // A lone joiner's first neighbors measure their links, which must not slow its search.
+                let is_lone_joiner =
+                    state.saved.searched_member_count == 0 && state.received_probes.is_idle();
+                if !(is_lone_joiner && state.is_neighbor(&peer)) {
+                    state.received_probes.record_probe();
+                }
+            }
             Message::Pong => {}
             Message::ListPeers { measurement } => {
                 self.record_measurement(peer, measurement);

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 pub const TRAIN_LENGTH: u32 = 3;
 /// An allowance for the reply to a probe on a short path.
 const MAX_REPLY_US: u32 = 1500;
+/// A short path's reply is under a quarter of its probe time, so its train takes a little longer.
+const TRAIN_MARGIN_DIVISOR: u32 = 10;
 /// Multiplies the cost of a peer with another fingerprint, whose blocks this box cannot use.
 const OTHER_FINGERPRINT_FACTOR: f64 = 4.0;
 /// A peer replaces a neighbor only below this share of its cost, so that noise causes no churn.
@@ -74,7 +76,8 @@ impl Measurement {
     /// The longest that a train takes on an idle path with this probe time.
     pub fn compute_train_bound_us(self) -> u32 {
         let datagram_us = Self::from_probe_us(self.probe_us).compute_datagram_us();
-        (datagram_us.saturating_mul(TRAIN_LENGTH - 1)).saturating_add(self.probe_us)
+        let train_us = (datagram_us.saturating_mul(TRAIN_LENGTH - 1)).saturating_add(self.probe_us);
+        train_us.saturating_add(train_us / TRAIN_MARGIN_DIVISOR)
     }
 
     pub fn to_path(self) -> PathEstimate {
