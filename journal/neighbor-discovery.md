@@ -132,6 +132,39 @@ On separate machines, 2 ms of jitter read as contention and pinned 0.2.0 at its 
 quarter of the round trip slows a box down now. With 0 to 4 ms of jitter on every packet, `flat` settles after 422 s
 instead of 365 s. Jitter still lowers the goodput estimates, to 0.6 of the true value there.
 
+## Margins over link seeds (0.4.0)
+
+**Problem.** With 24 link seeds, a new mesh of 100 boxes exceeded its 70,000 packets in 8 on 0.3.0. After the
+[new join schedule](lossy-joins.md) it did in 2, while a lone joiner missed its 20 s in 7, and a goodput estimate was too low in 8.
+Probes were 31,000 of the packets, and nearly half of them repeated a sample. The member list's pulls were at their minimum.
+Pacing was proportional to the member count, so 100 boxes probed six times as often as 600 in equally dense radio cells.
+
+Means of 14 seeds. The five options after the first row each change one setting of it. These six rows include the short timeouts
+and samples described below, which the later rows restrict.
+
+| Option | Packets | 8 nearest found | Goodput / true, p5 | Settled after |
+| --- | --- | --- | --- | --- |
+| None | 70,100 | 98.2 % | 0.76 | 189 s |
+| Two samples of a probe instead of three | 65,800 | 97.6 % | 0.75 | 181 s |
+| A bound for trains that is 10 % longer | 68,000 | 98.2 % | 0.72 | 180 s |
+| Three samples of a train instead of six | 68,000 | 98.1 % | 0.71 | 185 s |
+| No second sample of a peer that is near enough anyway | 70,200 | 96.8 % | 0.75 | 190 s |
+| Distances every 4 intervals | 68,800 | 98.1 % | 0.77 | 242 s |
+| Concurrent searches 2.5 times as slow | 62,600 | 98.2 % | 0.85 | 282 s |
+| **That, two samples and the longer bound; 24 seeds** | 58,800 | 98.3 % | 0.84 | 248 s |
+| 0.3.0; 24 seeds | 69,200 | 98.1 % | 0.76 | 192 s |
+
+The worst seed has 63,500 packets. The slowdown is the square root of 600 over the member count, so 600 boxes keep their pace. In two
+seeds they sent 718,000 and 705,000 packets instead of 714,000 and 710,000, and found 98.2 and 97.2 % instead of 97.7 and 97.4 %.
+
+A lone joiner now proposes as soon as its search has arrived among its nearest peers, gives a lost probe 0.15 s, and does not wait for lost
+requests in its sample of members. Its worst of 42 seeds takes 17.5 s; it was 30.5 s of 21. The last two changes hurt where many boxes are active: short timeouts
+added 1,500 packets to the mesh of 100, and short samples 30,000 to a join of 600. So both apply only to a box that is alone. A mesh of up to 25 takes two
+samples of every train, because its first summaries collide with them.
+
+`boxes_that_change_their_model_find_each_other_without_a_search` still fails with 1 of the 24 seeds, and did with 2 before. In the runs that
+I looked at, the box had one measurement more than expected, which is no search. I did not trace where it came from.
+
 ## Idle traffic
 
 `idle-building` on 0.2.0 sent 1.2 to 5.8 packets/s in seeds 1 to 8, and none was discovery. Digest comparisons took 1.0,
