@@ -13,9 +13,9 @@ pub type LookupId = u64;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
-    /// The block and its checksum are on flash.
+    /// The block and its checksum are on flash. Repeated when a suspended block is readable again.
     BlockSaved { id: BlockId },
-    /// The store is about to delete the block, or found it damaged.
+    /// The store is about to delete the block, or suspends it after a read error.
     BlockRemoved { key: BlockKey },
     /// The whole neighbor set, reachable or not: at start, and after every change. The box drops
     /// the summaries of all other boxes.

@@ -13,6 +13,8 @@ pub(crate) struct Entry {
     /// Distinguishes this file from an earlier or later file of the same block.
     pub generation: u64,
     pub is_verified: bool,
+    /// A read failed without proof of damage. The block is a miss, but keeps its file and its bytes.
+    pub is_suspended: bool,
 }
 
 #[derive(Default)]
@@ -23,6 +25,8 @@ pub(crate) struct Index {
     stored_bytes: u64,
     /// Charged for saves in progress.
     pub reserved_bytes: u64,
+    /// Whether the listing at the start succeeded. Otherwise saved blocks may lack an entry.
+    pub is_complete: bool,
     next_generation: u64,
     subscribers: Vec<mpsc::UnboundedSender<StoreChange>>,
 }
@@ -63,6 +67,7 @@ impl Index {
             block,
             generation: self.next_generation,
             is_verified: false,
+            is_suspended: false,
         };
         self.next_generation += 1;
         self.stored_bytes += block.size_bytes;
@@ -81,6 +86,18 @@ impl Index {
             current.is_verified = true;
             self.publish_change(StoreChange::Added(entry.block.id));
         }
+    }
+
+    /// Retracts the announcement of `entry`, which must be current. The result has a new generation,
+    /// so that earlier reads cannot announce it.
+    pub fn set_suspended(&mut self, entry: &Entry, is_suspended: bool) -> Entry {
+        self.remove(&entry.block.id.key);
+        let entry = Entry {
+            is_suspended,
+            ..self.insert(entry.block)
+        };
+        self.entries.insert(entry.block.id.key, entry);
+        entry
     }
 
     pub fn remove(&mut self, key: &BlockKey) {

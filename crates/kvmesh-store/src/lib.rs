@@ -6,6 +6,7 @@ pub mod format;
 mod index;
 mod recovery;
 mod store;
+mod suspension;
 mod verification;
 
 use kvmesh_core::digest::Fingerprint;
@@ -32,7 +33,7 @@ pub struct StoredBlock {
 /// A change of the set of blocks that may be advertised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StoreChange {
-    /// The block was saved, or verified after a restart.
+    /// The block was saved, or verified after a restart or a read error.
     Added(BlockId),
     /// Follows only an `Added` of the same block.
     Removed(BlockId),

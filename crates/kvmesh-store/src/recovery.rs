@@ -21,6 +21,7 @@ pub(crate) async fn start_recovery(store: &Arc<Shared>) {
     let files = list_files(store).await;
     // Without a listing, the index lacks saved blocks, which a sweep would delete.
     if files.is_some() {
+        store.index.lock().is_complete = true;
         store.platform.spawn(sweep_on_request(store.clone()));
     }
     let (mut blocks, mut stale_paths) = classify_files(store, files.unwrap_or_default());

@@ -12,10 +12,29 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
-use crate::format::{FileName, decode_block_file, encode_block_file};
+use crate::format::{FileName, FormatError, decode_block_file, encode_block_file};
 use crate::index::{Entry, Index};
+use crate::suspension::{RetryQueue, retry_suspended_blocks};
 use crate::verification::Verifier;
 use crate::{StoreChange, StoreConfig, StoreError, StoredBlock, recovery};
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ReadError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Format(#[from] FormatError),
+}
+
+impl ReadError {
+    pub fn proves_damage(&self) -> bool {
+        use io::ErrorKind::{FileTooLarge, NotFound};
+        match self {
+            Self::Io(error) => matches!(error.kind(), NotFound | FileTooLarge),
+            Self::Format(_) => true,
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
@@ -27,6 +46,7 @@ pub(crate) struct Shared {
     /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
     file_locks: LockMap<BlockKey>,
     pub verifier: Verifier,
+    pub retry_queue: RetryQueue,
     /// Cancelled once recovery has finished.
     pub recovery_finished: CancellationToken,
     /// Notified when a failed operation may have left a file that the index lacks.
@@ -43,17 +63,21 @@ impl Store {
             index: Mutex::default(),
             file_locks: Default::default(),
             verifier: Verifier::default(),
+            retry_queue: RetryQueue::default(),
             recovery_finished: CancellationToken::new(),
             sweep_request: Notify::new(),
         });
         recovery::start_recovery(&shared).await;
+        platform.spawn(retry_suspended_blocks(shared.clone()));
         Self(shared)
     }
 
+    /// Returns `None` for a suspended block.
     pub fn get(&self, key: &BlockKey) -> Option<StoredBlock> {
-        self.0.get_entry(key).map(|entry| entry.block)
+        self.0.get_readable_entry(key).map(|entry| entry.block)
     }
 
+    /// Includes suspended blocks, which use the budget and can be removed.
     pub fn list_blocks(&self) -> Vec<StoredBlock> {
         self.0.index.lock().list_blocks()
     }
@@ -80,20 +104,21 @@ impl Store {
         self.read_with_priority(key, ReadPriority::Upload).await
     }
 
-    /// Reads and verifies a block. A missing or damaged one is removed, and is a miss.
+    /// Reads and verifies a block. A missing or damaged one is removed. After any other error it
+    /// is suspended: a miss, and not announced, until a retry in the background succeeds.
     pub async fn read_with_priority(
         &self,
         key: &BlockKey,
         priority: ReadPriority,
     ) -> Option<VerifiedBlock> {
-        let entry = self.0.get_entry(key)?;
+        let entry = self.0.get_readable_entry(key)?;
         let _deferral = self.0.verifier.defer_for_read();
         let block = self.0.read_entry(entry, priority).await?;
         self.0.index.lock().mark_verified(&entry);
         Some(block)
     }
 
-    /// Returns once the block is durable. Does nothing if the store has it.
+    /// Returns once the block is durable. Does nothing if `get` returns it.
     pub async fn save(&self, block: &VerifiedBlock) -> Result<(), StoreError> {
         let size_bytes = self.compute_size_bytes(block);
         let (shared, block) = (self.0.clone(), block.clone());
@@ -128,7 +153,7 @@ impl Store {
         self.0.verifier.defer_for_prompt()
     }
 
-    /// Resolves once every block found by `open` has been verified or removed.
+    /// Resolves once every block found by `open` has been verified, suspended or removed.
     pub async fn wait_until_verified(&self) {
         self.0.recovery_finished.cancelled().await;
     }
@@ -137,6 +162,10 @@ impl Store {
 impl Shared {
     pub fn get_entry(&self, key: &BlockKey) -> Option<Entry> {
         self.index.lock().get(key)
+    }
+
+    pub fn get_readable_entry(&self, key: &BlockKey) -> Option<Entry> {
+        self.get_entry(key).filter(|entry| !entry.is_suspended)
     }
 
     pub fn add_padding(&self, file_bytes: u64, id: &BlockId) -> u64 {
@@ -168,22 +197,29 @@ impl Shared {
     async fn commit_block(&self, block: &VerifiedBlock, size_bytes: u64) -> Result<(), StoreError> {
         let id = *block.id();
         let _guard = self.lock_file(&id.key).await;
-        if self.get_entry(&id.key).is_some() {
+        let previous_entry = self.get_entry(&id.key);
+        if previous_entry.is_some_and(|entry| !entry.is_suspended) {
             return Ok(());
         }
-        self.reserve_bytes(size_bytes)?;
+        let previous_bytes = previous_entry.map_or(0, |entry| entry.block.size_bytes);
+        let added_bytes = size_bytes.saturating_sub(previous_bytes);
+        self.reserve_bytes(added_bytes)?;
         let path = self.get_path(id);
         let result = commit_file(&*self.platform.disk, &path, encode_block_file(block)).await;
         if result.is_err() {
-            // The rename may have succeeded, and no budget accounts for that file.
-            self.remove_file(&path).await;
-            // So may a temporary file.
+            // The rename may have succeeded, and no budget accounts for that file. But the file of
+            // a suspended or unlisted block was reported as saved.
+            if previous_entry.is_none() && self.index.lock().is_complete {
+                self.remove_file(&path).await;
+            }
+            // A temporary file may remain too.
             self.sweep_request.notify_one();
         }
         let mut index = self.index.lock();
-        index.reserved_bytes -= size_bytes;
+        index.reserved_bytes -= added_bytes;
         result?;
         (self.platform.observer).record_event(Event::BlockSaved { id });
+        index.remove(&id.key);
         let entry = index.insert(StoredBlock { id, size_bytes });
         index.mark_verified(&entry);
         Ok(())
@@ -202,28 +238,64 @@ impl Shared {
         Ok(())
     }
 
-    /// Removes a block that is unreadable, but does not announce an intact one.
+    /// Removes or suspends a block that is unreadable, but does not announce an intact one.
     pub async fn read_entry(
         self: &Arc<Self>,
         entry: Entry,
         priority: ReadPriority,
     ) -> Option<VerifiedBlock> {
+        match self.read_file(&entry, priority).await {
+            Ok(block) => return Some(block),
+            Err(error) if error.proves_damage() => {
+                self.remove_unreadable_entry(entry, &error, priority).await;
+            }
+            Err(error) => self.suspend_entry(&entry, &error),
+        }
+        None
+    }
+
+    pub async fn read_file(
+        &self,
+        entry: &Entry,
+        priority: ReadPriority,
+    ) -> Result<VerifiedBlock, ReadError> {
         let (id, disk) = (entry.block.id, &self.platform.disk);
-        let content = disk.read_with_priority(&self.get_path(id), priority).await;
-        let result = content.and_then(|content| {
-            decode_block_file(content, &self.config.fingerprint, &id).map_err(io::Error::other)
-        });
+        let content = (disk.read_with_priority(&self.get_path(id), priority)).await?;
+        Ok(decode_block_file(content, &self.config.fingerprint, &id)?)
+    }
+
+    fn suspend_entry(&self, entry: &Entry, error: &ReadError) {
+        let (mut index, key) = (self.index.lock(), entry.block.id.key);
+        if index.is_current(entry) {
+            tracing::warn!(?key, %error, "suspending a block until it is readable");
+            (self.platform.observer).record_event(Event::BlockRemoved { key });
+            (self.retry_queue).schedule_retry(index.set_suspended(entry, true), 0);
+        }
+    }
+
+    pub fn resume_entry(&self, entry: &Entry) {
+        let (mut index, id) = (self.index.lock(), entry.block.id);
+        if index.is_current(entry) {
+            (self.platform.observer).record_event(Event::BlockSaved { id });
+            let entry = index.set_suspended(entry, false);
+            index.mark_verified(&entry);
+        }
+    }
+
+    pub async fn remove_unreadable_entry(
+        self: &Arc<Self>,
+        entry: Entry,
+        error: &ReadError,
+        priority: ReadPriority,
+    ) {
         // A concurrent removal also fails the read, and is no damage.
-        if let Err(error) = &result
-            && let Some(deletion) = self.remove_entry(entry)
-        {
-            tracing::warn!(key = ?id.key, %error, "removing an unreadable block");
+        if let Some(deletion) = self.remove_entry(entry) {
+            tracing::warn!(key = ?entry.block.id.key, %error, "removing an unreadable block");
             // The deletion queues behind the operations that a prompt defers.
             if priority != ReadPriority::Prompt {
                 deletion.await;
             }
         }
-        result.ok()
     }
 
     /// If `entry` is current, removes it from the index and starts the deletion of its file.
@@ -232,7 +304,10 @@ impl Shared {
         if !index.is_current(&entry) {
             return None;
         }
-        (self.platform.observer).record_event(Event::BlockRemoved { key: id.key });
+        // A suspension has recorded the event already.
+        if !entry.is_suspended {
+            (self.platform.observer).record_event(Event::BlockRemoved { key: id.key });
+        }
         index.remove(&id.key);
         drop(index);
         let deletion = recovery::remove_stale_file(self.clone(), self.get_path(id));

@@ -64,7 +64,7 @@ impl Verifier {
         Deferral::new(&self.deferral_count)
     }
 
-    /// Returns once every queued block is announced or removed.
+    /// Returns once every queued block is announced, suspended or removed.
     pub async fn verify_blocks(&self, store: &Arc<Shared>) {
         tokio::select! {
             biased;
@@ -97,7 +97,7 @@ impl Verifier {
             // The last shared blocks need not wait for the private ones.
             self.announce_batch(store);
         }
-        let entry = store.get_entry(&key).filter(|entry| !entry.is_verified)?;
+        let entry = (store.get_readable_entry(&key)).filter(|entry| !entry.is_verified)?;
         store.read_entry(entry, ReadPriority::Background).await?;
         self.batch.lock().push(entry);
         Some(())

@@ -38,6 +38,8 @@ pub fn plan_admission(shared: &Shared, offered_blocks: &[VerifiedBlock]) -> Admi
     }
     let offered_keys: BTreeSet<_> = offered_blocks.iter().map(|block| block.id().key).collect();
     let mut blocks = shared.store.list_blocks();
+    // An offered block replaces a suspended one with its key.
+    blocks.retain(|block| !offered_keys.contains(&block.id.key));
     let mut ranking = {
         let offered = offered_blocks.iter().map(|block| StoredBlock {
             id: *block.id(),

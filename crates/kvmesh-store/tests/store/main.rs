@@ -3,6 +3,7 @@
 mod crashes;
 mod format;
 mod model;
+mod read_errors;
 mod recovery;
 mod verification;
 

@@ -1,0 +1,130 @@
+use std::time::Duration;
+
+use kvmesh_platform::ReadPriority;
+use kvmesh_sim::{DiskFaults, run_simulation};
+use kvmesh_store::{Store, StoreConfig};
+use tokio::time::{Instant, sleep};
+
+use crate::{CONFIG, Host, create_block, get_path, list_announced_blocks};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Returns a full store whose only block, number 0, has failed a read. Reads keep failing.
+async fn open_store_with_read_error(host: &Host) -> Store {
+    let blocks = host.save_blocks(1).await;
+    let config = StoreConfig {
+        budget_bytes: host.count_file_bytes(),
+        ..CONFIG
+    };
+    let store = host.open_store(config).await;
+    store.wait_until_verified().await;
+    host.set_error_shares(1.0, 0.0);
+    assert!(store.read(&blocks[0].id().key).await.is_none());
+    store
+}
+
+#[test]
+fn transient_read_error_hides_a_block_until_it_is_readable() {
+    run_simulation(async {
+        let (host, id) = (Host::new(1), *create_block(0).id());
+        let store = open_store_with_read_error(&host).await;
+        assert_eq!(list_announced_blocks(&store), []);
+        assert_eq!(store.get(&id.key), None);
+        let start_time = Instant::now();
+        let result = (store.read_with_priority(&id.key, ReadPriority::Prompt)).await;
+        assert!(result.is_none() && start_time.elapsed().is_zero());
+
+        sleep(10 * MINUTE).await;
+        assert_eq!(store.get_used_bytes(), host.count_file_bytes());
+        host.set_error_shares(0.0, 0.0);
+        sleep(10 * MINUTE).await;
+        assert_eq!(list_announced_blocks(&store), [id]);
+        assert!(store.read(&id.key).await.is_some());
+    });
+}
+
+#[test]
+fn persistent_read_error_removes_a_block_after_an_hour() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let store = open_store_with_read_error(&host).await;
+        sleep(60 * MINUTE).await;
+        assert_eq!(host.disk.list_paths("").len(), 1);
+        sleep(10 * MINUTE).await;
+        assert_eq!((store.get_used_bytes(), host.count_file_bytes()), (0, 0));
+    });
+}
+
+#[test]
+fn missing_file_removes_a_block_at_once() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let blocks = host.save_blocks(1).await;
+        let store = host.open_store(CONFIG).await;
+        host.disk.delete_files("");
+        assert!(store.read(&blocks[0].id().key).await.is_none());
+        assert_eq!(store.list_blocks(), []);
+    });
+}
+
+#[test]
+fn suspended_block_can_be_evicted() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let store = open_store_with_read_error(&host).await;
+        store.remove(&store.list_blocks()[0].id.key).await;
+        host.set_error_shares(0.0, 0.0);
+        sleep(MINUTE).await;
+        assert_eq!(list_announced_blocks(&store), []);
+        assert_eq!((store.get_used_bytes(), host.count_file_bytes()), (0, 0));
+    });
+}
+
+#[test]
+fn save_replaces_a_suspended_block_in_a_full_store() {
+    run_simulation(async {
+        let (host, block) = (Host::new(1), create_block(0));
+        let store = open_store_with_read_error(&host).await;
+        store.save(&block).await.unwrap();
+        sleep(120 * MINUTE).await;
+        assert_eq!(list_announced_blocks(&store), [*block.id()]);
+        assert_eq!(store.get_used_bytes(), host.count_file_bytes());
+    });
+}
+
+#[test]
+fn failed_save_keeps_the_file_of_a_suspended_or_unlisted_block() {
+    for is_listing_failed in [false, true] {
+        run_simulation(async move {
+            let (host, block) = (Host::new(1), create_block(0));
+            let mut store = open_store_with_read_error(&host).await;
+            if is_listing_failed {
+                store = host.open_store(CONFIG).await;
+            }
+            host.disk.set_faults(DiskFaults {
+                read_error_share: 1.0,
+                capacity_bytes: Some(0),
+                ..DiskFaults::default()
+            });
+            assert!(store.save(&block).await.is_err());
+            sleep(MINUTE).await;
+            assert_eq!(host.disk.list_paths(""), [get_path(&block)]);
+        });
+    }
+}
+
+#[test]
+fn read_errors_during_verification_lose_no_block() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let blocks = host.save_blocks(50).await;
+        let store = host.open_store(CONFIG).await;
+        host.set_error_shares(1.0, 0.0);
+        store.wait_until_verified().await;
+        assert_eq!(list_announced_blocks(&store), []);
+        host.set_error_shares(0.0, 0.0);
+        sleep(Duration::from_secs(2)).await;
+        let expected: Vec<_> = blocks.iter().map(|block| *block.id()).collect();
+        assert_eq!(list_announced_blocks(&store), expected);
+    });
+}
