@@ -74,11 +74,7 @@ impl BackgroundJob {
 impl Shared {
     /// Queues the published templates that this box should hold or vouch for, but does not.
     pub fn queue_published_jobs(&self) {
-        let pinned_blocks = if self.policy.precomputes_published {
-            self.list_pinned_blocks()
-        } else {
-            Vec::new()
-        };
+        let pinned_blocks = self.list_precomputed_blocks();
         let is_missing =
             |id: &BlockId| pinned_blocks.contains(id) && self.store.get(&id.key).is_none();
         for published in self.get_published_texts().iter() {

@@ -220,11 +220,7 @@ impl<'a> Ranking<'a> {
 
 /// Least recently used first, except for published templates that the policy computes in advance.
 fn rank_by_recency(shared: &Shared, blocks: &[BlockId]) -> BTreeMap<KeyHash, f64> {
-    let pinned_blocks = if shared.policy.precomputes_published {
-        shared.list_pinned_blocks()
-    } else {
-        Vec::new()
-    };
+    let pinned_blocks = shared.list_precomputed_blocks();
     let history = shared.cache.history.lock();
     (blocks.iter().map(|id| id.key.to_key_hash()))
         .filter_map(|key_hash| {

@@ -168,10 +168,19 @@ impl<'a> Valuation<'a> {
 }
 
 impl Shared {
+    /// The pinned blocks, if the policy computes them in advance.
+    pub fn list_precomputed_blocks(&self) -> Vec<BlockId> {
+        if self.policy.precomputes_published {
+            self.list_pinned_blocks()
+        } else {
+            Vec::new()
+        }
+    }
+
     /// The blocks of published templates that this box keeps regardless of use. If they do not all
     /// fit, the templates that it used last come first, and the rest differ from box to box, so
     /// that a neighborhood holds them all.
-    pub fn list_pinned_blocks(&self) -> Vec<BlockId> {
+    fn list_pinned_blocks(&self) -> Vec<BlockId> {
         let published = self.get_published_texts();
         let mut texts: Vec<_> = published
             .iter()
