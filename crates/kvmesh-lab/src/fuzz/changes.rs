@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::mesh::{Mesh, MeshView, SignedChange, TemplateEdit, ViewScope};
+use kvmesh_net::mesh::{
+    Mesh, MeshView, SignedChange, SignedEdit, TemplateEdit, TemplateHistory, ViewScope,
+};
 use tokio::time::{Instant, timeout};
 
 use super::Findings;
@@ -99,16 +101,14 @@ impl ChangeLog {
         node: usize,
         request: Request,
     ) -> Result<(Change, Bytes)> {
-        let (operator, mesh) = (cluster.operator().clone(), cluster.get_mesh(node)?);
-        let scope = match &request {
+        let (operator, mesh) = (cluster.operator(), cluster.get_mesh(node)?);
+        let scopes = match &request {
             Request::Publish { name, .. }
             | Request::Stage { name, .. }
-            | Request::Edit { name, .. } => ViewScope::Template(name.clone()),
-            Request::Revoke { .. } | Request::CloseInvitation => ViewScope::Members,
+            | Request::Edit { name, .. } => TemplateHistory::get_scopes(name).to_vec(),
+            Request::Revoke { .. } | Request::CloseInvitation => vec![ViewScope::Members],
         };
-        let get_view = async move { Ok(operator.get_view(&mesh, &scope).await?) };
-        let view = cluster.run_on_node(node, get_view).await?;
-        let operator = cluster.operator();
+        let view = (cluster.run_on_node(node, get_view(mesh, scopes))).await?;
         let sign_edit = |name: String, edit: TemplateEdit| -> Result<_> {
             let texts = match &edit {
                 TemplateEdit::Publish(text) => [Some(text.clone()), None],
@@ -121,8 +121,13 @@ impl ChangeLog {
             };
             // A reference would keep a node's allocation alive, and look like a leak.
             let texts = texts.map(|text| text.as_deref().map(Arc::from));
-            let signed = operator.sign_template_edit(&view, &name, edit, 0)?;
-            Ok((Subject::Template(name), signed, texts))
+            let SignedEdit { backup, mut change } =
+                TemplateHistory::new(&view, &name).sign_edit(operator, &view, edit, 0)?;
+            // Unlike the command line, submits both at once, so that every logged change is submitted.
+            if let Some(backup) = backup {
+                change.encoded = [backup.encoded, change.encoded].concat().into();
+            }
+            Ok((Subject::Template(name), change, texts))
         };
         let (subject, SignedChange { encoded, version }, texts) = match request {
             Request::Publish { name, text } => sign_edit(name, TemplateEdit::Publish(text))?,
@@ -244,11 +249,20 @@ impl ChangeLog {
     }
 }
 
+async fn get_view(mesh: Mesh, scopes: Vec<ViewScope>) -> Result<MeshView> {
+    mesh.catch_up().await?;
+    let views = scopes.iter().map(|scope| mesh.export_view(scope));
+    Ok(MeshView::decode(
+        mesh.operator_key(),
+        &MeshView::concatenate(views),
+    )?)
+}
+
 fn plan_edit(view: &MeshView, name: &str, edit: &Edit) -> Option<TemplateEdit> {
     let text = match edit {
         Edit::Remove => return Some(TemplateEdit::Remove),
         Edit::Activate => view.get_template(name)?.staged_text.clone()?,
-        Edit::Rollback => view.get_history(name).first()?.text.clone(),
+        Edit::Rollback => TemplateHistory::new(view, name).find_previous_text().ok()?,
         Edit::Stage(_) => return None,
     };
     Some(TemplateEdit::Publish(text))

@@ -72,6 +72,16 @@ impl MeshView {
         })
     }
 
+    /// Joins the encoded views of several scopes of one box. Each starts with the box's key.
+    pub fn concatenate(views: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
+        let mut encoded = Vec::new();
+        for view in views {
+            let skipped_bytes = encoded.len().min(size_of::<PublicKey>());
+            encoded.extend(view.as_ref().iter().skip(skipped_bytes));
+        }
+        encoded
+    }
+
     /// Reads the records on the disk of a stopped box.
     pub async fn load(disk: &dyn Disk, credentials: &Credentials) -> Result<Self, MeshError> {
         let (_, stored_records) = Storage::load(disk, &credentials.operator).await?;

@@ -23,17 +23,17 @@ pub fn fetch_records(
 ) -> anyhow::Result<(MeshView, Vec<u8>)> {
     // An encoded view is the box's ID, followed by the records.
     const ID_BYTES: usize = size_of::<NodeId>();
-    let (mut operator, mut encoded) = (None, Vec::new());
+    let (mut operator, mut views) = (None, Vec::new());
     for scope in scopes {
         let request = ViewRequest {
             scope,
             requires_catch_up: std::mem::take(&mut requires_catch_up),
         };
         let response: ViewResponse = client.exchange_json(VIEW_PATH, &request)?;
-        let skipped_bytes = if encoded.is_empty() { 0 } else { ID_BYTES };
-        encoded.extend(hex::decode(response.view_hex)?.iter().skip(skipped_bytes));
+        views.push(hex::decode(response.view_hex)?);
         operator = Some(response.operator);
     }
+    let mut encoded = MeshView::concatenate(views);
     let view = MeshView::decode(operator.context("no scope was requested")?, &encoded)?;
     Ok((view, encoded.split_off(ID_BYTES)))
 }
