@@ -13,6 +13,7 @@ pub const TEMPORARY_SUFFIX: &str = ".tmp";
 pub struct FileEntry {
     /// Without the directory.
     pub name: String,
+    /// 0 if the file's metadata is unreadable.
     pub size_bytes: u64,
 }
 

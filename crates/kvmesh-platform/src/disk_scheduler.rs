@@ -4,6 +4,7 @@
 //! where it can be paused, and the card gets at most one background operation and one read for a peer.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,9 @@ use crate::{Disk, FileEntry, LockMap, Spawner};
 
 /// Keeps a long or hung run of a prompt's reads from starving the writes of records.
 const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// An operation that takes longer releases its queue. A read of a bad sector can hang for minutes,
+/// and must not block the writes of records, or all uploads.
+const QUEUE_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Counts as one in a watched counter until it is dropped.
 #[must_use]
@@ -91,7 +95,7 @@ impl DiskScheduler {
         .await
     }
 
-    async fn run_queued<T: 'static, F: Future<Output = T> + Send + 'static>(
+    async fn run_queued<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
         lock: &Arc<Mutex<()>>,
         path: &str,
@@ -111,14 +115,24 @@ impl DiskScheduler {
             future: None,
             spawner: &*self.spawner,
         };
-        let future = operation.inspect(move |_| drop(guard)).boxed();
+        let future = run_with_guard(operation, guard).boxed();
         let result = in_flight.future.insert(future).await;
         in_flight.future = None;
         result
     }
 }
 
-/// A card cannot cancel an operation, so one whose caller is cancelled keeps its lock to its end.
+async fn run_with_guard<F: Future>(operation: F, guard: OwnedMutexGuard<()>) -> F::Output {
+    let mut operation = pin!(operation);
+    let result = timeout(QUEUE_RELEASE_TIMEOUT, &mut operation).await;
+    drop(guard);
+    match result {
+        Ok(output) => output,
+        Err(_) => operation.await,
+    }
+}
+
+/// A card cannot cancel an operation, so one whose caller is cancelled keeps its lock.
 struct OperationInFlight<'a, T: 'static> {
     future: Option<BoxFuture<'static, T>>,
     spawner: &'a dyn Spawner,

@@ -2,9 +2,11 @@
 
 use std::future::poll_fn;
 use std::net::UdpSocket;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::time::Duration;
 
+use futures::future::{join, try_join};
 use kvmesh_core::trace::Event;
 use kvmesh_platform::os::{OsConfig, OsDisk, TraceRecord, create_platform};
 use kvmesh_platform::{Disk, FileEntry, MAX_UDP_PAYLOAD_BYTES, commit_file};
@@ -41,6 +43,25 @@ async fn a_committed_file_replaces_the_old_one_and_is_private() {
         let mode = root.join(path).metadata().unwrap().permissions().mode();
         assert_eq!(mode & 0o077, 0, "{path}");
     }
+}
+
+#[tokio::test]
+async fn an_empty_directory_is_created_again_because_its_sync_may_have_failed() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("records");
+    std::fs::create_dir(&directory).unwrap();
+    // Keeps the inode number from being reused.
+    let old_directory = std::fs::File::open(&directory).unwrap();
+    std::fs::create_dir(root.path().join("target")).unwrap();
+    std::os::unix::fs::symlink("target", root.path().join("blocks")).unwrap();
+
+    for path in ["records/first", "records/second", "blocks/file"] {
+        let disk = OsDisk::new(root.path());
+        commit_file(&disk, path, Vec::new()).await.unwrap();
+    }
+    let old_inode = old_directory.metadata().unwrap().ino();
+    assert_ne!(directory.metadata().unwrap().ino(), old_inode);
+    assert!(directory.join("first").exists() && root.path().join("target/file").exists());
 }
 
 #[tokio::test]
@@ -84,4 +105,32 @@ async fn the_trace_file_is_appended_across_restarts() {
     let content = std::fs::read_to_string(trace_file).unwrap();
     let parse_event = |line| serde_json::from_str::<TraceRecord>(line).unwrap().event;
     assert_eq!(content.lines().map(parse_event).collect::<Vec<_>>(), events);
+}
+
+/// Opening a FIFO blocks until it has a writer.
+#[tokio::test]
+async fn a_hung_read_blocks_neither_commits_nor_uploads() {
+    let root = tempfile::tempdir().unwrap();
+    let disk = create_platform(create_config(root.path())).unwrap().disk;
+    commit_file(&*disk, "blocks/file", Vec::new())
+        .await
+        .unwrap();
+    let fifo_path = root.path().join("blocks/fifo");
+    let status = std::process::Command::new("mkfifo")
+        .arg(&fifo_path)
+        .status();
+    assert!(status.unwrap().success());
+
+    let read_for_upload =
+        |path| disk.read_with_priority(path, kvmesh_platform::ReadPriority::Upload);
+    let hung_reads = join(disk.read("blocks/fifo"), read_for_upload("blocks/fifo"));
+    let other_operations = async {
+        let commit = commit_file(&*disk, "records/file", Vec::new());
+        let operations = try_join(commit, read_for_upload("blocks/file"));
+        let result = tokio::time::timeout(Duration::from_secs(15), operations).await;
+        drop(std::fs::File::create(&fifo_path).unwrap());
+        result
+    };
+    let (_, result) = join(hung_reads, other_operations).await;
+    result.expect("the operations timed out").unwrap();
 }

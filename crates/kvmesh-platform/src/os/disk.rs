@@ -56,12 +56,14 @@ impl Disk for OsDisk {
     async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
         let synced_directories = self.synced_directories.clone();
         self.run_blocking(path, move |path| {
-            let directory = get_parent(path);
-            if !(directory.exists() && synced_directories.lock().contains(directory)) {
-                synced_directories.lock().remove(directory);
+            let (directory, mut synced_directories) = (get_parent(path), synced_directories.lock());
+            if !(directory.exists() && synced_directories.contains(directory)) {
+                synced_directories.remove(directory);
+                remove_empty_directory(directory)?;
                 create_directory(directory)?;
-                synced_directories.lock().insert(directory.to_owned());
+                synced_directories.insert(directory.to_owned());
             }
+            drop(synced_directories);
             write_file(path, &parts, sync)
         })
         .await
@@ -116,6 +118,18 @@ fn get_parent(path: &Path) -> &Path {
     }
 }
 
+/// The sync of an empty directory's entry may have failed, in this process or an earlier one. Another
+/// sync would then succeed without writing, unless the entry is new. Files follow only a success.
+fn remove_empty_directory(directory: &Path) -> io::Result<()> {
+    use ErrorKind::{DirectoryNotEmpty, NotADirectory, NotFound, PermissionDenied, ResourceBusy};
+    fs::remove_dir(directory).or_else(|error| match error.kind() {
+        NotFound | DirectoryNotEmpty => Ok(()),
+        // A symbolic link, a mount point or a read-only parent, which the operator has created.
+        NotADirectory | ResourceBusy | PermissionDenied => Ok(()),
+        _ => Err(error),
+    })
+}
+
 /// Creates `directory` and its ancestors if needed, and syncs its entry and each new one.
 fn create_directory(directory: &Path) -> io::Result<()> {
     let parent = get_parent(directory);
@@ -140,11 +154,13 @@ fn list_files(directory: &Path) -> io::Result<Vec<FileEntry>> {
     let mut files = Vec::new();
     for entry in entries {
         let entry = entry?;
-        // A file can be removed between `read_dir` and `metadata`.
-        if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata())
-            && metadata.is_file()
-        {
-            let size_bytes = metadata.len();
+        let size_bytes = match entry.metadata() {
+            Ok(metadata) if metadata.is_file() => metadata.len(),
+            // The file still exists, and its owner would delete or replace it if it were left out.
+            Err(error) if error.kind() != ErrorKind::NotFound => 0,
+            _ => continue,
+        };
+        if let Ok(name) = entry.file_name().into_string() {
             files.push(FileEntry { name, size_bytes });
         }
     }
