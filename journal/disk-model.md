@@ -1,6 +1,6 @@
 # A stricter disk model, and the order of disk operations
 
-All results are from the simulator with the stand-in engine. No real card was measured.
+All results are with the stand-in engine, and from the simulator unless stated. No real card was measured.
 
 ## Problem
 
@@ -38,10 +38,22 @@ Not built:
 - **Priority without deferral.** The card is idle while the engine imports a block, so another operation would start before every read.
 
 A deferral holds an operation for at most 3 s, so that a long prompt cannot starve record writes. A cancelled operation keeps its
-queue until it ends, because the card cannot cancel it.
+queue, because the card cannot cancel it.
 
 The cost is small. Over the same 1,200 seeds, prompts that abandoned a fetch went from 2,193 to 2,216, and answers with fetched state from
 13,924 to 13,927. Verifying 30,000 blocks still takes 1,501 s. A real disk that can overlap operations no longer does so for one box's writes.
+
+### Review, and real processes
+
+| Question | Finding |
+| --- | --- |
+| Hung operation | **A defect.** It kept its queue for ever, so one bad sector blocked all record writes or all uploads, unlike in 0.3.0. Reproduced with a FIFO. The queue is now released after 5 s |
+| Starvation | The queues are FIFO and a deferral costs at most 3 s per operation, so 9 s for a commit that is alone in its queue |
+| Deadlock | None: locks are taken in the order file, directory, queue, and a prompt's read takes none |
+| Priority inversion | After a background job of over 24 MB, a new prompt defers the saves that it waits for. The wait ends after 0.2 s, and the remaining blocks stay unsaved. Not changed |
+
+Real processes on a virtual disk show [no difference from 0.3.0](../docs/storage.md#tests-and-speed) beyond the spread of the runs, with a load average
+of 8 to 11 from other work. The slowest prompt took 55 ms with both. That disk is too fast to show the gain.
 
 ## Failed syncs
 
@@ -65,7 +77,10 @@ a test of enrolment.
 **Two commits shared a sync.** If A renames, B's sync fails and A's succeeds, A is reported saved and is not. `state/` and `identity/` have several writers.
 A commit now locks its directory from the rename to the sync.
 
-One gap remains: `OsDisk` repeats a failed sync of a new directory's own name, and the simulator has no such entries.
+**`OsDisk` repeated a failed sync of a new directory's own name**, so a power cut could take all of `records/`. Removing the directory after
+the failure would not cover a kill in between. A process now removes and creates an empty directory before its first write there. Files follow only
+a successful sync, so a directory with files is durable. The simulator has no such entries: the test checks only that the inode is new.
+The data directory's own name is still synced without a check of the result, because it is often the operator's, in a read-only parent.
 
 ## The wall clock
 
