@@ -5,5 +5,5 @@
 pub mod mesh;
 pub mod neighbors;
 pub mod rate_limiter;
-mod timing;
+pub mod timing;
 pub mod transport;

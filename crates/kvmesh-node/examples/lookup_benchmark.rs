@@ -127,7 +127,7 @@ async fn run_parent() -> Result<()> {
         let mesh = start_mesh(platform, index, port).await?;
         let config = create_neighbor_config([MEASURED_INDEX]);
         let neighbors = Neighbors::start(platform, &mesh, config).await;
-        let summaries = Summaries::start(platform, &mesh, &neighbors, &store, true);
+        let summaries = Summaries::start(platform, &mesh, &neighbors, &store);
         components.push((mesh, neighbors, summaries));
     }
     for start_index in 0..=RESTART_COUNT {

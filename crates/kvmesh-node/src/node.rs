@@ -95,7 +95,7 @@ impl Node {
         let peers = match mesh.clone().filter(|_| policy.uses_peers) {
             Some(mesh) => {
                 let neighbors = Neighbors::start(platform, &mesh, neighbors).await;
-                let summaries = Summaries::start(platform, &mesh, &neighbors, &store, true);
+                let summaries = Summaries::start(platform, &mesh, &neighbors, &store);
                 Some(Peers {
                     mesh,
                     neighbors,

@@ -63,7 +63,7 @@ impl Mesh {
     /// release answers, and also a box that has no witness yet.
     pub async fn ping_peer(&self, peer: NodeId) -> bool {
         let is_selected = self.lock_state().link_table.is_selected(&peer);
-        let request = Request::create_announcement_push(is_selected, Vec::new());
+        let request = super::push::create_inline_push(is_selected, &[], Vec::new());
         let policy = RetryPolicy::NORMAL.with_urgency(true);
         self.call_peer::<()>(peer, &request, policy).await.is_some()
     }

@@ -162,6 +162,7 @@ impl Mesh {
             copy_count,
             path_load,
         } = identification;
+        self.lock_state().has_lossy_join_path |= copy_count > 1;
         let _repetition = self.transport().repeat_packets(address, copy_count);
         if path_load != PathLoad::Overloaded {
             self.lock_state().peer_search.record_join_peer(peer);

@@ -33,6 +33,8 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(90);
 /// While the peer may lack a revocation, which must arrive within a minute of a heal.
 const MAX_REVOCATION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// Distant links also fail because a relay is congested, and their retries then keep it so.
+const DISTANT_RETRY_FACTOR: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum SelectionReason {
@@ -281,6 +283,11 @@ impl LinkTable {
     }
 
     pub fn record_failure(&mut self, peer: &NodeId, has_revocation: bool, rng: &mut StdRng) {
+        let factor = if self.is_distant(peer) {
+            DISTANT_RETRY_FACTOR
+        } else {
+            1
+        };
         let Some(link) = self.links.get_mut(peer) else {
             return;
         };
@@ -291,7 +298,13 @@ impl LinkTable {
             MAX_RETRY_INTERVAL
         };
         link.failure_count = link.failure_count.saturating_add(1);
-        link.sync_deadline = Some(Instant::now() + add_jitter(interval.min(max_interval), rng));
+        link.sync_deadline = Some(
+            Instant::now()
+                + add_jitter(
+                    MAX_RETRY_INTERVAL.min(factor * interval.min(max_interval)),
+                    rng,
+                ),
+        );
         link.pending_ids.clear();
         link.push_deadline = None;
         if !link.is_selected() && link.failure_count >= MAX_UNSELECTED_FAILURE_COUNT {

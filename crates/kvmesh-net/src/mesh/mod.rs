@@ -227,9 +227,7 @@ impl Mesh {
         let mesh = Self {
             inner: Arc::new(inner),
         };
-        if mesh.get_members().len() >= MIN_CONGESTING_MEMBER_COUNT {
-            mesh.transport().expect_congestion();
-        }
+        mesh.expect_congestion();
         mesh.publish_membership(None);
         mesh.lock_state().schedule_link_selection();
         let datagrams = mesh.transport().receive_datagrams(Service::Records);
@@ -238,7 +236,15 @@ impl Mesh {
         platform.spawn(mesh.clone().keep_joined());
         platform.spawn(mesh.clone().find_peers());
         platform.spawn(mesh.clone().spread_revocations());
+        platform.spawn(mesh.clone().catch_up_after_pauses());
         Ok(mesh)
+    }
+
+    /// Many boxes may start or resume at once.
+    fn expect_congestion(&self) {
+        if self.get_members().len() >= MIN_CONGESTING_MEMBER_COUNT {
+            self.transport().expect_congestion();
+        }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -319,6 +325,12 @@ impl Mesh {
     /// Whether this box is joining or comparing records, so that its member list may be partial.
     pub fn is_catching_up(&self) -> bool {
         self.lock_state().is_joining || self.inner.sync_lock.try_lock().is_err()
+    }
+
+    /// Whether this box joined over a very lossy path, and has yet to download a whole member list.
+    pub fn is_in_lossy_join(&self) -> bool {
+        let state = self.lock_state();
+        state.has_lossy_join_path && !state.has_synced
     }
 
     /// Whether announced records have yet to arrive. Congestion can pause their download.

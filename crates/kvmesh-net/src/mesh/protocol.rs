@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::codec::{decode_versioned, encode_versioned};
 use kvmesh_core::identity::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -80,16 +80,6 @@ pub enum Request {
     },
 }
 
-impl Request {
-    pub fn create_announcement_push(is_selected: bool, announcements: Vec<Announcement>) -> Self {
-        Self::Push {
-            is_selected,
-            records: Bytes::new(),
-            announcements,
-        }
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct JoinResponse {
     pub observed_address: Option<SocketAddr>,
@@ -160,12 +150,28 @@ impl RetryPolicy {
     }
 }
 
+/// Groups `items`, each with its size in bytes, so that a group fits one datagram. Keeps the order.
+pub fn group_into_chunks<T>(items: impl IntoIterator<Item = (T, usize)>) -> Vec<Vec<T>> {
+    let (mut groups, mut free_bytes) = (Vec::<Vec<T>>::new(), 0);
+    for (item, size_bytes) in items {
+        match groups.last_mut() {
+            Some(group) if size_bytes <= free_bytes => group.push(item),
+            _ => {
+                groups.push(vec![item]);
+                free_bytes = MAX_CHUNK_BYTES;
+            }
+        }
+        free_bytes = free_bytes.saturating_sub(size_bytes);
+    }
+    groups
+}
+
 pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
-    encode(&(PROTOCOL_VERSION, message))
+    encode_versioned(PROTOCOL_VERSION, message)
 }
 
 pub fn decode_message<T: DeserializeOwned>(payload: &[u8]) -> Option<T> {
-    decode(payload.strip_prefix(&[PROTOCOL_VERSION])?).ok()
+    decode_versioned(PROTOCOL_VERSION, payload).ok()
 }
 
 impl Mesh {
@@ -203,14 +209,18 @@ impl Mesh {
         let is_distant_survey =
             is_distant && policy.attempt_count == 1 && self.lock_state().clearance.is_complete();
         let turn = if !policy.is_urgent {
+            let is_download = matches!(request, Request::List { .. } | Request::Pull { .. });
             transport
-                .wait_for_turn(Some(&peer), Priority::select_background(is_distant))
+                .wait_for_turn(
+                    Some(&peer),
+                    self.select_background_priority(&peer, is_download),
+                )
                 .await
         } else if is_distant_survey && transport.was_recently_congested() {
             // A survey takes congested relays for a partition, and would add to their queues.
             self.wait_for_turn_briefly(peer).await?
         } else {
-            transport.wait_for_turn(None, Priority::Immediate).await
+            transport.wait_for_turn(None, Priority::Revocation).await
         };
         let response = transport
             .call_with_retries(peer, Service::Records, &payload, turn, choose_step)
@@ -236,6 +246,16 @@ impl Mesh {
         });
     }
 
+    fn select_background_priority(&self, peer: &NodeId, is_download: bool) -> Priority {
+        if !self.lock_state().link_table.is_distant(peer) {
+            Priority::Background
+        } else if is_download {
+            Priority::DistantDownload
+        } else {
+            Priority::DistantBackground
+        }
+    }
+
     async fn wait_for_turn_briefly(&self, peer: NodeId) -> Option<SendTurn> {
         let is_distant = self.lock_state().link_table.is_distant(&peer);
         let timeout = if is_distant {
@@ -245,7 +265,7 @@ impl Mesh {
         };
         let turn = self
             .transport()
-            .wait_for_turn(Some(&peer), Priority::select_background(is_distant));
+            .wait_for_turn(Some(&peer), self.select_background_priority(&peer, false));
         tokio::time::timeout(timeout, turn).await.ok()
     }
 }

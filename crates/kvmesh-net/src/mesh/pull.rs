@@ -13,6 +13,7 @@ use super::Mesh;
 use super::links::LinkTable;
 use super::protocol::{Announcement, MAX_CHUNK_BYTES, Request, RetryPolicy};
 use super::record::{MAX_RECORD_BYTES, RecordId};
+use super::state::State;
 
 const MAX_QUEUED_COUNT_PER_PEER: usize = 8192;
 const MAX_HOLDER_COUNT: usize = 16;
@@ -20,10 +21,8 @@ const MAX_HOLDER_COUNT: usize = 16;
 const NEARBY_WINDOW_SIZE: usize = 6;
 /// Distant downloads share the same few radios.
 const DISTANT_WINDOW_SIZE: usize = 2;
-/// A revocation with its sender's membership record. Announcements do not tell a record's topic.
-const MAX_URGENT_GROUP_BYTES: usize = 600;
 /// No record is shorter, so a request for one chunk has few IDs.
-const MIN_RECORD_BYTES: usize = 100;
+pub const MIN_RECORD_BYTES: usize = 100;
 /// Records pass to their next holder this often, so that a slow or dishonest one cannot keep them.
 const HOLDER_ROTATION_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -194,6 +193,12 @@ impl PullQueue {
     }
 }
 
+impl State {
+    pub fn needs_record(&self, id: &RecordId) -> bool {
+        self.records.get_by_id(id).is_none() && !self.admission.is_excess_membership(id)
+    }
+}
+
 impl Mesh {
     /// Notes that `peer` has the announced records, and downloads those that this box lacks.
     pub(super) fn receive_announcements(&self, peer: NodeId, announcements: &[Announcement]) {
@@ -201,9 +206,7 @@ impl Mesh {
         let state = &mut *guard;
         for announcement in announcements {
             state.cancel_push(&peer, &announcement.id);
-            if state.records.get_by_id(&announcement.id).is_none()
-                && !state.admission.is_excess_membership(&announcement.id)
-            {
+            if state.needs_record(&announcement.id) {
                 state
                     .pull_queue
                     .add_holder(peer, *announcement, &state.link_table);
@@ -258,24 +261,16 @@ impl Mesh {
 
     async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {
         let is_nearby = self.lock_state().link_table.is_nearby(&peer);
-        let (is_comparing, has_witness) = {
-            let clearance = &self.lock_state().clearance;
-            (clearance.download_count > 0, clearance.has_witness())
-        };
-        let may_be_revocation =
-            group.size_bytes <= MAX_URGENT_GROUP_BYTES && (is_nearby || is_comparing);
-        let policy = if may_be_revocation && is_comparing && !has_witness {
-            RetryPolicy::PERSISTENT
-        } else {
-            RetryPolicy::NORMAL.with_urgency(may_be_revocation)
-        };
         let mut calls = Vec::new();
         for offset in (0..group.size_bytes as u32).step_by(MAX_CHUNK_BYTES) {
             let request = Request::Pull {
                 ids: group.ids.clone(),
                 offset,
             };
-            calls.push(async move { self.call_peer::<Bytes>(peer, &request, policy).await });
+            calls.push(async move {
+                self.call_peer::<Bytes>(peer, &request, RetryPolicy::NORMAL)
+                    .await
+            });
         }
         let window_size = if self.transport().is_congested() {
             1

@@ -9,7 +9,10 @@ use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use super::links::Link;
-use super::protocol::{MAX_ANNOUNCEMENT_BYTES, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request};
+use super::protocol::{
+    Announcement, MAX_ANNOUNCEMENT_BYTES, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request,
+    group_into_chunks,
+};
 use super::record::{Record, RecordId, Topic};
 use super::record_set::RecordSet;
 use super::state::State;
@@ -47,6 +50,9 @@ const BURST_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(20);
 const GOSSIP_FANOUT: usize = 2;
 /// In a smaller mesh, every link is affordable, and the next push may be hours away.
 const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
+/// An immediate record crosses all links within a second, before any box has measured a delay. On
+/// slow links, larger copies of it fill the queues for 10 s.
+const MAX_IMMEDIATE_INLINE_BYTES: usize = 600;
 /// A push over a link that was silent for this long asks for a response, to notice a failure.
 const LINK_SILENCE_TIMEOUT: Duration = Duration::from_secs(900);
 /// With this many working links, peers rarely miss all unacknowledged pushes of a record.
@@ -157,58 +163,111 @@ impl State {
     }
 }
 
-/// Sends the pending records inline if they fit in one datagram, and otherwise announces them, so
-/// that the peer downloads each from one link only.
-pub fn create_push(link: &mut Link, link_count: usize, record_set: &RecordSet) -> Option<Push> {
+/// Sends `records` inline, so that they need no download, and announces only oversized ones.
+pub fn create_revocation_pushes<'a>(
+    is_selected: bool,
+    records: impl Iterator<Item = &'a Arc<Record>>,
+) -> Vec<Request> {
+    let (small_records, large_records): (Vec<_>, Vec<_>) =
+        records.partition(|record| record.encoded.len() <= MAX_CHUNK_BYTES);
+    let sized_records = (small_records.into_iter()).map(|record| (record, record.encoded.len()));
+    (group_into_chunks(sized_records).iter())
+        .map(|records| create_inline_push(is_selected, records, Vec::new()))
+        .chain(create_announcement_pushes(is_selected, &large_records))
+        .collect()
+}
+
+/// Sends the pending records inline if they are small, and otherwise announces them, so that the
+/// peer downloads each from one link only. Revocations go first, in a push of their own.
+pub fn create_pushes(link: &mut Link, link_count: usize, record_set: &RecordSet) -> Vec<Push> {
     let pending_ids = std::mem::take(&mut link.pending_ids);
     let mut records: Vec<&Arc<Record>> = pending_ids
         .iter()
         .filter_map(|id| record_set.get_by_id(id))
         .collect();
-    if records.is_empty() {
-        return None;
-    }
     records.sort_by_key(|record| record.header.key);
-    let is_selected = link.is_selected();
-    let mut requests = Vec::new();
-    let size_bytes: usize = records.iter().map(|record| record.encoded.len()).sum();
-    if size_bytes <= MAX_CHUNK_BYTES {
-        let announcement_count = (MAX_CHUNK_BYTES - size_bytes) / MAX_ANNOUNCEMENT_BYTES;
-        let announcements = std::iter::from_fn(|| link.gossiped_ids.pop_back())
-            .filter_map(|id| Some(record_set.get_by_id(&id)?.as_ref().into()))
-            .take(announcement_count)
-            .collect();
-        let records = records
-            .iter()
-            .flat_map(|record| record.encoded.iter().copied())
-            .collect();
-        requests.push(Request::Push {
-            is_selected,
-            records,
-            announcements,
+    let revocation_count =
+        records.partition_point(|record| record.header.key.topic.is_revocation_topic());
+    let (revocations, records) = records.split_at(revocation_count);
+    let mut pushes = Vec::new();
+    if !revocations.is_empty() {
+        pushes.push(Push {
+            requests: create_revocation_pushes(link.is_selected(), revocations.iter().copied()),
+            needs_response: true,
+            has_revocation: true,
         });
-    } else {
-        requests.extend(records.chunks(MAX_ANNOUNCEMENT_COUNT).map(|chunk| {
-            let announcements = chunk.iter().map(|record| record.as_ref().into()).collect();
-            Request::create_announcement_push(is_selected, announcements)
-        }));
     }
-    // A box that misses one push gets the record over its other links. Acknowledgements would
-    // double the packets, so only the operator's records, new members and immediate records get them.
-    // Advertisements, and a member's new address or fingerprint, do only if there are few other links.
+    if !records.is_empty() {
+        let requests = create_requests(link, records, record_set);
+        let needs_response = requests.len() > 1 || needs_response(link, link_count, records);
+        pushes.push(Push {
+            requests,
+            needs_response,
+            has_revocation: false,
+        });
+    }
+    pushes
+}
+
+fn create_requests(
+    link: &mut Link,
+    records: &[&Arc<Record>],
+    record_set: &RecordSet,
+) -> Vec<Request> {
+    let size_bytes: usize = records.iter().map(|record| record.encoded.len()).sum();
+    let is_immediate = |record: &&Arc<Record>| record.header.urgency == Urgency::Immediate;
+    let max_inline_bytes = if records.iter().any(is_immediate) {
+        MAX_IMMEDIATE_INLINE_BYTES
+    } else {
+        MAX_CHUNK_BYTES
+    };
+    if size_bytes > max_inline_bytes {
+        return create_announcement_pushes(link.is_selected(), records).collect();
+    }
+    let announcements = std::iter::from_fn(|| link.gossiped_ids.pop_back())
+        .filter_map(|id| Some(record_set.get_by_id(&id)?.as_ref().into()))
+        .take((MAX_CHUNK_BYTES - size_bytes) / MAX_ANNOUNCEMENT_BYTES)
+        .collect();
+    vec![create_inline_push(
+        link.is_selected(),
+        records,
+        announcements,
+    )]
+}
+
+pub fn create_inline_push(
+    is_selected: bool,
+    records: &[&Arc<Record>],
+    announcements: Vec<Announcement>,
+) -> Request {
+    Request::Push {
+        is_selected,
+        records: (records.iter())
+            .flat_map(|record| record.encoded.iter().copied())
+            .collect(),
+        announcements,
+    }
+}
+
+fn create_announcement_pushes(
+    is_selected: bool,
+    records: &[&Arc<Record>],
+) -> impl Iterator<Item = Request> {
+    records.chunks(MAX_ANNOUNCEMENT_COUNT).map(move |chunk| {
+        let announcements = chunk.iter().map(|record| record.as_ref().into()).collect();
+        create_inline_push(is_selected, &[], announcements)
+    })
+}
+
+/// A box that misses one push gets the record over its other links. Acknowledgements would double
+/// the packets, so only the operator's records, new members and immediate records get them.
+/// Advertisements, and a member's new address or fingerprint, do only if there are few other links.
+fn needs_response(link: &Link, link_count: usize, records: &[&Arc<Record>]) -> bool {
     let has_few_links = link_count < REDUNDANT_LINK_COUNT;
     let is_essential = |record: &&Arc<Record>| match record.header.key.topic {
         Topic::Membership => record.header.version == 1 || has_few_links,
         Topic::Member(MemberTopic::TemplateAdvertisement) if !has_few_links => false,
         topic => topic.is_operator_topic() || record.header.urgency == Urgency::Immediate,
     };
-    let needs_response = records.iter().any(is_essential)
-        || requests.len() > 1
-        || link.last_receive_time.elapsed() > LINK_SILENCE_TIMEOUT;
-    Some(Push {
-        requests,
-        needs_response,
-        has_revocation: (records.iter())
-            .any(|record| record.header.key.topic.is_revocation_topic()),
-    })
+    records.iter().any(is_essential) || link.last_receive_time.elapsed() > LINK_SILENCE_TIMEOUT
 }

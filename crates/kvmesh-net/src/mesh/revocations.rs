@@ -2,12 +2,18 @@
 //! packets, and a box answers even before it has caught up.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 
 use super::Mesh;
-use super::protocol::{Announcement, ListResponse, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy};
+use super::protocol::{
+    Announcement, ListResponse, MAX_CHUNK_BYTES, Request, RetryPolicy, group_into_chunks,
+};
+use super::pull::MIN_RECORD_BYTES;
+use super::push::create_revocation_pushes;
 use super::record::{Record, RecordKey};
 use super::state::State;
 
@@ -16,6 +22,9 @@ pub const COMPARISON_LIMIT: BudgetLimit = BudgetLimit {
     burst: 1.0,
     refill_per_s: 0.25,
 };
+
+/// A box that joined before a revocation has found its neighbors this long after it.
+const RECENT_REVOCATION_PERIOD: Duration = Duration::from_secs(600);
 
 impl State {
     /// The revocations after `cursor`, preceded by this box's membership record. A joining box
@@ -65,26 +74,65 @@ impl Mesh {
         }
 
         self.lock_state().clearance.download_count += 1;
-        let peer_ids = self.download_listing(peer, page, create_request).await;
+        let peer_ids = self
+            .download_listing(peer, page, true, create_request)
+            .await;
         self.lock_state().clearance.download_count -= 1;
         let peer_ids = peer_ids?;
-        let (is_selected, announcements) = {
+        let requests = {
             let mut state = self.lock_state();
             state.peer_search.add_respondent(peer);
             if (state.records.iter_revocations(None)).all(|record| peer_ids.contains(&record.id)) {
                 return Some(());
             }
-            let announcements: Vec<_> = (state.iter_offered_revocations(None))
-                .map(|record| Announcement::from(record.as_ref()))
-                .filter(|announcement| !peer_ids.contains(&announcement.id))
-                .collect();
-            (state.link_table.is_selected(&peer), announcements)
+            let records = (state.iter_offered_revocations(None))
+                .filter(|record| !peer_ids.contains(&record.id));
+            create_revocation_pushes(state.link_table.is_selected(&peer), records)
         };
-        for chunk in announcements.chunks(MAX_ANNOUNCEMENT_COUNT) {
-            let request = Request::create_announcement_push(is_selected, chunk.to_vec());
+        for request in requests {
             (self.call_peer::<()>(peer, &request, RetryPolicy::NORMAL.with_urgency(true))).await?;
         }
         Some(())
+    }
+
+    /// Downloads the listed records that fit a datagram. In the queue of `pull`, they could wait
+    /// for minutes behind other downloads.
+    pub(super) async fn download_revocations(
+        &self,
+        peer: NodeId,
+        announcements: &[Announcement],
+    ) -> Option<()> {
+        let (missing, has_witness) = {
+            let state = self.lock_state();
+            let missing: Vec<_> = (announcements.iter())
+                .map(|announcement| (announcement.id, announcement.size_bytes as usize))
+                .filter(|(id, size_bytes)| {
+                    (MIN_RECORD_BYTES..=MAX_CHUNK_BYTES).contains(size_bytes)
+                        && state.needs_record(id)
+                })
+                .collect();
+            (missing, state.clearance.has_witness())
+        };
+        let policy = if has_witness {
+            RetryPolicy::NORMAL.with_urgency(true)
+        } else {
+            RetryPolicy::PERSISTENT
+        };
+        for ids in group_into_chunks(missing) {
+            let request = Request::Pull { ids, offset: 0 };
+            let encoded: Bytes = self.call_peer(peer, &request, policy).await?;
+            self.lock_state().receive_records(peer, &encoded);
+        }
+        Some(())
+    }
+
+    /// Tells the mesh that `peer` is looking for neighbors. Until it has some, its few distant links
+    /// may all be down, and the surveys of a new revocation find it only by chance.
+    pub fn report_searching_peer(&self, peer: NodeId) {
+        let revocation_time = self.lock_state().last_revocation_time;
+        if revocation_time.is_some_and(|time| time.elapsed() < RECENT_REVOCATION_PERIOD) {
+            self.start_revocation_comparison(peer);
+        }
     }
 
     /// Compares in the background, within [`COMPARISON_LIMIT`].

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::Mesh;
 use super::protocol::{Request, RetryPolicy};
-use super::push::{Push, create_push};
+use super::push::{Push, create_pushes};
 use super::state::State;
 use crate::timing::{add_jitter, advance_deadline, take_expired};
 
@@ -61,6 +61,20 @@ impl Mesh {
         }
     }
 
+    /// The links stopped pushing during a pause, and would retry only minutes later.
+    pub(super) async fn catch_up_after_pauses(self) {
+        let mut resumptions = self.transport().subscribe_to_resumptions();
+        while resumptions.changed().await.is_ok() {
+            self.expect_congestion();
+            let mut state = self.lock_state();
+            for link in state.link_table.links.values_mut() {
+                link.sync_deadline = Some(Instant::now());
+            }
+            state.peer_search.record_link_loss();
+            state.scheduler_wakeup.notify_one();
+        }
+    }
+
     fn start_action(&self, action: Action) {
         let (mesh, platform) = (self.clone(), &self.inner.platform);
         match action {
@@ -78,7 +92,9 @@ impl Mesh {
     }
 
     async fn push_reliably(self, peer: NodeId, push: Push) {
-        let policy = RetryPolicy::NORMAL.with_urgency(push.has_revocation);
+        // The survey of `spreading` also carries a revocation over distant links, with fewer packets.
+        let is_urgent = push.has_revocation && !self.lock_state().link_table.is_distant(&peer);
+        let policy = RetryPolicy::NORMAL.with_urgency(is_urgent);
         for request in push.requests {
             let response = self.call_peer::<()>(peer, &request, policy);
             if response.await.is_none() {
@@ -200,8 +216,8 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
             ));
         }
         if is_cleared && take_expired(&mut link.push_deadline, now) {
-            let push = create_push(link, link_count, &state.records);
-            actions.extend(push.map(|push| Action::Push(peer, push)));
+            let pushes = create_pushes(link, link_count, &state.records);
+            actions.extend(pushes.into_iter().map(|push| Action::Push(peer, push)));
         }
     }
     actions

@@ -121,6 +121,15 @@ impl Mesh {
                 if digest != state.records.compute_digest() {
                     bucket_digests.extend(state.records.bucket_digests().map(u64::to_le_bytes));
                 }
+                // A sync can take minutes in a congested mesh, which a revocation cannot wait for.
+                let may_lack_revocation = !bucket_digests.is_empty()
+                    && state.records.has_revocations()
+                    && (state.link_table.links.get(&peer))
+                        .is_none_or(|link| !link.has_all_revocations);
+                drop(state);
+                if may_lack_revocation {
+                    self.start_revocation_comparison(peer);
+                }
                 encode_message(&CompareResponse {
                     observed_address,
                     bucket_digests,

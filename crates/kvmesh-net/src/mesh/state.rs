@@ -44,6 +44,8 @@ pub struct State {
     pub is_joining: bool,
     /// Whether this process has completed a sync with any peer.
     pub has_synced: bool,
+    /// Whether a join of this process had to repeat its packets.
+    pub has_lossy_join_path: bool,
     pub rng: StdRng,
     pub unsaved_ids: BTreeSet<RecordId>,
     pub save_deadline: Option<Instant>,
@@ -61,6 +63,8 @@ pub struct State {
     /// The invitations of peers that were authorized by certificate and are not listed yet.
     pub unlisted_peers: BTreeMap<NodeId, PublicKey>,
     deferred_records: VecDeque<Arc<Record>>,
+    /// When this process last accepted a new revocation or invitation closure.
+    pub last_revocation_time: Option<Instant>,
     /// When this process last learned of a new member.
     pub last_growth_time: Option<Instant>,
     /// What this process published, and how often it had to raise the version.
@@ -86,6 +90,7 @@ impl State {
             pull_queue: PullQueue::default(),
             is_joining: false,
             has_synced: false,
+            has_lossy_join_path: false,
             rng,
             unsaved_ids: BTreeSet::new(),
             save_deadline: None,
@@ -99,6 +104,7 @@ impl State {
             removed_peers: Vec::new(),
             unlisted_peers: BTreeMap::new(),
             deferred_records: VecDeque::new(),
+            last_revocation_time: None,
             last_growth_time: None,
             own_records: BTreeMap::new(),
             admission: Admission::default(),

@@ -47,8 +47,8 @@ impl Survey {
         self.attempt_counts.len()
     }
 
-    /// Returns the next members to ask: those with the fewest attempts, `neighbors` first and the
-    /// rest in random order. The window grows unless the channel is congested.
+    /// Returns the next members to ask: those with the fewest attempts, `neighbors` in rounds of
+    /// their own and then the rest in random order. The window grows unless the channel is congested.
     pub fn select_window(&mut self, mut neighbors: Vec<NodeId>) -> Vec<NodeId> {
         let is_congested = self.mesh.transport().is_congested();
         let state = &mut *self.mesh.lock_state();
@@ -58,12 +58,23 @@ impl Survey {
         others.shuffle(&mut state.rng);
         neighbors.retain(|id| state.records.members().contains_key(id));
         let get_attempt_count = |id: &NodeId| self.attempt_counts.get(id).copied().unwrap_or(0);
+        let unasked_count = neighbors
+            .iter()
+            .filter(|id| get_attempt_count(id) == 0)
+            .count();
+        // A peer whose revocations are being downloaded has responded, though it does not count yet.
+        let is_waiting = unasked_count == 0 && state.clearance.download_count > 0;
+        let max_count = match unasked_count {
+            _ if is_waiting => 1,
+            0 => self.window_size,
+            count => self.window_size.min(count),
+        };
         let mut peers: Vec<_> = (neighbors.into_iter().chain(others))
             .filter(|id| !self.respondents.contains(id))
             .collect();
         peers.sort_by_key(get_attempt_count);
-        peers.truncate(self.window_size);
-        if !is_congested && !peers.is_empty() {
+        peers.truncate(max_count);
+        if !is_congested && !peers.is_empty() && !is_waiting {
             self.window_size = MAX_WINDOW_SIZE.min(2 * self.window_size);
         }
         peers

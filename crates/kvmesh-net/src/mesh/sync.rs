@@ -54,7 +54,9 @@ impl Mesh {
         };
         let page = (self.call_peer(peer, &create_request(None), RetryPolicy::NORMAL)).await?;
         // Downloading first keeps an old disk from offering its outdated records.
-        let peer_ids = self.download_listing(peer, page, create_request).await?;
+        let peer_ids = self
+            .download_listing(peer, page, false, create_request)
+            .await?;
         let mut state = self.lock_state();
         let missing_ids: Vec<_> = state
             .records
@@ -75,18 +77,23 @@ impl Mesh {
         &self,
         peer: NodeId,
         mut page: ListResponse,
+        lists_revocations: bool,
         create_request: impl Fn(Option<RecordKey>) -> Request,
     ) -> Option<BTreeSet<RecordId>> {
         let start_time = Instant::now();
         let mut ids = BTreeSet::new();
         for page_count in 1.. {
+            if lists_revocations {
+                self.download_revocations(peer, &page.announcements).await?;
+            }
             self.receive_announcements(peer, &page.announcements);
             ids.extend((page.announcements.iter()).map(|announcement| announcement.id));
             if page.next_cursor.is_none() || page_count == MAX_PAGE_COUNT {
                 break;
             }
             let request = create_request(page.next_cursor);
-            page = self.call_peer(peer, &request, RetryPolicy::NORMAL).await?;
+            let policy = RetryPolicy::NORMAL.with_urgency(lists_revocations);
+            page = self.call_peer(peer, &request, policy).await?;
         }
         for id in &ids {
             while self.lock_state().pull_queue.contains(id) {

@@ -27,6 +27,13 @@ pub async fn ensure_matching_neighbor(shared: Arc<Shared>) {
     let mut rng = shared.platform.fork_rng();
     wait_until_unmatched(&shared).await;
     sleep(SEARCH_HEAD_START).await;
+    // The few members that such a box knows are behind paths that cannot keep a catalog current.
+    if shared.mesh.is_in_lossy_join() {
+        while shared.mesh.is_in_lossy_join() {
+            sleep(MIN_ATTEMPT_INTERVAL).await;
+        }
+        sleep(SEARCH_HEAD_START).await;
+    }
     loop {
         wait_until_unmatched(&shared).await;
         let start_time = Instant::now();

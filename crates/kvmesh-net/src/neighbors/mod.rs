@@ -85,6 +85,8 @@ pub enum NeighborChange {
     Recovered(NodeId),
     /// The neighbor counts this box as unreachable.
     Pinged(NodeId),
+    /// Another neighbor counts this box as unreachable, and this one may too.
+    Silent(NodeId),
 }
 
 #[derive(Clone)]

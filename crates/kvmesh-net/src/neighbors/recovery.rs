@@ -13,10 +13,10 @@ use kvmesh_core::identity::NodeId;
 use rand::RngExt;
 use tokio::time::{Instant, timeout_at};
 
-use super::Shared;
-use super::messages::Message;
+use super::messages::{Message, encode};
+use super::{NeighborChange, Shared};
 use crate::rate_limiter::RateLimiter;
-use crate::transport::RetryTimer;
+use crate::transport::{Priority, RetryTimer, Service};
 
 /// Between two pings of a box with few unreachable neighbors, at a retry factor of 1.
 const PING_INTERVAL: Duration = Duration::from_secs(4);
@@ -32,6 +32,10 @@ const LONG_OUTAGE_PING_CYCLE: Duration = Duration::from_secs(22);
 const MAX_OUTAGE: Duration = Duration::from_secs(6 * 3600);
 /// A datagram of any service shows that a neighbor is back.
 const CONTACT_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Longer than a summary is repeated, so that a neighbor may have timed out meanwhile.
+const MIN_SUSPICIOUS_SILENCE: Duration = Duration::from_secs(45);
+/// Like that of a request after three attempts.
+const PING_RETRY_WEIGHT: f64 = 0.3;
 const SWEEP_DURATION: Duration = Duration::from_secs(7);
 const SWEEP_PING_CYCLE: Duration = Duration::from_secs(2);
 /// Across a one-way partition, a neighbor seems to recover with each of its pings.
@@ -45,6 +49,26 @@ struct PingTimer {
     time: Instant,
     cycle_share: f64,
     retry_timer: RetryTimer,
+}
+
+impl Shared {
+    /// A ping shows that this box was unreachable. Silent neighbors may think so too, and two lost
+    /// pings of theirs would make a catalog late.
+    pub(super) fn report_ping(&self, peer: NodeId) {
+        let is_silent = |id: &NodeId| {
+            (self.mesh.transport().get_receive_time(id))
+                .is_some_and(|time| time.elapsed() > MIN_SUSPICIOUS_SILENCE)
+        };
+        let silent_ids = (self.list_neighbors().into_iter())
+            .filter(|neighbor| neighbor.is_reachable && is_silent(&neighbor.id))
+            .map(|neighbor| neighbor.id);
+        for id in silent_ids {
+            self.state.lock().send_change(NeighborChange::Silent(id));
+        }
+        self.state.lock().send_change(NeighborChange::Pinged(peer));
+        self.state.lock().has_recovery = true;
+        self.recovery_wakeup.notify_one();
+    }
 }
 
 pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
@@ -79,10 +103,10 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
                 cycle_share: rng.random(),
                 retry_timer: shared.mesh.transport().create_retry_timer(*id),
             });
-            let cycle = timer.retry_timer.stretch_interval(cycle);
+            let cycle = timer.retry_timer.stretch_interval(cycle, PING_RETRY_WEIGHT);
             if timer.time + cycle.mul_f64(timer.cycle_share) <= now {
-                shared.send(*id, &Message::Ping);
-                (timer.time, timer.cycle_share) = (now, rng.random_range(0.98..1.02));
+                send_ping(&shared, *id, *timeout_time).await;
+                (timer.time, timer.cycle_share) = (Instant::now(), rng.random_range(0.98..1.02));
                 if outage > MAX_OUTAGE {
                     shared.forget_peer(id);
                 }
@@ -90,6 +114,17 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
             deadline = deadline.min(timer.time + cycle.mul_f64(timer.cycle_share));
         }
         let _ = timeout_at(deadline, shared.recovery_wakeup.notified()).await;
+    }
+}
+
+/// After a heal, all boxes sweep at once, and a ping often becomes needless before its turn.
+async fn send_ping(shared: &Shared, peer: NodeId, timeout_time: Instant) {
+    let transport = shared.mesh.transport();
+    let turn = transport.wait_for_turn(None, Priority::Deadline).await;
+    if transport.get_receive_time(&peer) > Some(timeout_time) {
+        shared.mark_reachable(&peer);
+    } else {
+        transport.send_in_turn(peer, Service::Neighbors, &encode(&Message::Ping), turn);
     }
 }
 

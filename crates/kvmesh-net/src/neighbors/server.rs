@@ -5,8 +5,8 @@ use std::sync::Arc;
 use kvmesh_core::identity::NodeId;
 use tokio::sync::mpsc;
 
+use super::Shared;
 use super::messages::{MAX_LISTED_PEERS, Message, PeerList, decode, encode, get_id_prefix};
-use super::{NeighborChange, Shared};
 use crate::transport::Datagram;
 
 impl Shared {
@@ -25,6 +25,9 @@ impl Shared {
     fn handle_message(self: &Arc<Self>, peer: NodeId, message: Message) -> Vec<u8> {
         if !matches!(message, Message::Unlink) {
             self.mark_reachable(&peer);
+        }
+        if matches!(message, Message::Probe { .. } | Message::ListPeers { .. }) {
+            self.mesh.report_searching_peer(peer);
         }
         match message {
             Message::Probe { .. } => {
@@ -75,10 +78,7 @@ impl Shared {
                 if self.confirm_neighbor(&peer) && self.state.lock().retry_history.record_ping(peer)
                 {
                     self.send(peer, &Message::Pong);
-                    let mut state = self.state.lock();
-                    state.send_change(NeighborChange::Pinged(peer));
-                    state.has_recovery = true;
-                    self.recovery_wakeup.notify_one();
+                    self.report_ping(peer);
                 }
             }
         }

@@ -1,4 +1,5 @@
-//! How far congestion slows a box's datagrams. See journal/congestion-control.md.
+//! How far congestion slows a box's datagrams. See journal/congestion-control.md and
+//! journal/slow-mesh.md.
 //!
 //! Radio loss and dead peers also leave requests unanswered, so only delay counts as congestion.
 //! Radios take turns, so on a saturated channel a relay sends no more frames than any other box,
@@ -14,50 +15,54 @@ use tokio::time::{Instant, sleep};
 use super::queueing_delay::DelayEstimator;
 use super::{MAX_DATAGRAM_BYTES, Service, Transport};
 
-/// A few full-size frames on the slowest links. Only the delay above this slows anything down.
+/// A few full-size frames on the slowest links.
 const TARGET_DELAY: Duration = Duration::from_millis(80);
 const CONGESTED_DELAY: Duration = Duration::from_millis(300);
 /// A wait is computed again after this time, because the delay changes.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Between a box's retransmissions to all peers together.
-const RETRY_GAP: Backoff = Backoff {
-    gain: 6.0,
-    max_wait: Duration::from_secs(2),
-};
+const RETRY_GAP: Backoff = Backoff::new(6.0, Duration::from_secs(2));
 /// Between two attempts of one message, by the present delay.
-const LOSS_TIMEOUT: Backoff = Backoff {
-    gain: 10.0,
-    max_wait: Duration::from_secs(4),
-};
+const LOSS_TIMEOUT: Backoff = Backoff::new(10.0, Duration::from_secs(4));
 /// The same by the peak delay, because a relay's queue may be growing unnoticed.
-const PEAK_LOSS_TIMEOUT: Backoff = Backoff {
-    gain: 4.0,
-    max_wait: Duration::from_millis(1500),
-};
+const PEAK_LOSS_TIMEOUT: Backoff = Backoff::new(4.0, Duration::from_millis(1500));
 /// After a full-size datagram of [`Priority::Background`].
-const BACKGROUND_GAP: Backoff = Backoff {
-    gain: 26.0,
-    max_wait: Duration::from_secs(15),
-};
-/// After a full-size datagram of [`Priority::DistantBackground`].
+const BACKGROUND_GAP: Backoff = Backoff::new(26.0, Duration::from_secs(15));
+/// After a full-size datagram of [`Priority::DistantDownload`].
+const DISTANT_DOWNLOAD_GAP: Backoff = Backoff::new(86.0, Duration::from_secs(20));
+/// After a full-size datagram of [`Priority::DistantBackground`]. A starved relay forwards 10 frames
+/// a second for the whole building, and drops the requests whose delay would show it.
 const DISTANT_BACKGROUND_GAP: Backoff = Backoff {
-    gain: 86.0,
-    max_wait: Duration::from_secs(20),
+    target_delay: Duration::from_millis(50),
+    ..Backoff::new(400.0, Duration::from_secs(60))
 };
-/// Lets a box reach 24 neighbors in 10 s, however long the delay is.
-const MAX_DEADLINE_GAP: Duration = Duration::from_millis(400);
+/// Lets a box reach 24 neighbors in 12 s, however long the delay is.
+const MAX_DEADLINE_GAP: Duration = Duration::from_millis(500);
+/// The same in 17 s, of the 60 s that a revocation may take.
+const MAX_REVOCATION_GAP: Duration = Duration::from_millis(700);
+/// Relative to a first retransmission of another priority.
+const BACKGROUND_RETRY_WEIGHT: f64 = 0.05;
 
-/// A wait of `gain` times the delay above [`TARGET_DELAY`].
+/// A wait of `gain` times the delay above `target_delay`.
 struct Backoff {
+    target_delay: Duration,
     gain: f64,
     max_wait: Duration,
 }
 
 impl Backoff {
+    const fn new(gain: f64, max_wait: Duration) -> Self {
+        Self {
+            target_delay: TARGET_DELAY,
+            gain,
+            max_wait,
+        }
+    }
+
     fn compute_wait(&self, delay: Duration, weight: f64) -> Duration {
         (delay
-            .saturating_sub(TARGET_DELAY)
+            .saturating_sub(self.target_delay)
             .mul_f64(self.gain * weight))
         .min(self.max_wait)
     }
@@ -67,27 +72,40 @@ impl Backoff {
 pub enum Priority {
     /// Rare and small, so a first attempt never waits.
     Immediate,
-    /// One request per delay, which spreads a burst but meets a deadline of seconds.
+    /// One request per two delays, which spreads a burst but meets a deadline of seconds.
     Deadline,
+    /// Like `Deadline`, in a queue of its own, so that neither waits for the other.
+    Revocation,
     /// Has no deadline, and leaves a saturated channel to the others.
     Background,
-    /// The same for a peer that is no neighbor. Such paths share a few relays, which congest first.
+    /// A download from a peer that is no neighbor. A few of these seed each region with a trending
+    /// text, so only a lasting delay slows them.
+    DistantDownload,
+    /// Anything else for such a peer. These paths share a few relays, which congest first.
     DistantBackground,
 }
 
+const BACKGROUND_PRIORITIES: [Priority; 3] = [
+    Priority::Background,
+    Priority::DistantDownload,
+    Priority::DistantBackground,
+];
 const PRIORITY_COUNT: usize = Priority::DistantBackground as usize + 1;
 
 impl Priority {
-    pub fn select_background(is_distant: bool) -> Self {
-        if is_distant {
-            Self::DistantBackground
-        } else {
-            Self::Background
-        }
+    pub(super) fn is_background(self) -> bool {
+        BACKGROUND_PRIORITIES.contains(&self)
     }
 
-    pub(super) fn is_background(self) -> bool {
-        matches!(self, Self::Background | Self::DistantBackground)
+    /// The share of a request in the retransmissions after `attempt_count` attempts. With each
+    /// one it is likelier that the peer is down, and then must not use up the attempts of others.
+    pub(super) fn compute_retry_weight(self, attempt_count: u32) -> f64 {
+        let weight = if self.is_background() {
+            BACKGROUND_RETRY_WEIGHT
+        } else {
+            1.0
+        };
+        weight / f64::from(attempt_count)
     }
 
     /// The time between a request that moved `size_bytes` in both directions and the next one.
@@ -105,16 +123,18 @@ impl Priority {
             || delays.compute_delay(),
             |peer| delays.compute_peer_delay(peer),
         );
-        let peak_delay = delays.get_peak_delay();
+        let deadline_gap = delay.mul_f64(4.0 * compute_weight(1000));
         match self {
             Self::Immediate => Duration::ZERO,
-            Self::Deadline => MAX_DEADLINE_GAP.min(delay.mul_f64(2.0 * compute_weight(1000))),
-            Self::Background => {
-                BACKGROUND_GAP.compute_wait(delay.max(peak_delay / 2), compute_weight(200))
+            Self::Deadline => MAX_DEADLINE_GAP.min(deadline_gap),
+            Self::Revocation => MAX_REVOCATION_GAP.min(deadline_gap),
+            Self::Background => BACKGROUND_GAP
+                .compute_wait(delay.max(delays.get_peak_delay() / 2), compute_weight(200)),
+            Self::DistantDownload => {
+                DISTANT_DOWNLOAD_GAP.compute_wait(delays.get_relay_delay(), compute_weight(1200))
             }
-            Self::DistantBackground => {
-                DISTANT_BACKGROUND_GAP.compute_wait(delays.get_relay_delay(), compute_weight(1200))
-            }
+            Self::DistantBackground => DISTANT_BACKGROUND_GAP
+                .compute_wait(delay.max(delays.get_relay_delay()), compute_weight(1200)),
         }
     }
 }
@@ -130,8 +150,8 @@ pub(super) struct CongestionState {
     pub delays: DelayEstimator,
     /// By [`Priority`]: the time of the last request, and its bytes with those of the responses since.
     last_sends: [Option<(Instant, usize)>; PRIORITY_COUNT],
-    /// The sum of the rates that all [`RetryTimer`]s ask for.
-    retry_rate_millihertz: u64,
+    /// The sum over all [`RetryTimer`]s. An integer, so that it returns to zero exactly.
+    retry_weight_ppm: u64,
 }
 
 impl CongestionState {
@@ -171,26 +191,26 @@ pub(super) struct CongestionControl {
 pub struct RetryTimer {
     state: Arc<Mutex<CongestionState>>,
     peer: NodeId,
-    rate_millihertz: u64,
+    weight_ppm: u64,
 }
 
 impl RetryTimer {
-    /// Returns the time between two attempts, given the `interval` for an idle channel. If all
-    /// timers together ask for too many attempts, each is slowed by the same factor.
-    pub fn stretch_interval(&mut self, interval: Duration) -> Duration {
+    /// Returns the time between two attempts, given the `interval` for an idle channel. In
+    /// congestion, the timers share the box's retransmissions in proportion to their `weight`.
+    pub fn stretch_interval(&mut self, interval: Duration, weight: f64) -> Duration {
         let mut state = self.state.lock();
-        state.retry_rate_millihertz -= self.rate_millihertz;
-        self.rate_millihertz = 1_000_000 / (interval.as_millis() as u64).max(1);
-        state.retry_rate_millihertz += self.rate_millihertz;
+        state.retry_weight_ppm -= self.weight_ppm;
+        self.weight_ppm = ((weight * 1e6) as u64).max(1);
+        state.retry_weight_ppm += self.weight_ppm;
         let gap = RETRY_GAP.compute_wait(state.delays.compute_delay(), 1.0);
-        let factor = state.retry_rate_millihertz as f64 / 1e3 * gap.as_secs_f64();
-        (interval.mul_f64(factor.max(1.0))).max(state.compute_loss_timeout(&self.peer))
+        let shared_interval = gap.mul_f64(state.retry_weight_ppm as f64 / self.weight_ppm as f64);
+        (interval.max(shared_interval)).max(state.compute_loss_timeout(&self.peer))
     }
 }
 
 impl Drop for RetryTimer {
     fn drop(&mut self) {
-        self.state.lock().retry_rate_millihertz -= self.rate_millihertz;
+        self.state.lock().retry_weight_ppm -= self.weight_ppm;
     }
 }
 
@@ -235,7 +255,7 @@ impl Transport {
         RetryTimer {
             state: self.datagrams.congestion_control.state.clone(),
             peer,
-            rate_millihertz: 0,
+            weight_ppm: 0,
         }
     }
 
@@ -265,7 +285,7 @@ impl Transport {
     pub fn expect_congestion(&self) {
         let mut state = self.lock_congestion_state();
         state.delays.raise_peak(CONGESTED_DELAY);
-        for priority in [Priority::Background, Priority::DistantBackground] {
+        for priority in BACKGROUND_PRIORITIES {
             state.last_sends[priority as usize] = Some((Instant::now(), MAX_DATAGRAM_BYTES));
         }
     }

@@ -11,6 +11,7 @@ mod pool;
 mod queueing_delay;
 mod quic_config;
 mod quic_runtime;
+mod receiver;
 mod repetition;
 mod replay;
 mod requests;
@@ -20,7 +21,6 @@ mod stream;
 mod tls;
 mod x25519;
 
-use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +29,8 @@ use bytes::Bytes;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::{MAX_UDP_PAYLOAD_BYTES, Platform};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 pub use congestion::{Priority, RetryTimer, SendTurn};
 use datagrams::DatagramLayer;
@@ -49,7 +50,6 @@ pub const MAX_CREDENTIAL_BYTES: usize = 400;
 const STREAM_QUEUE_CAPACITY: usize = 256;
 /// A peer can be 16 lossy hops away, where one round trip in six succeeds.
 const IDENTIFY_REQUEST_COUNT: u32 = 12;
-const SOCKET_ERROR_DELAY: Duration = Duration::from_millis(10);
 
 /// The largest payload of a datagram, a request or a response.
 pub const MAX_DATAGRAM_BYTES: usize = 1380;
@@ -160,6 +160,8 @@ pub struct Transport {
     control_endpoint: Arc<QuicEndpoint>,
     block_endpoint: Arc<QuicEndpoint>,
     stream_sink: Arc<StreamSink>,
+    /// The time of the start, or of the end of the last pause.
+    resumptions: watch::Sender<Instant>,
 }
 
 impl Transport {
@@ -211,6 +213,7 @@ impl Transport {
             control_endpoint,
             block_endpoint,
             stream_sink,
+            resumptions: watch::Sender::new(Instant::now()),
         };
         platform.spawn(transport.clone().receive_packets());
         transport
@@ -319,12 +322,12 @@ impl Transport {
     }
 
     /// When the last authenticated datagram of `peer` arrived, for any service.
-    pub fn get_receive_time(&self, peer: &NodeId) -> Option<tokio::time::Instant> {
+    pub fn get_receive_time(&self, peer: &NodeId) -> Option<Instant> {
         self.datagrams.sessions.lock().get_receive_time(peer)
     }
 
     /// The peers whose last authenticated datagram arrived at or after `time`.
-    pub fn list_senders_since(&self, time: tokio::time::Instant) -> Vec<NodeId> {
+    pub fn list_senders_since(&self, time: Instant) -> Vec<NodeId> {
         self.datagrams.sessions.lock().list_senders_since(time)
     }
 
@@ -351,19 +354,6 @@ impl Transport {
 
     pub fn get_traffic(&self) -> Traffic {
         *self.socket.traffic.lock()
-    }
-
-    async fn receive_packets(self) {
-        loop {
-            match poll_fn(|context| self.socket.socket.poll_receive(context)).await {
-                Ok((source, payload)) => self.dispatch_packet(source, payload),
-                Err(error) => {
-                    tracing::debug!(%error, "receiving from the socket failed");
-                    tokio::time::sleep(SOCKET_ERROR_DELAY).await;
-                }
-            }
-            tokio::task::coop::consume_budget().await;
-        }
     }
 
     fn dispatch_packet(&self, source: SocketAddr, payload: Bytes) {

@@ -96,7 +96,9 @@ impl Transport {
             attempts.push(send_attempt(progress.attempt_count));
             let mut responses = (&mut attempts).filter_map(std::future::ready);
             let wait_for_retry = async {
-                let step = self.wait_for_step(peer, &mut progress, &choose_step).await;
+                let step = self
+                    .wait_for_step(peer, &mut progress, priority, &choose_step)
+                    .await;
                 if let RetryStep::RetryAfter(_) = step
                     && priority.is_background()
                 {
@@ -128,6 +130,7 @@ impl Transport {
         &self,
         peer: NodeId,
         progress: &mut CallProgress,
+        priority: Priority,
         choose_step: impl Fn(CallProgress) -> RetryStep,
     ) -> RetryStep {
         let mut timer = self.create_retry_timer(peer);
@@ -136,7 +139,10 @@ impl Transport {
         loop {
             let step = choose_step(*progress);
             let delay = match step {
-                RetryStep::RetryAfter(interval) => timer.stretch_interval(interval),
+                RetryStep::RetryAfter(interval) => timer.stretch_interval(
+                    interval,
+                    priority.compute_retry_weight(progress.attempt_count),
+                ),
                 RetryStep::FailAfter(timeout) => timeout.max(self.get_loss_timeout(&peer)),
             };
             let wait = delay.saturating_sub(attempt_wait).min(POLL_INTERVAL);

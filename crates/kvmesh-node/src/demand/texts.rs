@@ -81,7 +81,11 @@ impl Shared {
             return Some(text);
         }
         let peers = self.peers.as_ref().filter(|_| source != self.local_id())?;
-        let priority = Priority::select_background(!peers.neighbors.is_reachable(&source));
+        let priority = if peers.neighbors.is_reachable(&source) {
+            Priority::Background
+        } else {
+            Priority::DistantDownload
+        };
         let mut bytes = Vec::new();
         for chunk_index in 0..=(MAX_TEMPLATE_TEXT_BYTES / MAX_DATAGRAM_BYTES + 1) as u8 {
             let request = encode(&Request::V1 {

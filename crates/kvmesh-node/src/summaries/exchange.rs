@@ -24,6 +24,9 @@ const UNREACHABLE_PART_TIMEOUT: Duration = Duration::from_millis(750);
 /// Leaves 10 attempts without any evidence of loss. On a link that loses a quarter of the packets,
 /// they all fail for one delta in a million.
 const MAX_UNCONGESTED_INTERVAL: Duration = Duration::from_millis(2750);
+/// For this long after a start or a pause, no interval is longer than the first. The box knows
+/// nothing of its paths' loss yet, and its first attempts begin up to 11 s into the deadline.
+const START_PERIOD: Duration = Duration::from_secs(30);
 /// The base intervals, which the retry factor divides.
 const INITIAL_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_millis(4500);
@@ -135,11 +138,11 @@ impl Requester {
         }
         let retry_factor = self.neighbors.get_retry_factor(peer, is_running);
         let part_count = self.part_count.load(Ordering::Relaxed);
-        RetryStep::RetryAfter(compute_attempt_interval(
-            progress.attempt_count,
-            part_count,
-            retry_factor,
-        ))
+        let interval = compute_attempt_interval(progress.attempt_count, part_count, retry_factor);
+        if self.transport.get_running_time() < START_PERIOD {
+            return RetryStep::RetryAfter(interval.min(INITIAL_ATTEMPT_INTERVAL));
+        }
+        RetryStep::RetryAfter(interval)
     }
 }
 

@@ -26,14 +26,8 @@ pub struct Summaries {
 }
 
 impl Summaries {
-    /// Advertises the shared blocks of `store` if `is_advertising`, and an empty summary otherwise.
-    pub fn start(
-        platform: &Platform,
-        mesh: &Mesh,
-        neighbors: &Neighbors,
-        store: &Store,
-        is_advertising: bool,
-    ) -> Self {
+    /// Advertises the shared blocks of `store`.
+    pub fn start(platform: &Platform, mesh: &Mesh, neighbors: &Neighbors, store: &Store) -> Self {
         let replica = Arc::new(Mutex::new(Replica::new(
             platform.fork_rng().random(),
             neighbors.get_max_neighbor_count(),
@@ -43,7 +37,7 @@ impl Summaries {
         let stop_token = CancellationToken::new();
         let run = stop_token
             .clone()
-            .run_until_cancelled_owned(task.run(is_advertising.then(|| store.clone())));
+            .run_until_cancelled_owned(task.run(store.clone()));
         platform.spawn(async move {
             run.await;
         });

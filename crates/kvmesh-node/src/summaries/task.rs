@@ -12,6 +12,7 @@ use kvmesh_core::catalog::Incarnation;
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::{NeighborChange, Neighbors};
+use kvmesh_net::timing::{advance_deadline, take_expired};
 use kvmesh_net::transport::{Datagram, SendTurn, Service};
 use kvmesh_platform::Platform;
 use kvmesh_store::{Store, StoreChange};
@@ -35,9 +36,9 @@ const PUBLICATION_INTERVAL: Duration = Duration::from_secs(6);
 const PUBLICATION_JITTER: Duration = Duration::from_millis(300);
 /// Spreads first exchanges after a power cut. One per pair suffices, so the later one is skipped.
 const FIRST_EXCHANGE_JITTER_PER_MEMBER: Duration = Duration::from_millis(100);
-const MAX_FIRST_EXCHANGE_JITTER: Duration = Duration::from_secs(10);
+const MAX_FIRST_EXCHANGE_JITTER: Duration = Duration::from_secs(6);
 /// After a start, that jitter ends by this time, however long the waits before it took.
-const START_DEADLINE: Duration = Duration::from_secs(14);
+const START_DEADLINE: Duration = Duration::from_secs(11);
 /// How long the first version waits for the store to verify its blocks.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Exchanges with one neighbor are this far apart, doubling while they repeat one version, so that
@@ -47,6 +48,8 @@ const MAX_EXCHANGE_INTERVAL: Duration = Duration::from_secs(8);
 /// A neighbor that pings has an update, and sends it when the pong arrives. If it does not within
 /// this time, this box asks for it.
 const PING_FOLLOW_UP_DELAY: Duration = Duration::from_secs(1);
+/// One to two times this after another neighbor's ping, when the sweeps of a heal have ended.
+const SILENCE_FOLLOW_UP_DELAY: Duration = Duration::from_secs(6);
 /// For this long after a start, a datagram from or to the previous process may still arrive. The
 /// response to such a request is discarded, and such a snapshot replaces a newer one.
 const MAX_DATAGRAM_DELAY: Duration = Duration::from_secs(10);
@@ -137,25 +140,22 @@ impl SyncTask {
         }
     }
 
-    /// Advertises the blocks of `store`, or none.
-    pub async fn run(mut self, store: Option<Store>) {
+    pub async fn run(mut self, store: Store) {
         for neighbor in self.neighbors.get_neighbors() {
             let delay = CONFIRMATION_DELAY.mul_f64(self.rng.random_range(1.0..2.0));
             let schedule = self.schedules.entry(neighbor.id).or_default();
             schedule.confirmation_time = Some(Instant::now() + delay);
         }
-        let mut store_changes = mpsc::unbounded_channel().1;
-        if let Some(store) = &store {
-            let _ = timeout(VERIFICATION_TIMEOUT, store.wait_until_verified()).await;
-            store_changes = store.subscribe();
-            while let Ok(change) = store_changes.try_recv() {
-                self.handle_store_change(change);
-            }
-            self.publication_time = None;
-            self.replica.lock().local.publish();
+        let _ = timeout(VERIFICATION_TIMEOUT, store.wait_until_verified()).await;
+        let mut store_changes = store.subscribe();
+        while let Ok(change) = store_changes.try_recv() {
+            self.handle_store_change(change);
         }
+        self.publication_time = None;
+        self.replica.lock().local.publish();
         // Until then, the transport would drop every summary.
         self.mesh.wait_for_witness().await;
+        let mut resumptions = self.mesh.transport().subscribe_to_resumptions();
         let mut next_turn = None;
         loop {
             if next_turn.is_none() && !self.due_ids.is_empty() {
@@ -177,6 +177,7 @@ impl SyncTask {
                 biased;
                 Some(change) = self.neighbor_changes.recv() => self.handle_neighbor_change(change),
                 Some(change) = store_changes.recv() => self.handle_store_change(change),
+                Ok(()) = resumptions.changed() => self.handle_resumption(),
                 Some(completion) = self.completions.recv() => self.finish_exchange(completion),
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                     self.handle_deadline();
@@ -194,12 +195,9 @@ impl SyncTask {
         match change {
             NeighborChange::Added(id) => {
                 self.replica.lock().add_neighbor(id);
-                let jitter =
-                    FIRST_EXCHANGE_JITTER_PER_MEMBER * self.mesh.get_members().len() as u32;
                 let remaining_time = START_DEADLINE.checked_sub(self.start_time.elapsed());
-                let max_jitter =
-                    MAX_FIRST_EXCHANGE_JITTER.min(remaining_time.unwrap_or(Duration::MAX));
-                self.schedule_exchange(id, jitter.min(max_jitter));
+                let jitter = self.compute_first_exchange_jitter();
+                self.schedule_exchange(id, jitter.min(remaining_time.unwrap_or(jitter)));
             }
             NeighborChange::Removed(id) => {
                 self.replica.lock().remove_neighbor(&id);
@@ -208,10 +206,35 @@ impl SyncTask {
             NeighborChange::Recovered(id) => self.schedule_exchange(id, PUBLICATION_JITTER),
             NeighborChange::Pinged(id) => {
                 let delay = PING_FOLLOW_UP_DELAY + self.mesh.transport().get_loss_timeout(&id);
+                self.schedule_follow_up(id, delay);
+            }
+            NeighborChange::Silent(id) => {
+                let delay = SILENCE_FOLLOW_UP_DELAY.mul_f64(self.rng.random_range(1.0..2.0));
                 let schedule = self.schedules.entry(id).or_default();
                 (schedule.follow_up_time).get_or_insert(Instant::now() + delay);
             }
         }
+    }
+
+    fn compute_first_exchange_jitter(&self) -> Duration {
+        (FIRST_EXCHANGE_JITTER_PER_MEMBER * self.mesh.get_members().len() as u32)
+            .min(MAX_FIRST_EXCHANGE_JITTER)
+    }
+
+    /// After a pause, the neighbors' updates are lost, and their pings may be 22 s away. One
+    /// exchange per pair suffices, so a request of the neighbor cancels this box's.
+    fn handle_resumption(&mut self) {
+        let jitter = self.compute_first_exchange_jitter();
+        let ids = self.replica.lock().list_neighbors();
+        for id in ids {
+            let delay = jitter.mul_f64(self.rng.random());
+            self.schedule_follow_up(id, delay);
+        }
+    }
+
+    fn schedule_follow_up(&mut self, id: NodeId, delay: Duration) {
+        let schedule = self.schedules.entry(id).or_default();
+        advance_deadline(&mut schedule.follow_up_time, Instant::now() + delay);
     }
 
     fn handle_store_change(&mut self, change: StoreChange) {
@@ -222,15 +245,13 @@ impl SyncTask {
         };
         if has_changed {
             let time = (Instant::now() + debounce).max(self.earliest_publication_time);
-            self.publication_time = Some(self.publication_time.map_or(time, |old| old.min(time)));
+            advance_deadline(&mut self.publication_time, time);
         }
     }
 
     fn handle_deadline(&mut self) {
         let now = Instant::now();
-        if self.publication_time.take_if(|time| *time <= now).is_some()
-            && self.replica.lock().local.publish()
-        {
+        if take_expired(&mut self.publication_time, now) && self.replica.lock().local.publish() {
             self.earliest_publication_time = now + PUBLICATION_INTERVAL;
             let ids = self.replica.lock().list_neighbors();
             for id in ids {
@@ -262,11 +283,7 @@ impl SyncTask {
     ) -> Vec<NodeId> {
         let now = Instant::now();
         (self.schedules.iter_mut())
-            .filter_map(|(id, schedule)| {
-                select_time(schedule)
-                    .take_if(|time| *time <= now)
-                    .map(|_| *id)
-            })
+            .filter_map(|(id, schedule)| take_expired(select_time(schedule), now).then_some(*id))
             .collect()
     }
 
@@ -278,7 +295,7 @@ impl SyncTask {
             let time = schedule
                 .earliest_time
                 .map_or(time, |earliest| earliest.max(time));
-            schedule.due_time = Some(schedule.due_time.map_or(time, |old| old.min(time)));
+            advance_deadline(&mut schedule.due_time, time);
         }
     }
 

@@ -196,10 +196,13 @@ impl Session<'_> {
     async fn run_transfers(&mut self) {
         while let Some(transfer) = self.plan.start_transfer() {
             let mut block_id = transfer.blocks[0].0;
-            let Err(error) = self.run_transfer(&transfer, &mut block_id).await else {
-                continue;
+            let failure_count = self.plan.count_failures();
+            let has_failed = match self.run_transfer(&transfer, &mut block_id).await {
+                // A holder that is too slow ends its transfer without an error.
+                Ok(()) => self.plan.is_overlapped && self.plan.count_failures() > failure_count,
+                Err(error) => self.record_error(&transfer, &block_id, error),
             };
-            if !self.record_error(&transfer, &block_id, error) {
+            if !has_failed {
                 continue;
             }
             // Without overlap the engine is waiting, and must start within 2 s (promise 2).

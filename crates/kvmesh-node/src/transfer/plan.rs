@@ -21,6 +21,9 @@ const MAX_CONTACTS_PER_BLOCK: usize = 3;
 const SIMILAR_RATE_FACTOR: f64 = 0.75;
 /// An overlapped fetch below this share of the prefill rate gains too little for its airtime.
 const MIN_RATE_FACTOR: f64 = 0.1;
+/// A neighbor is this slow only if several transfers share a slow channel. They then keep it
+/// saturated for half a minute, and make catalogs late.
+const MIN_NEIGHBOR_RATE_FACTOR: f64 = 0.25;
 /// A fetch must be expected to save at least this much, to pay for its handshake.
 pub const MIN_SAVING_S: f64 = 0.1;
 /// A holder is given up after this many transfers in a row without a slice.
@@ -240,6 +243,12 @@ impl<'a> Plan<'a> {
         remaining_s * rate / (prefill_rate + rate) >= MIN_SAVING_S && (is_cheap || is_long_wait)
     }
 
+    /// A transfer would stall, and delay the summaries. The next round tries again.
+    fn is_congested(&self) -> bool {
+        let peers = self.shared.peers.as_ref().filter(|_| self.is_overlapped);
+        peers.is_some_and(|peers| peers.mesh.transport().is_congested())
+    }
+
     fn is_neighbor(&self, peer: &NodeId) -> bool {
         (self.shared.peers.as_ref()).is_some_and(|peers| peers.neighbors.is_reachable(peer))
     }
@@ -247,7 +256,10 @@ impl<'a> Plan<'a> {
     /// Chooses the next transfer, and counts its contact.
     pub fn start_transfer(&mut self) -> Option<Transfer> {
         self.read_cache();
-        if self.shared.policy.fetch_mode == FetchMode::Disabled || self.inbox.is_full() {
+        if self.shared.policy.fetch_mode == FetchMode::Disabled
+            || self.inbox.is_full()
+            || self.is_congested()
+        {
             return None;
         }
         let needed_blocks = (self.blocks.iter()).filter_map(|block| {
@@ -306,7 +318,10 @@ impl<'a> Plan<'a> {
     /// Returns whether the transfer of block `id` from `holder` should continue.
     pub fn record_rate(&mut self, holder: NodeId, id: &BlockId, measured_rate: f64) -> bool {
         self.failure_counts.remove(&holder);
-        if measured_rate <= self.get_min_rate() {
+        let is_saturating = self.is_overlapped
+            && self.is_neighbor(&holder)
+            && measured_rate < MIN_NEIGHBOR_RATE_FACTOR * self.shared.get_prefill_tokens_per_s();
+        if measured_rate <= self.get_min_rate() || is_saturating {
             self.give_up_holder(holder);
             return false;
         }

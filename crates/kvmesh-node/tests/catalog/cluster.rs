@@ -87,7 +87,7 @@ impl Cluster {
             let store = Store::open(&platform, store_config).await;
             let mesh = Mesh::start(&platform, mesh_config).await.unwrap();
             let neighbors = Neighbors::start(&platform, &mesh, neighbor_config).await;
-            let summaries = Summaries::start(&platform, &mesh, &neighbors, &store, true);
+            let summaries = Summaries::start(&platform, &mesh, &neighbors, &store);
             let node = TestNode {
                 mesh,
                 neighbors,
