@@ -1,4 +1,4 @@
-//! What a box gives its peers between a start and its catching up.
+//! What a box gives its peers between a start and its catching up, and how soon it catches up.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use kvmesh_net::transport::Service;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, has_revocation, has_template_text, sleep_seconds};
+use crate::cluster::{Cluster, has_revocation, has_template_text, run_with_seeds, sleep_seconds};
 
 const DATAGRAM_SERVICES: [Service; 4] = [
     Service::Summaries,
@@ -205,5 +205,31 @@ fn check_lossy_join(lost_packets: RangeInclusive<usize>) {
         cluster.start_box(4).await;
         let delay = cluster.wait_until([4], 30, has_revocation).await;
         assert!(delay > Duration::from_secs(10), "delay is {delay:?}");
+    });
+}
+
+#[test]
+fn resumed_box_gets_a_template_that_its_failed_links_did_not_push() {
+    const PAUSED: usize = 5;
+    run_with_seeds(async |seed| {
+        let config = LinkConfig {
+            seed,
+            ..LinkConfig::flat(BOX_COUNT)
+        };
+        let cluster = Cluster::start(config, BOX_COUNT).await;
+        sleep_seconds(60).await;
+        cluster.network.pause_node(PAUSED);
+        // As with a full socket buffer, no queued request reveals the change.
+        (cluster.network).set_packet_filter(|packet| packet.destination != PAUSED);
+        // The unacknowledged pushes of the first version make the links fail.
+        for text in ["first", "second"] {
+            cluster.publish_template(0, text).await.unwrap();
+            sleep_seconds(200).await;
+        }
+        cluster.network.set_packet_filter(|_| true);
+        cluster.network.resume_node(PAUSED);
+        let has_template = |mesh: &Mesh| has_template_text(mesh, "second");
+        let delay = cluster.wait_until([PAUSED], 2, has_template).await;
+        println!("the template arrived after {delay:?}");
     });
 }

@@ -7,7 +7,7 @@ use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_net::mesh::{
     Credentials, Invitation, Mesh, MeshConfig, MeshError, MeshView, Operator, ViewScope,
 };
-use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address};
+use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
 use tokio::time::{Instant, sleep};
 
 pub struct Cluster {
@@ -25,6 +25,14 @@ pub fn create_key_pair(index: usize) -> KeyPair {
 
 pub async fn sleep_seconds(duration_s: u64) {
     sleep(Duration::from_secs(duration_s)).await;
+}
+
+/// Runs `test` in one simulation per seed, so that it cannot pass by the timing of a single one.
+pub fn run_with_seeds(test: impl AsyncFn(u64)) {
+    for seed in 1..=3 {
+        println!("seed is {seed}");
+        run_simulation(test(seed));
+    }
 }
 
 impl Cluster {
@@ -121,6 +129,13 @@ impl Cluster {
         let change = self.operator.sign_revocation(self.get_id(revoked_index));
         let encoded = change.unwrap().encoded;
         self.meshes[index].submit_change(&encoded).await.unwrap();
+    }
+
+    /// Does not wait for the confirmation, which may need longer than the spread.
+    pub fn start_revocation(&self, index: usize, revoked_index: usize) {
+        let change = self.operator.sign_revocation(self.get_id(revoked_index));
+        let mesh = self.meshes[index].clone();
+        tokio::spawn(async move { mesh.submit_change(&change.unwrap().encoded).await });
     }
 
     pub async fn close_invitation(&self) {

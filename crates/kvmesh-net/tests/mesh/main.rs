@@ -7,6 +7,7 @@ mod dishonest_member;
 mod lossy_join;
 mod lost_records;
 mod partitions;
+mod revocation_priority;
 mod scale;
 mod traffic;
 

@@ -29,15 +29,6 @@ fn has_revocation(mesh: &Mesh) -> bool {
     mesh.get_members().len() < BOX_COUNT
 }
 
-/// Does not wait for the confirmation, which may need longer than the spread.
-fn start_revocation(cluster: &Cluster, index: usize, revoked_index: usize) {
-    let change = cluster
-        .operator
-        .sign_revocation(cluster.get_id(revoked_index));
-    let mesh = cluster.meshes[index].clone();
-    tokio::spawn(async move { mesh.submit_change(&change.unwrap().encoded).await });
-}
-
 #[test]
 fn revocation_reaches_every_box_of_a_scattered_or_lopsided_side() {
     let one_per_group = || (0..BOX_COUNT).step_by(GROUP_SIZE);
@@ -50,7 +41,7 @@ fn revocation_reaches_every_box_of_a_scattered_or_lopsided_side() {
         run_simulation(async {
             let cluster = start_settled_cluster().await;
             (cluster.network).apply_fault(&LinkFault::Partition(side.clone()));
-            start_revocation(&cluster, 0, REVOKED);
+            cluster.start_revocation(0, REVOKED);
             let delay = (cluster.wait_until(side.clone(), DEADLINE_S, has_revocation)).await;
             println!("the revocation reached {} boxes in {delay:?}", side.len());
         });
@@ -118,7 +109,7 @@ fn revocation_reaches_random_sides_of_a_building_of_600_boxes() {
                 let side = members[..side_size].to_vec();
                 (cluster.network).apply_fault(&LinkFault::Partition(side.clone()));
                 cluster.network.take_counters();
-                start_revocation(&cluster, side[0], revoked_index);
+                cluster.start_revocation(side[0], revoked_index);
                 let revoked_id = cluster.get_id(revoked_index);
                 let has_dropped = |mesh: &Mesh| mesh.get_member(&revoked_id).is_none();
                 let delay = cluster.wait_until(side, 120, has_dropped).await;

@@ -1,9 +1,12 @@
 //! What spreading and confirming a record costs.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use kvmesh_net::mesh::{MemberTopic, Mesh, MeshError, Operator, TemplateEdit, Urgency, ViewScope};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
-use crate::cluster::{Cluster, sleep_seconds};
+use crate::cluster::{Cluster, run_with_seeds, sleep_seconds};
 
 const TOPIC: MemberTopic = MemberTopic::TemplateAdvertisement;
 
@@ -58,5 +61,33 @@ fn change_that_is_superseded_during_its_confirmation_stops_polling() {
         assert!(matches!(result, Err(MeshError::Superseded)), "{result:?}");
         let packet_count = cluster.network.take_counters().count_packets();
         assert!(packet_count < 200, "packet_count is {packet_count}");
+    });
+}
+
+#[test]
+fn immediate_record_of_1_kb_is_sent_to_each_box_once() {
+    const BOX_COUNT: usize = 20;
+    const BODY_BYTES: usize = 1000;
+    run_with_seeds(async |seed| {
+        let config = LinkConfig {
+            seed,
+            ..LinkConfig::flat(BOX_COUNT)
+        };
+        let cluster = Cluster::start(config, BOX_COUNT).await;
+        cluster.set_nearby_groups(BOX_COUNT);
+        sleep_seconds(120).await;
+        let copy_count = Arc::new(AtomicUsize::new(0));
+        let counter = copy_count.clone();
+        cluster.network.set_packet_filter(move |packet| {
+            let is_copy = packet.payload.len() >= BODY_BYTES;
+            counter.fetch_add(usize::from(is_copy), Ordering::Relaxed);
+            true
+        });
+        let body = vec![1; BODY_BYTES].into();
+        (cluster.meshes[0].publish_record(TOPIC, 0, body, Urgency::Immediate)).unwrap();
+        let has_record = |mesh: &Mesh| !mesh.get_records(TOPIC).is_empty();
+        cluster.wait_until(0..BOX_COUNT, 5, has_record).await;
+        sleep_seconds(30).await;
+        assert_eq!(copy_count.load(Ordering::Relaxed), BOX_COUNT - 1);
     });
 }

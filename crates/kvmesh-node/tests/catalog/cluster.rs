@@ -11,7 +11,7 @@ use kvmesh_core::key::{BlockId, BlockKey, PrivateSalt};
 use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
 use kvmesh_net::neighbors::{NeighborConfig, Neighbors};
 use kvmesh_node::summaries::Summaries;
-use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address};
+use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
 use kvmesh_store::{Store, StoreConfig};
 use tokio::time::{Instant, sleep};
 
@@ -41,6 +41,14 @@ pub fn create_operator() -> Operator {
 
 pub async fn sleep_seconds(duration_s: u64) {
     sleep(Duration::from_secs(duration_s)).await;
+}
+
+/// Runs `test` in one simulation per seed, so that it cannot pass by the timing of a single one.
+pub fn run_with_seeds(test: impl AsyncFn(u64)) {
+    for seed in 1..=3 {
+        println!("seed is {seed}");
+        run_simulation(test(seed));
+    }
 }
 
 impl Cluster {

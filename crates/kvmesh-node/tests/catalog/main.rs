@@ -3,6 +3,7 @@
 mod cluster;
 mod discovery;
 mod joining;
+mod outages;
 mod recovery;
 mod scale;
 mod summaries;

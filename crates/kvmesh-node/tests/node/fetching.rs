@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use kvmesh_core::block::SLICE_TOKENS;
 use kvmesh_core::trace::Event;
 use kvmesh_node::Policy;
-use kvmesh_sim::run_simulation;
+use kvmesh_sim::{LinkFault, run_simulation};
 
 use crate::harness::*;
 
@@ -65,6 +66,33 @@ fn holder_that_dies_during_a_transfer_costs_no_time() {
                     .take_events()
                     .iter()
                     .any(|traced| matches!(traced.event, Event::FetchAbandoned { .. }))
+            );
+        });
+    }
+}
+
+/// The engine computes state at 1.4 Mbps.
+#[test]
+fn neighbor_below_a_quarter_of_the_prefill_rate_is_given_up_and_costs_no_time() {
+    for (mbps, is_given_up) in [(0.25, true), (0.3, true), (0.6, false)] {
+        run_simulation(async {
+            let text = create_text("word", 1200);
+            let (mesh, computed_ttft_s) =
+                start_with_holder(3, create_settings(Policy::NO_REPLICATION), &text).await;
+            mesh.network.apply_fault(&LinkFault::Degrade {
+                nodes: vec![0],
+                mbps,
+                loss: 0.0,
+                corruption: 0.0,
+            });
+            let answer = mesh.ask(1, create_marked_request(&text)).await;
+            let fetched_tokens = mesh.nodes[1].get_status().fetched_bytes as usize / 4096;
+            println!("at {mbps} Mbps, fetched_tokens is {fetched_tokens}: {answer:?}");
+            assert!(fetched_tokens > 0);
+            assert_eq!(fetched_tokens <= 2 * SLICE_TOKENS, is_given_up);
+            assert!(
+                answer.ttft_s <= computed_ttft_s,
+                "computed_ttft_s is {computed_ttft_s}"
             );
         });
     }
