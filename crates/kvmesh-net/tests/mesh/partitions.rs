@@ -1,9 +1,12 @@
 //! Revocations within one side of a partition that cuts the links of its boxes.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -124,5 +127,25 @@ fn revocation_reaches_random_sides_of_a_building_of_600_boxes() {
             );
             assert!(delays.iter().all(|(delay, _)| delay.as_secs() < 60));
         }
+    });
+}
+
+/// Such a box has no samples of the queueing delay, and their default must not throttle it.
+#[test]
+#[ignore = "fails: Priority::Revocation sends 11 requests/s on an idle channel"]
+fn survey_of_an_isolated_box_asks_all_members_within_15_s() {
+    run_simulation(async {
+        let cluster = start_settled_cluster().await;
+        let asked_boxes = Arc::new(Mutex::new(BTreeSet::new()));
+        let destinations = asked_boxes.clone();
+        cluster.network.set_packet_filter(move |packet| {
+            if packet.source == 0 {
+                destinations.lock().insert(packet.destination);
+            }
+            packet.source != 0
+        });
+        cluster.start_revocation(0, REVOKED);
+        sleep_seconds(15).await;
+        assert_eq!(asked_boxes.lock().len(), BOX_COUNT - 2);
     });
 }
