@@ -59,6 +59,8 @@ pub struct Link {
     /// Records that were gossiped over other links, oldest first. The next push announces them.
     pub gossiped_ids: VecDeque<RecordId>,
     pub push_deadline: Option<Instant>,
+    /// When the last push that needs a response was sent.
+    pub reliable_push_time: Option<Instant>,
     pub sync_deadline: Option<Instant>,
     pub is_syncing: bool,
 }
@@ -76,6 +78,7 @@ impl Link {
             pending_ids: BTreeSet::new(),
             gossiped_ids: VecDeque::new(),
             push_deadline: None,
+            reliable_push_time: None,
             sync_deadline: None,
             is_syncing: false,
         }

@@ -116,6 +116,7 @@ pub struct RetryPolicy {
     attempt_count: u32,
     max_interval: Duration,
     is_urgent: bool,
+    is_expedited: bool,
 }
 
 impl RetryPolicy {
@@ -123,6 +124,12 @@ impl RetryPolicy {
         attempt_count: 6,
         max_interval: RESPONSE_TIMEOUT,
         is_urgent: false,
+        is_expedited: false,
+    };
+    /// For a download that yields less to congestion.
+    pub const EXPEDITED: Self = Self {
+        is_expedited: true,
+        ..Self::NORMAL
     };
     /// For a peer that is probably down.
     pub const PROBE: Self = Self {
@@ -134,6 +141,7 @@ impl RetryPolicy {
         attempt_count: 30,
         max_interval: Duration::from_millis(500),
         is_urgent: true,
+        is_expedited: false,
     };
 
     /// For a join with repeated packets, whose round trip takes up to 0.6 s.
@@ -141,6 +149,7 @@ impl RetryPolicy {
         attempt_count: 10,
         max_interval: Duration::from_millis(1500),
         is_urgent: true,
+        is_expedited: false,
     };
 
     /// For small requests with a deadline, such as those of a revocation, which must not wait
@@ -209,11 +218,10 @@ impl Mesh {
         let is_distant_survey =
             is_distant && policy.attempt_count == 1 && self.lock_state().clearance.is_complete();
         let turn = if !policy.is_urgent {
-            let is_download = matches!(request, Request::List { .. } | Request::Pull { .. });
             transport
                 .wait_for_turn(
                     Some(&peer),
-                    self.select_background_priority(&peer, is_download),
+                    self.select_background_priority(&peer, policy.is_expedited),
                 )
                 .await
         } else if is_distant_survey && transport.was_recently_congested() {
@@ -246,13 +254,16 @@ impl Mesh {
         });
     }
 
-    fn select_background_priority(&self, peer: &NodeId, is_download: bool) -> Priority {
-        if !self.lock_state().link_table.is_distant(peer) {
-            Priority::Background
-        } else if is_download {
-            Priority::DistantDownload
-        } else {
-            Priority::DistantBackground
+    fn select_background_priority(&self, peer: &NodeId, is_expedited: bool) -> Priority {
+        let state = self.lock_state();
+        if state.pull_queue.is_bulk() || !state.link_table.has_nearby_peers() {
+            return Priority::Expedited;
+        }
+        match (state.link_table.is_distant(peer), is_expedited) {
+            (false, true) => Priority::Expedited,
+            (false, false) => Priority::Background,
+            (true, true) => Priority::DistantExpedited,
+            (true, false) => Priority::DistantBackground,
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use tokio::time::Instant;
 
@@ -16,6 +17,14 @@ use super::record::{MAX_RECORD_BYTES, RecordId};
 use super::state::State;
 
 const MAX_QUEUED_COUNT_PER_PEER: usize = 8192;
+/// A box that missed a few minutes lacks fewer records, and one that is joining lacks more.
+const BULK_RECORD_COUNT: usize = 100;
+/// In chunks. An occasional large record, such as a trending text, spreads fast, and a stream of
+/// them cannot saturate slow links.
+pub const EXPEDITED_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 12.0,
+    refill_per_s: 0.05,
+};
 const MAX_HOLDER_COUNT: usize = 16;
 /// Chunks of one record in flight. A 7 KB record takes one round trip.
 const NEARBY_WINDOW_SIZE: usize = 6;
@@ -46,6 +55,8 @@ pub struct PullQueue {
     new_peers: Vec<NodeId>,
     /// When each peer last failed to deliver records that it had announced.
     failure_times: BTreeMap<NodeId, Instant>,
+    /// Whether `BULK_RECORD_COUNT` records were missing since the queue was last empty.
+    is_bulk: bool,
 }
 
 /// Records that fit in one chunk, or one larger record.
@@ -57,6 +68,11 @@ struct PullGroup {
 impl PullQueue {
     pub fn is_empty(&self) -> bool {
         self.missing_records.is_empty()
+    }
+
+    /// Whether this box is downloading a member list.
+    pub fn is_bulk(&self) -> bool {
+        self.is_bulk && !self.is_empty()
     }
 
     pub fn contains(&self, id: &RecordId) -> bool {
@@ -85,6 +101,7 @@ impl PullQueue {
             id: peer,
             size_bytes,
         };
+        self.is_bulk = self.is_bulk() || self.missing_records.len() >= BULK_RECORD_COUNT;
         let is_queue_full = self
             .queues
             .get(&peer)
@@ -261,16 +278,21 @@ impl Mesh {
 
     async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {
         let is_nearby = self.lock_state().link_table.is_nearby(&peer);
+        let chunk_count = group.size_bytes.div_ceil(MAX_CHUNK_BYTES);
+        let is_expedited = chunk_count > 1
+            && (self.lock_state().expedited_limiter).try_spend((), chunk_count as f64);
+        let policy = if is_expedited {
+            RetryPolicy::EXPEDITED
+        } else {
+            RetryPolicy::NORMAL
+        };
         let mut calls = Vec::new();
         for offset in (0..group.size_bytes as u32).step_by(MAX_CHUNK_BYTES) {
             let request = Request::Pull {
                 ids: group.ids.clone(),
                 offset,
             };
-            calls.push(async move {
-                self.call_peer::<Bytes>(peer, &request, RetryPolicy::NORMAL)
-                    .await
-            });
+            calls.push(async move { self.call_peer::<Bytes>(peer, &request, policy).await });
         }
         let window_size = if self.transport().is_congested() {
             1

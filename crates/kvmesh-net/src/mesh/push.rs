@@ -38,6 +38,10 @@ const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
 const DISTANT_PUSH_PERIOD_PER_MEMBER: Duration = Duration::from_millis(30);
 const MIN_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(4);
 const MAX_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(20);
+/// Within this time of a reliable push, the period on a distant link is longer, so that a stream of
+/// immediate records costs the relays 10 pushes a second in a mesh of any size.
+const REPEATED_PUSH_WINDOW: Duration = Duration::from_secs(120);
+const REPEATED_PUSH_PERIOD_PER_MEMBER: Duration = Duration::from_millis(200);
 /// A `Normal` member record is part of a burst if this many preceded it within `BURST_WINDOW`.
 const BURST_RECORD_COUNT: usize = 3;
 const BURST_WINDOW: Duration = Duration::from_secs(15);
@@ -106,10 +110,7 @@ impl State {
             // With independent delays, the two ends of a link rarely push the same record at once.
             let delay = match urgency {
                 Urgency::Immediate if self.link_table.is_nearby(&peer) => Duration::ZERO,
-                Urgency::Immediate => (DISTANT_PUSH_PERIOD_PER_MEMBER
-                    * self.records.members().len() as u32)
-                    .clamp(MIN_DISTANT_PUSH_PERIOD, MAX_DISTANT_PUSH_PERIOD)
-                    .mul_f64(self.rng.random()),
+                Urgency::Immediate => self.draw_distant_push_delay(&peer, record),
                 Urgency::Normal if record.header.key.topic == Topic::Membership => {
                     let factor = if self.link_table.is_nearby(&peer) {
                         1
@@ -126,6 +127,25 @@ impl State {
                 Urgency::Lazy => add_jitter(LAZY_PUSH_DELAY, &mut self.rng),
             };
             self.queue_push(&peer, record.id, delay);
+        }
+    }
+
+    fn draw_distant_push_delay(&mut self, peer: &NodeId, record: &Record) -> Duration {
+        let (link, member_count) = (
+            &self.link_table.links[peer],
+            self.records.members().len() as u32,
+        );
+        let period = (DISTANT_PUSH_PERIOD_PER_MEMBER * member_count)
+            .clamp(MIN_DISTANT_PUSH_PERIOD, MAX_DISTANT_PUSH_PERIOD);
+        let is_repeated =
+            (link.reliable_push_time).is_some_and(|time| time.elapsed() < REPEATED_PUSH_WINDOW);
+        if !is_repeated || record.header.key.topic.is_revocation_topic() {
+            return period.mul_f64(self.rng.random());
+        }
+        // With a new draw for each record, the earliest would win, and the rate would grow again.
+        match link.push_deadline.map(|deadline| deadline - Instant::now()) {
+            Some(delay) if delay < REPEATED_PUSH_WINDOW => delay,
+            _ => (REPEATED_PUSH_PERIOD_PER_MEMBER * member_count).mul_f64(self.rng.random()),
         }
     }
 
@@ -200,6 +220,9 @@ pub fn create_pushes(link: &mut Link, link_count: usize, record_set: &RecordSet)
     if !records.is_empty() {
         let requests = create_requests(link, records, record_set);
         let needs_response = requests.len() > 1 || needs_response(link, link_count, records);
+        if needs_response {
+            link.reliable_push_time = Some(Instant::now());
+        }
         pushes.push(Push {
             requests,
             needs_response,

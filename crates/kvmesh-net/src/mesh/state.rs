@@ -15,7 +15,7 @@ use super::admission::Admission;
 use super::clearance::Clearance;
 use super::links::{Link, LinkTable};
 use super::peer_search::PeerSearch;
-use super::pull::PullQueue;
+use super::pull::{EXPEDITED_LIMIT, PullQueue};
 use super::push::BurstDetector;
 use super::record::{Content, Header, Record, RecordId, RecordKey, Topic};
 use super::record_set::{InsertError, RecordSet};
@@ -52,6 +52,7 @@ pub struct State {
     pub selection_deadline: Option<Instant>,
     pub clearance: Clearance,
     pub peer_search: PeerSearch,
+    pub expedited_limiter: RateLimiter,
     pub comparison_limiter: RateLimiter<NodeId>,
     /// Wakes the task that spreads a new revocation.
     pub revocation_wakeup: Arc<Notify>,
@@ -97,6 +98,7 @@ impl State {
             selection_deadline: None,
             clearance: Clearance::new(local_id, is_join_pending),
             peer_search: PeerSearch::new(),
+            expedited_limiter: RateLimiter::new(EXPEDITED_LIMIT),
             comparison_limiter: RateLimiter::new(COMPARISON_LIMIT),
             revocation_wakeup: Arc::default(),
             scheduler_wakeup: Arc::default(),

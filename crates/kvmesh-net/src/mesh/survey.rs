@@ -18,6 +18,8 @@ use super::Mesh;
 const ROUND_DURATION: Duration = Duration::from_millis(1500);
 /// The requests per round double up to this number, which covers 1,000 members in 42 s.
 const MAX_WINDOW_SIZE: usize = 40;
+/// While a download is running. A dishonest peer can prolong it, so the survey does not stop.
+const WAITING_ROUNDS_PER_DISTANT_REQUEST: u32 = 8;
 pub const SURVEY_DURATION: Duration = Duration::from_secs(45);
 
 /// The comparisons of one survey.
@@ -26,6 +28,7 @@ pub struct Survey {
     attempt_counts: BTreeMap<NodeId, u32>,
     pub respondents: BTreeSet<NodeId>,
     pub window_size: usize,
+    window_count: u32,
     response_sender: mpsc::UnboundedSender<NodeId>,
     responses: mpsc::UnboundedReceiver<NodeId>,
 }
@@ -38,6 +41,7 @@ impl Survey {
             attempt_counts: BTreeMap::new(),
             respondents: BTreeSet::new(),
             window_size,
+            window_count: 0,
             response_sender,
             responses,
         }
@@ -64,6 +68,15 @@ impl Survey {
             .count();
         // A peer whose revocations are being downloaded has responded, though it does not count yet.
         let is_waiting = unasked_count == 0 && state.clearance.download_count > 0;
+        self.window_count += 1;
+        if is_waiting
+            && !self
+                .window_count
+                .is_multiple_of(WAITING_ROUNDS_PER_DISTANT_REQUEST)
+            && neighbors.iter().any(|id| !self.respondents.contains(id))
+        {
+            others.clear();
+        }
         let max_count = match unasked_count {
             _ if is_waiting => 1,
             0 => self.window_size,

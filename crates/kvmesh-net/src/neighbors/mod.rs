@@ -245,6 +245,12 @@ impl Neighbors {
         self.0.confirm_neighbor(peer)
     }
 
+    /// Reports that a neighbor asked for this box's summary without a reason of its own, as it does
+    /// after a heal. Neighbors that are pinged only rarely may be back too.
+    pub fn report_possible_heal(&self) {
+        self.0.report_possible_heal();
+    }
+
     /// Writes state that is otherwise saved lazily.
     pub async fn flush(&self) {
         self.0.save_state().await;

@@ -69,6 +69,14 @@ impl Shared {
         self.state.lock().has_recovery = true;
         self.recovery_wakeup.notify_one();
     }
+
+    pub(super) fn report_possible_heal(&self) {
+        let mut state = self.state.lock();
+        if (state.unreachable.values()).any(|time| time.elapsed() > SHORT_OUTAGE) {
+            state.has_recovery = true;
+            self.recovery_wakeup.notify_one();
+        }
+    }
 }
 
 pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
@@ -103,7 +111,9 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
                 cycle_share: rng.random(),
                 retry_timer: shared.mesh.transport().create_retry_timer(*id),
             });
-            let cycle = timer.retry_timer.stretch_interval(cycle, PING_RETRY_WEIGHT);
+            // Congestion can end a sweep early, but must leave two pings within the deadline.
+            let cycle = (timer.retry_timer.stretch_interval(cycle, PING_RETRY_WEIGHT))
+                .min(cycle.max(PING_CYCLE));
             if timer.time + cycle.mul_f64(timer.cycle_share) <= now {
                 send_ping(&shared, *id, *timeout_time).await;
                 (timer.time, timer.cycle_share) = (Instant::now(), rng.random_range(0.98..1.02));

@@ -27,15 +27,22 @@ const RETRY_GAP: Backoff = Backoff::new(6.0, Duration::from_secs(2));
 const LOSS_TIMEOUT: Backoff = Backoff::new(10.0, Duration::from_secs(4));
 /// The same by the peak delay, because a relay's queue may be growing unnoticed.
 const PEAK_LOSS_TIMEOUT: Backoff = Backoff::new(4.0, Duration::from_millis(1500));
-/// After a full-size datagram of [`Priority::Background`].
-const BACKGROUND_GAP: Backoff = Backoff::new(26.0, Duration::from_secs(15));
-/// After a full-size datagram of [`Priority::DistantDownload`].
-const DISTANT_DOWNLOAD_GAP: Backoff = Backoff::new(86.0, Duration::from_secs(20));
+/// After a full-size datagram of [`Priority::Expedited`].
+const EXPEDITED_GAP: Backoff = Backoff::new(26.0, Duration::from_secs(15));
+/// After a full-size datagram of [`Priority::Background`]. Downloads over one slow hop saturate the
+/// channel, and starve the relays, while they measure less than `TARGET_DELAY`.
+const BACKGROUND_GAP: Backoff = Backoff {
+    target_delay: Duration::from_millis(50),
+    ..Backoff::new(100.0, Duration::from_secs(20))
+};
+/// After a full-size datagram of [`Priority::DistantExpedited`].
+const DISTANT_EXPEDITED_GAP: Backoff = Backoff::new(86.0, Duration::from_secs(20));
 /// After a full-size datagram of [`Priority::DistantBackground`]. A starved relay forwards 10 frames
 /// a second for the whole building, and drops the requests whose delay would show it.
 const DISTANT_BACKGROUND_GAP: Backoff = Backoff {
-    target_delay: Duration::from_millis(50),
-    ..Backoff::new(400.0, Duration::from_secs(60))
+    gain: 400.0,
+    max_wait: Duration::from_secs(60),
+    ..BACKGROUND_GAP
 };
 /// Lets a box reach 24 neighbors in 12 s, however long the delay is.
 const MAX_DEADLINE_GAP: Duration = Duration::from_millis(500);
@@ -76,18 +83,21 @@ pub enum Priority {
     Deadline,
     /// Like `Deadline`, in a queue of its own, so that neither waits for the other.
     Revocation,
+    /// Background traffic that is rare and awaited: a joining box's hundreds of datagrams over long
+    /// paths, or a trending text.
+    Expedited,
     /// Has no deadline, and leaves a saturated channel to the others.
     Background,
-    /// A download from a peer that is no neighbor. A few of these seed each region with a trending
-    /// text, so only a lasting delay slows them.
-    DistantDownload,
-    /// Anything else for such a peer. These paths share a few relays, which congest first.
+    /// `Expedited` for a peer that is no neighbor. Such paths share a few relays, which congest first.
+    DistantExpedited,
+    /// `Background` for such a peer.
     DistantBackground,
 }
 
-const BACKGROUND_PRIORITIES: [Priority; 3] = [
+const BACKGROUND_PRIORITIES: [Priority; 4] = [
+    Priority::Expedited,
     Priority::Background,
-    Priority::DistantDownload,
+    Priority::DistantExpedited,
     Priority::DistantBackground,
 ];
 const PRIORITY_COUNT: usize = Priority::DistantBackground as usize + 1;
@@ -124,14 +134,15 @@ impl Priority {
             |peer| delays.compute_peer_delay(peer),
         );
         let deadline_gap = delay.mul_f64(4.0 * compute_weight(1000));
+        let lasting_delay = delay.max(delays.get_peak_delay() / 2);
         match self {
             Self::Immediate => Duration::ZERO,
             Self::Deadline => MAX_DEADLINE_GAP.min(deadline_gap),
             Self::Revocation => MAX_REVOCATION_GAP.min(deadline_gap),
-            Self::Background => BACKGROUND_GAP
-                .compute_wait(delay.max(delays.get_peak_delay() / 2), compute_weight(200)),
-            Self::DistantDownload => {
-                DISTANT_DOWNLOAD_GAP.compute_wait(delays.get_relay_delay(), compute_weight(1200))
+            Self::Expedited => EXPEDITED_GAP.compute_wait(lasting_delay, compute_weight(200)),
+            Self::Background => BACKGROUND_GAP.compute_wait(lasting_delay, compute_weight(200)),
+            Self::DistantExpedited => {
+                DISTANT_EXPEDITED_GAP.compute_wait(delays.get_relay_delay(), compute_weight(1200))
             }
             Self::DistantBackground => DISTANT_BACKGROUND_GAP
                 .compute_wait(delay.max(delays.get_relay_delay()), compute_weight(1200)),
@@ -175,7 +186,7 @@ impl CongestionState {
     fn compute_loss_timeout(&self, peer: &NodeId) -> Duration {
         let delays = &self.delays;
         (2 * (delays.get_base_time() + delays.compute_peer_delay(peer)))
-            .max(LOSS_TIMEOUT.compute_wait(delays.compute_delay(), 1.0))
+            .max(LOSS_TIMEOUT.compute_wait(delays.compute_current_delay(), 1.0))
             .max(PEAK_LOSS_TIMEOUT.compute_wait(delays.get_peak_delay(), 1.0))
     }
 }
@@ -202,7 +213,7 @@ impl RetryTimer {
         state.retry_weight_ppm -= self.weight_ppm;
         self.weight_ppm = ((weight * 1e6) as u64).max(1);
         state.retry_weight_ppm += self.weight_ppm;
-        let gap = RETRY_GAP.compute_wait(state.delays.compute_delay(), 1.0);
+        let gap = RETRY_GAP.compute_wait(state.delays.compute_current_delay(), 1.0);
         let shared_interval = gap.mul_f64(state.retry_weight_ppm as f64 / self.weight_ppm as f64);
         (interval.max(shared_interval)).max(state.compute_loss_timeout(&self.peer))
     }
@@ -222,16 +233,26 @@ impl Transport {
     /// Resolves when congestion allows the next request of `priority`, at once on an idle channel.
     /// With `peer`, congestion on the path to it counts too.
     pub async fn wait_for_turn(&self, peer: Option<&NodeId>, priority: Priority) -> SendTurn {
-        let turn = self.datagrams.congestion_control.turns[priority as usize].clone();
-        let _guard = turn.lock_owned().await;
+        let turn = &self.datagrams.congestion_control.turns[priority as usize];
+        let compute_wait = |peer| {
+            self.lock_congestion_state()
+                .compute_send_wait(peer, priority)
+        };
         loop {
-            let wait = self
-                .lock_congestion_state()
-                .compute_send_wait(peer, priority);
-            if wait.is_zero() {
-                return SendTurn { priority, _guard };
+            let guard = turn.clone().lock_owned().await;
+            while !compute_wait(None).is_zero() {
+                sleep(compute_wait(None).min(POLL_INTERVAL)).await;
             }
-            sleep(wait.min(POLL_INTERVAL)).await;
+            let peer_wait = compute_wait(peer);
+            if peer_wait.is_zero() {
+                return SendTurn {
+                    priority,
+                    _guard: guard,
+                };
+            }
+            // One slow peer must not hold up the requests to others.
+            drop(guard);
+            sleep(peer_wait.min(POLL_INTERVAL)).await;
         }
     }
 
@@ -242,10 +263,10 @@ impl Transport {
         self.send(peer, service, payload);
     }
 
-    /// Uses up the turn of a full-size datagram of [`Priority::Background`], for a caller that sends
+    /// Uses up the turn of a full-size datagram of [`Priority::Expedited`], for a caller that sends
     /// it itself.
     pub async fn yield_to_congestion(&self) {
-        let turn = self.wait_for_turn(None, Priority::Background).await;
+        let turn = self.wait_for_turn(None, Priority::Expedited).await;
         self.lock_congestion_state()
             .record_request(turn, MAX_DATAGRAM_BYTES);
     }

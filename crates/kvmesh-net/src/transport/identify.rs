@@ -41,9 +41,10 @@ const ADDRESS_PROBE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 12.0,
     refill_per_s: 0.25,
 };
+/// Copies that overflow this box's own queues would look like loss, and cause more copies.
 const TOTAL_PROBE_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 100.0,
-    refill_per_s: 1.0,
+    burst: 12.0,
+    refill_per_s: 3.0,
 };
 /// The requests of all boxes together. A late join of a tenth of a building stays below it.
 const NORMAL_LOAD_LIMIT: BudgetLimit = BudgetLimit {

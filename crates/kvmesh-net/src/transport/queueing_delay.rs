@@ -20,6 +20,8 @@ const MAX_SAMPLE_COUNT: usize = 12;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(15);
 /// A sample decays, because a box that waits gets no new ones.
 const SAMPLE_HALF_LIFE: Duration = Duration::from_secs(5);
+const CURRENT_SAMPLE_COUNT: usize = 5;
+const CURRENT_SAMPLE_HALF_LIFE: Duration = Duration::from_millis(2500);
 /// One of this many samples, and at least one, is ignored as a late packet or a paused peer. The
 /// median would hide a congested relay behind the direct paths.
 const SAMPLES_PER_OUTLIER: usize = 6;
@@ -126,9 +128,18 @@ impl DelayEstimator {
 
     /// The delay of the slower of the recent calls.
     pub fn compute_delay(&self) -> Duration {
-        let mut delays: Vec<_> = (self.samples.iter())
+        self.compute_upper_quantile(MAX_SAMPLE_COUNT, SAMPLE_HALF_LIFE)
+    }
+
+    /// The same with a short memory, for retransmissions, which must resume when a burst ends.
+    pub fn compute_current_delay(&self) -> Duration {
+        self.compute_upper_quantile(CURRENT_SAMPLE_COUNT, CURRENT_SAMPLE_HALF_LIFE)
+    }
+
+    fn compute_upper_quantile(&self, sample_count: usize, half_life: Duration) -> Duration {
+        let mut delays: Vec<_> = (self.samples.iter().take(sample_count))
             .filter(|(_, sample)| sample.time.elapsed() < SAMPLE_LIFETIME)
-            .map(|(_, sample)| sample.compute_decayed(SAMPLE_HALF_LIFE))
+            .map(|(_, sample)| sample.compute_decayed(half_life))
             .collect();
         delays.sort_unstable();
         let outlier_count = delays.len().div_ceil(SAMPLES_PER_OUTLIER);

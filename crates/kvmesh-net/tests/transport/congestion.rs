@@ -1,5 +1,7 @@
 //! Priorities and retransmissions on idle, lossy and congested channels.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use futures::future::join_all;
 use kvmesh_net::transport::{Priority, RetryStep};
 use kvmesh_sim::run_simulation;
@@ -9,10 +11,13 @@ use super::*;
 
 const PEER_COUNT: usize = 4;
 const DEAD_NODE: usize = PEER_COUNT + 1;
-const PRIORITIES: [Priority; 4] = [
+const PRIORITIES: [Priority; 7] = [
     Priority::Immediate,
     Priority::Deadline,
+    Priority::Revocation,
+    Priority::Expedited,
     Priority::Background,
+    Priority::DistantExpedited,
     Priority::DistantBackground,
 ];
 
@@ -65,7 +70,12 @@ async fn time_requests(node: &TestNode, priority: Priority) -> Duration {
 
 /// Returns the attempts of `call_count` concurrent calls that each ask for 40 in 10 s.
 async fn count_attempts(network: &SimNetwork, node: &TestNode, call_count: usize) -> u64 {
-    network.take_counters();
+    let attempt_count = Arc::new(AtomicU64::new(0));
+    let counter = attempt_count.clone();
+    network.set_packet_filter(move |packet| {
+        counter.fetch_add((packet.destination == DEAD_NODE).into(), Ordering::Relaxed);
+        true
+    });
     let calls = (0..call_count).map(|_| async {
         let turn = node
             .transport
@@ -81,7 +91,7 @@ async fn count_attempts(network: &SimNetwork, node: &TestNode, call_count: usize
             .await
             .is_err()
     );
-    network.take_counters().count_packets()
+    attempt_count.load(Ordering::Relaxed)
 }
 
 #[test]
@@ -105,7 +115,7 @@ fn congestion_delays_each_priority_more_than_the_one_above_and_then_ends() {
         let times = join_all(PRIORITIES.map(|priority| time_requests(&node, priority))).await;
         assert!(times.is_sorted(), "times are {times:?}");
         assert!(
-            times[1] < SECOND && times[2] > 3 * SECOND,
+            times[2] < SECOND && times[3] > 3 * SECOND,
             "times are {times:?}"
         );
         sleep(60 * SECOND).await;
@@ -123,7 +133,15 @@ fn congestion_limits_the_retransmissions_of_all_calls_together() {
         node.call_echo(DEAD_NODE, &[]).await.unwrap();
         network.kill_node(DEAD_NODE);
         congest_channel(&network, &node).await;
-        let attempt_count = count_attempts(&network, &node, 12).await;
+        let keep_congested = async {
+            loop {
+                congest_channel(&network, &node).await;
+            }
+        };
+        let attempt_count = tokio::select! {
+            attempt_count = count_attempts(&network, &node, 12) => attempt_count,
+            () = keep_congested => unreachable!(),
+        };
         assert!(
             (12..=36).contains(&attempt_count),
             "attempt_count is {attempt_count}"

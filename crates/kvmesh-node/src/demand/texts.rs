@@ -84,7 +84,7 @@ impl Shared {
         let priority = if peers.neighbors.is_reachable(&source) {
             Priority::Background
         } else {
-            Priority::DistantDownload
+            Priority::DistantExpedited
         };
         let mut bytes = Vec::new();
         for chunk_index in 0..=(MAX_TEMPLATE_TEXT_BYTES / MAX_DATAGRAM_BYTES + 1) as u8 {

@@ -40,6 +40,12 @@ pub struct Request {
     pub is_last: bool,
 }
 
+impl Request {
+    pub fn has_update(&self) -> bool {
+        self.offset > 0 || self.update_part != encode(&None::<SummaryUpdate>)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Response {
     pub held_version: Option<SummaryVersion>,

@@ -377,6 +377,9 @@ impl SyncTask {
             || schedule.has_other_recent_incarnation(request.id.incarnation);
         schedule.last_answer = Some((request.id, request.offset, Instant::now()));
         schedule.follow_up_time = None;
+        if !request.has_update() {
+            self.neighbors.report_possible_heal();
+        }
         if self.replica.lock().is_restart(&id, &request) {
             self.mesh.report_peer_recovered(id);
         }
