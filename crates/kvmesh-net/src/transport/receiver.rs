@@ -14,6 +14,8 @@ const SOCKET_ERROR_DELAY: Duration = Duration::from_millis(10);
 const WAKEUP_INTERVAL: Duration = Duration::from_secs(5);
 /// A longer time between two wakeups is a pause. Peers give up on a box only after a longer one.
 const MIN_PAUSE: Duration = Duration::from_secs(8);
+/// After SIGCONT, `epoll_wait` fails with `EINTR`, so timers fire before the socket counts as readable.
+const READINESS_DELAY: Duration = Duration::from_millis(10);
 /// More than a socket's buffer holds, so that a flood cannot prolong the discarding.
 const MAX_DISCARDED_PACKET_COUNT: usize = 16_384;
 
@@ -51,6 +53,7 @@ impl Transport {
     /// Discards the packets that queued up. Most of their senders have timed out, the responses
     /// would take seconds of airtime per box, and their round trips would measure the pause.
     async fn resume(&self) {
+        sleep(READINESS_DELAY).await;
         let discard_packets = poll_fn(|context| {
             for _ in 0..MAX_DISCARDED_PACKET_COUNT {
                 if self.socket.socket.poll_receive(context).is_pending() {
