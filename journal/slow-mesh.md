@@ -70,6 +70,8 @@ runs gave 19.0 and 19.4 s, and 84 / 2 and 80 / 1.
 - **Announcing every push above 600 bytes** cost 9 packets/s at the peak. Only immediate records need it.
 - **An attempt every 2 s for all silent neighbors** cost about 12 packets/s on `faults`. It is needed only after a start.
 - **One distant request per round during a download** looked negligible. It was 1,000 frames a second, and kept seeds 98 and 401 late.
+- **Pacing revocation requests on an idle channel** held a box without samples to 11 requests a second, and a side of two boxes needed 86 s.
+  No fuzz seed showed that; the benchmark `random_sides` did.
 - **The first pause detection did nothing in real processes.** After SIGCONT the timer fires before tokio knows that the socket is readable. The simulator
   cannot show that; `bench/audit_pause.py` did.
 

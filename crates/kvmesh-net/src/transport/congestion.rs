@@ -138,6 +138,8 @@ impl Priority {
         match self {
             Self::Immediate => Duration::ZERO,
             Self::Deadline => MAX_DEADLINE_GAP.min(deadline_gap),
+            // A box without samples may be cut off, and must then ask every member within seconds.
+            Self::Revocation if delay <= TARGET_DELAY => Duration::ZERO,
             Self::Revocation => MAX_REVOCATION_GAP.min(deadline_gap),
             Self::Expedited => EXPEDITED_GAP.compute_wait(lasting_delay, compute_weight(200)),
             Self::Background => BACKGROUND_GAP.compute_wait(lasting_delay, compute_weight(200)),

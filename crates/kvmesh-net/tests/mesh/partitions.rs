@@ -132,7 +132,6 @@ fn revocation_reaches_random_sides_of_a_building_of_600_boxes() {
 
 /// Such a box has no samples of the queueing delay, and their default must not throttle it.
 #[test]
-#[ignore = "fails: Priority::Revocation sends 11 requests/s on an idle channel"]
 fn survey_of_an_isolated_box_asks_all_members_within_15_s() {
     run_simulation(async {
         let cluster = start_settled_cluster().await;
