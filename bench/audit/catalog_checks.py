@@ -74,6 +74,18 @@ def has_no_witness(record: Record, node: int, sent_at: float) -> bool:
     )
 
 
+def was_queued_before_revocation(record: Record, node: int, read_at: float) -> bool:
+    """Whether read_at ends the wait for a witness in a process of node that started before revoked_at.
+
+    A revoked node finds no witness, so it reads the summaries that it has received only 10 s after its start.
+    """
+    return any(
+        fault.started_at < read_at - CATCH_UP_TIMEOUT_S < fault.ended_at + PACKET_LIFETIME_S
+        for fault in record.faults
+        if fault.node == node and fault.action in STOPPING_ACTIONS and fault.ended_at < record.revoked_at
+    )
+
+
 def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> None:
     """Each node's copy of a summary gains every saved shared block in time, and has no other bit.
 
@@ -114,7 +126,9 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
                 late_times = [
                     updated_at
                     for updated_at, _ in summaries
-                    if updated_at > record.revoked_at and not has_no_witness(record, holder, updated_at)
+                    if updated_at > record.revoked_at
+                    and not has_no_witness(record, holder, updated_at)
+                    and not was_queued_before_revocation(record, receiver, updated_at)
                 ]
                 findings.add_trial("revoked_summaries", not late_times, f"{name} at {late_times}")
             # Catalogs are in memory, so a restart discards the copy.
