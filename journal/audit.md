@@ -92,6 +92,33 @@ as it is freed, and reported that build in 10 of 82 processes within 100 s. It w
 until the receiver expands it. The capture itself shows only that text and state are encrypted, and that every packet has one member as its
 destination. One node runs under strace, because a relay cannot see a packet that bypasses it.
 
+## Bugs found before 0.4.0
+
+| Bug | Reproduction | Fix |
+| --- | --- | --- |
+| A resumed process discarded none of its stale packets, though a simulated one did | `bench/audit_pause.py`: 8 of 8 pauses of 20 s. After SIGCONT, `epoll_wait` returns `EINTR`, so the timer fires while tokio still takes the socket for empty | A sleep before the discarding (`e569800`) |
+
+The audit had missed that code, because its pauses last at most 4 s. Even with the bug, catalogs were current within 6.5 s, templates
+within 4.2 s, and 513 answers were right. Two runs of the whole audit with 18 pauses of 9 to 25 s passed on a trial build of the fix.
+
+The first nine runs, on `e569800`, had one violation: in the upgrade run, the revoked box recorded a summary 5.6 s after every member had
+the revocation. The capture shows that it had arrived in the first packets after a partition healed, when its sender still lacked the
+revocation. The revoked box had just restarted and found no witness, so it read its queue 10.0 s after its start. The audit now accepts
+exactly that instant, for a process that started before the revocation had spread. The longest convergence in those runs, 30 s, was that of
+a node that was stopped, paused or wiped again and again.
+
+All runs then passed on `13734e8`, without that exception, as did the disk audit, the pause audit and the mixed mesh with 0.3.0.
+In seed 6, a box on an old disk took 21.5 s to catch up after a kill of the whole mesh, although it exchanged summaries from 0.5 s on.
+It answered a request from 2.5 s after its start with the previous text of the template. `current_text` skipped that answer, because a
+partition had ended 3 s before the kill.
+
+Reading found two limits, which were not reproduced:
+
+- While any comparison of revocations downloads, a survey that has asked its neighbors sends one request per round. A dishonest peer
+  can prolong a download, and unlike the witness rule, this one has no timeout.
+- An upload's reads wait while a prompt reads cached blocks, also private ones. A member that downloads can thus see that a box is
+  used, and roughly how long the cached prefix is.
+
 ## Assumptions, checked against the source
 
 | Assumption | Source | Holds |
@@ -143,6 +170,20 @@ The commits that change the product or a checker were read as they landed. No li
 | The package test revokes its purged third box, after it failed because a restarted box fetched nothing | Accepted with a `doctor` problem and an upgrade step. It is the price of the witness rule: a request would tell a revoked box which template is in use |
 
 `new_mesh_settles_within_its_packet_budget` kept its limit, but passes partly by its seed: 3 of 12 link seeds exceed it.
+
+### Changes of tests for 0.4.0
+
+| Change | Decision |
+| --- | --- |
+| `congestion_limits_the_retransmissions_of_all_calls_together` keeps the channel congested while it counts (`30651b0`) | **Weaker.** Without the shared limit, the old test counted 84 attempts and failed. The new one counted 29 and passed its bound of 36; with the limit it counts 12 |
+| `removing_a_damaged_block_waits_for_no_save_of_another` reads as a prompt, within 2 s instead of 2.5 s, and checks the deletion afterwards | Accepted: stricter for prompts. An upload's or a background job's read now waits for the queued deletion, which no test bounds |
+| The store's power cuts fall into 30 ms instead of 20 | Accepted: the serial disk needs longer for the same operations. Each instant has 20 of the 600 trials instead of 30 |
+| The fuzzer has no `clock_jump` | Accepted: no node code read that clock, and a lint forbids it. Seeds 0 to 119 inject the same number of every other fault |
+| The state files' layout test covers both layouts, and every damaged byte and truncation | Stricter |
+| The fuzzer signs edits with `TemplateHistory::sign_edit`, and skips a rollback that the history refuses | Accepted: seeds 0 to 119 check 692 confirmed changes, against 690. Only the audit submits the backup as a step of its own |
+| The simulated disk is serial, tears the write in flight, and never repairs a failed sync | Stricter |
+| The lab's checker no longer excuses a node that was paused while stopped | Stricter |
+| The checker and the soak build filters with `BloomFilter::from_keys`; tests and scripts share helpers; the test of priorities has all seven | Unchanged or stricter |
 
 ## Can the checker fail?
 
