@@ -112,6 +112,10 @@ In seed 6, a box on an old disk took 21.5 s to catch up after a kill of the whol
 It answered a request from 2.5 s after its start with the previous text of the template. `current_text` skipped that answer, because a
 partition had ended 3 s before the kill.
 
+That delay is common, and as old as 0.3.0. In a loop that edits the template, kills 12 loaded boxes, and restarts two on old disks and two on
+empty ones, 10 of 64 old disks took over 10 s (at most 32.5 s), and with 0.3.0, 13 of 86 (at most 26.0 s). Empty disks took at most 7.3 s.
+Six meshes of each release ran at once. The cause is not known.
+
 Reading found two limits, which were not reproduced:
 
 - While any comparison of revocations downloads, a survey that has asked its neighbors sends one request per round. A dishonest peer
