@@ -89,3 +89,15 @@ The 0.4 s on `faults` came with giving up slow neighbors, and about 6 packets/s 
 
 ## Remaining
 
+At `13734e8`, without cached meshes, large seeds 0 to 99 and 60 unseen ones pass, as do 10,000 small ones. Of the ten other heavy seeds that
+had failed on 0.3.0, six pass and four do not:
+
+- **234 and 327.** The 15 hops to the join address deliver about 5 % of the packets, so one round trip in 400 succeeds, and 16 copies are too few.
+  More copies and probes would congest the join address: 35 joining boxes already overflowed its queue in seed 39, until I cut the burst of copied
+  responses from 100 to 12. A second join address in the invitation avoids such a path. The lab has only one.
+- **401** took 20 to 48 s in a dozen builds, and 47 s in the end. Relay 137 is the only fast route of many slow boxes. A box cannot see that the queue
+  of its own radio is full. The one build in which it took under 20 s also throttled the first download of a trending text.
+- **354** took 21 to 29 s on cached meshes, and 31.3 s in the end. I did not read that last run's packets.
+
+`faults-building` on seeds 11 to 15 went from 19.9 to 21.5 s, more than on the tuning seeds. Giving up slow neighbors is the likely cause, and its
+only evidence is seed 469, which failed in two builds without it and in none with it. I kept it because the deadline is a promise, and the target of 22 s still holds.

@@ -35,7 +35,7 @@ The cost, on 7 seeds each: p99 excess TTFT went from 12.8 to 12.5 s on `peak-bui
 ## What the final sweep left
 
 At `bfe9550`, the case of 7831 takes 10.1 s, large seed 1 takes 27.7 s, and all 10,000 small seeds and large seeds 0 to 59 pass.
-Of large seeds 60 to 99, five fail. None of them is fixed or a regression test yet.
+Of large seeds 60 to 99, five fail. They were fixed later: see [slow meshes](slow-mesh.md) and [lossy joins](lossy-joins.md).
 
 | Seed | Failure | What is known |
 | --- | --- | --- |
