@@ -179,7 +179,7 @@ The commits that change the product or a checker were read as they landed. No li
 
 | Change | Decision |
 | --- | --- |
-| `congestion_limits_the_retransmissions_of_all_calls_together` keeps the channel congested while it counts (`30651b0`) | **Weaker.** Without the shared limit, the old test counted 84 attempts and failed. The new one counted 29 and passed its bound of 36; with the limit it counts 12 |
+| `congestion_limits_the_retransmissions_of_all_calls_together` keeps the channel congested while it counts (`30651b0`) | **Weaker.** Without the shared limit, the old test counted 84 attempts and failed. The new one counted 29 and passed its bound of 36; with the limit it counts 12. The bound is now 18 |
 | `removing_a_damaged_block_waits_for_no_save_of_another` reads as a prompt, within 2 s instead of 2.5 s, and checks the deletion afterwards | Accepted: stricter for prompts. An upload's or a background job's read now waits for the queued deletion, which no test bounds |
 | The store's power cuts fall into 30 ms instead of 20 | Accepted: the serial disk needs longer for the same operations. Each instant has 20 of the 600 trials instead of 30 |
 | The fuzzer has no `clock_jump` | Accepted: no node code read that clock, and a lint forbids it. Seeds 0 to 119 inject the same number of every other fault |
@@ -228,3 +228,6 @@ why the survival of the audit and the other nodes had seemed to rule it out.
 With one running and one stopped child that log `sigtimedwait`, only the stopped one received SIGHUP, with
 `si_code` `SI_KERNEL`, and a stopped `kvmesh serve` beside it ended by signal 1: 3 times of 3. Under `nohup` it survived.
 The audit now starts each node in a session of its own. The product needed no change.
+
+The stale answer was fixed after the audit: a box that has a witness now waits up to 60 s for its first sync. Why 10 of 64 old disks
+(13 of 86 with 0.3.0) took 10 to 33 s after a kill of the whole mesh is still unknown.

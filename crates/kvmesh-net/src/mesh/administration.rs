@@ -21,6 +21,8 @@ pub const REPLICA_COUNT: usize = 3;
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long one peer may take to download and save a change before another is asked.
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
+/// For a box that has reached a member. After a power cut, a first sync can take half a minute.
+const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Each poll makes a peer that holds a newer version download the record again.
 const MAX_CONFIRM_INTERVAL: Duration = Duration::from_secs(2);
@@ -34,11 +36,17 @@ impl Mesh {
     }
 
     /// Resolves once this process has synced with a peer, so that an old disk does not supply an
-    /// outdated template. An isolated box must still answer, so the wait ends 10 s after the start.
+    /// outdated template. An isolated box must still answer, so its wait ends 10 s after the start.
     pub async fn wait_for_first_sync(&self) {
-        let deadline = self.lock_state().clearance.start_time + CATCH_UP_TIMEOUT;
         let is_pending = || {
-            Instant::now() < deadline && self.get_quorum_size() > 1 && !self.lock_state().has_synced
+            let has_peers = self.get_quorum_size() > 1;
+            let state = self.lock_state();
+            let timeout = if state.clearance.has_witness() {
+                FIRST_SYNC_TIMEOUT
+            } else {
+                CATCH_UP_TIMEOUT
+            };
+            has_peers && !state.has_synced && state.clearance.start_time.elapsed() < timeout
         };
         if is_pending() {
             self.lock_state().select_links_now();

@@ -233,3 +233,34 @@ fn resumed_box_gets_a_template_that_its_failed_links_did_not_push() {
         println!("the template arrived after {delay:?}");
     });
 }
+
+/// Restarts a box whose disk lacks the last edit. For 25 s, it then receives no packet above
+/// `max_packet_bytes`. Returns how long its first request waits, and whether it gets the new text.
+async fn wait_on_old_disk(max_packet_bytes: usize) -> (Duration, bool) {
+    let mut cluster = Cluster::start(LinkConfig::flat(BOX_COUNT), BOX_COUNT).await;
+    cluster.publish_template(0, "first").await.unwrap();
+    sleep_seconds(30).await;
+    cluster.network.kill_node(RESTORED);
+    let text = "second ".repeat(500);
+    cluster.publish_template(0, &text).await.unwrap();
+    let start_time = Instant::now();
+    cluster.network.set_packet_filter(move |packet| {
+        packet.destination != RESTORED
+            || packet.payload.len() <= max_packet_bytes
+            || start_time.elapsed() > Duration::from_secs(25)
+    });
+    cluster.start_box(RESTORED).await;
+    let mesh = &cluster.meshes[RESTORED];
+    mesh.wait_for_first_sync().await;
+    (start_time.elapsed(), has_template_text(mesh, &text))
+}
+
+#[test]
+fn request_waits_for_a_slow_first_sync_unless_the_box_is_isolated() {
+    run_simulation(async {
+        let (wait, has_text) = wait_on_old_disk(800).await;
+        assert!(has_text, "the wait ended after {wait:?}");
+        let (wait, _) = wait_on_old_disk(0).await;
+        assert!(wait < Duration::from_secs(11), "wait is {wait:?}");
+    });
+}

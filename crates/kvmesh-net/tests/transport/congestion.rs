@@ -143,7 +143,7 @@ fn congestion_limits_the_retransmissions_of_all_calls_together() {
             () = keep_congested => unreachable!(),
         };
         assert!(
-            (12..=36).contains(&attempt_count),
+            (12..=18).contains(&attempt_count),
             "attempt_count is {attempt_count}"
         );
     });
