@@ -244,7 +244,7 @@ def find_failures(lab: Path, bug_name: str, seed_count: int, job_count: int) -> 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed-count", type=int, default=40, help="seeds per bug (default: %(default)s)")
+    parser.add_argument("--seed-count", type=int, default=64, help="seeds per bug (default: %(default)s)")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="seeds to run at once")
     parser.add_argument("--build-directory", type=Path, help="kept afterwards, for a faster next build")
     arguments = parser.parse_args()
