@@ -85,6 +85,9 @@ Seeds 1 to 12 of `building`, on builds shortly before the final one. [Performanc
 | `faults`: the same | 18.9; 199 | 19.3; 209 |
 | `stampede`: median of `burst-60s` (s) | 3.0 | 3.4 |
 
+Revocations became slower, probably because surveys start later and distant pushes yield: 8.0 s instead of 2.7 s at the peak, and on a
+small side of a partition up to 47 s instead of 38.
+
 The 0.4 s on `faults` came with giving up slow neighbors, and about 6 packets/s with contacting silent ones.
 
 ## Remaining

@@ -21,8 +21,8 @@ const MAX_CONTACTS_PER_BLOCK: usize = 3;
 const SIMILAR_RATE_FACTOR: f64 = 0.75;
 /// An overlapped fetch below this share of the prefill rate gains too little for its airtime.
 const MIN_RATE_FACTOR: f64 = 0.1;
-/// A neighbor is this slow only if several transfers share a slow channel. They then keep it
-/// saturated for half a minute, and make catalogs late.
+/// Transfers from neighbors at this rate keep a slow channel saturated for half a minute, and make
+/// catalogs late. See journal/slow-mesh.md for the cost.
 const MIN_NEIGHBOR_RATE_FACTOR: f64 = 0.25;
 /// A fetch must be expected to save at least this much, to pay for its handshake.
 pub const MIN_SAVING_S: f64 = 0.1;
