@@ -7,9 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::mesh::{
-    Mesh, MeshView, SignedChange, SignedEdit, TemplateEdit, TemplateHistory, ViewScope,
-};
+use kvmesh_net::mesh::{Mesh, MeshView, SignedChange, TemplateEdit, TemplateHistory, ViewScope};
 use tokio::time::{Instant, timeout};
 
 use super::Findings;
@@ -121,12 +119,9 @@ impl ChangeLog {
             };
             // A reference would keep a node's allocation alive, and look like a leak.
             let texts = texts.map(|text| text.as_deref().map(Arc::from));
-            let SignedEdit { backup, mut change } =
-                TemplateHistory::new(&view, &name).sign_edit(operator, &view, edit, 0)?;
+            let edit = TemplateHistory::new(&view, &name).sign_edit(operator, &view, edit, 0)?;
             // Unlike the command line, submits both at once, so that every logged change is submitted.
-            if let Some(backup) = backup {
-                change.encoded = [backup.encoded, change.encoded].concat().into();
-            }
+            let change = edit.into_single_change();
             Ok((Subject::Template(name), change, texts))
         };
         let (subject, SignedChange { encoded, version }, texts) = match request {

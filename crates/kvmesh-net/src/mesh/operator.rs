@@ -46,6 +46,17 @@ pub struct SignedEdit {
     pub change: SignedChange,
 }
 
+impl SignedEdit {
+    /// For a caller that submits the backup together with the change.
+    pub fn into_single_change(self) -> SignedChange {
+        let Self { backup, mut change } = self;
+        if let Some(backup) = backup {
+            change.encoded = [backup.encoded, change.encoded].concat().into();
+        }
+        change
+    }
+}
+
 #[derive(Clone)]
 pub struct Operator {
     key_pair: KeyPair,
@@ -101,12 +112,8 @@ impl Operator {
         edit: TemplateEdit,
         last_signed_version: u64,
     ) -> Result<SignedChange, MeshError> {
-        let SignedEdit { backup, mut change } =
-            self.sign_template_records(view, name, edit, last_signed_version)?;
-        if let Some(backup) = backup {
-            change.encoded = [backup.encoded, change.encoded].concat().into();
-        }
-        Ok(change)
+        let edit = self.sign_template_records(view, name, edit, last_signed_version)?;
+        Ok(edit.into_single_change())
     }
 
     /// Signs the next version of the template `name`, which trusts the box that exported `view`.
