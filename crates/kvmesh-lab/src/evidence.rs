@@ -3,6 +3,8 @@
 //! All times are seconds from time 0. The history has negative times, earlier than in the workload
 //! because a settling period follows it.
 
+use std::collections::BTreeSet;
+
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
@@ -18,6 +20,8 @@ pub struct Evidence {
     pub node_ids: Vec<NodeId>,
     /// In the workload's order, history included.
     pub prompts: Vec<PromptEvidence>,
+    /// The lines of the prompts whose answers may be wrong, such as those of a dishonest node.
+    pub exempt_answer_lines: BTreeSet<usize>,
     /// Each with the time at which it began.
     pub publications: Vec<Timed<Publication>>,
     /// Each with the time at which it began.

@@ -27,7 +27,9 @@ pub struct PromptDelay {
 }
 
 pub(super) fn find_wrong_answers(run: &Run) -> Vec<String> {
-    for prompt in &run.evidence.prompts {
+    let prompts = (run.evidence.prompts.iter())
+        .filter(|prompt| !run.evidence.exempt_answer_lines.contains(&prompt.line));
+    for prompt in prompts.clone() {
         if let PromptOutcome::Answered { sources, .. } = prompt.outcome {
             run.count_cases("wrong_answer", 1);
             run.count_cases(
@@ -47,11 +49,7 @@ pub(super) fn find_wrong_answers(run: &Run) -> Vec<String> {
         )),
         _ => None,
     };
-    run.evidence
-        .prompts
-        .iter()
-        .filter_map(check_prompt)
-        .collect()
+    prompts.filter_map(check_prompt).collect()
 }
 
 pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {

@@ -2,6 +2,8 @@
 //!
 //! It names every fault, so a saved case does not depend on the generator.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +63,10 @@ pub enum Action {
     CloseInvitation { node: usize },
     /// The revoked node asks members for blocks.
     ProbeRevoked,
+    /// From now on, the node's engine exports wrong state from the token `first_position` on.
+    FalsifyState { node: usize, first_position: usize },
+    /// The node replaces the state in its shared block files, and signs them with its own key.
+    ForgeBlocks { node: usize },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +87,8 @@ impl Action {
             | Self::CopyDisk { node }
             | Self::RestoreDisk { node, .. }
             | Self::Edit { node, .. }
+            | Self::FalsifyState { node, .. }
+            | Self::ForgeBlocks { node }
             | Self::CloseInvitation { node } => vec![node],
             Self::Revoke { node, revoked_node } => vec![node, revoked_node],
             Self::DeliveryFaults { .. } | Self::OneWay { .. } | Self::ProbeRevoked => Vec::new(),
@@ -136,6 +144,19 @@ impl Case {
         }
         self.injections.push(injection);
         Ok(())
+    }
+
+    /// Returns, by node index, the time of each dishonest node's first dishonest action.
+    pub fn list_dishonest_nodes(&self) -> BTreeMap<usize, f64> {
+        let mut start_times_s = BTreeMap::new();
+        for injection in &self.injections {
+            if let Action::FalsifyState { node, .. } | Action::ForgeBlocks { node } =
+                injection.action
+            {
+                start_times_s.entry(node).or_insert(injection.at_s);
+            }
+        }
+        start_times_s
     }
 
     pub fn list_late_nodes(&self) -> Vec<usize> {

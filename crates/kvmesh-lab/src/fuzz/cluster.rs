@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Findings;
 use super::case::{Action, Case, Edit, Injection};
 use super::changes::{ChangeLog, Request, Subject};
+use super::dishonesty::{WrongPositions, forge_block_files};
 use super::final_state::check_final_state;
 use super::revocation::Revocation;
 use super::revoked_contact::ContactChecker;
@@ -25,7 +26,7 @@ use crate::checker::Timeline;
 use crate::cluster::{
     Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, TrafficCounters,
 };
-use crate::evidence::{Evidence, Timed};
+use crate::evidence::{Evidence, PromptEvidence, Timed};
 use crate::simulation::SimulatedCluster;
 use crate::workload::{LinkFault, Publication};
 
@@ -45,13 +46,20 @@ pub struct FaultyCluster<'a> {
     stopped_nodes: RefCell<BTreeSet<usize>>,
     change_log: ChangeLog,
     revocation: OnceCell<Revocation>,
+    wrong_positions: WrongPositions,
 }
 
 impl<'a> FaultyCluster<'a> {
     /// The replay must begin when this resolves.
     pub async fn start(case: &'a Case, settings: &'a ClusterSettings) -> Result<Self> {
+        let wrong_positions = WrongPositions::default();
+        let (late_nodes, wrapper) = (
+            case.list_late_nodes(),
+            wrong_positions.create_engine_wrapper(),
+        );
         Ok(Self {
-            inner: SimulatedCluster::start_without(settings, true, &case.list_late_nodes()).await?,
+            inner: SimulatedCluster::start_without(settings, true, &late_nodes, Some(wrapper))
+                .await?,
             findings: Findings::default(),
             case,
             settings,
@@ -60,6 +68,7 @@ impl<'a> FaultyCluster<'a> {
             stopped_nodes: RefCell::default(),
             change_log: ChangeLog::default(),
             revocation: OnceCell::new(),
+            wrong_positions,
         })
     }
 
@@ -139,6 +148,14 @@ impl<'a> FaultyCluster<'a> {
             Action::CloseInvitation { node } => {
                 self.submit_change(node, Request::CloseInvitation).await
             }
+            Action::FalsifyState {
+                node,
+                first_position,
+            } => self.wrong_positions.set_position(node, first_position),
+            Action::ForgeBlocks { node } => forge_block_files(
+                &network.get_disk(node),
+                &self.settings.derive_node_key(node),
+            ),
             Action::ProbeRevoked => {
                 if let Some(revocation) = self.revocation.get() {
                     revocation.probe_members(&self.inner, &self.findings).await;
@@ -198,8 +215,32 @@ impl<'a> FaultyCluster<'a> {
         }
     }
 
-    /// Adds the injected publications and revocations, which the promise checker must know.
+    /// An answer may be wrong if its node is dishonest, or if two nodes are dishonest whose
+    /// revocation its node lacks when the prompt is sent.
+    fn list_exempt_answer_lines(&self, prompts: &[PromptEvidence]) -> BTreeSet<usize> {
+        let start_times_s = self.case.list_dishonest_nodes();
+        let is_exempt = |prompt: &&PromptEvidence| {
+            let is_revoked = |node: usize| {
+                self.revocation.get().is_some_and(|revocation| {
+                    revocation.node == node
+                        && revocation.get_known_periods()[prompt.node]
+                            .overlaps(&(prompt.sent_s..prompt.sent_s))
+                })
+            };
+            let dishonest_nodes = (start_times_s.iter())
+                .filter(|(_, start_s)| **start_s <= prompt.finished_s)
+                .map(|(node, _)| *node);
+            dishonest_nodes.clone().any(|node| node == prompt.node)
+                || dishonest_nodes.filter(|node| !is_revoked(*node)).count() >= 2
+        };
+        (prompts.iter().filter(is_exempt))
+            .map(|prompt| prompt.line)
+            .collect()
+    }
+
+    /// Adds what the promise checker must know of the injections.
     pub fn complete_evidence(&self, evidence: &mut Evidence) {
+        evidence.exempt_answer_lines = self.list_exempt_answer_lines(&evidence.prompts);
         for change in self.change_log.changes.borrow().iter() {
             let time_s = (change.signing_time - self.origin).as_secs_f64();
             match (&change.subject, &change.texts) {

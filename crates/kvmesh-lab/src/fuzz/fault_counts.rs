@@ -26,11 +26,32 @@ pub fn count_faults(case: &Case) -> FaultCounts {
     }
     let actions = case.injections.iter().map(|injection| &injection.action);
     kinds.extend(actions.flat_map(classify_injection));
+    kinds.extend(classify_dishonest_roles(case));
     let mut counts = FaultCounts::new();
     for kind in kinds {
         *counts.entry(kind).or_default() += 1;
     }
     counts
+}
+
+fn classify_dishonest_roles(case: &Case) -> Vec<&'static str> {
+    let start_times_s = case.list_dishonest_nodes();
+    let is_dishonest = |node, at_s| {
+        start_times_s
+            .get(&node)
+            .is_some_and(|start_s| *start_s <= at_s)
+    };
+    let publications = case.workload.events.iter().filter(|event| {
+        matches!(&event.kind, EventKind::Publish(publication)
+            if is_dishonest(publication.node, event.at_s))
+    });
+    let revocations = case.injections.iter().filter(|injection| {
+        matches!(injection.action, Action::Revoke { revoked_node, .. }
+            if is_dishonest(revoked_node, injection.at_s))
+    });
+    (publications.map(|_| "dishonest_publisher"))
+        .chain(revocations.map(|_| "revoked_dishonest_node"))
+        .collect()
 }
 
 /// `None` for the end of a fault.
@@ -91,6 +112,8 @@ fn classify_injection(action: &Action) -> Vec<&'static str> {
         Action::LateJoin { .. } => vec![("late_join", true)],
         Action::OneWay { .. } => vec![("one_way_partition", true)],
         Action::Revoke { .. } => vec![("revocation", true)],
+        Action::FalsifyState { .. } => vec![("dishonest_engine", true)],
+        Action::ForgeBlocks { .. } => vec![("forged_blocks", true)],
         _ => Vec::new(),
     };
     (conditions.into_iter())

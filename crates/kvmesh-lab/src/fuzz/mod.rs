@@ -3,6 +3,7 @@
 mod case;
 mod changes;
 mod cluster;
+mod dishonesty;
 mod fault_counts;
 mod final_state;
 mod generator;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use kvmesh_core::trace::Event;
-use kvmesh_engine::Sampling;
 use kvmesh_engine::stand_in::{self, StandInConfig};
+use kvmesh_engine::{Engine, Sampling};
 use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, TokenSources};
@@ -32,9 +32,13 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(3600);
 /// For neighbor discovery, after every box knows every member.
 const COMMISSIONING_PERIOD: Duration = Duration::from_secs(1200);
 
+/// Replaces the engine of the node with the given index, at each start.
+pub type EngineWrapper = Arc<dyn Fn(usize, Box<dyn Engine>) -> Box<dyn Engine> + Send + Sync>;
+
 pub struct SimulatedCluster {
     settings: ClusterSettings,
     is_compact: bool,
+    engine_wrapper: Option<EngineWrapper>,
     /// The nodes that form the mesh before the first event.
     founding_nodes: Vec<usize>,
     operator: Operator,
@@ -53,7 +57,7 @@ impl SimulatedCluster {
     /// runtime with a paused clock. With `is_compact`, blocks are small in memory and on the
     /// simulated disks, but keep their full size on the links and in the budgets.
     pub async fn start(settings: &ClusterSettings, is_compact: bool) -> Result<Self> {
-        Self::start_without(settings, is_compact, &[]).await
+        Self::start_without(settings, is_compact, &[], None).await
     }
 
     /// Like `start`, but `late_nodes` are only enrolled.
@@ -61,10 +65,12 @@ impl SimulatedCluster {
         settings: &ClusterSettings,
         is_compact: bool,
         late_nodes: &[usize],
+        engine_wrapper: Option<EngineWrapper>,
     ) -> Result<Self> {
         let directory = std::env::var_os(mesh_cache::DIRECTORY_VARIABLE);
         let Some(directory) = directory.filter(|_| late_nodes.is_empty()) else {
             let mut cluster = Self::new(settings, is_compact);
+            cluster.engine_wrapper = engine_wrapper;
             cluster
                 .founding_nodes
                 .retain(|node| !late_nodes.contains(node));
@@ -76,7 +82,8 @@ impl SimulatedCluster {
             .with_context(|| {
                 format!("{}={}", mesh_cache::DIRECTORY_VARIABLE, directory.display())
             })?;
-        let cluster = Self::new(settings, is_compact);
+        let mut cluster = Self::new(settings, is_compact);
+        cluster.engine_wrapper = engine_wrapper;
         for (node, files) in snapshot.into_iter().enumerate() {
             for (path, content) in files {
                 cluster.network.get_disk(node).set_file(&path, content);
@@ -98,6 +105,7 @@ impl SimulatedCluster {
         Self {
             settings: settings.clone(),
             is_compact,
+            engine_wrapper: None,
             founding_nodes: (0..node_count).collect(),
             operator: settings.create_operator(),
             network,
@@ -245,10 +253,13 @@ impl Cluster for SimulatedCluster {
 
     async fn start_node(&self, node: usize, variant: ModelVariant) -> Result<()> {
         let platform = self.network.start_node(node);
-        let model = stand_in::load_model(StandInConfig {
+        let mut model = stand_in::load_model(StandInConfig {
             is_compact: self.is_compact,
             ..variant.to_stand_in_config()
         });
+        if let Some(wrap_engine) = &self.engine_wrapper {
+            model.engine = wrap_engine(node, model.engine);
+        }
         let mut config = NodeConfig {
             key_pair: self.settings.derive_node_key(node),
             policy: self.settings.node_policy,
