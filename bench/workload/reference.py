@@ -6,6 +6,9 @@ from pathlib import Path
 from workload.generator import MEAN_PROMPTS_PER_HOUR, PEAK_PROMPTS_PER_HOUR, Workload
 from workload.records import format_records
 
+DAY_S = 86_400
+DECODE_S_PER_TOKEN = 0.1
+
 
 def build_smoke(seed: int, topology: str) -> Workload:
     workload = Workload("smoke", seed, topology, node_count=30, template_count=12, duration_s=90, history_per_node=3)
@@ -106,6 +109,63 @@ def build_private_context(seed: int, topology: str) -> Workload:
     return workload
 
 
+def build_published(seed: int, topology: str) -> Workload:
+    """The peak, but the operator published every template on the day before."""
+    workload = Workload("published", seed, topology)
+    workload.add_traffic(PEAK_PROMPTS_PER_HOUR)
+    workload.events[0]["at_s"] = -DAY_S
+    templates = workload.rng.sample(workload.templates, len(workload.templates))
+    for index, instructions in enumerate(templates, start=1):
+        workload.add_publish(-DAY_S + 60 * index, instructions[-1], instructions)
+    return workload
+
+
+def build_default_cache(seed: int, topology: str) -> Workload:
+    """The peak with 1 GB per node, about three hours after the first prompt."""
+    workload = Workload("default-cache", seed, topology, flash_mb=1000)
+    workload.add_traffic(PEAK_PROMPTS_PER_HOUR)
+    return workload
+
+
+def add_chat(workload: Workload, at_s: float, node: int) -> None:
+    """Add three turns with long answers. The client follows each with three requests of its own."""
+    conversation = f"chat-{len(workload.events)}"
+    for _ in range(3):
+        if at_s >= workload.duration_s:
+            return
+        workload.add_prompt(at_s, node, ["house"], "chat", conversation=conversation)
+        answer_tokens = workload.sample_length(250, 0.6, 40, 800)
+        workload.events[-1]["max_tokens"] = answer_tokens
+        at_s += 2 + DECODE_S_PER_TOKEN * answer_tokens
+        for _ in range(3 if at_s < workload.duration_s else 0):
+            workload.add_prompt(at_s, node, [], "task")
+            workload.events[-1]["user_tokens"] = 200 + answer_tokens
+        at_s += workload.rng.uniform(10, 60)
+
+
+def build_household(seed: int, topology: str) -> Workload:
+    """Voice commands with private device lists and long chats, ten minutes after a house edit."""
+    workload = Workload("household", seed, topology, flash_mb=1000)
+    workload.add_traffic(PEAK_PROMPTS_PER_HOUR // 2)
+    history_start_s = workload.events[0]["at_s"] + 1
+    edit_s = -600
+    nodes = workload.rng.sample(range(workload.node_count), workload.node_count // 3)
+    for node in nodes:
+        private_tokens = workload.sample_length(1500, 0.6, 200, 3800)
+        times_s = [workload.rng.uniform(history_start_s, edit_s - 300) for _ in range(3)]
+        times_s += [workload.rng.uniform(0, workload.duration_s) for _ in range(2)]
+        for at_s in times_s:
+            workload.add_prompt(at_s, node, ["house"], "voice", private_tokens=private_tokens)
+    for node in nodes[:40]:
+        add_chat(workload, workload.rng.uniform(0, workload.duration_s - 300), node)
+    workload.add_text("house-v2", 1200, base="house", base_tokens=1150)
+    for event in workload.events:
+        if event["at_s"] >= edit_s and event["instructions"][:1] == ["house"]:
+            event["instructions"] = ["house-v2", *event["instructions"][1:]]
+    workload.add_publish(edit_s, "house", ["house-v2"])
+    return workload
+
+
 def build_idle(seed: int, topology: str) -> Workload:
     return Workload("idle", seed, topology, duration_s=300)
 
@@ -121,6 +181,9 @@ BUILDERS: list[Callable[[int, str], Workload]] = [
     build_large_flash,
     build_long_tail,
     build_private_context,
+    build_published,
+    build_default_cache,
+    build_household,
     build_idle,
 ]
 
