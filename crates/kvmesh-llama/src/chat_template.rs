@@ -45,6 +45,7 @@ pub type EscapeText<'a> = &'a dyn Fn(&str) -> String;
 pub struct ChatTemplate {
     environment: Environment<'static>,
     supports_system_role: bool,
+    supports_repeated_roles: bool,
     /// The template renders tools after the system text, and asks for `<tool_call>` elements.
     supports_tools: bool,
 }
@@ -82,12 +83,13 @@ impl ChatTemplate {
         });
         environment.add_template_owned(
             TEMPLATE_NAME,
-            source.unwrap_or_else(|| CHATML_TEMPLATE.into()),
+            replace_generation_tags(source.as_deref().unwrap_or(CHATML_TEMPLATE)),
         )?;
 
         let mut template = Self {
             environment,
             supports_system_role: true,
+            supports_repeated_roles: true,
             supports_tools: true,
         };
         let system_text = "probe_system_text";
@@ -113,6 +115,9 @@ impl ChatTemplate {
             && with_tools.contains("probe_tool")
             && with_tools.contains("<tool_call>")
             && with_tools.contains("\"arguments\"");
+        let user_messages = [messages[1].clone(), messages[1].clone()];
+        template.supports_repeated_roles = template.supports_system_role
+            && template.render(&user_messages, &[], &str::to_owned).is_ok();
         template.render(&messages, &tools, &str::to_owned)?;
         Ok(template)
     }
@@ -124,26 +129,46 @@ impl ChatTemplate {
         tools: &[Value],
         escape: EscapeText,
     ) -> Result<String, Error> {
-        let mut messages = messages.to_vec();
+        // Escaping comes first, because the elements that `inline_tools` adds are not client text.
+        let mut messages: Vec<_> = (messages.iter())
+            .map(|message| escape_message(message, escape))
+            .collect();
+        let tools: Vec<_> = tools.iter().map(|tool| escape_json(tool, escape)).collect();
         if !self.supports_tools {
-            inline_tools(&mut messages, tools);
+            inline_tools(&mut messages, &tools);
         }
         if !self.supports_system_role {
             convert_system_messages(&mut messages);
         }
-        let messages: Vec<_> = messages
-            .iter()
-            .map(|message| convert_message(message, escape))
-            .collect();
+        if !self.supports_repeated_roles {
+            merge_repeated_roles(&mut messages);
+        }
+        let messages: Vec<_> = messages.iter().map(convert_message).collect();
         let mut variables =
             json!({"messages": messages, "add_generation_prompt": true, "enable_thinking": false});
         if self.supports_tools && !tools.is_empty() {
-            variables["tools"] = tools.iter().map(|tool| escape_json(tool, escape)).collect();
+            variables["tools"] = tools.into();
         }
         self.environment
             .get_template(TEMPLATE_NAME)?
             .render(Serde(variables))
     }
+}
+
+/// `{% generation %}` is an extension of Transformers that marks text for training. It becomes a
+/// block without effect, which keeps its whitespace control.
+fn replace_generation_tags(source: &str) -> String {
+    let replace_tag = |part: &str| {
+        let tag = part
+            .split_once("%}")
+            .map(|(tag, _)| tag.trim_matches(['-', '+']).trim());
+        match tag {
+            Some(name @ "generation") => part.replacen(name, "if true", 1),
+            Some(name @ "endgeneration") => part.replacen(name, "endif", 1),
+            _ => part.to_owned(),
+        }
+    };
+    source.split_inclusive("{%").map(replace_tag).collect()
 }
 
 /// Rewrites tools, calls and results as message text. The tools follow the system text, so that
@@ -184,17 +209,23 @@ fn inline_tools(messages: &mut Vec<Message>, tools: &[Value]) {
     append_paragraph(&mut messages[0].content, &text);
 }
 
-/// Makes system text the start of the next user message, because such templates require
-/// alternating roles.
-fn convert_system_messages(messages: &mut Vec<Message>) {
+fn convert_system_messages(messages: &mut [Message]) {
     for message in messages
         .iter_mut()
         .filter(|message| message.role == Role::System)
     {
         message.role = Role::User;
     }
+}
+
+/// For templates that require alternating roles. Calls and results that the template renders itself
+/// stay separate.
+fn merge_repeated_roles(messages: &mut Vec<Message>) {
     messages.dedup_by(|next, previous| {
-        let is_merged = next.role == Role::User && previous.role == Role::User;
+        let is_merged = next.role == previous.role
+            && next.role != Role::Tool
+            && next.tool_calls.is_empty()
+            && previous.tool_calls.is_empty();
         if is_merged {
             append_paragraph(&mut previous.content, &next.content);
         }
@@ -209,10 +240,20 @@ fn append_paragraph(text: &mut String, paragraph: &str) {
     text.push_str(paragraph);
 }
 
-fn convert_message(message: &Message, escape: EscapeText) -> Value {
-    let mut value = json!({"role": message.role.as_str(), "content": escape(&message.content)});
+fn escape_message(message: &Message, escape: EscapeText) -> Message {
+    let mut message = message.clone();
+    message.content = escape(&message.content);
+    for call in &mut message.tool_calls {
+        call.name = escape(&call.name);
+        call.arguments = escape_json(&call.arguments, escape);
+    }
+    message
+}
+
+fn convert_message(message: &Message) -> Value {
+    let mut value = json!({"role": message.role.as_str(), "content": message.content});
     if !message.tool_calls.is_empty() {
-        let convert_call = |call| json!({"type": "function", "function": escape_json(&convert_tool_call(call), escape)});
+        let convert_call = |call| json!({"type": "function", "function": convert_tool_call(call)});
         value["tool_calls"] = message.tool_calls.iter().map(convert_call).collect();
     }
     value

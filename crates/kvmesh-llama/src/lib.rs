@@ -5,9 +5,11 @@
 
 pub mod chat_template;
 mod ffi;
+mod plain_text;
 mod probe;
 mod sampler;
 mod session;
+mod special_tokens;
 pub mod state_layout;
 #[cfg(test)]
 mod tests;

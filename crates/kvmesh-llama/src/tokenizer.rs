@@ -1,11 +1,5 @@
-//! Converts prompts to tokens. Only the chat template can produce a control token.
-//!
-//! Before rendering, [`MARKER`] is inserted into whatever could spell a control token in a client's
-//! text. After rendering, the text is split at the intact control tokens, the markers are removed,
-//! and each part is tokenized as plain text.
+//! Converts prompts to tokens. Only the chat template can produce a special token.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kvmesh_core::Token;
@@ -14,10 +8,10 @@ use kvmesh_engine::{EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer
 use serde_json::Value;
 
 use crate::chat_template::ChatTemplate;
-use crate::ffi::{ControlToken, Weights};
+use crate::ffi::Weights;
+use crate::plain_text::{PlainTextEncoder, find_last_boundary, is_word_end};
+use crate::special_tokens::{SpecialTokens, quote_text, unescape_text};
 
-/// A Unicode noncharacter. In escaped text, a pair stands for the character itself.
-const MARKER: char = '\u{fdd0}';
 /// Per token of the context; prose has about 4. Tokenizing runs on the node's only thread, and
 /// 1 MB takes up to 4 s and 150 MB, so a text that is far too long is refused by its size.
 const MAX_BYTES_PER_TOKEN: usize = 32;
@@ -28,8 +22,8 @@ pub struct LlamaTokenizer {
     weights: Arc<Weights>,
     template: ChatTemplate,
     context_tokens: usize,
-    /// By first character, the longest first.
-    control_tokens: BTreeMap<char, Vec<ControlToken>>,
+    special_tokens: SpecialTokens,
+    text_encoder: PlainTextEncoder,
 }
 
 impl LlamaTokenizer {
@@ -46,21 +40,16 @@ impl LlamaTokenizer {
         );
         let template = ChatTemplate::new(weights.get_chat_template(), &bos_text, &eos_text)
             .map_err(|error| format!("its chat template cannot be rendered: {error}"))?;
-        let mut sorted_tokens = weights.list_control_tokens();
-        sorted_tokens.sort_by_key(|control| Reverse(control.text.len()));
-        let mut control_tokens = BTreeMap::<_, Vec<_>>::new();
-        for control in sorted_tokens {
-            // A marker cannot split a single character, so such a token is never recognized.
-            let mut characters = control.text.chars();
-            if let (Some(first), Some(_)) = (characters.next(), characters.next()) {
-                control_tokens.entry(first).or_default().push(control);
-            }
-        }
+        let reject_vocabulary = |error| format!("its special tokens cannot be indexed: {error}");
+        let special_tokens = weights.list_special_tokens();
+        let text_encoder =
+            PlainTextEncoder::new(weights.clone(), &special_tokens).map_err(reject_vocabulary)?;
         Ok(Self {
             weights,
             template,
             context_tokens,
-            control_tokens,
+            special_tokens: SpecialTokens::new(special_tokens).map_err(reject_vocabulary)?,
+            text_encoder,
         })
     }
 
@@ -69,9 +58,9 @@ impl LlamaTokenizer {
         messages: &[Message],
         tools: &[Value],
     ) -> Result<Vec<Token>, PromptError> {
-        let text = (self
-            .template
-            .render(messages, tools, &|text| self.escape_text(text)))
+        let text = (self.template.render(messages, tools, &|text| {
+            self.special_tokens.escape_text(text)
+        }))
         .map_err(|error| {
             PromptError(format!(
                 "the model's chat template rejects these messages: {error}"
@@ -80,65 +69,51 @@ impl LlamaTokenizer {
         self.tokenize_escaped(&text)
     }
 
-    fn list_candidates(&self, first_character: char) -> &[ControlToken] {
-        self.control_tokens
-            .get(&first_character)
-            .map_or(&[], Vec::as_slice)
-    }
-
-    fn escape_text(&self, text: &str) -> String {
-        let mut escaped = String::with_capacity(text.len());
-        // A template may trim the text, and what follows it may complete a control token.
-        let trimmed = text.trim_end();
-        for (offset, character) in text.char_indices() {
-            escaped.push(character);
-            let rest = trimmed.get(offset..).unwrap_or_default();
-            let could_match = |control: &ControlToken| {
-                text[offset..].starts_with(&control.text) || control.text.starts_with(rest)
-            };
-            if character == MARKER || self.list_candidates(character).iter().any(could_match) {
-                escaped.push(MARKER);
+    /// Returns each run of plain text, unescaped, with the special token that follows it.
+    fn split_escaped(&self, mut text: &str) -> Vec<(String, Option<Token>)> {
+        let mut parts = Vec::new();
+        while let Some((offset, special)) = self.special_tokens.find_token(text) {
+            let (mut before, mut after) = (&text[..offset], &text[offset + special.text.len()..]);
+            if special.strips_whitespace_before {
+                before = before.trim_ascii_end();
             }
+            if special.strips_whitespace_after {
+                after = after.trim_ascii_start();
+            }
+            parts.push((unescape_text(before), Some(special.token)));
+            text = after;
         }
-        escaped
+        parts.push((unescape_text(text), None));
+        parts
     }
 
-    fn find_control_token(&self, text: &str) -> Option<(usize, &ControlToken)> {
-        text.char_indices().find_map(|(offset, character)| {
-            let mut candidates = self.list_candidates(character).iter();
-            Some((
-                offset,
-                candidates.find(|control| text[offset..].starts_with(&control.text))?,
-            ))
-        })
-    }
-
-    fn tokenize_escaped(&self, mut text: &str) -> Result<Vec<Token>, PromptError> {
-        let max_bytes = MAX_BYTES_PER_TOKEN * self.context_tokens;
-        if text.len() > max_bytes {
+    fn tokenize_escaped(&self, text: &str) -> Result<Vec<Token>, PromptError> {
+        let context_tokens = self.context_tokens;
+        let (byte_count, max_bytes) = (
+            unescape_text(text).len(),
+            MAX_BYTES_PER_TOKEN * context_tokens,
+        );
+        if byte_count > max_bytes {
             return Err(PromptError(format!(
-                "the prompt has {} bytes, but a context of {} tokens allows at most {max_bytes}",
-                text.len(),
-                self.context_tokens
+                "the prompt has {byte_count} bytes, but a context of {context_tokens} tokens allows at most {max_bytes}"
+            )));
+        }
+        let parts = self.split_escaped(text);
+        let segment_lists: Vec<_> = (parts.iter())
+            .map(|(text, _)| self.text_encoder.split_text(text))
+            .collect();
+        // Bounds the calls of llama.cpp, which compiles its regular expressions for each segment.
+        let min_token_count = parts.len() - 1 + segment_lists.iter().map(Vec::len).sum::<usize>();
+        if min_token_count > context_tokens {
+            return Err(PromptError(format!(
+                "the prompt has more than the {context_tokens} tokens that the context holds"
             )));
         }
         let mut tokens = Vec::new();
-        while let Some((offset, control)) = self.find_control_token(text) {
-            let (before, after) = (&text[..offset], &text[offset + control.text.len()..]);
-            let before = if control.strips_whitespace_before {
-                before.trim_ascii_end()
-            } else {
-                before
-            };
-            tokens.extend(self.weights.tokenize_text(&unescape_text(before)));
-            tokens.push(control.token);
-            text = if control.strips_whitespace_after {
-                after.trim_ascii_start()
-            } else {
-                after
-            };
+        for (segments, (_, special_token)) in segment_lists.iter().zip(&parts) {
+            tokens.extend(self.text_encoder.encode_segments(segments)?);
+            tokens.extend(special_token);
         }
-        tokens.extend(self.weights.tokenize_text(&unescape_text(text)));
         if let Some(bos_token) = self.weights.get_bos_token()
             && (tokens.is_empty() || self.weights.requires_bos_token() && tokens[0] != bos_token)
         {
@@ -154,10 +129,9 @@ impl LlamaTokenizer {
 impl Tokenizer for LlamaTokenizer {
     fn encode_prompt(&self, prompt: &Prompt) -> Result<EncodedPrompt, PromptError> {
         match prompt {
-            // The client has applied a template itself, so control tokens are recognized.
+            // The client has applied a template itself, so special tokens are recognized.
             Prompt::Raw(text) => {
-                let tokens =
-                    self.tokenize_escaped(&text.replace(MARKER, &String::from_iter([MARKER; 2])))?;
+                let tokens = self.tokenize_escaped(&quote_text(text))?;
                 Ok(EncodedPrompt {
                     tokens,
                     preamble_token_count: 0,
@@ -195,7 +169,7 @@ impl Tokenizer for LlamaTokenizer {
         };
         // Merges stay within a word, so only the tokens of the last word can change. The probes
         // cover tokenizers for which that does not hold.
-        let stable_text = &text[..find_last_word_end(text)];
+        let stable_text = &text[..find_last_boundary(text, is_word_end).unwrap_or(0)];
         let mut tokens = encode_system_text(stable_text)?;
         let probes = PROBE_CONTINUATIONS.map(|continuation| format!("{text}{continuation}"));
         for probe in probes
@@ -206,25 +180,4 @@ impl Tokenizer for LlamaTokenizer {
         }
         Ok(tokens)
     }
-}
-
-/// Returns the offset of the last separator that directly follows a letter or a digit, or 0.
-fn find_last_word_end(text: &str) -> usize {
-    let is_separator =
-        |character| " \n.,:;!?)\"\u{3001}\u{3002}\u{ff0c}\u{ff01}\u{ff1f}".contains(character);
-    let mut pairs = text.char_indices().rev().zip(text.chars().rev().skip(1));
-    let pair = pairs
-        .find(|&((_, character), previous)| is_separator(character) && previous.is_alphanumeric());
-    pair.map_or(0, |((offset, _), _)| offset)
-}
-
-fn unescape_text(text: &str) -> String {
-    let mut characters = text.chars().peekable();
-    let mut unescaped = String::with_capacity(text.len());
-    while let Some(character) = characters.next() {
-        if character != MARKER || characters.next_if_eq(&MARKER).is_some() {
-            unescaped.push(character);
-        }
-    }
-    unescaped
 }

@@ -2,7 +2,9 @@
 
 use std::io;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc;
+use std::thread::JoinHandle;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,19 +22,32 @@ type Job = Box<dyn FnOnce(&mut Session) + Send>;
 pub struct LlamaEngine {
     /// Dropping it ends the thread.
     jobs: mpsc::Sender<Job>,
+    /// Must be declared, and thus dropped, after `jobs`.
+    _thread: JoinOnDrop,
     token_count: usize,
+}
+
+/// The process's exit destroys llama.cpp's static objects, which crashes a thread that still computes.
+struct JoinOnDrop(Option<JoinHandle<()>>);
+
+impl Drop for JoinOnDrop {
+    fn drop(&mut self) {
+        // The panic hook has reported any panic already.
+        let _ = self.0.take().map(JoinHandle::join);
+    }
 }
 
 impl LlamaEngine {
     pub fn spawn(mut session: Session) -> io::Result<Self> {
         let (jobs, job_receiver) = mpsc::channel::<Job>();
-        std::thread::Builder::new()
+        let thread = std::thread::Builder::new()
             .name("kvmesh-llama".into())
             // The grammar compiler recurses on nested schemas.
             .stack_size(16 << 20)
             .spawn(move || job_receiver.into_iter().for_each(|job| job(&mut session)))?;
         Ok(Self {
             jobs,
+            _thread: JoinOnDrop(Some(thread)),
             token_count: 0,
         })
     }
@@ -44,7 +59,10 @@ impl LlamaEngine {
         let (sender, receiver) = oneshot::channel();
         // If the thread has exited, `sender` is dropped with the job and `receiver` reports it.
         let _ = self.jobs.send(Box::new(move |session| {
-            let _ = sender.send((operation(session), session.token_count()));
+            // A panic must fail only its own request. The node truncates to 0 after an error.
+            let result = catch_unwind(AssertUnwindSafe(|| operation(session)))
+                .unwrap_or_else(|_| Err(EngineError::Internal("the operation panicked".into())));
+            let _ = sender.send((result, session.token_count()));
         }));
         let result;
         (result, self.token_count) = receiver

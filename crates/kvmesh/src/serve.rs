@@ -2,6 +2,8 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -13,6 +15,8 @@ use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Node, NodeConfig, Policy};
 use kvmesh_platform::os::{OsConfig, OsDisk, create_platform};
 use kvmesh_platform::{Disk, Platform, commit_file};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag::register_conditional_shutdown;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -89,6 +93,11 @@ pub async fn run_server(
     output: Output,
     customization: Customization,
 ) -> anyhow::Result<()> {
+    // Loading blocks this thread and leaves nothing to flush, so the handler itself calls `_exit(0)`.
+    let is_loading = Arc::new(AtomicBool::new(true));
+    for signal_number in [SIGTERM, SIGINT] {
+        register_conditional_shutdown(signal_number, 0, is_loading.clone())?;
+    }
     // The embedding program may have installed a subscriber already.
     let _ = tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
@@ -109,6 +118,7 @@ pub async fn run_server(
     let listener = bind_http_listener(&config).await?;
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
+    is_loading.store(false, Ordering::SeqCst);
     let (node, platform) = start_node(&config, model, customization).await?;
 
     let endpoint = create_endpoint(listener.local_addr()?);

@@ -12,7 +12,7 @@ use llama_cpp_sys_2 as sys;
 
 pub use context::{Context, DecodeOutcome, SCRATCH_SEQUENCE};
 pub use sampler_chain::SamplerChain;
-pub use weights::{ControlToken, Weights};
+pub use weights::{SpecialToken, Weights};
 
 thread_local! {
     /// The first error that llama.cpp logged on this thread since `take_logged_error`.

@@ -1,6 +1,6 @@
 //! A loaded GGUF file: weights and vocabulary.
 
-use std::ffi::CString;
+use std::ffi::{CString, c_char, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::ptr::NonNull;
@@ -9,6 +9,18 @@ use kvmesh_core::Token;
 use llama_cpp_sys_2 as sys;
 
 use super::{copy_string, describe_cpu_features, take_logged_error};
+
+unsafe extern "C" {
+    /// Defined in `try_tokenize.cpp`.
+    fn kvmesh_try_tokenize(
+        tokenize: *const c_void,
+        vocabulary: *const sys::llama_vocab,
+        text: *const c_char,
+        text_length: i32,
+        tokens: *mut Token,
+        token_capacity: i32,
+    ) -> i32;
+}
 
 pub struct Weights {
     pub(super) model: NonNull<sys::llama_model>,
@@ -21,9 +33,11 @@ unsafe impl Send for Weights {}
 // SAFETY: as above.
 unsafe impl Sync for Weights {}
 
-pub struct ControlToken {
+/// A token of the type CONTROL or USER_DEFINED.
+pub struct SpecialToken {
     pub token: Token,
     pub text: String,
+    pub is_control: bool,
     pub strips_whitespace_before: bool,
     pub strips_whitespace_after: bool,
 }
@@ -114,13 +128,22 @@ impl Weights {
         unsafe { sys::llama_vocab_is_eog(self.vocabulary, token as i32) }
     }
 
-    pub fn list_control_tokens(&self) -> Vec<ControlToken> {
+    /// Omits user-defined whitespace, which is how vocabularies such as Gemma's encode indentation.
+    pub fn list_special_tokens(&self) -> Vec<SpecialToken> {
         let describe_token = |token: Token| {
             // SAFETY: `token` is in the vocabulary.
             let attributes = unsafe { sys::llama_vocab_get_attr(self.vocabulary, token as i32) };
-            (attributes & sys::LLAMA_TOKEN_ATTR_CONTROL != 0).then(|| ControlToken {
+            let is_control = attributes & sys::LLAMA_TOKEN_ATTR_CONTROL != 0;
+            if !is_control && attributes & sys::LLAMA_TOKEN_ATTR_USER_DEFINED == 0 {
+                return None;
+            }
+            let text = String::from_utf8(self.get_token_bytes(token, true)).ok()?;
+            // U+2581 is SentencePiece's space.
+            let is_whitespace = text.replace('\u{2581}', " ").trim().is_empty();
+            (!text.is_empty() && (is_control || !is_whitespace)).then_some(SpecialToken {
                 token,
-                text: String::from_utf8_lossy(&self.get_token_bytes(token, true)).into_owned(),
+                text,
+                is_control,
                 strips_whitespace_before: attributes & sys::LLAMA_TOKEN_ATTR_LSTRIP != 0,
                 strips_whitespace_after: attributes & sys::LLAMA_TOKEN_ATTR_RSTRIP != 0,
             })
@@ -147,21 +170,22 @@ impl Weights {
                 renders_control,
             )
         })
+        .expect("a token's length fits in an i32")
     }
 
-    /// Tokenizes `text` without recognizing or adding control tokens.
-    pub fn tokenize_text(&self, text: &str) -> Vec<Token> {
-        let length = i32::try_from(text.len()).expect("the tokenizer limits the text length");
+    /// Tokenizes `text`, in which llama.cpp recognizes user-defined tokens, but no control tokens.
+    /// Returns `None` if it throws, as for a byte without a token.
+    pub fn tokenize_text(&self, text: &str) -> Option<Vec<Token>> {
+        let length = i32::try_from(text.len()).ok()?;
         // SAFETY: `text` holds `length` bytes, and `buffer` holds `capacity` 32-bit tokens.
-        fill_buffer(text.len() + 1, |buffer: *mut Token, capacity| unsafe {
-            sys::llama_tokenize(
+        fill_buffer(text.len() + 1, |buffer, capacity| unsafe {
+            kvmesh_try_tokenize(
+                sys::llama_tokenize as *const c_void,
                 self.vocabulary,
                 text.as_ptr().cast(),
                 length,
-                buffer.cast(),
+                buffer,
                 capacity,
-                false,
-                false,
             )
         })
     }
@@ -174,17 +198,18 @@ impl Drop for Weights {
     }
 }
 
-/// Calls a function that returns the length written, or the negated capacity that it requires.
+/// Calls a function that returns the length written, the negated capacity that it requires, or
+/// `i32::MIN` for a failure.
 fn fill_buffer<T: Clone + Default>(
     initial_capacity: usize,
     write: impl Fn(*mut T, i32) -> i32,
-) -> Vec<T> {
+) -> Option<Vec<T>> {
     let mut buffer = vec![T::default(); initial_capacity];
     loop {
         let length = write(buffer.as_mut_ptr(), buffer.len() as i32);
-        buffer.resize(length.unsigned_abs() as usize, T::default());
+        buffer.resize(length.checked_abs()? as usize, T::default());
         if length >= 0 {
-            return buffer;
+            return Some(buffer);
         }
     }
 }

@@ -20,6 +20,22 @@ pub enum MatrixType {
     Q8 = 8,
 }
 
+/// GGUF's token types.
+pub const NORMAL: i32 = 1;
+pub const CONTROL: i32 = 3;
+pub const USER_DEFINED: i32 = 4;
+const BYTE: i32 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Vocabulary {
+    SentencePiece,
+    SentencePieceWithSpacePrefix,
+    /// Has no tokens for the bytes from 128 on.
+    AsciiSentencePiece,
+    /// Byte-level BPE with the named pre-tokenizer.
+    BytePair(&'static str),
+}
+
 #[derive(Clone)]
 pub struct ModelSpec {
     /// `llama`, `gemma3` (sliding window) or `mamba` (recurrent).
@@ -28,6 +44,9 @@ pub struct ModelSpec {
     pub seed: u64,
     pub chat_template: Option<&'static str>,
     pub extra_token: &'static str,
+    /// The last tokens of the vocabulary, each with its token type.
+    pub added_tokens: &'static [(&'static str, i32)],
+    pub vocabulary: Vocabulary,
 }
 
 impl Default for ModelSpec {
@@ -38,6 +57,8 @@ impl Default for ModelSpec {
             seed: 1,
             chat_template: None,
             extra_token: "ab",
+            added_tokens: &[],
+            vocabulary: Vocabulary::SentencePiece,
         }
     }
 }
@@ -117,15 +138,43 @@ impl ModelSpec {
 
     /// Returns the vocabulary size.
     fn add_tokenizer(&self, metadata: &mut Metadata) -> u32 {
-        let control_tokens = CONTROL_TEXTS.map(|text| (text.to_owned(), 3));
-        let byte_tokens = (0..=255).map(|byte| (format!("<0x{byte:02X}>"), 6));
-        let text_tokens = ["\u{2581}", self.extra_token].map(|text| (text.to_owned(), 1));
+        let control_tokens = CONTROL_TEXTS.map(|text| (text.to_owned(), CONTROL));
+        let format_byte = |byte: u8| (format!("<0x{byte:02X}>"), BYTE);
+        let byte_tokens: Vec<_> = match self.vocabulary {
+            // GPT-2's printable characters for the 256 bytes.
+            Vocabulary::BytePair(_) => ('!'..='~')
+                .chain('\u{a1}'..='\u{ac}')
+                .chain('\u{ae}'..='\u{143}')
+                .map(|character| (character.to_string(), NORMAL))
+                .collect(),
+            Vocabulary::AsciiSentencePiece => (0..=127).map(format_byte).collect(),
+            _ => (0..=255).map(format_byte).collect(),
+        };
+        let text_tokens = ["\u{2581}", self.extra_token].map(|text| (text.to_owned(), NORMAL));
         let tokens: Vec<_> = control_tokens
             .into_iter()
             .chain(byte_tokens)
             .chain(text_tokens)
+            .chain((self.added_tokens.iter()).map(|&(text, token_type)| (text.into(), token_type)))
             .collect();
-        metadata.add_string("tokenizer.ggml.model", "llama");
+        if let Vocabulary::BytePair(pre_tokenizer) = self.vocabulary {
+            let model = if pre_tokenizer == "whitespace" {
+                pre_tokenizer
+            } else {
+                "gpt2"
+            };
+            metadata.add_string("tokenizer.ggml.model", model);
+            metadata.add_string("tokenizer.ggml.pre", pre_tokenizer);
+            put_string(metadata.add_array("tokenizer.ggml.merges", 8, 1), "a b");
+            metadata
+                .add_key("tokenizer.ggml.bos_token_id", 4)
+                .put_u32_le(1);
+            metadata
+                .add_key("tokenizer.ggml.eos_token_id", 4)
+                .put_u32_le(2);
+        } else {
+            metadata.add_string("tokenizer.ggml.model", "llama");
+        }
         let texts = metadata.add_array("tokenizer.ggml.tokens", 8, tokens.len());
         tokens.iter().for_each(|(text, _)| put_string(texts, text));
         let types = metadata.add_array("tokenizer.ggml.token_type", 5, tokens.len());
@@ -134,7 +183,7 @@ impl ModelSpec {
             .for_each(|&(_, token_type)| types.put_i32_le(token_type));
         metadata
             .add_key("tokenizer.ggml.add_space_prefix", 7)
-            .put_u8(0);
+            .put_u8((self.vocabulary == Vocabulary::SentencePieceWithSpacePrefix).into());
         if let Some(template) = self.chat_template {
             metadata.add_string("tokenizer.chat_template", template);
         }

@@ -1,9 +1,11 @@
 //! Tests on small generated models, and (ignored by default) on the real one.
 
+mod extreme_input;
 mod generated_model;
 mod invariance;
 mod prompts;
 mod sampling;
+mod special_tokens;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -223,3 +223,59 @@ fn text_far_beyond_the_context_is_refused_before_tokenizing() {
     assert!(error.0.contains("allows at most"), "{error}");
     assert!(tokenizer.encode_template(&text).is_err());
 }
+
+#[test]
+fn parallel_tool_results_share_a_turn_if_roles_must_alternate() {
+    let template = "{% for message in messages %}\
+        {% if not loop.first and message.role == loop.previtem.role %}{{ raise_exception('roles must alternate') }}{% endif %}\
+        |{{ message.role }}:{{ message.content }}{% endfor %}";
+    let mut prompt = create_tool_chat();
+    if let Prompt::Chat { messages, .. } = &mut prompt {
+        messages.push(Message::new(Role::Tool, "failed"));
+    }
+    let text = render_prompt(Some(template), &prompt);
+    let expected_end =
+        "|user:<tool_response>done</tool_response>\n\n<tool_response>failed</tool_response>";
+    assert!(
+        text.starts_with("[1]|system:") && text.ends_with(expected_end),
+        "{text}"
+    );
+    assert_eq!(render_prompt(None, &prompt).matches("[3]user").count(), 3);
+}
+
+#[test]
+fn generation_blocks_render_their_content() {
+    let template = "{% generation %}\n{{ messages[0].content }} {%- endgeneration -%} generation \
+        {%-generation%}!{%  endgeneration %}";
+    assert_eq!(
+        render_prompt(Some(template), &create_chat("Rules.", "")),
+        "[1]Rules.generation!"
+    );
+}
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_tokenizer_gives_the_tokens_of_the_unsegmented_text() {
+    let (_, tokenizer, session) = load_test_model(&get_real_model_path());
+    let mut rng = StdRng::seed_from_u64(1);
+    let random_texts = (0..200).map(|_| (0..500).map(|_| create_random_text(&mut rng)).collect());
+    let repeated_texts = [
+        "The boiler isn't serviced in May.\r\n\r\n    - ",
+        r#"{"entity":"light.hall_2","levels":[1,20]},"#,
+        "洗衣房十点关门。",
+        "पानी बंद है। ",
+        "| --- | --- |\n",
+    ]
+    .map(|text| text.repeat(300));
+    for text in random_texts.chain(repeated_texts) {
+        let expected_tokens = session
+            .weights()
+            .tokenize_text(&format!("system\n{text}"))
+            .unwrap();
+        let tokens = tokenizer
+            .encode_prompt(&create_chat(&text, ""))
+            .unwrap()
+            .tokens;
+        assert!(tokens[1..].starts_with(&expected_tokens), "{text:?}");
+    }
+}

@@ -11,5 +11,6 @@ mod harness;
 mod known_faults;
 mod limits;
 mod operator_commands;
+mod signals;
 mod template_races;
 mod trust;
