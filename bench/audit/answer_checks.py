@@ -3,10 +3,8 @@
 import json
 
 from audit.findings import Findings
-from audit.record import PARTITION_ACTIONS, STOPPING_ACTIONS, Exchange, Messages, Record
+from audit.record import PARTITION_ACTIONS, RECORD_SPREAD_LIMIT_S, STOPPING_ACTIONS, Exchange, Messages, Record
 from audit.stand_in import compute_template_seeds, run_stand_in
-
-TEMPLATE_SPREAD_LIMIT_S = 15.0
 
 
 def format_reference_key(messages: Messages, max_tokens: int) -> str:
@@ -20,7 +18,7 @@ def list_marked_texts(exchange: Exchange) -> list[str]:
 
 def get_settled_template_text(record: Record, exchange: Exchange) -> str | None:
     """Return the text that the node must insert, if it has had time to receive it. An old disk is no excuse."""
-    started_at = exchange.started_at - TEMPLATE_SPREAD_LIMIT_S
+    started_at = exchange.started_at - RECORD_SPREAD_LIMIT_S
     if exchange.kind != "model" or exchange.node == record.revoked_node:
         return None
     if record.has_partition(started_at, exchange.ended_at):
@@ -33,11 +31,12 @@ def is_template_unavailable(record: Record, exchange: Exchange) -> bool:
     """Whether the node refused the template's name after losing its records, with no member to get them from."""
     if exchange.kind != "model" or "status 404" not in (exchange.error or ""):
         return False
-    started_at = exchange.started_at - TEMPLATE_SPREAD_LIMIT_S
+    started_at = exchange.started_at - RECORD_SPREAD_LIMIT_S
     periods = [
-        (fault.started_at - TEMPLATE_SPREAD_LIMIT_S, exchange.ended_at)
+        (fault.started_at - RECORD_SPREAD_LIMIT_S, exchange.ended_at)
         for fault in record.link_faults
         if fault.action in PARTITION_ACTIONS and started_at < fault.ended_at and fault.started_at < exchange.ended_at
+        if not record.has_reachable_member(exchange.node, fault, started_at, exchange.ended_at)
     ]
     if exchange.node == record.revoked_node:
         periods += [(change.started_at, exchange.ended_at) for change in record.changes if "revoke" in change.arguments]

@@ -60,13 +60,14 @@ def find_arrival_time(summaries: list[tuple[float, bytes]], key: str, deadline: 
 
 
 def has_no_witness(record: Record, node: int, sent_at: float) -> bool:
-    """Whether node started on an old or empty disk, and has since been in a partition for at least 10 s.
+    """Whether node started on an old or empty disk, and a partition has since kept it from all members for 10 s.
 
     It then sends its summary to every neighbor, although it may lack a revocation.
     """
     return any(
-        fault.started_at + CATCH_UP_TIMEOUT_S < sent_at
+        fault.restarted_at + CATCH_UP_TIMEOUT_S < sent_at
         and link_fault.started_at < fault.ended_at < sent_at < link_fault.ended_at + PACKET_LIFETIME_S
+        and not record.has_reachable_member(node, link_fault, fault.restarted_at, sent_at)
         for fault in record.faults
         if fault.node == node and fault.action in ERASING_ACTIONS
         for link_fault in record.link_faults
@@ -80,10 +81,19 @@ def was_queued_before_revocation(record: Record, node: int, read_at: float) -> b
     A revoked node finds no witness, so it reads the summaries that it has received only 10 s after its start.
     """
     return any(
-        fault.started_at < read_at - CATCH_UP_TIMEOUT_S < fault.ended_at + PACKET_LIFETIME_S
+        fault.restarted_at < read_at - CATCH_UP_TIMEOUT_S < fault.ended_at + PACKET_LIFETIME_S
         for fault in record.faults
         if fault.node == node and fault.action in STOPPING_ACTIONS and fault.ended_at < record.revoked_at
     )
+
+
+def compute_socket_drain_time(record: Record, node: int) -> float:
+    """Return the time by which node has read all packets that were sent before revoked_at."""
+    drained_at = record.revoked_at + PACKET_LIFETIME_S
+    for fault in record.faults:
+        if fault.node == node and fault.action == "pause" and fault.started_at < drained_at:
+            drained_at = max(drained_at, fault.ended_at + PACKET_LIFETIME_S)
+    return drained_at
 
 
 def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> None:
@@ -126,7 +136,7 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
                 late_times = [
                     updated_at
                     for updated_at, _ in summaries
-                    if updated_at > record.revoked_at
+                    if updated_at > compute_socket_drain_time(record, receiver)
                     and not has_no_witness(record, holder, updated_at)
                     and not was_queued_before_revocation(record, receiver, updated_at)
                 ]

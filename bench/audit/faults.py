@@ -61,6 +61,7 @@ class FaultInjector:
         return fault
 
     def start_node(self, fault: Fault) -> None:
+        fault.restarted_at = time.time()
         self.nodes[fault.node].start_process()
         fault.ended_at = time.time()
 
@@ -132,7 +133,7 @@ class FaultInjector:
             nodes = rng.sample(range(len(self.nodes)), rng.randint(1, len(self.nodes) // 2))
             action = rng.choice([*sorted(PARTITION_ACTIONS), "loss", "loss"])
             with self.link_lock:
-                duration_s = min(MAX_LINK_FAULT_S * rng.random() ** 2, max(deadline - time.time(), 0))
+                duration_s = min(rng.uniform(1, MAX_LINK_FAULT_S), max(deadline - time.time(), 0))
                 self.inject_link_fault(LinkFault(nodes, action, time.time()), duration_s)
 
 

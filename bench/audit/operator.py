@@ -13,7 +13,7 @@ from harness.lab_mesh import TIMEOUT_S
 
 from audit.faults import MAX_LINK_FAULT_S, FaultInjector
 from audit.mesh import Mesh, run_kvmesh
-from audit.record import NEVER, PACKET_LIFETIME_S, Change, Observation
+from audit.record import NEVER, Change, Observation
 
 # Prompts use this template, which alternates between the record's published_texts.
 TEMPLATE_NAME = "house"
@@ -169,9 +169,6 @@ class Operator:
         self.repeat_until_confirmed("revoke", self.record.node_ids[index])
         with self.injector.link_lock:
             self.observe_members("revocation_delay", self.get_member_count, len(self.members))
-        # Earlier packets may be in flight, or in the socket of the paused node.
-        with self.injector.locks[index]:
-            time.sleep(PACKET_LIFETIME_S)
             self.record.revoked_at = time.time()
 
     def run_changes(self, started_at: float, deadline: float) -> None:

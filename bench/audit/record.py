@@ -16,7 +16,9 @@ ERASING_ACTIONS = {"wipe", "restore"}
 STOPPING_ACTIONS = {"kill", "terminate", *ERASING_ACTIONS}
 
 NEVER = 1e20
+# The relay delays a packet by at most 0.25 s. The rest is for the receiver's scheduling.
 PACKET_LIFETIME_S = 1.0
+RECORD_SPREAD_LIMIT_S = 15.0
 
 Messages = list[dict[str, str]]
 TraceEvent = dict[str, Any]
@@ -55,6 +57,8 @@ class Fault:
     ended_at: float = 0.0
     # The damaged file, or the block files that the process left.
     file_names: list[str] = field(default_factory=list)
+    # When the next process was launched. It accepts requests from ended_at on.
+    restarted_at: float = NEVER
 
 
 @dataclass
@@ -129,6 +133,16 @@ class Record:
             fault.started_at <= ended_at and started_at <= fault.ended_at
             for fault in self.faults
             if fault.node == node and fault.action in actions
+        )
+
+    def has_reachable_member(self, node: int, partition: LinkFault, started_at: float, ended_at: float) -> bool:
+        """Whether another member on node's side of partition kept its records, and ran from started_at to ended_at."""
+        return any(
+            (other in partition.nodes) == (node in partition.nodes)
+            and not self.has_fault(other, STOPPING_ACTIONS | {"pause"}, started_at, ended_at)
+            and not self.has_fault(other, ERASING_ACTIONS, partition.started_at - RECORD_SPREAD_LIMIT_S, ended_at)
+            for other in range(len(self.node_ids))
+            if other not in (node, self.revoked_node)
         )
 
     def has_partition(self, started_at: float, ended_at: float) -> bool:

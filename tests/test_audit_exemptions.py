@@ -1,0 +1,38 @@
+"""Each exemption of the audit must apply only in the situation that justifies it."""
+
+from pathlib import Path
+
+import pytest
+from audit.answer_checks import is_template_unavailable
+from audit.catalog_checks import compute_socket_drain_time, has_no_witness, was_queued_before_revocation
+from audit.record import Exchange, Fault, LinkFault, Record
+
+REVOKED_NODE = 4
+
+
+def create_record(*faults: Fault) -> Record:
+    return Record([], list("abcde"), [], Path(), True, 0, faults=list(faults), revoked_node=REVOKED_NODE, revoked_at=50)
+
+
+@pytest.mark.parametrize(
+    ("partitioned_nodes", "is_exempt"), [([0], True), ([0, REVOKED_NODE], True), ([0, 1], False), ([2], False)]
+)
+def test_wiped_node_is_exempt_only_without_a_reachable_member(partitioned_nodes: list[int], is_exempt: bool) -> None:
+    record = create_record(Fault(0, "wipe", 101, 104, restarted_at=103.9))
+    record.link_faults.append(LinkFault(partitioned_nodes, "partition", 100, 140))
+    exchange = Exchange(0, "model", "", "openai", False, [], [], 1, started_at=120, ended_at=121, error="status 404")
+    assert is_template_unavailable(record, exchange) == is_exempt
+    assert has_no_witness(record, 0, 114) == is_exempt
+    assert not has_no_witness(record, 0, 113)
+
+
+def test_wait_for_a_witness_counts_from_the_restart() -> None:
+    record = create_record(Fault(REVOKED_NODE, "kill", 42, 45, restarted_at=44.9))
+    results = [was_queued_before_revocation(record, REVOKED_NODE, read_at) for read_at in (54, 55, 57)]
+    assert results == [False, True, False]
+
+
+def test_only_a_pause_with_unread_packets_delays_the_check_of_a_revoked_node() -> None:
+    pauses = [Fault(REVOKED_NODE, "pause", start, end) for start, end in [(40, 42), (49, 53), (53.5, 55), (57, 60)]]
+    assert compute_socket_drain_time(create_record(), REVOKED_NODE) == 51
+    assert compute_socket_drain_time(create_record(*pauses), REVOKED_NODE) == 56
