@@ -2,6 +2,7 @@
 
 import enum
 import json
+from typing import Any
 
 import openai
 import pydantic
@@ -148,3 +149,102 @@ def test_stream_delivers_unicode_and_then_raises_on_a_failure(echo_url: str) -> 
         for chunk in create_client(echo_url).chat.completions.create(model="echo", messages=messages, stream=True):
             text += chunk.choices[0].delta.content or ""
     assert text == UNICODE_TEXT
+
+
+def test_final_assistant_message_is_continued(model_url: str) -> None:
+    completion = create_client(model_url).chat.completions.create(
+        model="assistant",
+        messages=[{"role": "user", "content": "Count to ten."}, {"role": "assistant", "content": "1, 2, 3, 4,"}],
+        max_tokens=6,
+    )
+    assert completion.choices[0].message.content == " 5, 6,"
+
+
+def test_final_assistant_message_counts_toward_the_schema(model_url: str) -> None:
+    def complete_answer(prefix: str) -> str:
+        completion = create_client(model_url).chat.completions.create(
+            model="assistant",
+            messages=[{"role": "user", "content": "Describe the hall."}, {"role": "assistant", "content": prefix}],
+            response_format={"type": "json_schema", "json_schema": {"name": "room", "schema": SCHEMA}},
+        )
+        return prefix + (completion.choices[0].message.content or "")
+
+    assert_matches_schema(json.loads(complete_answer('{"is_dark": true, "ro')))
+    with pytest.raises(openai.BadRequestError, match="final assistant message"):
+        complete_answer("The hall")
+
+
+CITY: Any = {"properties": {"city": {"type": "string", "maxLength": 12}}, "required": ["city"]}
+COUNTRY: Any = {"properties": {"country": {"enum": ["France"]}}, "required": ["country"]}
+
+
+@pytest.mark.parametrize(
+    ("schema", "expected_keys"),
+    [
+        ({"type": "object", **CITY}, {"city"}),
+        (CITY, {"city"}),
+        ({"$ref": "#/$defs/City", "$defs": {"City": CITY}}, {"city"}),
+        ({"allOf": [{"$ref": "#/$defs/City"}, COUNTRY], "$defs": {"City": CITY}}, {"city", "country"}),
+        ({**CITY, "anyOf": [COUNTRY]}, {"city", "country"}),
+    ],
+)
+def test_object_has_only_its_declared_properties(model_url: str, schema: Any, expected_keys: set[str]) -> None:
+    completion = create_client(model_url).chat.completions.create(
+        model="assistant",
+        messages=[{"role": "user", "content": "Give the city, country, population and area of Paris as JSON."}],
+        response_format={"type": "json_schema", "json_schema": {"name": "city", "schema": schema}},
+        max_tokens=60,
+    )
+    assert json.loads(completion.choices[0].message.content or "").keys() == expected_keys
+
+
+@pytest.mark.parametrize(
+    "response_format",
+    [
+        {"type": "text"},
+        {"type": "json_object"},
+        {"type": "json_schema", "json_schema": {"name": "room", "schema": SCHEMA}},
+    ],
+)
+def test_started_call_follows_the_schema_of_an_offered_tool(model_url: str, response_format: Any) -> None:
+    completion = create_client(model_url).chat.completions.create(
+        model="assistant",
+        messages=[{"role": "user", "content": "Order a pizza."}, {"role": "assistant", "content": "<tool_call>"}],
+        tools=TOOLS,
+        parallel_tool_calls=False,
+        response_format=response_format,
+        max_tokens=60,
+    )
+    [call] = completion.choices[0].message.tool_calls or []
+    assert call.type == "function" and call.function.name == "HassTurnOn"
+    assert json.loads(call.function.arguments) in ({"name": "Lamp 1"}, {"name": "Lamp 2"})
+    assert (completion.choices[0].message.content, completion.choices[0].finish_reason) == (None, "tool_calls")
+
+
+def test_invalid_parameters_fail_only_a_strict_tool(model_url: str) -> None:
+    def get_finish_reason(is_strict: bool) -> str:
+        parameters: Any = {"properties": {"room": {"type": "str"}}}
+        completion = create_client(model_url).chat.completions.create(
+            model="assistant",
+            messages=[{"role": "user", "content": "Hello"}, {"role": "assistant", "content": "Hello! How can I"}],
+            tools=[{"type": "function", "function": {"name": 'a"\\\n語', "parameters": parameters, "strict": is_strict}}],
+            max_tokens=40,
+        )
+        return completion.choices[0].finish_reason
+
+    assert get_finish_reason(is_strict=False) == "stop"
+    with pytest.raises(openai.BadRequestError, match="parameters of the tool"):
+        get_finish_reason(is_strict=True)
+
+
+def test_call_of_a_tool_that_was_not_offered_is_not_returned(echo_url: str) -> None:
+    messages = create_messages(TOOL_CALL_OUTPUT.replace("HassTurnOn", "function name"))
+    completion = create_client(echo_url).chat.completions.create(model="echo", messages=messages, tools=TOOLS)
+    assert (completion.choices[0].message.tool_calls, completion.choices[0].finish_reason) == (None, "stop")
+
+
+def test_answer_ends_at_its_first_call_without_parallel_calls(echo_url: str) -> None:
+    completion = create_client(echo_url).chat.completions.create(
+        model="echo", messages=create_messages(TOOL_CALL_OUTPUT * 2), tools=TOOLS, parallel_tool_calls=False
+    )
+    assert len(completion.choices[0].message.tool_calls or []) == 1

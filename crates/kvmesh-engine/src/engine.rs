@@ -54,6 +54,17 @@ pub enum OutputFormat {
     Text,
     Json,
     JsonSchema(serde_json::Value),
+    /// Only calls of [`Sampling::tools`].
+    ToolCalls,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ToolSchema {
+    pub name: String,
+    /// The JSON schema of a call's arguments.
+    pub parameters: serde_json::Value,
+    /// Unsupported `parameters` are an error. Otherwise they allow any object.
+    pub is_strict: bool,
 }
 
 /// The default is greedy decoding.
@@ -69,6 +80,10 @@ pub struct Sampling {
     pub presence_penalty: Option<f32>,
     pub seed: u64,
     pub format: OutputFormat,
+    /// The answer may call these: within text, or instead of JSON.
+    pub tools: Vec<ToolSchema>,
+    /// The start of the answer, with which the prompt ends. It counts toward `format`.
+    pub answer_prefix: String,
 }
 
 impl Sampling {

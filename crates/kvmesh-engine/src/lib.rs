@@ -8,7 +8,10 @@ mod throttle;
 
 pub use engine::{
     Engine, EngineError, GeneratedToken, Model, ModelInfo, OutputFormat, Sampling, StateReuse,
+    ToolSchema,
 };
-pub use prompt::{EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer, ToolCall};
+pub use prompt::{
+    EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer, ToolCall, split_answer_prefix,
+};
 pub use reference::{ReferenceError, generate_uncached};
 pub use throttle::throttle_model;

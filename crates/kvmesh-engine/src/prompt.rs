@@ -28,6 +28,12 @@ pub struct ToolCall {
     pub arguments: serde_json::Value,
 }
 
+impl ToolCall {
+    /// The tags enclose a call's JSON in a model's output.
+    pub const OPENING_TAG: &str = "<tool_call>";
+    pub const CLOSING_TAG: &str = "</tool_call>";
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Message {
     pub role: Role,
@@ -46,9 +52,21 @@ impl Message {
     }
 }
 
+/// Returns the complete messages, and the text of a final assistant message, which the answer
+/// continues.
+pub fn split_answer_prefix(messages: &[Message]) -> (&[Message], &str) {
+    match messages {
+        [complete @ .., last] if last.role == Role::Assistant && last.tool_calls.is_empty() => {
+            (complete, &last.content)
+        }
+        _ => (messages, ""),
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Prompt {
-    /// Rendered with the model's chat template. `tools` are in OpenAI's function format.
+    /// Rendered with the model's chat template. `tools` are in OpenAI's function format. Tool
+    /// results are in the order of their calls. See also [`split_answer_prefix`].
     Chat {
         messages: Vec<Message>,
         tools: Vec<serde_json::Value>,

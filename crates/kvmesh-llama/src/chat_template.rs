@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kvmesh_engine::{Message, Role, ToolCall};
+use kvmesh_engine::{Message, Role, ToolCall, split_answer_prefix};
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{Kwargs, Serde};
 use minijinja::{Environment, Error, ErrorKind};
@@ -122,13 +122,14 @@ impl ChatTemplate {
         Ok(template)
     }
 
-    /// Returns the text of the chat, up to the start of the assistant's answer.
+    /// Returns the text of the chat, up to the first token that the model generates.
     pub fn render(
         &self,
         messages: &[Message],
         tools: &[Value],
         escape: EscapeText,
     ) -> Result<String, Error> {
+        let (messages, answer_prefix) = split_answer_prefix(messages);
         // Escaping comes first, because the elements that `inline_tools` adds are not client text.
         let mut messages: Vec<_> = (messages.iter())
             .map(|message| escape_message(message, escape))
@@ -152,6 +153,7 @@ impl ChatTemplate {
         self.environment
             .get_template(TEMPLATE_NAME)?
             .render(Serde(variables))
+            .map(|text| text + &escape(answer_prefix))
     }
 }
 

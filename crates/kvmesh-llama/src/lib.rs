@@ -5,6 +5,7 @@
 
 pub mod chat_template;
 mod ffi;
+mod grammar;
 mod plain_text;
 mod probe;
 mod sampler;

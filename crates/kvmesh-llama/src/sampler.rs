@@ -1,16 +1,14 @@
-//! Token selection, optionally constrained to JSON by a grammar.
+//! Token selection, optionally constrained by a grammar.
 
 use std::sync::Arc;
 
 use kvmesh_core::Token;
-use kvmesh_engine::EngineError::{self, Internal, InvalidRequest};
-use kvmesh_engine::{OutputFormat, Sampling};
-use llguidance::api::TopLevelGrammar;
-use llguidance::toktrie::{ApproximateTokEnv, InferenceCapabilities, TokEnv, TokRxInfo, TokTrie};
-use llguidance::{Matcher, ParserFactory};
-use serde_json::{Value, json};
+use kvmesh_engine::EngineError::{self, Internal};
+use kvmesh_engine::Sampling;
+use llguidance::Matcher;
 
 use crate::ffi::{SamplerChain, Weights};
+use crate::grammar::reject_schema;
 
 pub struct Sampler {
     weights: Arc<Weights>,
@@ -48,9 +46,13 @@ impl Sampler {
         let mask = (self.grammar.as_mut().map(Matcher::compute_mask_or_eos))
             .transpose()
             .map_err(reject_schema)?;
-        let candidates = (0..)
-            .zip(logits.iter().copied())
-            .filter(|&(token, _)| mask.as_ref().is_none_or(|mask| mask.is_allowed(token)));
+        // The grammar has one end token, but a model may end its turn with another.
+        let can_end = (mask.as_ref().zip(self.weights.get_eos_token()))
+            .is_some_and(|(mask, eos_token)| mask.is_allowed(eos_token));
+        let candidates = (0..).zip(logits.iter().copied()).filter(|&(token, _)| {
+            mask.as_ref().is_none_or(|mask| mask.is_allowed(token))
+                || can_end && self.weights.is_end_of_answer(token)
+        });
         let token = self
             .chain
             .select_token(candidates)
@@ -63,69 +65,4 @@ impl Sampler {
         }
         Ok(Some(token))
     }
-}
-
-pub struct GrammarCompiler {
-    weights: Arc<Weights>,
-    /// Holds a trie of the vocabulary, so it is built on first use.
-    factory: Option<ParserFactory>,
-}
-
-impl GrammarCompiler {
-    pub fn new(weights: Arc<Weights>) -> Self {
-        Self {
-            weights,
-            factory: None,
-        }
-    }
-
-    pub fn compile_format(
-        &mut self,
-        format: &OutputFormat,
-    ) -> Result<Option<Matcher>, EngineError> {
-        let mut schema = match format {
-            OutputFormat::Text => return Ok(None),
-            OutputFormat::Json => json!({"type": "object"}),
-            OutputFormat::JsonSchema(schema @ Value::Object(_)) => schema.clone(),
-            OutputFormat::JsonSchema(_) => return Err(reject_schema("it is not an object")),
-        };
-        // With free whitespace, a small model can emit it until the token limit.
-        schema["x-guidance"] = json!({
-            "whitespace_flexible": false, "item_separator": ", ", "key_separator": ": ", "coerce_one_of": true,
-        });
-        let factory = match &mut self.factory {
-            Some(factory) => factory,
-            empty => empty.insert(create_parser_factory(&self.weights)?),
-        };
-        let parser = factory
-            .create_parser(TopLevelGrammar::from_json_schema(schema))
-            .map_err(reject_schema)?;
-        Ok(Some(Matcher::new(Ok(parser))))
-    }
-}
-
-fn create_parser_factory(weights: &Weights) -> Result<ParserFactory, EngineError> {
-    let eos_token = (weights.get_eos_token()).ok_or_else(|| {
-        InvalidRequest("JSON output requires a model with an end-of-sequence token".into())
-    })?;
-    let vocabulary_size = weights.vocabulary_size() as Token;
-    let get_trie_entry = |token| match weights.get_token_bytes(token, false) {
-        bytes if !bytes.is_empty() && !weights.is_end_of_answer(token) => bytes,
-        _ => [
-            vec![TokTrie::SPECIAL_TOKEN_MARKER],
-            format!("<{token}>").into_bytes(),
-        ]
-        .concat(),
-    };
-    let entries: Vec<_> = (0..vocabulary_size).map(get_trie_entry).collect();
-    let trie = TokTrie::from(&TokRxInfo::new(vocabulary_size, eos_token), &entries);
-    let environment: TokEnv = Arc::new(ApproximateTokEnv::new(trie));
-    let mut factory = ParserFactory::new(&environment, InferenceCapabilities::default(), &[])
-        .map_err(|error| Internal(format!("cannot index the vocabulary: {error}")))?;
-    factory.quiet().limits_mut().verbose_errors = false;
-    Ok(factory)
-}
-
-fn reject_schema(reason: impl std::fmt::Display) -> EngineError {
-    InvalidRequest(format!("unsupported JSON schema: {reason}"))
 }

@@ -13,7 +13,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::StateFormat;
 use crate::ffi::{Context, DecodeOutcome, Weights};
-use crate::sampler::{GrammarCompiler, Sampler};
+use crate::grammar::GrammarCompiler;
+use crate::sampler::Sampler;
 use crate::state_layout::{Slice, StateLayout, is_finite_f16_slice};
 
 /// 256 would be 3 % faster, but the probe must cover this size, and an interrupt discards a batch.
@@ -254,7 +255,7 @@ impl Session {
     pub fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
         self.pending_token = None;
         self.sampler = None;
-        let grammar = self.grammar_compiler.compile_format(&sampling.format)?;
+        let grammar = self.grammar_compiler.compile_grammar(sampling)?;
         self.sampler = Some(Sampler::new(self.weights.clone(), sampling, grammar)?);
         Ok(())
     }

@@ -251,7 +251,10 @@ impl Engine for StandInEngine {
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
-        if matches!(sampling.format, OutputFormat::JsonSchema(_)) {
+        if matches!(
+            sampling.format,
+            OutputFormat::JsonSchema(_) | OutputFormat::ToolCalls
+        ) {
             let message = "the stand-in model cannot follow a JSON schema";
             return Err(EngineError::InvalidRequest(message.to_owned()));
         }

@@ -3,7 +3,7 @@
 use kvmesh_core::Token;
 
 use super::hash::hash_bytes;
-use crate::{EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer};
+use crate::{EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer, split_answer_prefix};
 
 const RAW_MARKER: Token = 0;
 const END_MARKER: Token = 1;
@@ -53,6 +53,7 @@ impl Tokenizer for WordTokenizer {
         match prompt {
             Prompt::Raw(text) => self.append_text(&mut tokens, RAW_MARKER, text),
             Prompt::Chat { messages, tools } => {
+                let (messages, answer_prefix) = split_answer_prefix(messages);
                 let has_system = (messages.first()).is_some_and(|first| first.role == Role::System);
                 let (system_messages, turns) = messages.split_at(has_system.into());
                 for message in system_messages {
@@ -65,7 +66,7 @@ impl Tokenizer for WordTokenizer {
                 for message in turns {
                     self.append_message(&mut tokens, message);
                 }
-                tokens.push(get_role_marker(Role::Assistant));
+                self.append_text(&mut tokens, get_role_marker(Role::Assistant), answer_prefix);
             }
         }
         Ok(EncodedPrompt {

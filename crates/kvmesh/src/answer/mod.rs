@@ -44,6 +44,7 @@ pub struct Answer {
     completion: Option<Completion>,
     assembler: TextAssembler,
     parser: ToolCallParser,
+    allows_parallel_calls: bool,
     pending_events: VecDeque<AnswerEvent>,
     sources: TokenSources,
     completion_tokens: usize,
@@ -52,16 +53,18 @@ pub struct Answer {
 }
 
 impl Answer {
-    /// With empty `tool_names`, all output is text.
+    /// Without `allows_parallel_calls`, the answer ends at its first tool call.
     pub fn new(
         completion: Completion,
         stop_sequences: Vec<String>,
-        tool_names: Vec<String>,
+        parser: ToolCallParser,
+        allows_parallel_calls: bool,
     ) -> Self {
         Self {
             completion: Some(completion),
             assembler: TextAssembler::new(stop_sequences),
-            parser: ToolCallParser::new(tool_names),
+            parser,
+            allows_parallel_calls,
             pending_events: VecDeque::new(),
             sources: TokenSources::default(),
             completion_tokens: 0,
@@ -101,6 +104,10 @@ impl Answer {
     async fn read_event(&mut self) -> Result<AnswerEvent, EngineError> {
         loop {
             if let Some(event) = self.pending_events.pop_front() {
+                if !self.allows_parallel_calls && matches!(event, AnswerEvent::ToolCall(_)) {
+                    self.pending_events.clear();
+                    self.end_answer(FinishReason::Stop);
+                }
                 return Ok(event);
             }
             let event = match &mut self.completion {
@@ -132,10 +139,14 @@ impl Answer {
     }
 
     fn finish_generation(&mut self, finish_reason: FinishReason) {
-        self.completion = None;
         self.pending_events
             .extend(self.parser.push_text(&self.assembler.take_remainder()));
         self.pending_events.extend(self.parser.take_remainder());
+        self.end_answer(finish_reason);
+    }
+
+    fn end_answer(&mut self, finish_reason: FinishReason) {
+        self.completion = None;
         self.pending_events
             .push_back(AnswerEvent::Finished(AnswerSummary {
                 finish_reason,

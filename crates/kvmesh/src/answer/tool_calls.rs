@@ -1,45 +1,74 @@
 //! Recognizes tool calls in a model's output: `<tool_call>{json}</tool_call>` anywhere, or a
-//! whole answer of bare JSON. Output that is not a valid call stays text.
+//! whole answer of bare JSON. Output that is not a valid call of an offered tool stays text.
 
-use kvmesh_engine::ToolCall;
+use kvmesh_engine::{OutputFormat, Sampling, ToolCall};
 use serde_json::{Value, json};
 
 use super::AnswerEvent;
 use super::text::find_partial_match;
 
-const OPENING_TAG: &str = "<tool_call>";
-const CLOSING_TAG: &str = "</tool_call>";
+const OPENING_TAG: &str = ToolCall::OPENING_TAG;
+const CLOSING_TAG: &str = ToolCall::CLOSING_TAG;
 
+#[derive(Default)]
 pub struct ToolCallParser {
     tool_names: Vec<String>,
+    accepts_bare_calls: bool,
+    /// The output is either JSON, in whose strings a tag is data, or only tagged calls.
+    has_json_format: bool,
     /// Output that may still become a call.
     buffered_text: String,
+    /// The leading bytes of `buffered_text` that the client sent itself.
+    prefix_bytes: usize,
     has_output: bool,
     follows_call: bool,
 }
 
 impl ToolCallParser {
+    /// With empty `tool_names`, all output is text.
     pub fn new(tool_names: Vec<String>) -> Self {
         Self {
             tool_names,
-            buffered_text: String::new(),
-            has_output: false,
-            follows_call: false,
+            accepts_bare_calls: true,
+            ..Self::default()
         }
+    }
+
+    pub fn from_sampling(sampling: &Sampling) -> Self {
+        let Sampling { format, tools, .. } = sampling;
+        let mut parser = Self {
+            // Output that follows the client's schema is data, even if it resembles a call. No
+            // grammar constrains the arguments of a bare call.
+            accepts_bare_calls: !matches!(format, OutputFormat::JsonSchema(_))
+                && !tools.iter().any(|tool| tool.is_strict),
+            has_json_format: matches!(format, OutputFormat::Json | OutputFormat::JsonSchema(_)),
+            ..Self::new(tools.iter().map(|tool| tool.name.clone()).collect())
+        };
+        parser.push_text(&sampling.answer_prefix);
+        parser.prefix_bytes = parser.buffered_text.len();
+        parser
     }
 
     pub fn push_text(&mut self, text: &str) -> Vec<AnswerEvent> {
         self.buffered_text += text;
         let mut events = Vec::new();
+        if !self.has_output && !self.tool_names.is_empty() {
+            match self.buffered_text.trim_start().chars().next() {
+                None => return events,
+                Some('{' | '[')
+                    if self.accepts_bare_calls
+                        && (self.has_json_format || !self.buffered_text.contains(OPENING_TAG)) =>
+                {
+                    return events;
+                }
+                Some(first) if self.has_json_format && !OPENING_TAG.starts_with(first) => {
+                    self.tool_names.clear();
+                }
+                Some(_) => {}
+            }
+        }
         if self.tool_names.is_empty() {
             self.emit_text(self.buffered_text.len(), &mut events);
-            return events;
-        }
-        let may_be_bare_json = matches!(
-            self.buffered_text.trim_start().chars().next(),
-            None | Some('{' | '[')
-        );
-        if !self.has_output && may_be_bare_json && !self.buffered_text.contains(OPENING_TAG) {
             return events;
         }
         while let Some(start) = self.buffered_text.find(OPENING_TAG) {
@@ -51,6 +80,7 @@ impl ToolCallParser {
                 Some(call) => {
                     events.push(AnswerEvent::ToolCall(call));
                     self.buffered_text.drain(..end);
+                    self.prefix_bytes = 0;
                     self.has_output = true;
                     self.follows_call = true;
                 }
@@ -70,7 +100,7 @@ impl ToolCallParser {
             // Models often end the answer without the closing tag.
             Some(text) => serde_json::from_str(text)
                 .ok()
-                .and_then(convert_call)
+                .and_then(|value| self.convert_call(value))
                 .map(|call| vec![call]),
             None => self.parse_bare_calls(),
         };
@@ -91,14 +121,13 @@ impl ToolCallParser {
                     // The tag may be inside a JSON string.
                     Err(error) if error.is_eof() => None,
                     result => Some((
-                        result.ok().and_then(convert_call),
+                        result.ok().and_then(|value| self.convert_call(value)),
                         index + CLOSING_TAG.len(),
                     )),
                 }
             })
     }
 
-    /// Without tags, only the name of an offered tool distinguishes a call from a JSON answer.
     fn parse_bare_calls(&self) -> Option<Vec<ToolCall>> {
         let values = match serde_json::from_str(&self.buffered_text).ok()? {
             Value::Array(values) if !values.is_empty() => values,
@@ -106,21 +135,41 @@ impl ToolCallParser {
         };
         values
             .into_iter()
-            .map(|value| convert_call(value).filter(|call| self.tool_names.contains(&call.name)))
+            .map(|value| self.convert_call(value))
             .collect()
     }
 
+    fn convert_call(&self, value: Value) -> Option<ToolCall> {
+        // Llama 3's chat template names the arguments `parameters`.
+        let arguments = value
+            .get("arguments")
+            .or(value.get("parameters"))
+            .cloned()
+            .unwrap_or_default();
+        Some(create_tool_call(
+            value["name"].as_str()?.to_owned(),
+            arguments,
+        ))
+        .filter(|call| call.arguments.is_object() && self.tool_names.contains(&call.name))
+    }
+
     fn emit_text(&mut self, end: usize, events: &mut Vec<AnswerEvent>) {
-        let text: String = self.buffered_text.drain(..end).collect();
+        let drained_text: String = self.buffered_text.drain(..end).collect();
+        let generated_bytes = end.saturating_sub(self.prefix_bytes);
+        self.prefix_bytes = self.prefix_bytes.saturating_sub(end);
         let text = if self.follows_call {
-            text.trim_start()
+            drained_text.trim_start()
         } else {
-            &text
+            &drained_text
         };
-        if !text.is_empty() {
-            self.has_output = true;
-            self.follows_call = false;
-            events.push(AnswerEvent::Text(text.to_owned()));
+        if text.is_empty() {
+            return;
+        }
+        self.has_output = true;
+        self.follows_call = false;
+        if generated_bytes > 0 {
+            let start = text.len().saturating_sub(generated_bytes);
+            events.push(AnswerEvent::Text(text[start..].to_owned()));
         }
     }
 }
@@ -135,29 +184,34 @@ pub fn create_tool_call(name: String, arguments: Value) -> ToolCall {
     ToolCall { name, arguments }
 }
 
-fn convert_call(value: Value) -> Option<ToolCall> {
-    // Llama 3's chat template names the arguments `parameters`.
-    let arguments = value
-        .get("arguments")
-        .or(value.get("parameters"))
-        .cloned()
-        .unwrap_or_default();
-    Some(create_tool_call(
-        value["name"].as_str()?.to_owned(),
-        arguments,
-    ))
-    .filter(|call| call.arguments.is_object())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Checks the text and the calls' arguments for every token length.
     fn assert_parsed(output: &str, expected_text: &str, expected_arguments: &[Value]) {
+        assert_parsed_with(
+            Sampling::default(),
+            output,
+            expected_text,
+            expected_arguments,
+        );
+    }
+
+    /// Checks the text and the calls' arguments for every token length.
+    fn assert_parsed_with(
+        mut sampling: Sampling,
+        output: &str,
+        expected_text: &str,
+        expected_arguments: &[Value],
+    ) {
+        sampling.tools = vec![kvmesh_engine::ToolSchema {
+            name: "turn_on".into(),
+            parameters: json!({}),
+            is_strict: false,
+        }];
         let characters: Vec<char> = output.chars().collect();
         for token_length in 1..=characters.len() {
-            let mut parser = ToolCallParser::new(vec!["turn_on".into()]);
+            let mut parser = ToolCallParser::from_sampling(&sampling);
             let mut events: Vec<_> = characters
                 .chunks(token_length)
                 .flat_map(|token| parser.push_text(&String::from_iter(token)))
@@ -217,12 +271,66 @@ mod tests {
         for output in [
             r#"{"name":"Ada"}"#,
             "[]",
+            r#"<tool_call>{"name":"function name","arguments":{}}</tool_call>"#,
+            r#"<tool_call>{"name":"function name","arguments":{}}"#,
             " [1] a < b <tool",
             "<tool_call>not JSON</tool_call> rest",
             r#"<tool_call>{"name":"turn_on","arguments":{"#,
             r#"{"name":"turn_on","arguments":3}"#,
         ] {
             assert_parsed(output, output, &[]);
+        }
+    }
+
+    #[test]
+    fn json_format_gives_either_data_or_calls() {
+        let bare_call = r#"{"name":"turn_on","arguments":{}}"#;
+        let tagged_call = &format!("<tool_call>{bare_call}</tool_call>")[..];
+        let data = r#"{"text":"<tool_call>"}"#;
+        let schema = OutputFormat::JsonSchema(json!({}));
+        for (format, output, expected_text, call_count) in [
+            (&OutputFormat::Json, tagged_call, "", 1),
+            (&OutputFormat::Json, bare_call, "", 1),
+            (&OutputFormat::Json, data, data, 0),
+            (&schema, tagged_call, "", 1),
+            (&schema, bare_call, bare_call, 0),
+            (&schema, data, data, 0),
+        ] {
+            let sampling = Sampling {
+                format: format.clone(),
+                ..Sampling::default()
+            };
+            assert_parsed_with(
+                sampling,
+                output,
+                expected_text,
+                &vec![json!({}); call_count],
+            );
+        }
+    }
+
+    #[test]
+    fn answer_prefix_may_start_a_call_and_is_not_repeated() {
+        for (prefix, output, expected_text, call_count) in [
+            (
+                r#"Yes. <tool_call>{"name":"#,
+                r#""turn_on"}</tool_call> Done"#,
+                "Done",
+                1,
+            ),
+            (r#"{"name":"#, r#""Ada"}"#, r#""Ada"}"#, 0),
+            ("é <", " b", " b", 0),
+        ] {
+            let sampling = Sampling {
+                answer_prefix: prefix.into(),
+                ..Sampling::default()
+            };
+            assert_parsed_with(
+                sampling,
+                output,
+                expected_text,
+                &vec![json!({}); call_count],
+            );
         }
     }
 

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use axum::http::{HeaderMap, StatusCode};
-use kvmesh_engine::{Message, OutputFormat, Prompt, Role};
+use kvmesh_engine::{Message, OutputFormat, Prompt, Role, split_answer_prefix};
 use kvmesh_node::CompletionRequest;
 
-use super::json_limits::check_schema;
+use super::json_limits::SchemaBudget;
 use super::sampling::SamplingOptions;
-use super::tools::{ToolChoice, create_tool_call_format, get_tool_names};
+use super::tools::{ToolChoice, list_callable_tools};
 use super::{ApiError, Server};
-use crate::answer::Answer;
+use crate::answer::{Answer, ToolCallParser};
 
 const SHARED_PREFIX_HEADER: &str = "Kvmesh-Shared-Prefix-Bytes";
 
@@ -25,6 +25,7 @@ pub struct Generation {
     pub options: SamplingOptions,
     pub format: OutputFormat,
     pub tool_choice: ToolChoice,
+    pub allows_parallel_calls: bool,
 }
 
 impl Server {
@@ -85,11 +86,20 @@ impl Server {
         let Generation {
             mut prompt,
             options,
-            mut format,
+            format,
             tool_choice,
+            allows_parallel_calls,
         } = generation;
         let mut shared_prefix_bytes = parse_shared_prefix(headers, &prompt)?;
-        let mut tool_names = Vec::new();
+        let mut budget = SchemaBudget::default();
+        let mut sampling = options.to_sampling(self.default_temperature)?;
+        sampling.format = match format {
+            _ if tool_choice != ToolChoice::Auto => OutputFormat::ToolCalls,
+            OutputFormat::JsonSchema(schema) => {
+                OutputFormat::JsonSchema(budget.admit_schema("the answer's JSON schema", &schema)?)
+            }
+            format => format,
+        };
         match &mut prompt {
             Prompt::Chat { messages, tools } => {
                 if let Some(text) = &model.template_text {
@@ -98,16 +108,8 @@ impl Server {
                         shared_prefix_bytes += inserted_bytes;
                     }
                 }
-                tool_names = get_tool_names(tools)?;
-                match tool_choice {
-                    // Output in a requested format is data, even if it resembles a call.
-                    ToolChoice::Auto if format != OutputFormat::Text => tool_names.clear(),
-                    ToolChoice::Auto => {}
-                    ToolChoice::Required => format = create_tool_call_format(tools, None)?,
-                    ToolChoice::Named(name) => {
-                        format = create_tool_call_format(tools, Some(&name))?
-                    }
-                }
+                sampling.tools = list_callable_tools(tools, &tool_choice, &mut budget)?;
+                sampling.answer_prefix = split_answer_prefix(messages).1.to_owned();
             }
             Prompt::Raw(_) if model.template_text.is_some() => {
                 return Err(ApiError::bad_request(format!(
@@ -117,11 +119,7 @@ impl Server {
             }
             Prompt::Raw(_) => {}
         }
-        if let OutputFormat::JsonSchema(schema) = &format {
-            check_schema(schema)?;
-        }
-        let mut sampling = options.to_sampling(self.default_temperature)?;
-        sampling.format = format;
+        let parser = ToolCallParser::from_sampling(&sampling);
         let max_tokens = options.get_max_tokens()?;
         let stop_sequences = options.into_stop_sequences()?;
         let completion = self.node.submit(CompletionRequest {
@@ -130,7 +128,12 @@ impl Server {
             sampling,
             max_tokens,
         })?;
-        Ok(Answer::new(completion, stop_sequences, tool_names))
+        Ok(Answer::new(
+            completion,
+            stop_sequences,
+            parser,
+            allows_parallel_calls,
+        ))
     }
 }
 

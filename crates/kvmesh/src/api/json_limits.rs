@@ -3,7 +3,8 @@
 use serde_json::Value;
 
 use super::ApiError;
-use super::schema_size::check_expanded_size;
+use super::schema_defaults::apply_defaults;
+use super::schema_size::{check_node_count, count_expanded_nodes};
 
 /// A parsed value takes up to 350 bytes, so a body of 1 MiB could otherwise take 170 MB.
 pub const MAX_VALUE_COUNT: usize = 50_000;
@@ -38,17 +39,30 @@ pub fn check_count(
     Ok(())
 }
 
-pub fn check_schema(schema: &Value) -> Result<(), ApiError> {
-    let (subject, text) = ("the answer's JSON schema", schema.to_string());
-    check_count(subject, text.len(), MAX_SCHEMA_BYTES, "bytes")?;
-    check_count(
-        subject,
-        count_values(text.as_bytes()),
-        MAX_SCHEMA_VALUE_COUNT,
-        "values",
-    )?;
-    check_expanded_size(schema)
-        .map_err(|reason| ApiError::bad_request(format!("{subject} {reason}")))
+/// The total size of a request's schemas, which are compiled into one grammar.
+#[derive(Default)]
+pub struct SchemaBudget {
+    byte_count: usize,
+    value_count: usize,
+    node_count: f64,
+}
+
+impl SchemaBudget {
+    /// Returns `schema` as the engine must compile it. `subject` names it in an error.
+    pub fn admit_schema(&mut self, subject: &str, schema: &Value) -> Result<Value, ApiError> {
+        let text = schema.to_string();
+        self.byte_count += text.len();
+        check_count(subject, self.byte_count, MAX_SCHEMA_BYTES, "bytes")?;
+        self.value_count += count_values(text.as_bytes());
+        check_count(subject, self.value_count, MAX_SCHEMA_VALUE_COUNT, "values")?;
+        let reject_schema = |reason| ApiError::bad_request(format!("{subject} {reason}"));
+        // The first estimate bounds the work of `apply_defaults`.
+        count_expanded_nodes(schema).map_err(reject_schema)?;
+        let schema = apply_defaults(schema);
+        self.node_count += count_expanded_nodes(&schema).map_err(reject_schema)?;
+        check_node_count(self.node_count).map_err(reject_schema)?;
+        Ok(schema)
+    }
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! The chat messages of a request, in the shapes of both APIs.
 
-use kvmesh_engine::{Message, Role, ToolCall};
+use kvmesh_engine::{Message, Role};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use super::ApiError;
 use super::json_limits::{MAX_VALUE_COUNT, check_count, count_values};
+use super::tool_results::{CallLabel, LabeledMessage, order_tool_results};
 
 const TEXT_ONLY_MESSAGE: &str = "this server accepts only text, not images, audio or files";
 
@@ -16,6 +17,10 @@ pub struct RequestMessage {
     content: Option<Content>,
     images: Option<Vec<IgnoredAny>>,
     tool_calls: Option<Vec<RequestToolCall>>,
+    tool_call_id: Option<String>,
+    tool_name: Option<String>,
+    /// In a tool result, OpenAI's older name of `tool_name`.
+    name: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -44,6 +49,7 @@ struct ContentPart {
 
 #[derive(Deserialize)]
 struct RequestToolCall {
+    id: Option<String>,
     function: RequestFunctionCall,
 }
 
@@ -69,7 +75,17 @@ pub fn convert_messages(messages: Vec<RequestMessage>) -> Result<Vec<Message>, A
         MAX_VALUE_COUNT,
         "JSON values",
     )?;
-    messages.into_iter().map(convert_message).collect()
+    let messages = messages.into_iter().map(convert_message);
+    let messages = order_tool_results(messages.collect::<Result<_, _>>()?)?;
+    if messages
+        .last()
+        .is_some_and(|last| !last.tool_calls.is_empty())
+    {
+        return Err(ApiError::bad_request(
+            "messages ends with tool_calls, which cannot be continued; append their results",
+        ));
+    }
+    Ok(messages)
 }
 
 pub fn reject_images(images: Option<&[IgnoredAny]>) -> Result<(), ApiError> {
@@ -81,7 +97,7 @@ pub fn reject_images(images: Option<&[IgnoredAny]>) -> Result<(), ApiError> {
     }
 }
 
-fn convert_message(message: RequestMessage) -> Result<Message, ApiError> {
+fn convert_message(message: RequestMessage) -> Result<LabeledMessage, ApiError> {
     reject_images(message.images.as_deref())?;
     let role = match message.role {
         RequestRole::System | RequestRole::Developer => Role::System,
@@ -98,16 +114,33 @@ fn convert_message(message: RequestMessage) -> Result<Message, ApiError> {
             .collect::<Result<Vec<_>, _>>()?
             .join("\n"),
     };
-    let tool_calls = message
+    let convert_call = |RequestToolCall { id, function }| {
+        let label = CallLabel {
+            id: id.unwrap_or_default(),
+            name: function.name.clone(),
+        };
+        (
+            label,
+            crate::answer::create_tool_call(function.name, function.arguments),
+        )
+    };
+    let (call_labels, tool_calls) = message
         .tool_calls
         .into_iter()
         .flatten()
-        .map(|call| crate::answer::create_tool_call(call.function.name, call.function.arguments))
-        .collect::<Vec<ToolCall>>();
-    Ok(Message {
-        role,
-        content,
-        tool_calls,
+        .map(convert_call)
+        .unzip();
+    Ok(LabeledMessage {
+        message: Message {
+            role,
+            content,
+            tool_calls,
+        },
+        call_labels,
+        result_label: CallLabel {
+            id: message.tool_call_id.unwrap_or_default(),
+            name: message.tool_name.or(message.name).unwrap_or_default(),
+        },
     })
 }
 

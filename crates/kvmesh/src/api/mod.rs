@@ -3,6 +3,7 @@
 
 mod access;
 mod body;
+mod conversation;
 mod dashboard;
 mod error;
 mod generation;
@@ -14,8 +15,10 @@ mod ollama;
 mod openai;
 mod records;
 mod sampling;
+mod schema_defaults;
 mod schema_size;
 mod streaming;
+mod tool_results;
 mod tools;
 
 use std::net::SocketAddr;

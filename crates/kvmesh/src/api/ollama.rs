@@ -8,13 +8,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use kvmesh_core::digest::Digest;
-use kvmesh_engine::{Message, OutputFormat, Prompt, Role, ToolCall};
+use kvmesh_engine::{OutputFormat, Prompt, ToolCall};
 use kvmesh_node::FinishReason;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::body::{JsonBody, parse_object};
+use super::body::{Integer, JsonBody, parse_object};
+use super::conversation::Conversation;
 use super::generation::{Generation, NamedModel};
 use super::messages::{RequestMessage, convert_messages, reject_images};
 use super::sampling::SamplingOptions;
@@ -51,7 +52,7 @@ struct GenerateFields {
     images: Option<Vec<IgnoredAny>>,
     suffix: Option<String>,
     template: Option<String>,
-    context: Option<Vec<IgnoredAny>>,
+    context: Option<Vec<Integer>>,
 }
 
 #[derive(Deserialize)]
@@ -145,7 +146,7 @@ async fn answer_chat(
     let messages = convert_messages(fields.messages.unwrap_or_default())?;
     let tools = fields.tools.unwrap_or_default();
     let prompt = (!messages.is_empty()).then_some(Prompt::Chat { messages, tools });
-    answer_prompt(&server, &headers, body, prompt, true).await
+    answer_prompt(&server, &headers, body, prompt, Endpoint::Chat).await
 }
 
 async fn answer_generate(
@@ -155,34 +156,55 @@ async fn answer_generate(
 ) -> Result<Response, ApiError> {
     let fields: GenerateFields = parse_object(&body)?;
     reject_images(fields.images.as_deref())?;
-    if fields.context.is_some_and(|tokens| !tokens.is_empty())
-        || [fields.suffix, fields.template]
-            .iter()
-            .flatten()
-            .any(|text| !text.is_empty())
+    if [fields.suffix, fields.template]
+        .iter()
+        .flatten()
+        .any(|text| !text.is_empty())
     {
         return Err(ApiError::bad_request(
-            "context, suffix and template are not supported; use /api/chat or raw",
+            "suffix and template are not supported; use raw",
         ));
     }
-    let prompt = fields.prompt.filter(|text| !text.is_empty()).map(|text| {
-        if fields.raw == Some(true) {
-            return Prompt::Raw(text);
+    let text = fields.prompt.filter(|text| !text.is_empty());
+    let system = fields.system.filter(|text| !text.is_empty());
+    let context: Vec<_> = fields
+        .context
+        .iter()
+        .flatten()
+        .map(|value| value.0 as u32)
+        .collect();
+    if fields.raw == Some(true) {
+        if system.is_some() || !context.is_empty() {
+            return Err(ApiError::bad_request(
+                "raw cannot be combined with system or context",
+            ));
         }
-        let system_message = fields
-            .system
-            .filter(|text| !text.is_empty())
-            .map(|text| Message::new(Role::System, text));
-        let messages = system_message
-            .into_iter()
-            .chain([Message::new(Role::User, text)])
-            .collect();
+        return answer_prompt(
+            &server,
+            &headers,
+            body,
+            text.map(Prompt::Raw),
+            Endpoint::RawGenerate,
+        )
+        .await;
+    }
+    let mut conversation = Conversation::from_context(&context)?;
+    conversation.system = system.or(conversation.system);
+    let prompt = text.map(|text| {
+        conversation.turns.push(text);
         Prompt::Chat {
-            messages,
+            messages: conversation.to_messages(),
             tools: Vec::new(),
         }
     });
-    answer_prompt(&server, &headers, body, prompt, false).await
+    answer_prompt(
+        &server,
+        &headers,
+        body,
+        prompt,
+        Endpoint::Generate(conversation),
+    )
+    .await
 }
 
 /// Without a `prompt`, the request only asks to load the model.
@@ -191,14 +213,15 @@ async fn answer_prompt(
     headers: &HeaderMap,
     body: Value,
     prompt: Option<Prompt>,
-    is_chat: bool,
+    endpoint: Endpoint,
 ) -> Result<Response, ApiError> {
     let fields: CommonFields = parse_object(&body)?;
     drop(body);
     let model = server.find_model(fields.model.as_deref()).await?;
-    let renderer = Renderer {
+    let mut renderer = Renderer {
         model_name: model.name.clone(),
-        is_chat,
+        endpoint,
+        answer_text: String::new(),
     };
     let Some(prompt) = prompt else {
         let mut object = renderer.create_object("", &[]);
@@ -221,6 +244,7 @@ async fn answer_prompt(
         options: fields.options.unwrap_or_default(),
         format,
         tool_choice: ToolChoice::Auto,
+        allows_parallel_calls: true,
     };
     let answer = server.start_answer(&model, headers, generation)?;
     if fields.stream != Some(false) {
@@ -228,18 +252,37 @@ async fn answer_prompt(
     }
     let answer = answer.collect().await?;
     let object = renderer.create_object(&answer.text, &answer.tool_calls);
-    Ok(Json(add_summary(object, &answer.summary)).into_response())
+    renderer.answer_text = answer.text;
+    Ok(Json(renderer.finish_object(object, &answer.summary)).into_response())
+}
+
+enum Endpoint {
+    Chat,
+    /// With the history up to the request's prompt.
+    Generate(Conversation),
+    RawGenerate,
 }
 
 struct Renderer {
     model_name: String,
-    is_chat: bool,
+    endpoint: Endpoint,
+    answer_text: String,
 }
 
 impl Renderer {
+    fn finish_object(&mut self, mut object: Value, summary: &AnswerSummary) -> Value {
+        if let Endpoint::Generate(conversation) = &mut self.endpoint {
+            conversation
+                .turns
+                .push(std::mem::take(&mut self.answer_text));
+            object["context"] = conversation.to_context().into();
+        }
+        add_summary(object, summary)
+    }
+
     fn create_object(&self, text: &str, tool_calls: &[ToolCall]) -> Value {
         let mut object = json!({"model": self.model_name, "created_at": super::read_wall_clock().to_string(), "done": false});
-        if self.is_chat {
+        if matches!(self.endpoint, Endpoint::Chat) {
             object["message"] = json!({"role": "assistant", "content": text});
         } else {
             object["response"] = text.into();
@@ -266,9 +309,14 @@ impl StreamFormat for Renderer {
 
     fn render_event(&mut self, event: AnswerEvent) -> String {
         encode_json_line(&match event {
-            AnswerEvent::Text(text) => self.create_object(&text, &[]),
+            AnswerEvent::Text(text) => {
+                self.answer_text += &text;
+                self.create_object(&text, &[])
+            }
             AnswerEvent::ToolCall(call) => self.create_object("", &[call]),
-            AnswerEvent::Finished(summary) => add_summary(self.create_object("", &[]), &summary),
+            AnswerEvent::Finished(summary) => {
+                self.finish_object(self.create_object("", &[]), &summary)
+            }
         })
     }
 

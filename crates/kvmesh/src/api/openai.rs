@@ -28,6 +28,7 @@ struct CommonFields {
     stream_options: Option<StreamOptions>,
     response_format: Option<ResponseFormat>,
     n: Option<Integer>,
+    parallel_tool_calls: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -186,6 +187,10 @@ async fn answer_prompt(
             prompt,
             options,
             format,
+            // A small model that may only emit calls can repeat them until the token limit.
+            allows_parallel_calls: fields
+                .parallel_tool_calls
+                .unwrap_or(tool_choice == ToolChoice::Auto),
             tool_choice,
         },
     )?;

@@ -86,6 +86,10 @@ struct Estimator<'a> {
 
 /// Returns the reason for a refusal.
 pub fn check_expanded_size(root: &Value) -> Result<(), String> {
+    count_expanded_nodes(root).map(drop)
+}
+
+pub fn count_expanded_nodes(root: &Value) -> Result<f64, String> {
     let mut estimator = Estimator {
         root,
         property_count: count_entries(root, "properties").max(1.0),
@@ -94,7 +98,7 @@ pub fn check_expanded_size(root: &Value) -> Result<(), String> {
         inlined_references: Vec::new(),
         visit_count: 0.0,
     };
-    estimator.measure_schema(root, false, 1).map(drop)
+    Ok(estimator.measure_schema(root, false, 1)?.node_count)
 }
 
 impl<'a> Estimator<'a> {
@@ -160,7 +164,7 @@ impl<'a> Estimator<'a> {
         depth: usize,
     ) -> Result<Size, String> {
         let name = reference.as_str().unwrap_or_default();
-        let target = (name.strip_prefix('#').and_then(|pointer| self.root.pointer(pointer)))
+        let target = resolve_reference(self.root, reference)
             .ok_or_else(|| format!("has the $ref {reference}, which is not a pointer to a part of it, such as \"#/$defs/name\""))?;
         if is_operand && !self.inlined_references.contains(&name) {
             self.inlined_references.push(name);
@@ -175,7 +179,11 @@ impl<'a> Estimator<'a> {
     }
 }
 
-fn check_node_count(node_count: f64) -> Result<(), String> {
+pub fn resolve_reference<'a>(root: &'a Value, reference: &Value) -> Option<&'a Value> {
+    root.pointer(reference.as_str()?.strip_prefix('#')?)
+}
+
+pub fn check_node_count(node_count: f64) -> Result<(), String> {
     if node_count > MAX_NODE_COUNT {
         return Err(format!(
             "expands to more than {MAX_NODE_COUNT} nodes; use shorter patterns, fewer properties, or fewer $ref, allOf and anyOf beside other keywords"
@@ -184,7 +192,7 @@ fn check_node_count(node_count: f64) -> Result<(), String> {
     Ok(())
 }
 
-fn is_constraint(keyword: &str) -> bool {
+pub fn is_constraint(keyword: &str) -> bool {
     SCALAR_KEYWORDS.contains(&keyword)
         || matches!(
             keyword,
@@ -198,7 +206,7 @@ fn is_constraint(keyword: &str) -> bool {
 }
 
 /// All constraints of one schema are one operand.
-fn count_operands(schema: &Value) -> usize {
+pub fn count_operands(schema: &Value) -> usize {
     let has_constraint = schema
         .as_object()
         .is_some_and(|fields| fields.keys().any(|keyword| is_constraint(keyword)));
@@ -210,7 +218,7 @@ fn count_operands(schema: &Value) -> usize {
         + schema["allOf"].as_array().map_or(0, Vec::len)
 }
 
-fn list_children<'a>(keyword: &str, value: &'a Value) -> Vec<&'a Value> {
+pub fn list_children<'a>(keyword: &str, value: &'a Value) -> Vec<&'a Value> {
     match (keyword, value) {
         _ if SCALAR_KEYWORDS.contains(&keyword) => Vec::new(),
         ("properties" | "patternProperties", Value::Object(schemas)) => schemas.values().collect(),

@@ -1,11 +1,17 @@
-//! The tools of a request, and the schema that forces a call of one.
+//! The tools of a request, and which of them the answer may call.
 
-use kvmesh_engine::OutputFormat;
+use kvmesh_engine::ToolSchema;
 use serde_json::{Value, json};
 
 use super::ApiError;
+use super::json_limits::{SchemaBudget, check_count};
 
+/// Each tool adds rules to the grammar. OpenAI's limit is 128.
+const MAX_TOOL_COUNT: usize = 512;
+
+#[derive(Default, PartialEq)]
 pub enum ToolChoice {
+    #[default]
     Auto,
     /// The answer must call one of the tools.
     Required,
@@ -13,112 +19,45 @@ pub enum ToolChoice {
     Named(String),
 }
 
-pub fn get_tool_names(tools: &[Value]) -> Result<Vec<String>, ApiError> {
-    let get_name = |(index, tool): (usize, &Value)| {
-        let name = tool["function"]["name"].as_str().map(str::to_owned);
-        name.ok_or_else(|| {
-            ApiError::bad_request(format!("tools[{index}].function.name must be a string"))
-        })
-    };
-    tools.iter().enumerate().map(get_name).collect()
-}
-
-/// Constrains the answer to a call in bare JSON, of the tool `required_name` or of any tool.
-pub fn create_tool_call_format(
+pub fn list_callable_tools(
     tools: &[Value],
-    required_name: Option<&str>,
-) -> Result<OutputFormat, ApiError> {
-    let functions: Vec<_> = (tools.iter().map(|tool| &tool["function"]))
-        .filter(|function| required_name.is_none_or(|name| function["name"] == name))
-        .collect();
-    Ok(OutputFormat::JsonSchema(match functions[..] {
-        [] => {
-            return Err(ApiError::bad_request(
-                "tool_choice matches no entry of tools",
-            ));
+    choice: &ToolChoice,
+    budget: &mut SchemaBudget,
+) -> Result<Vec<ToolSchema>, ApiError> {
+    check_count("tools", tools.len(), MAX_TOOL_COUNT, "entries")?;
+    let is_required = *choice != ToolChoice::Auto;
+    let mut schemas = Vec::new();
+    for (index, tool) in tools.iter().enumerate() {
+        let function = &tool["function"];
+        let name = function["name"].as_str().ok_or_else(|| {
+            ApiError::bad_request(format!("tools[{index}].function.name must be a string"))
+        })?;
+        if matches!(choice, ToolChoice::Named(required_name) if required_name != name) {
+            continue;
         }
-        [function] => create_call_schema(function, "#"),
-        _ => {
-            let schemas: Vec<_> = (functions.iter().enumerate())
-                .map(|(index, function)| create_call_schema(function, &format!("#/anyOf/{index}")))
-                .collect();
-            json!({"anyOf": schemas})
+        let mut parameters = match &function["parameters"] {
+            Value::Object(fields) if !fields.is_empty() => fields.clone().into(),
+            _ => json!({"properties": {}}),
+        };
+        if parameters.get("$ref").is_none() {
+            parameters["type"] = "object".into();
         }
-    }))
-}
-
-/// `pointer` is the location of the result in the whole schema.
-fn create_call_schema(function: &Value, pointer: &str) -> Value {
-    let mut parameters = match &function["parameters"] {
-        parameters @ Value::Object(_) => parameters.clone(),
-        _ => json!({"type": "object"}),
-    };
-    // With an `$id`, references would stay relative to `parameters`.
-    parameters
-        .as_object_mut()
-        .map(|fields| fields.shift_remove("$id"));
-    rebase_references(&mut parameters, &format!("{pointer}/properties/arguments"));
-    json!({
-        "type": "object",
-        "properties": {"name": {"const": function["name"]}, "arguments": parameters},
-        "required": ["name", "arguments"],
-        "additionalProperties": false,
-    })
-}
-
-/// Keeps the local references of `schema` valid after it has moved from the root to `pointer`.
-fn rebase_references(schema: &mut Value, pointer: &str) {
-    if let Value::Array(schemas) = schema {
-        (schemas.iter_mut()).for_each(|schema| rebase_references(schema, pointer));
-    }
-    for (keyword, value) in schema.as_object_mut().into_iter().flatten() {
-        match (keyword.as_str(), value) {
-            ("$ref", Value::String(reference)) if reference.starts_with('#') => {
-                reference.replace_range(..1, pointer)
-            }
-            // These hold data, not schemas.
-            ("const" | "enum" | "default" | "examples", _) => {}
-            // The keys of these are names, not keywords.
-            (
-                "properties" | "patternProperties" | "$defs" | "definitions",
-                Value::Object(schemas),
-            ) => (schemas.values_mut()).for_each(|schema| rebase_references(schema, pointer)),
-            (_, value) => rebase_references(value, pointer),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn references_resolve_to_the_definitions_of_their_own_tool() {
-        let tools = ["first", "second"].map(|name| {
-            json!({"function": {"name": name, "parameters": {
-                "$defs": {"Room": {"const": name}},
-                "properties": {"enum": {"anyOf": [{"$ref": "#/$defs/Room"}]}, "data": {"const": {"$ref": "#"}}},
-            }}})
+        let is_strict = is_required || function["strict"] == true;
+        let subject = format!("tools[{index}].function.parameters");
+        let parameters = match budget.admit_schema(&subject, &parameters) {
+            Err(_) if !is_strict => json!({"type": "object"}),
+            result => result?,
+        };
+        schemas.push(ToolSchema {
+            name: name.to_owned(),
+            parameters,
+            is_strict,
         });
-        for (required_name, pointer, expected_name) in [
-            (Some("second"), "", "second"),
-            (None, "/anyOf/0", "first"),
-            (None, "/anyOf/1", "second"),
-        ] {
-            let Ok(OutputFormat::JsonSchema(schema)) =
-                create_tool_call_format(&tools, required_name)
-            else {
-                panic!("expected a schema for {required_name:?}");
-            };
-            let properties = schema
-                .pointer(&format!("{pointer}/properties/arguments/properties"))
-                .unwrap();
-            let reference = properties["enum"]["anyOf"][0]["$ref"].as_str().unwrap();
-            assert_eq!(
-                schema.pointer(&reference[1..]),
-                Some(&json!({"const": expected_name}))
-            );
-            assert_eq!(properties["data"]["const"]["$ref"], "#");
-        }
     }
+    if is_required && schemas.is_empty() {
+        return Err(ApiError::bad_request(
+            "tool_choice matches no entry of tools",
+        ));
+    }
+    Ok(schemas)
 }

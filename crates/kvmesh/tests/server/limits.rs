@@ -91,7 +91,7 @@ fn request_field_limits() {
         let create_call = |count: usize| json!({"function": {"name": "a", "arguments": json!(vec![0; count - 1]).to_string()}});
         send_field(
             "messages",
-            json!([{"role": "assistant", "tool_calls": [create_call(100), create_call(count - 100)]}]),
+            json!([{"role": "assistant", "tool_calls": [create_call(100), create_call(count - 100)]}, {"role": "tool"}]),
         )
     });
 

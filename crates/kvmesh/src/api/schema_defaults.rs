@@ -1,0 +1,231 @@
+//! Makes explicit what llama-server and Ollama assume of a JSON schema: an object has only the
+//! declared properties, and a keyword such as `items` implies its `type`.
+//!
+//! By the specification any further key is valid, and a small model then invents keys until the
+//! token limit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::{Map, Value, json};
+
+use super::schema_size::{count_operands, is_constraint, list_children, resolve_reference};
+
+/// Their subschemas describe the same value as the schema that has them.
+const COMBINING_KEYWORDS: [&str; 4] = ["$ref", "allOf", "anyOf", "oneOf"];
+const IMPLIED_TYPES: [(&str, &str); 6] = [
+    ("properties", "object"),
+    ("items", "array"),
+    ("prefixItems", "array"),
+    ("pattern", "string"),
+    ("minLength", "string"),
+    ("maxLength", "string"),
+];
+
+/// Identifies a subschema within its root.
+type Address = *const Value;
+
+pub fn apply_defaults(root: &Value) -> Value {
+    let schemas = list_reachable(root, root, |keyword| {
+        is_constraint(keyword) || COMBINING_KEYWORDS.contains(&keyword)
+    });
+    // A closed operand of an intersection would forbid the properties of the other operands, so
+    // the intersection is closed as a whole.
+    let intersections = schemas
+        .iter()
+        .filter(|schema| merges_properties(root, schema));
+    let operands: BTreeSet<Address> = intersections
+        .flat_map(|schema| list_parts(root, schema).split_off(1))
+        .map(std::ptr::from_ref)
+        .collect();
+    let is_operand = |schema: &Value| operands.contains(&std::ptr::from_ref(schema));
+    let find_names = |schema| {
+        let is_closed = !is_operand(schema)
+            && (schema["properties"].is_object()
+                || merges_properties(root, schema)
+                || resolve_reference(root, &schema["$ref"]).is_some_and(is_operand));
+        let names = is_closed
+            .then(|| list_allowed_names(root, schema))
+            .flatten();
+        (std::ptr::from_ref(schema), names)
+    };
+    copy_with_defaults(root, &schemas.into_iter().map(find_names).collect())
+}
+
+/// `schemas` has an entry for every subschema, with the property names of those to close.
+fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str>>>) -> Value {
+    let mut fields: Map<_, _> = match value {
+        Value::Object(fields) => (fields.iter())
+            .map(|(key, field)| (key.clone(), copy_with_defaults(field, schemas)))
+            .collect(),
+        Value::Array(items) => {
+            return items
+                .iter()
+                .map(|item| copy_with_defaults(item, schemas))
+                .collect();
+        }
+        scalar => return scalar.clone(),
+    };
+    let Some(allowed_names) = schemas.get(&std::ptr::from_ref(value)) else {
+        return fields.into();
+    };
+    if count_operands(value) == 1
+        && let Some((_, type_name)) = IMPLIED_TYPES
+            .iter()
+            .find(|(keyword, _)| fields.contains_key(*keyword))
+    {
+        fields.entry("type").or_insert(json!(type_name));
+    }
+    if let Some(names) = allowed_names
+        && let Value::Object(properties) = fields.entry("properties").or_insert(json!({}))
+    {
+        for name in names {
+            properties.entry(*name).or_insert(true.into());
+        }
+        fields.insert("additionalProperties".into(), false.into());
+    }
+    fields.into()
+}
+
+/// Returns `None` if `schema` declares no properties, or has its own rule for undeclared ones.
+fn list_allowed_names<'a>(root: &'a Value, schema: &'a Value) -> Option<Vec<&'a str>> {
+    let parts = list_parts(root, schema);
+    let names: Vec<_> = parts.iter().copied().flat_map(list_own_names).collect();
+    let name_count = BTreeSet::from_iter(&names).len() as u64;
+    let has_own_rule = |part: &&Value| {
+        part.get("additionalProperties").is_some()
+            || part.get("patternProperties").is_some()
+            || part["minProperties"].as_u64() > Some(name_count)
+    };
+    let has_properties = parts.iter().any(|part| part["properties"].is_object());
+    (has_properties && !parts.iter().any(has_own_rule)).then_some(names)
+}
+
+fn list_own_names(schema: &Value) -> impl Iterator<Item = &str> {
+    let declared_names = schema["properties"]
+        .as_object()
+        .into_iter()
+        .flat_map(Map::keys);
+    let required_names = schema["required"].as_array().into_iter().flatten();
+    declared_names
+        .map(String::as_str)
+        .chain(required_names.filter_map(Value::as_str))
+}
+
+/// Whether `schema` intersects several operands that each constrain properties.
+fn merges_properties(root: &Value, schema: &Value) -> bool {
+    if count_operands(schema) < 2 {
+        return false;
+    }
+    let has_names = |part: &Value| part["properties"].is_object() || part["required"].is_array();
+    let count_matches = |keyword| {
+        let children = list_subschemas(root, keyword, &schema[keyword]).into_iter();
+        let match_count = children
+            .filter(|child| list_parts(root, child).into_iter().any(has_names))
+            .count();
+        if keyword == "allOf" {
+            match_count
+        } else {
+            match_count.min(1)
+        }
+    };
+    usize::from(has_names(schema))
+        + COMBINING_KEYWORDS
+            .into_iter()
+            .map(count_matches)
+            .sum::<usize>()
+        > 1
+}
+
+/// Returns `schema`, followed by the subschemas that describe the same value.
+fn list_parts<'a>(root: &'a Value, schema: &'a Value) -> Vec<&'a Value> {
+    list_reachable(root, schema, |keyword| {
+        COMBINING_KEYWORDS.contains(&keyword)
+    })
+}
+
+/// Returns each schema once, in preorder.
+fn list_reachable<'a>(
+    root: &'a Value,
+    start: &'a Value,
+    is_followed: fn(&str) -> bool,
+) -> Vec<&'a Value> {
+    let (mut schemas, mut stack, mut visited) =
+        (Vec::new(), vec![start], BTreeSet::<Address>::new());
+    while let Some(schema) = stack.pop() {
+        if !visited.insert(schema) {
+            continue;
+        }
+        schemas.push(schema);
+        for (keyword, value) in schema.as_object().into_iter().flatten().rev() {
+            if is_followed(keyword) {
+                stack.extend(list_subschemas(root, keyword, value).into_iter().rev());
+            }
+        }
+    }
+    schemas
+}
+
+fn list_subschemas<'a>(root: &'a Value, keyword: &str, value: &'a Value) -> Vec<&'a Value> {
+    match keyword {
+        "$ref" => Vec::from_iter(resolve_reference(root, value)),
+        _ => list_children(keyword, value),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn declared_objects_are_closed_and_data_is_unchanged() {
+        let object = json!({"properties": {"a": {}}, "required": ["b"]});
+        let closed = json!({"type": "object", "properties": {"a": {}, "b": true}, "required": ["b"], "additionalProperties": false});
+        let schema = apply_defaults(&json!({
+            "$defs": {"A": object},
+            "properties": {
+                "const": object,
+                "list": {"items": {"anyOf": [object, {"$ref": "#"}]}},
+                "link": {"allOf": [{"$ref": "#/$defs/A"}]},
+                "data": {"const": object},
+            },
+        }));
+        for pointer in [
+            "/$defs/A",
+            "/properties/const",
+            "/properties/list/items/anyOf/0",
+        ] {
+            assert_eq!(schema.pointer(pointer), Some(&closed), "{pointer}");
+        }
+        assert_eq!(schema["properties"]["list"]["type"], "array");
+        assert_eq!(schema["properties"]["data"], json!({"const": object}));
+    }
+
+    #[test]
+    fn open_objects_are_unchanged() {
+        for schema in [
+            json!({"type": "object"}),
+            json!({"type": "object", "properties": {"a": {}}, "additionalProperties": true}),
+            json!({"type": "object", "properties": {"a": {}}, "minProperties": 2}),
+        ] {
+            assert_eq!(apply_defaults(&schema), schema);
+        }
+    }
+
+    #[test]
+    fn intersection_is_closed_as_a_whole() {
+        let base = json!({"type": "object", "properties": {"a": {}}});
+        let reference = json!({"$ref": "#/$defs/Base"});
+        let schema = apply_defaults(&json!({
+            "$defs": {"Base": base},
+            "allOf": [reference, {"properties": {"b": reference}}],
+        }));
+        assert_eq!(schema["$defs"]["Base"], base);
+        assert_eq!(schema["properties"], json!({"a": true, "b": true}));
+        assert_eq!(schema["additionalProperties"], false);
+        assert_eq!(schema["allOf"][1].get("additionalProperties"), None);
+        assert_eq!(
+            schema["allOf"][1]["properties"]["b"]["additionalProperties"],
+            false
+        );
+    }
+}

@@ -1,0 +1,83 @@
+//! Matches tool results to their calls. A model pairs them by position, whatever their IDs.
+
+use kvmesh_engine::{Message, Role};
+
+use super::ApiError;
+use super::json_limits::check_count;
+
+/// Matching takes quadratic time.
+const MAX_CALL_COUNT: usize = 1024;
+
+/// What identifies a call, or the call to which a result belongs. An absent field is empty.
+pub struct CallLabel {
+    pub id: String,
+    pub name: String,
+}
+
+pub struct LabeledMessage {
+    pub message: Message,
+    /// One for each of the message's `tool_calls`.
+    pub call_labels: Vec<CallLabel>,
+    pub result_label: CallLabel,
+}
+
+/// Puts each run of tool results in the order of their calls.
+pub fn order_tool_results(messages: Vec<LabeledMessage>) -> Result<Vec<Message>, ApiError> {
+    let mut ordered_messages = Vec::new();
+    // `None` before the first call: a client that trims its history may keep only the results.
+    let mut pending_calls = None;
+    for run in messages.chunk_by(|first, second| first.message.role == second.message.role) {
+        if let (Role::Tool, Some(calls)) = (run[0].message.role, &mut pending_calls) {
+            ordered_messages.extend(match_results(run, calls)?);
+            continue;
+        }
+        let calls: Vec<_> = run.iter().flat_map(|entry| &entry.call_labels).collect();
+        if !calls.is_empty() {
+            pending_calls = Some(calls);
+        }
+        ordered_messages.extend(run.iter().map(|entry| entry.message.clone()));
+    }
+    Ok(ordered_messages)
+}
+
+/// Removes `calls` up to the last one with a result. A skipped call gets an empty result.
+fn match_results(
+    results: &[LabeledMessage],
+    calls: &mut Vec<&CallLabel>,
+) -> Result<Vec<Message>, ApiError> {
+    check_count(
+        "one turn",
+        calls.len().max(results.len()),
+        MAX_CALL_COUNT,
+        "tool calls or results",
+    )?;
+    let mut slots = vec![None; calls.len().max(results.len())];
+    let mut results: Vec<_> = results.iter().collect();
+    // A result with fewer labels must not take the call that another one identifies.
+    results.sort_by_key(|result| {
+        (
+            result.result_label.id.is_empty(),
+            result.result_label.name.is_empty(),
+        )
+    });
+    for result in results {
+        let CallLabel { id, name } = &result.result_label;
+        let is_match = |index: usize| match calls.get(index) {
+            Some(call) if !id.is_empty() && !call.id.is_empty() => call.id == *id,
+            Some(call) => name.is_empty() || call.name == *name,
+            None => id.is_empty() && name.is_empty(),
+        };
+        let index = (0..slots.len()).find(|&index| slots[index].is_none() && is_match(index)).ok_or_else(|| {
+            let (field, value) = if id.is_empty() { ("tool_name", name) } else { ("tool_call_id", id) };
+            ApiError::bad_request(format!(
+                "messages: {field} {value:?} matches no unanswered entry of the preceding tool_calls"
+            ))
+        })?;
+        slots[index] = Some(result.message.clone());
+    }
+    while slots.pop_if(|slot| slot.is_none()).is_some() {}
+    calls.drain(..slots.len().min(calls.len()));
+    Ok((slots.into_iter())
+        .map(|slot| slot.unwrap_or_else(|| Message::new(Role::Tool, "")))
+        .collect())
+}

@@ -1,0 +1,140 @@
+//! A request's history reaches the model as its client meant it.
+
+use serde_json::{Value, json};
+
+use crate::harness::{ANSWER_TOKENS, CHAT_PATH, TestBox};
+
+/// Returns the answer to `messages`, which must be equal in both APIs.
+#[track_caller]
+fn get_answer(test_box: &TestBox, messages: &[Value], max_tokens: usize) -> String {
+    let request = json!({"messages": messages, "max_tokens": max_tokens});
+    let response = test_box.post_json(CHAT_PATH, &request).parse_json();
+    let text = &response["choices"][0]["message"]["content"];
+    let request =
+        json!({"messages": messages, "stream": false, "options": {"num_predict": max_tokens}});
+    assert_eq!(
+        test_box.post_json("/api/chat", &request).parse_json()["message"]["content"],
+        *text
+    );
+    text.as_str()
+        .unwrap_or_else(|| panic!("{response}"))
+        .to_owned()
+}
+
+/// The calls' IDs and names are "front" and "back". `results` are values of `field` and contents.
+fn create_door_chat(field: &str, results: &[(&str, &str)]) -> Vec<Value> {
+    let calls = ["front", "back"]
+        .map(|door| json!({"id": door, "function": {"name": door, "arguments": "{}"}}));
+    let mut messages = vec![
+        json!({"role": "user", "content": "Are the doors locked?"}),
+        json!({"role": "assistant", "tool_calls": calls}),
+    ];
+    messages.extend(
+        results
+            .iter()
+            .map(|(door, state)| json!({"role": "tool", field: door, "content": state})),
+    );
+    messages
+}
+
+#[test]
+fn tool_results_are_matched_to_their_calls() {
+    let test_box = TestBox::start_default();
+    for field in ["tool_call_id", "tool_name", "name"] {
+        let send_results =
+            |results: &[_]| get_answer(&test_box, &create_door_chat(field, results), ANSWER_TOKENS);
+        let expected_text = send_results(&[("front", "open"), ("back", "locked")]);
+        assert_eq!(
+            send_results(&[("back", "locked"), ("front", "open")]),
+            expected_text
+        );
+        assert_eq!(
+            send_results(&[("", "locked"), ("front", "open")]),
+            expected_text
+        );
+        assert_eq!(send_results(&[("", "open"), ("", "locked")]), expected_text);
+        assert_ne!(
+            send_results(&[("back", "open"), ("front", "locked")]),
+            expected_text
+        );
+        assert_ne!(
+            send_results(&[("back", "open")]),
+            send_results(&[("front", "open")])
+        );
+    }
+}
+
+#[test]
+fn unmatched_tool_results_are_refused_unless_the_history_was_trimmed() {
+    let test_box = TestBox::start_default();
+    for (field, results) in [
+        ("tool_call_id", &[("side", "open")][..]),
+        ("tool_call_id", &[("front", "open"), ("front", "locked")]),
+        ("tool_name", &[("side", "open")]),
+        ("tool_calls", &[]),
+    ] {
+        let response = test_box.post_json(
+            CHAT_PATH,
+            &json!({"messages": create_door_chat(field, results)}),
+        );
+        assert!(
+            response.status == 400 && response.text.contains(field),
+            "{}",
+            response.text
+        );
+    }
+    let messages = create_door_chat("tool_call_id", &[("back", "open")]);
+    assert_ne!(get_answer(&test_box, &messages[2..], 1), "");
+}
+
+#[test]
+fn final_assistant_message_is_continued() {
+    let test_box = TestBox::start_default();
+    let question = [json!({"role": "user", "content": "Hello"})];
+    let expected_text = get_answer(&test_box, &question, 6);
+    let words: Vec<_> = expected_text.split(' ').collect();
+    for word_count in [0, 2] {
+        let prefix = json!({"role": "assistant", "content": words[..word_count].join(" ")});
+        assert_eq!(
+            get_answer(&test_box, &[question[0].clone(), prefix], 6 - word_count),
+            words[word_count..].join(" ")
+        );
+    }
+}
+
+#[test]
+fn context_of_generate_holds_the_conversation() {
+    let test_box = TestBox::start_default();
+    let mut messages = vec![json!({"role": "system", "content": "Be brief."})];
+    let mut context = Value::Null;
+    for (prompt, system, is_streamed) in [
+        ("I am Zoë 🙂", Some("Be brief."), true),
+        ("Who am I?", None, false),
+        ("Spell it.", Some("Be brief."), true),
+    ] {
+        let request = json!({"prompt": prompt, "system": system, "context": context, "stream": is_streamed, "options": {"num_predict": 4}});
+        let mut events = test_box.post_json("/api/generate", &request).parse_events();
+        let text: String = events
+            .iter()
+            .filter_map(|event| event["response"].as_str())
+            .collect();
+        messages.push(json!({"role": "user", "content": prompt}));
+        assert_eq!(text, get_answer(&test_box, &messages, 4), "{prompt}");
+        messages.push(json!({"role": "assistant", "content": text}));
+        context = events.pop().unwrap()["context"].take();
+    }
+    let mut changed_context = context.clone();
+    changed_context[5] = (context[5].as_u64().unwrap() + 1).into();
+    for request in [
+        json!({"prompt": "Hello", "context": changed_context}),
+        json!({"prompt": "Hello", "context": context.as_array().unwrap()[1..]}),
+        json!({"prompt": "Hello", "context": context, "raw": true}),
+    ] {
+        let response = test_box.post_json("/api/generate", &request);
+        assert!(
+            response.status == 400 && response.text.contains("context"),
+            "{}",
+            response.text
+        );
+    }
+}
