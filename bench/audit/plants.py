@@ -9,7 +9,7 @@ from audit.client import parse_response
 from audit.file_checks import MAX_RSS_BYTES, list_block_files
 from audit.findings import Findings
 from audit.packet_checks import CALLS_FILE_NAME, MAX_PAYLOAD_BYTES
-from audit.record import CANARY, Change, Fault, Record, Trace
+from audit.record import CANARY, PACKET_LIFETIME_S, Change, Fault, Record, Trace
 from audit.relay import write_packet
 from audit.trace_checks import MAX_CONTACT_COUNT
 
@@ -27,7 +27,7 @@ def plant_in_exchanges(record: Record) -> None:
     record.exchanges.append(truncated)
     answered.kind, answered.text = "private", answered.text + "x"
     answered.usage["fetched_tokens"] = answered.usage["prompt_tokens"]
-    record.revoked_node, record.revoked_at = 0, PLANTED_AT - 1
+    record.revoked_node, record.revoked_at = 0, PLANTED_AT - PACKET_LIFETIME_S - 0.1
     variants = answered.variants[:1] * 2
     record.exchanges.append(
         dataclasses.replace(answered, node=1, kind="model", secret="planted", variants=variants, marked_bytes=[0, 0])
