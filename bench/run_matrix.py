@@ -59,12 +59,12 @@ def get_workload_directory(root_directory: Path, seed: int) -> Path:
     return root_directory / "workloads" / str(seed)
 
 
-def simulate_run(run: Run, lab_path: Path) -> int:
+def simulate_run(run: Run, lab_path: Path, lab_options: list[str]) -> int:
     """Return the lab's exit code. A run that a signal ended counts as an error."""
     policy_name, *overrides = run.policy.split(",")
     command = [str(lab_path), "simulate", str(run.workload_path), "--policy", policy_name]
     command += ["--output-directory", str(run.output_directory)]
-    command += [f"--set={override}" for override in overrides]
+    command += [f"--set={override}" for override in overrides] + lab_options
     start_s = time.monotonic()
     result = subprocess.run(command, check=False, capture_output=True, text=True)
     message = f"{run.output_directory}: exit code {result.returncode}"
@@ -135,6 +135,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--tags", nargs="+", default=[], help="also print a table for these tags")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel simulations")
     parser.add_argument("--lab", type=Path, default=BINARY_DIRECTORY / "kvmesh-lab")
+    parser.add_argument("--engine-profile", type=Path, help="a file of bench/profiles/")
     parser.add_argument("--resume", action="store_true", help="skip the runs that already have a report.json")
     return parser.parse_args()
 
@@ -154,8 +155,9 @@ def main() -> int:
     ]
     for seed in {run.seed for run in pending_runs if not run.workload_path.exists()}:
         write_workloads(get_workload_directory(root_directory, seed), seed)
+    lab_options = [f"--engine-profile={arguments.engine_profile}"] if arguments.engine_profile else []
     with ThreadPoolExecutor(arguments.jobs) as threads:
-        exit_codes = list(threads.map(simulate_run, pending_runs, itertools.repeat(arguments.lab)))
+        exit_codes = list(threads.map(lambda run: simulate_run(run, arguments.lab, lab_options), pending_runs))
     with ProcessPoolExecutor(arguments.jobs) as processes:
         rows = processes.map(summarize_runs, groups.values(), itertools.repeat(arguments.tags))
         summaries = dict(zip(groups, rows, strict=True))

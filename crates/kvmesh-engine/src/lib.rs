@@ -1,6 +1,7 @@
 //! The interface between a node and a language model.
 
 mod engine;
+mod profile;
 mod prompt;
 mod reference;
 pub mod stand_in;
@@ -10,6 +11,7 @@ pub use engine::{
     Engine, EngineError, GeneratedToken, Model, ModelInfo, OutputFormat, Sampling, StateReuse,
     ToolSchema,
 };
+pub use profile::{EngineProfile, ProfileError};
 pub use prompt::{
     EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer, ToolCall, split_answer_prefix,
 };

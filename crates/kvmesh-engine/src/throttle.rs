@@ -10,7 +10,7 @@ use kvmesh_core::block::VerifiedSlice;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Engine, EngineError, GeneratedToken, Model, Sampling, StateReuse};
+use crate::{Engine, EngineError, EngineProfile, GeneratedToken, Model, Sampling, StateReuse};
 
 /// The largest timer delay that the next step makes up for. A longer one is a pause of the
 /// process, during which a real engine would not have computed either.
@@ -35,8 +35,9 @@ impl Pacer {
     }
 }
 
-/// Limits the prefill of `model` to `prefill_tokens_per_s`, which must be positive.
-pub fn throttle_model(mut model: Model, prefill_tokens_per_s: f64) -> Model {
+/// Makes the prefills, imports and exports of `model` take at least the times of `profile`.
+pub fn throttle_model(mut model: Model, profile: &EngineProfile) -> Model {
+    let prefill_tokens_per_s = profile.prefill_tokens_per_s;
     let info = &mut model.info;
     info.prefill_tokens_per_s = info.prefill_tokens_per_s.min(prefill_tokens_per_s);
     let step_tokens = match info.state_reuse {
@@ -49,6 +50,8 @@ pub fn throttle_model(mut model: Model, prefill_tokens_per_s: f64) -> Model {
         step_tokens,
         is_step_interruptible: true,
         decode_time: Duration::ZERO,
+        import_time: Duration::from_secs_f64(profile.import_s_per_token),
+        export_time: Duration::from_secs_f64(profile.export_s_per_token),
     };
     model.engine = throttle_engine(model.engine, pace);
     model
@@ -62,6 +65,10 @@ pub(crate) struct Pace {
     pub is_step_interruptible: bool,
     /// Per generated token.
     pub decode_time: Duration,
+    /// Per imported token.
+    pub import_time: Duration,
+    /// Per exported token.
+    pub export_time: Duration,
 }
 
 pub(crate) fn throttle_engine(inner: Box<dyn Engine>, pace: Pace) -> Box<dyn Engine> {
@@ -120,11 +127,18 @@ impl Engine for ThrottledEngine {
         tokens: &[Token],
         slices: &[VerifiedSlice],
     ) -> Result<(), EngineError> {
-        self.inner.import(tokens, slices).await
+        let (start_time, duration) = (Instant::now(), self.pace.import_time * tokens.len() as u32);
+        self.inner.import(tokens, slices).await?;
+        self.pacer.finish_step(start_time, duration).await;
+        Ok(())
     }
 
     async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError> {
-        self.inner.export(token_ranges).await
+        let token_count: usize = token_ranges.iter().map(Range::len).sum();
+        let (start_time, duration) = (Instant::now(), self.pace.export_time * token_count as u32);
+        let states = self.inner.export(token_ranges).await?;
+        self.pacer.finish_step(start_time, duration).await;
+        Ok(states)
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {

@@ -176,7 +176,7 @@ async fn other_versions_have_other_fingerprints_and_answers() {
 #[tokio::test(start_paused = true)]
 async fn timer_rounding_does_not_accumulate() {
     let calibrated_model = load_model(StandInConfig::default());
-    let throttled_model = throttle_model(load_undelayed_model(true), 256.0 / 6.0);
+    let throttled_model = throttle_model(load_undelayed_model(true), &Default::default());
     for mut model in [calibrated_model, throttled_model] {
         let start_time = Instant::now();
         for _ in 0..1024 {

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::StandInConfig;
-use kvmesh_engine::{Message, Prompt, Role};
+use kvmesh_engine::{EngineProfile, Message, Prompt, Role};
 use kvmesh_net::mesh::{Credentials, Invitation, Operator};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Policy, TokenSources};
@@ -39,6 +39,8 @@ pub struct ClusterSettings {
     pub neighbor_count: usize,
     /// The UDP port that all nodes share, each on its own IP address.
     pub node_port: u16,
+    /// `None` is the stand-in's calibration, or a real model at its own speed.
+    pub engine_profile: Option<EngineProfile>,
 }
 
 impl ClusterSettings {
@@ -50,6 +52,7 @@ impl ClusterSettings {
             node_policy: policy.to_node_policy(),
             neighbor_count: NeighborConfig::default().neighbor_count,
             node_port: kvmesh::config::DEFAULT_MESH_PORT,
+            engine_profile: None,
         }
     }
 

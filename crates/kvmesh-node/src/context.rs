@@ -289,8 +289,7 @@ fn has_audited_copy(shared: &Shared, id: &BlockId) -> bool {
 
 /// The number of leading `ids` whose payload starts within the first `limit_bytes`.
 fn count_leading_blocks(shared: &Shared, ids: &[BlockId], limit_bytes: usize) -> usize {
-    let info = &shared.model_info;
-    let bytes_per_token = info.state_bytes_per_token - info.padding_bytes_per_token;
+    let bytes_per_token = shared.model_info.state_bytes_per_token;
     let mut offset_bytes = 0;
     let starts_within_limit = |id: &&BlockId| {
         let start_bytes = offset_bytes;

@@ -105,7 +105,11 @@ impl Node {
             None => None,
         };
         let (previous_uptime_s, cache_history, rendezvous_table) = load_node_state(platform).await;
-        let (cache, offers) = Cache::new(cache_budget_bytes, cache_history);
+        let (cache, offers) = Cache::new(
+            cache_budget_bytes,
+            info.padding_bytes_per_token,
+            cache_history,
+        );
         let prefill_tokens_per_s = info.prefill_tokens_per_s.min(MAX_PREFILL_TOKENS_PER_S);
         let shared = Arc::new(Shared {
             platform: platform.clone(),

@@ -52,7 +52,7 @@ pub enum ReadPriority {
 
 /// Its methods of [`Disk`] are background operations.
 pub struct DiskScheduler {
-    device: Arc<dyn Disk>,
+    pub(crate) device: Arc<dyn Disk>,
     spawner: Arc<dyn Spawner>,
     upload_lock: Arc<Mutex<()>>,
     background_lock: Arc<Mutex<()>>,

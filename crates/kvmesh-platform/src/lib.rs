@@ -9,6 +9,7 @@ mod disk;
 mod disk_scheduler;
 mod lock_map;
 pub mod os;
+mod read_throttle;
 mod socket;
 mod state_file;
 

@@ -4,6 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+use kvmesh_engine::EngineProfile;
+pub use kvmesh_llama::StateFormat;
 use kvmesh_node::Policy;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -38,7 +40,7 @@ pub struct ModelConfig {
     /// The default is the number of CPUs, at most 4.
     pub thread_count: Option<usize>,
     /// `f16` computes faster; `q8_0` halves the size of the state.
-    pub state_format: kvmesh_llama::StateFormat,
+    pub state_format: StateFormat,
     /// Applies to requests without a temperature. 0 is greedy decoding.
     pub default_temperature: f32,
 }
@@ -86,6 +88,8 @@ pub struct LabConfig {
     pub relay_port: Option<u16>,
     pub trace_file: Option<PathBuf>,
     pub policy: Option<Policy>,
+    /// Sets the stand-in's costs, slows a real model down to its times, and slows flash reads.
+    pub engine_profile: Option<EngineProfile>,
     /// Selects the stand-in engine instead of `model.path`.
     pub stand_in: Option<StandInSettings>,
 }
@@ -122,7 +126,7 @@ impl Default for ModelConfig {
             path: None,
             name: None,
             context_tokens: kvmesh_llama::DEFAULT_CONTEXT_TOKENS,
-            state_format: kvmesh_llama::StateFormat::default(),
+            state_format: StateFormat::default(),
             thread_count: None,
             default_temperature: 0.0,
         }
@@ -184,6 +188,9 @@ impl Config {
                 listen_address.ip().is_loopback(),
                 "http.listen_address {listen_address} is not a loopback address, so http.api_key must be set"
             ),
+        }
+        if let Some(profile) = &self.lab.engine_profile {
+            profile.validate().context("invalid lab.engine_profile")?;
         }
         let stand_in = self.lab.stand_in.clone().unwrap_or_default();
         for (key, value, range) in [

@@ -22,5 +22,6 @@ mod viewer;
 pub use api::{check_expanded_size, create_router};
 pub use cli::{run_main, run_main_from};
 pub use commands::config::apply_assignments;
+pub use model::load_model;
 pub use serve::Customization;
 pub use status::grant::Grant;

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use kvmesh_engine::stand_in::{self, StandInConfig};
-use kvmesh_engine::{Model, ModelInfo};
+use kvmesh_engine::{EngineProfile, Model, ModelInfo};
 use kvmesh_llama::LlamaConfig;
 
 use crate::config::{Config, StandInSettings};
 
 pub fn load_model(config: &Config) -> anyhow::Result<Model> {
+    let profile = config.lab.engine_profile.unwrap_or_default();
     let mut model = match (&config.lab.stand_in, &config.model.path) {
-        (Some(settings), _) => stand_in::load_model(create_stand_in_config(settings)),
+        (Some(settings), _) => stand_in::load_model(create_stand_in_config(settings, profile)),
         (None, Some(model_path)) => kvmesh_llama::load_model(&LlamaConfig {
             model_path: model_path.clone(),
             context_tokens: config.model.context_tokens,
@@ -28,8 +29,16 @@ pub fn load_model(config: &Config) -> anyhow::Result<Model> {
     if let Some(name) = &config.model.name {
         model.info.name.clone_from(name);
     }
-    Ok(match config.lab.throttle_tokens_per_s {
-        Some(tokens_per_s) => kvmesh_engine::throttle_model(model, tokens_per_s),
+    let throttle_profile = match config.lab.throttle_tokens_per_s {
+        Some(prefill_tokens_per_s) => Some(EngineProfile {
+            prefill_tokens_per_s,
+            ..profile
+        }),
+        // The stand-in applies the profile itself.
+        None => (config.lab.engine_profile).filter(|_| config.lab.stand_in.is_none()),
+    };
+    Ok(match throttle_profile {
+        Some(profile) => kvmesh_engine::throttle_model(model, &profile),
         None => model,
     })
 }
@@ -44,8 +53,8 @@ pub fn check_context(token_count: usize, model: &ModelInfo) -> anyhow::Result<()
     Ok(())
 }
 
-fn create_stand_in_config(settings: &StandInSettings) -> StandInConfig {
-    let calibration = StandInConfig::default();
+fn create_stand_in_config(settings: &StandInSettings, profile: EngineProfile) -> StandInConfig {
+    let calibration = StandInConfig::default().with_profile(profile);
     StandInConfig {
         model_version: settings.model_version.unwrap_or(calibration.model_version),
         tokenizer_version: settings
@@ -59,5 +68,6 @@ fn create_stand_in_config(settings: &StandInSettings) -> StandInConfig {
             .decode_time_s
             .map_or(calibration.decode_time, Duration::from_secs_f64),
         is_compact: settings.is_compact,
+        profile,
     }
 }

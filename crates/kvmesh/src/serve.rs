@@ -172,13 +172,17 @@ async fn start_node(
         Some(_) => config.mesh.listen_address,
         None => (Ipv4Addr::LOCALHOST, 0).into(),
     };
-    let platform = create_platform(OsConfig {
+    let mut platform = create_platform(OsConfig {
         data_directory: config.data_directory.clone(),
         listen_address,
         relay_port: config.lab.relay_port,
         trace_file: config.lab.trace_file.clone(),
     })
     .with_context(|| format!("cannot start with mesh.listen_address {listen_address}"))?;
+    let profile = config.lab.engine_profile.unwrap_or_default();
+    if let Some(bytes_per_s) = profile.flash_read_bytes_per_s {
+        platform.throttle_reads(bytes_per_s, |_| 0);
+    }
 
     let (key_pair, mesh) = match credentials {
         Some(credentials) => {

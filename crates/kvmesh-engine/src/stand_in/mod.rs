@@ -21,7 +21,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::throttle::{Pace, throttle_engine};
 use crate::{
-    Engine, EngineError, GeneratedToken, Model, ModelInfo, OutputFormat, Sampling, StateReuse,
+    Engine, EngineError, EngineProfile, GeneratedToken, Model, ModelInfo, OutputFormat, Sampling,
+    StateReuse,
 };
 use hash::{expand_seed, hash_bytes, mix};
 use tokenizer::WordTokenizer;
@@ -35,7 +36,7 @@ pub const CALIBRATED_DECODE_TIME: Duration = Duration::from_millis(100);
 pub const ANSWER_TOKENS: usize = 512;
 
 const SEED_BYTES: usize = 8;
-const PREFILL_STEP_TOKENS: usize = 8;
+pub(crate) const PREFILL_STEP_TOKENS: usize = 8;
 const WORD_LETTERS: usize = 5;
 /// The rate reported without a compute delay. It is finite, so that planners can divide by it.
 const UNDELAYED_TOKENS_PER_S: f64 = 1e6;
@@ -50,6 +51,8 @@ pub struct StandInConfig {
     pub decode_time: Duration,
     /// Exports only seeds, and declares the rest as padding. Answers and keys are unchanged.
     pub is_compact: bool,
+    /// `prefill_tokens_per_s` overrides the profile's rate.
+    pub profile: EngineProfile,
 }
 
 impl Default for StandInConfig {
@@ -60,16 +63,31 @@ impl Default for StandInConfig {
             prefill_tokens_per_s: Some(CALIBRATED_PREFILL_TOKENS_PER_S),
             decode_time: CALIBRATED_DECODE_TIME,
             is_compact: false,
+            profile: EngineProfile::default(),
         }
     }
 }
 
 impl StandInConfig {
+    /// Returns the same model with the sizes and times of `profile`.
+    pub fn with_profile(self, profile: EngineProfile) -> Self {
+        Self {
+            prefill_tokens_per_s: Some(profile.prefill_tokens_per_s),
+            profile,
+            ..self
+        }
+    }
+
     /// Returns the same model without compute delays.
     pub fn without_delay(self) -> Self {
         Self {
             prefill_tokens_per_s: None,
             decode_time: Duration::ZERO,
+            profile: EngineProfile {
+                import_s_per_token: 0.0,
+                export_s_per_token: 0.0,
+                ..self.profile
+            },
             ..self
         }
     }
@@ -78,14 +96,22 @@ impl StandInConfig {
         if self.is_compact {
             SEED_BYTES
         } else {
-            STATE_BYTES_PER_TOKEN
+            self.profile.state_bytes_per_token
         }
     }
 }
 
 pub fn load_model(config: StandInConfig) -> Model {
     let versions = (config.model_version, config.tokenizer_version);
+    let profile = &config.profile;
+    let state_bytes_per_token = profile.state_bytes_per_token;
     let fingerprint = Fingerprint(Digest::compute(&encode(&("kvmesh stand-in 1", versions))).0);
+    let state_reuse = if profile.reuses_generated_state {
+        StateReuse::AnyPosition
+    } else {
+        let reason = "the engine profile excludes the state of generated tokens".into();
+        StateReuse::Aligned { tokens: 1, reason }
+    };
     let tokenizer = WordTokenizer {
         version: config.tokenizer_version,
     };
@@ -100,16 +126,18 @@ pub fn load_model(config: StandInConfig) -> Model {
         step_tokens: PREFILL_STEP_TOKENS,
         is_step_interruptible: false,
         decode_time: config.decode_time,
+        import_time: Duration::from_secs_f64(profile.import_s_per_token),
+        export_time: Duration::from_secs_f64(profile.export_s_per_token),
     };
     Model {
         info: ModelInfo {
             name: MODEL_NAME.to_owned(),
             fingerprint,
             context_tokens: CONTEXT_TOKENS,
-            state_reuse: StateReuse::AnyPosition,
-            state_bytes_per_token: STATE_BYTES_PER_TOKEN,
-            padding_bytes_per_token: STATE_BYTES_PER_TOKEN - config.get_exported_bytes_per_token(),
-            prefill_step_tokens: PREFILL_STEP_TOKENS,
+            state_reuse,
+            state_bytes_per_token,
+            padding_bytes_per_token: state_bytes_per_token - config.get_exported_bytes_per_token(),
+            prefill_step_tokens: profile.prefill_step_tokens,
             prefill_tokens_per_s: (config.prefill_tokens_per_s).unwrap_or(UNDELAYED_TOKENS_PER_S),
         },
         tokenizer: Arc::new(tokenizer),

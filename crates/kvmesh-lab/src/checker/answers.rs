@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kvmesh_core::trace::{Event, LookupId};
-use kvmesh_engine::stand_in::{CALIBRATED_DECODE_TIME, CALIBRATED_PREFILL_TOKENS_PER_S};
+use kvmesh_engine::stand_in::CALIBRATED_DECODE_TIME;
 use kvmesh_node::TokenSources;
 
 use super::Run;
@@ -93,8 +93,9 @@ pub(super) fn find_slow_fallbacks(run: &Run) -> Vec<String> {
             };
             let abandon_s = event.time_s;
             run.count_cases("slow_fallback", 1);
-            let delay_s = measure_traced_delay_s(trace, lookup_id, abandon_s, evidence.end_s)
-                .max(measure_client_delay_s(&prompts_by_node[node], abandon_s));
+            let delay_s = measure_traced_delay_s(trace, lookup_id, abandon_s, evidence.end_s).max(
+                measure_client_delay_s(run, &prompts_by_node[node], abandon_s),
+            );
             let period = abandon_s..abandon_s + MAX_FALLBACK_DELAY_S;
             if delay_s > MAX_FALLBACK_DELAY_S && !run.timeline.was_down(node, &period) {
                 descriptions.push(format!(
@@ -124,7 +125,7 @@ fn measure_traced_delay_s(
 
 /// A lower bound of the delay that needs no report of computation: the client's remaining wait,
 /// less the time to compute every token that the node did not have.
-fn measure_client_delay_s(prompts: &[&PromptEvidence], abandon_s: f64) -> f64 {
+fn measure_client_delay_s(run: &Run, prompts: &[&PromptEvidence], abandon_s: f64) -> f64 {
     let running_prompt = (prompts.iter())
         .filter(|prompt| (prompt.at_s..prompt.finished_s).contains(&abandon_s))
         .min_by(|left, right| left.finished_s.total_cmp(&right.finished_s));
@@ -138,12 +139,15 @@ fn measure_client_delay_s(prompts: &[&PromptEvidence], abandon_s: f64) -> f64 {
     else {
         return 0.0;
     };
-    at_s + ttft_s - abandon_s - compute_local_ttft_s(sources)
+    at_s + ttft_s - abandon_s - compute_local_ttft_s(run, sources)
 }
 
-fn compute_local_ttft_s(sources: &TokenSources) -> f64 {
+fn compute_local_ttft_s(run: &Run, sources: &TokenSources) -> f64 {
     let missing_tokens = sources.fetched_tokens + sources.computed_tokens;
-    missing_tokens as f64 / CALIBRATED_PREFILL_TOKENS_PER_S + CALIBRATED_DECODE_TIME.as_secs_f64()
+    let profile = &run.engine_profile;
+    profile.compute_restore_time_s(sources.local_tokens)
+        + missing_tokens as f64 / profile.prefill_tokens_per_s
+        + CALIBRATED_DECODE_TIME.as_secs_f64()
 }
 
 /// Each node's prompts are in the order in which they finished.
@@ -183,7 +187,7 @@ pub(super) fn measure_prompt_delays(run: &Run) -> Vec<PromptDelay> {
                 node,
                 has_abandoned_fetch: abandon_times_s.iter().any(|time_s| period.contains(time_s)),
                 prompt_tokens: sources.count_prompt_tokens(),
-                delay_s: period.end - period.start - compute_local_ttft_s(sources),
+                delay_s: period.end - period.start - compute_local_ttft_s(run, sources),
                 period,
             });
         }

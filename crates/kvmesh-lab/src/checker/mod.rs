@@ -21,6 +21,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_engine::EngineProfile;
 
 use crate::cluster::ClusterSettings;
 use crate::evidence::{Evidence, Violation, ViolationKind};
@@ -46,6 +47,7 @@ pub struct Verdict {
 /// The evidence, with the indexes that several checks share.
 struct Run<'a> {
     evidence: &'a Evidence,
+    engine_profile: EngineProfile,
     timeline: Timeline,
     /// By node index.
     holdings: Vec<Vec<Holding>>,
@@ -71,6 +73,7 @@ pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> Verdic
     let timeline = Timeline::new(&settings.scenario, evidence);
     let run = &Run {
         evidence,
+        engine_profile: settings.engine_profile.unwrap_or_default(),
         holdings: holdings::list_holdings(evidence, &timeline),
         timeline,
         node_indexes: evidence.node_ids.iter().copied().zip(0..).collect(),

@@ -1,5 +1,6 @@
 //! The command line.
 
+mod calibrate;
 mod demo;
 mod fuzz;
 mod outcome;
@@ -8,11 +9,13 @@ mod signals;
 mod soak;
 mod up;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Parser, Subcommand};
+use kvmesh_engine::EngineProfile;
 use kvmesh_net::neighbors::NeighborConfig;
 use tokio::runtime::{Builder, Runtime};
 
@@ -45,6 +48,8 @@ enum Command {
     Run(run::RunOptions),
     /// Replay a workload on the same node code in virtual time
     Simulate(run::ReplayOptions),
+    /// Measure a real model's state size and speed, and write a file for --engine-profile
+    Calibrate(calibrate::CalibrateOptions),
     /// Simulate random workloads with random faults, and check every promise
     Fuzz(fuzz::FuzzOptions),
     /// Simulate days of use with faults, and check memory, flash writes, airtime and summaries
@@ -69,6 +74,20 @@ struct PolicyOptions {
     neighbor_count: usize,
 }
 
+#[derive(Args)]
+struct ProfileOptions {
+    /// Charge the state size, engine times and flash reads of this output of `calibrate`
+    #[arg(long, value_name = "FILE")]
+    engine_profile: Option<PathBuf>,
+}
+
+impl ProfileOptions {
+    fn load_profile(&self) -> Result<Option<EngineProfile>> {
+        let path = self.engine_profile.as_deref();
+        path.map(calibrate::load_profile).transpose()
+    }
+}
+
 impl PolicyOptions {
     fn create_settings(&self, scenario: Scenario, node_port: u16) -> Result<ClusterSettings> {
         Ok(ClusterSettings {
@@ -77,6 +96,7 @@ impl PolicyOptions {
             node_policy: apply_overrides(self.policy.to_node_policy(), &self.overrides)?,
             neighbor_count: self.neighbor_count,
             node_port,
+            engine_profile: None,
         })
     }
 }
@@ -88,6 +108,7 @@ pub fn run_main() -> ExitCode {
         Command::Up(options) => block_on(up::run_mesh(options)),
         Command::Run(options) => run::run_workload(options),
         Command::Simulate(options) => run::simulate_workload(options),
+        Command::Calibrate(options) => block_on(calibrate::calibrate_engine(options)),
         Command::Fuzz(options) => fuzz::fuzz_seeds(options),
         Command::Soak(options) => soak::soak_mesh(options),
         Command::Launch(options) => child::launch_command(options),

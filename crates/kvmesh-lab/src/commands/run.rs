@@ -6,13 +6,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use kvmesh_engine::stand_in::STATE_BYTES_PER_TOKEN;
 use kvmesh_sim::{create_simulation_runtime, run_simulation};
 use tokio::time::Instant;
 
 use super::outcome::to_exit_code;
 use super::signals::StopSignals;
-use super::{PolicyOptions, create_runtime};
+use super::{PolicyOptions, ProfileOptions, create_runtime};
 use crate::cluster::{Cluster, ClusterSettings, wait_until_mesh_is_idle};
 use crate::evidence::Evidence;
 use crate::files::{create_directory, write_file};
@@ -36,6 +35,8 @@ pub struct ReplayOptions {
     output_directory: PathBuf,
     #[command(flatten)]
     policy_options: PolicyOptions,
+    #[command(flatten)]
+    profile_options: ProfileOptions,
     /// Also write trace.jsonl, with every node's events
     #[arg(long)]
     write_trace: bool,
@@ -82,7 +83,7 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
     let node_count = workload.scenario.node_count as u64;
     check_resources(&Requirements {
         directory: parent_directory,
-        disk_bytes: estimate_state_bytes(&workload, settings.node_policy.replicates) + OUTPUT_BYTES,
+        disk_bytes: estimate_state_bytes(&workload, &settings) + OUTPUT_BYTES,
         memory_bytes: node_count * PROCESS_MEMORY_BYTES,
         file_descriptor_count: count_file_descriptors(node_count),
     })?;
@@ -146,9 +147,10 @@ fn prepare_run(options: &ReplayOptions, node_port: u16) -> Result<(Workload, Clu
     let content =
         std::fs::read(&options.workload).with_context(|| format!("cannot read {path}"))?;
     let workload = parse_workload(&content).with_context(|| format!("invalid workload {path}"))?;
-    let settings = options
+    let mut settings = options
         .policy_options
         .create_settings(workload.scenario.clone(), node_port)?;
+    settings.engine_profile = options.profile_options.load_profile()?;
     create_directory(&options.output_directory)?;
     // An earlier run's results must not pass for those of a run that fails.
     for name in RESULT_FILE_NAMES {
@@ -172,7 +174,8 @@ fn finish_run(options: &ReplayOptions, report: &Report, evidence: &Evidence) -> 
 
 /// Estimates the state that all nodes have saved at the end, within the cache budget: that of their
 /// own distinct system messages or, with replication, that of every node's.
-fn estimate_state_bytes(workload: &Workload, replicates: bool) -> u64 {
+fn estimate_state_bytes(workload: &Workload, settings: &ClusterSettings) -> u64 {
+    let profile = settings.engine_profile.unwrap_or_default();
     let mut texts_by_node = vec![BTreeSet::new(); workload.scenario.node_count];
     for event in &workload.events {
         if let EventKind::Prompt(prompt) = &event.kind {
@@ -184,10 +187,10 @@ fn estimate_state_bytes(workload: &Workload, replicates: bool) -> u64 {
             .iter()
             .map(|text| text.split_whitespace().count())
             .sum();
-        ((token_count * STATE_BYTES_PER_TOKEN) as u64)
+        ((token_count * profile.state_bytes_per_token) as u64)
             .min(workload.scenario.get_cache_budget_bytes())
     };
-    if replicates {
+    if settings.node_policy.replicates {
         compute_bytes(&texts_by_node.iter().flatten().copied().collect())
             * texts_by_node.len() as u64
     } else {

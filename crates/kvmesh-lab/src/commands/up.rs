@@ -9,8 +9,8 @@ use clap::Args;
 use futures::future::try_join_all;
 use serde_json::json;
 
-use super::PolicyOptions;
 use super::signals::StopSignals;
+use super::{PolicyOptions, ProfileOptions};
 use crate::cluster::{Cluster, ModelVariant, wait_until_mesh_is_idle};
 use crate::files::{create_directory, write_file};
 use crate::process::{EngineSettings, PortReservation, ProcessCluster, count_file_descriptors};
@@ -36,6 +36,8 @@ pub struct UpOptions {
 pub struct MeshOptions {
     #[command(flatten)]
     policy_options: PolicyOptions,
+    #[command(flatten)]
+    profile_options: ProfileOptions,
     /// A GGUF model [default: the stand-in engine]
     #[arg(long, value_name = "FILE")]
     pub(super) model: Option<PathBuf>,
@@ -46,7 +48,7 @@ pub struct MeshOptions {
     #[arg(long, value_name = "RATE", value_parser = parse_positive_number)]
     prefill_tokens_per_s: Option<f64>,
     /// Compute at full speed
-    #[arg(long, conflicts_with = "prefill_tokens_per_s")]
+    #[arg(long, conflicts_with_all = ["prefill_tokens_per_s", "engine_profile"])]
     no_compute_delay: bool,
     /// Each node's cache budget
     #[arg(long, value_name = "MB", default_value_t = 1000.0, value_parser = parse_positive_number)]
@@ -133,9 +135,10 @@ pub async fn start_mesh(
         file_descriptor_count: count_file_descriptors(node_count as u64),
     })?;
     let port = PortReservation::new()?;
-    let settings = options
+    let mut settings = options
         .policy_options
         .create_settings(scenario, port.get_port())?;
+    settings.engine_profile = options.profile_options.load_profile()?;
     let cluster = ProcessCluster::new(&settings, engine, directory)?;
     cluster.enrol_nodes().await?;
     // The others join through node 0.

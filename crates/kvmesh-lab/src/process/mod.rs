@@ -223,6 +223,7 @@ impl ProcessCluster {
         config.mesh.join_addresses = vec![self.settings.get_node_address(0)];
         config.mesh.neighbor_count = self.settings.neighbor_count;
         config.lab.policy = Some(self.settings.node_policy);
+        config.lab.engine_profile = self.settings.engine_profile;
         config.lab.relay_port = Some(self.relay.port());
         config.lab.trace_file = Some(self.nodes[node].get_trace_path());
         let EngineSettings {

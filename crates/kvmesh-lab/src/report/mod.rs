@@ -10,6 +10,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use kvmesh_core::trace::Event;
+use kvmesh_engine::EngineProfile;
 use kvmesh_node::Policy;
 use serde::Serialize;
 
@@ -35,6 +36,7 @@ pub struct Report {
     pub scenario: Scenario,
     pub policy: LabPolicy,
     pub node_policy: Policy,
+    pub engine_profile: Option<EngineProfile>,
     pub is_simulated: bool,
     pub violations: BTreeMap<ViolationKind, usize>,
     /// Whether the policy breaks promises by design. The run fails regardless.
@@ -86,6 +88,7 @@ impl Report {
             scenario: workload.scenario.clone(),
             policy: settings.policy,
             node_policy: settings.node_policy,
+            engine_profile: settings.engine_profile,
             is_simulated: true,
             violations: ViolationKind::ALL
                 .map(|kind| (kind, select_kind(kind).count()))

@@ -17,6 +17,7 @@ use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, TokenSources};
 use kvmesh_platform::Disk;
 use kvmesh_sim::{ExternalDisk, PartPool, SimNetwork};
+use kvmesh_store::format::FileName;
 use tokio::time::Instant;
 
 use crate::baselines::Baseline;
@@ -252,11 +253,21 @@ impl Cluster for SimulatedCluster {
     }
 
     async fn start_node(&self, node: usize, variant: ModelVariant) -> Result<()> {
-        let platform = self.network.start_node(node);
+        let mut platform = self.network.start_node(node);
+        let profile = self.settings.engine_profile.unwrap_or_default();
         let mut model = stand_in::load_model(StandInConfig {
             is_compact: self.is_compact,
-            ..variant.to_stand_in_config()
+            ..variant.to_stand_in_config().with_profile(profile)
         });
+        if let Some(bytes_per_s) = profile.flash_read_bytes_per_s {
+            let padding_bytes_per_token = model.info.padding_bytes_per_token;
+            platform.throttle_reads(bytes_per_s, move |path| {
+                let block_file = path.rsplit('/').next().and_then(FileName::parse);
+                block_file.map_or(0, |file| {
+                    file.id.token_range().len() * padding_bytes_per_token
+                })
+            });
+        }
         if let Some(wrap_engine) = &self.engine_wrapper {
             model.engine = wrap_engine(node, model.engine);
         }

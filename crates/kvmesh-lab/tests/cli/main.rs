@@ -2,6 +2,7 @@
 
 mod baselines;
 mod mesh;
+mod profiles;
 mod workloads;
 
 use std::path::Path;

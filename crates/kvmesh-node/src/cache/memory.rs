@@ -19,18 +19,30 @@ pub struct CachedBlock {
     pub unaudited_headers: Vec<VerifiedHeader>,
 }
 
-/// Oldest first.
-#[derive(Default)]
-pub struct MemoryTier(VecDeque<CachedBlock>);
+pub struct MemoryTier {
+    /// Oldest first.
+    entries: VecDeque<CachedBlock>,
+    padding_bytes_per_token: usize,
+}
 
 impl MemoryTier {
+    pub fn new(padding_bytes_per_token: usize) -> Self {
+        Self {
+            entries: VecDeque::new(),
+            padding_bytes_per_token,
+        }
+    }
+
     pub fn get(&self, key: &BlockKey, allows_unaudited: bool) -> Option<CachedBlock> {
-        let entry = self.0.iter().find(|entry| entry.block.id().key == *key)?;
+        let entry = self
+            .entries
+            .iter()
+            .find(|entry| entry.block.id().key == *key)?;
         (allows_unaudited || entry.unaudited_headers.is_empty()).then(|| entry.clone())
     }
 
     pub fn list_children(&self, parent: &BlockKey) -> Vec<BlockId> {
-        self.0
+        self.entries
             .iter()
             .map(|entry| *entry.block.id())
             .filter(|id| id.parent == *parent)
@@ -39,23 +51,23 @@ impl MemoryTier {
 
     pub fn insert(&mut self, entry: CachedBlock) {
         self.remove(&entry.block.id().key);
-        self.0.push_back(entry);
+        self.entries.push_back(entry);
         while self.is_over_capacity() {
-            self.0.pop_front();
+            self.entries.pop_front();
         }
     }
 
     fn is_over_capacity(&self) -> bool {
-        let blocks = self.0.iter().map(|entry| &entry.block);
+        let blocks = self.entries.iter().map(|entry| &entry.block);
         let token_counts = blocks
             .clone()
             .map(|block| usize::from(block.id().token_count));
         token_counts.sum::<usize>() > CAPACITY_TOKENS
-            || count_payload_bytes(blocks) > MEMORY_TIER_BYTES
+            || count_payload_bytes(blocks, self.padding_bytes_per_token) > MEMORY_TIER_BYTES
     }
 
     pub fn remove(&mut self, key: &BlockKey) {
-        self.0.retain(|entry| entry.block.id().key != *key);
+        self.entries.retain(|entry| entry.block.id().key != *key);
     }
 
     /// Applies the audit of `header`. If it failed, discards all state built on it.
@@ -66,7 +78,7 @@ impl MemoryTier {
         has_passed: bool,
     ) -> Vec<VerifiedBlock> {
         let mut audited_blocks = Vec::new();
-        self.0.retain_mut(|entry| {
+        self.entries.retain_mut(|entry| {
             let Some(index) = entry
                 .unaudited_headers
                 .iter()

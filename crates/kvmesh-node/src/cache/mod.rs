@@ -57,6 +57,7 @@ pub struct Offer {
 
 pub struct Cache {
     pub budget_bytes: u64,
+    padding_bytes_per_token: usize,
     pub memory: Mutex<MemoryTier>,
     pub history: Mutex<CacheHistory>,
     /// The value per token of the block that would be evicted next, and when that was computed.
@@ -67,13 +68,18 @@ pub struct Cache {
 }
 
 impl Cache {
-    pub fn new(budget_bytes: u64, history: CacheHistory) -> (Self, mpsc::Receiver<Offer>) {
+    pub fn new(
+        budget_bytes: u64,
+        padding_bytes_per_token: usize,
+        history: CacheHistory,
+    ) -> (Self, mpsc::Receiver<Offer>) {
         let (offers, receiver) = mpsc::channel(OFFER_QUEUE_CAPACITY);
         let history = Mutex::new(history);
         (
             Self {
                 budget_bytes,
-                memory: Mutex::default(),
+                padding_bytes_per_token,
+                memory: Mutex::new(MemoryTier::new(padding_bytes_per_token)),
                 history,
                 eviction_price: Mutex::default(),
                 offers,
@@ -88,7 +94,7 @@ impl Cache {
             tracing::debug!("flash is too slow; blocks stay unsaved");
             return;
         };
-        let payload_bytes = count_payload_bytes(&offer.blocks);
+        let payload_bytes = count_payload_bytes(&offer.blocks, self.padding_bytes_per_token);
         self.offered_bytes
             .send_modify(|bytes| *bytes += payload_bytes);
         permit.send(offer);
@@ -112,10 +118,14 @@ impl Cache {
     }
 }
 
-fn count_payload_bytes<'a>(blocks: impl IntoIterator<Item = &'a VerifiedBlock>) -> usize {
-    (blocks
-        .into_iter()
-        .map(|block| block.header().count_payload_bytes()))
+fn count_payload_bytes<'a>(
+    blocks: impl IntoIterator<Item = &'a VerifiedBlock>,
+    padding_bytes_per_token: usize,
+) -> usize {
+    (blocks.into_iter().map(|block| {
+        block.header().count_payload_bytes()
+            + usize::from(block.id().token_count) * padding_bytes_per_token
+    }))
     .sum()
 }
 
@@ -181,7 +191,8 @@ impl Shared {
 /// Saves offered blocks, off the path of any prompt.
 pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
     while let Some(mut offer) = offers.recv().await {
-        let payload_bytes = count_payload_bytes(&offer.blocks);
+        let payload_bytes =
+            count_payload_bytes(&offer.blocks, shared.cache.padding_bytes_per_token);
         offer
             .blocks
             .retain(|block| shared.store.get(&block.id().key).is_none());

@@ -1,0 +1,84 @@
+//! What an engine costs on a box. The lab charges these costs to the stand-in or to a real model.
+
+use serde::{Deserialize, Serialize};
+
+use crate::stand_in::{
+    CALIBRATED_PREFILL_TOKENS_PER_S, PREFILL_STEP_TOKENS, STATE_BYTES_PER_TOKEN,
+};
+
+/// `kvmesh-lab calibrate` measures a profile. The default is the stand-in's calibration.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EngineProfile {
+    /// Of exported state, which has one format on the air, on flash and in the node's memory.
+    pub state_bytes_per_token: usize,
+    pub prefill_tokens_per_s: f64,
+    /// See [`crate::ModelInfo::prefill_step_tokens`].
+    pub prefill_step_tokens: usize,
+    pub import_s_per_token: f64,
+    pub export_s_per_token: f64,
+    /// `None` makes reads free.
+    pub flash_read_bytes_per_s: Option<f64>,
+    /// Whether the next turn of a conversation can reuse the state of the last answer.
+    pub reuses_generated_state: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{name} is {value}, but must be {requirement}")]
+pub struct ProfileError {
+    name: &'static str,
+    value: f64,
+    requirement: String,
+}
+
+impl Default for EngineProfile {
+    fn default() -> Self {
+        Self {
+            state_bytes_per_token: STATE_BYTES_PER_TOKEN,
+            prefill_tokens_per_s: CALIBRATED_PREFILL_TOKENS_PER_S,
+            prefill_step_tokens: PREFILL_STEP_TOKENS,
+            import_s_per_token: 0.0,
+            export_s_per_token: 0.0,
+            flash_read_bytes_per_s: None,
+            reuses_generated_state: true,
+        }
+    }
+}
+
+impl EngineProfile {
+    pub fn validate(&self) -> Result<(), ProfileError> {
+        let state_bytes = self.state_bytes_per_token as f64;
+        let prefill_rate = self.prefill_tokens_per_s;
+        let read_rate = self.flash_read_bytes_per_s.unwrap_or(1e12);
+        for (name, value, min, max) in [
+            ("state_bytes_per_token", state_bytes, 8.0, 262_144.0),
+            ("prefill_tokens_per_s", prefill_rate, 0.01, 1e6),
+            ("import_s_per_token", self.import_s_per_token, 0.0, 100.0),
+            ("export_s_per_token", self.export_s_per_token, 0.0, 100.0),
+            ("flash_read_bytes_per_s", read_rate, 1e3, 1e12),
+        ] {
+            if !(min..=max).contains(&value) {
+                return Err(ProfileError {
+                    name,
+                    value,
+                    requirement: format!("from {min} to {max}"),
+                });
+            }
+        }
+        if !self.prefill_step_tokens.is_power_of_two() || self.prefill_step_tokens > 256 {
+            return Err(ProfileError {
+                name: "prefill_step_tokens",
+                value: self.prefill_step_tokens as f64,
+                requirement: "a power of two, at most 256".into(),
+            });
+        }
+        Ok(())
+    }
+
+    /// The time to read the state of `token_count` tokens from flash and to import it.
+    pub fn compute_restore_time_s(&self, token_count: usize) -> f64 {
+        let read_rate = self.flash_read_bytes_per_s.unwrap_or(f64::INFINITY);
+        let read_time_s = self.state_bytes_per_token as f64 / read_rate;
+        token_count as f64 * (read_time_s + self.import_s_per_token)
+    }
+}
