@@ -61,9 +61,10 @@ impl SpecialTokens {
     /// Escapes all delimiters, not only those of whole tokens: a template may delete a part of
     /// `text`, join it to another, or put its own delimiters around it.
     pub fn escape_text(&self, text: &str) -> String {
-        let is_name = self.names.contains(extract_name(text))
-            && !SCHEMA_KEYWORDS.split(' ').any(|keyword| keyword == text);
-        let trimmed = text.trim_end();
+        let is_keyword = SCHEMA_KEYWORDS.split(' ').any(|keyword| keyword == text);
+        let is_name = !is_keyword && self.names.contains(extract_name(text));
+        // What follows the trimmed text may complete a token that starts in it.
+        let trimmed = if is_keyword { "" } else { text.trim_end() };
         let mut escaped = String::with_capacity(text.len());
         let mut follows_text = false;
         for (offset, character) in text.char_indices() {

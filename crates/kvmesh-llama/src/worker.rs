@@ -52,7 +52,7 @@ impl LlamaEngine {
         })
     }
 
-    async fn run_job<T: Send + 'static>(
+    pub(crate) async fn run_job<T: Send + 'static>(
         &mut self,
         operation: impl FnOnce(&mut Session) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {

@@ -6,6 +6,7 @@ mod invariance;
 mod prompts;
 mod sampling;
 mod special_tokens;
+mod worker;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -8,7 +8,7 @@ use super::generated_model::{CONTROL, ModelSpec, NORMAL, USER_DEFINED, Vocabular
 use super::{create_chat, load_test_model};
 
 const VOCABULARIES: [Vocabulary; 2] = [Vocabulary::SentencePiece, Vocabulary::BytePair("qwen2")];
-const ADDED_TOKENS: [(&str, i32); 10] = [
+const ADDED_TOKENS: [(&str, i32); 11] = [
     ("<tool_call>", USER_DEFINED),
     ("</tool_call>", USER_DEFINED),
     ("<tool_response>", USER_DEFINED),
@@ -17,7 +17,9 @@ const ADDED_TOKENS: [(&str, i32); 10] = [
     ("\u{2603}", USER_DEFINED),
     ("\u{2604}", CONTROL),
     ("\t\t", USER_DEFINED),
+    // These two must not break the template's lookup of `tool.function.name`.
     ("<name>", CONTROL),
+    ("note:", USER_DEFINED),
     // SentencePiece merges this token and ">" into the control token "<s>".
     ("<s", NORMAL),
 ];
