@@ -19,6 +19,7 @@ const CHATML_TEMPLATE: &str = "{% for message in messages %}<|im_start|>{{ messa
     {{ message.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n";
 const TOOL_INSTRUCTIONS: &str = "To call a function, reply with \
     <tool_call>{\"name\": \"function name\", \"arguments\": {\"parameter\": \"value\"}}</tool_call>";
+const REASONING_END_TAG: &str = "</think>";
 /// Friday, 26 July 2024, the default of Llama 3's templates. The real date would change the start
 /// of every prompt each day.
 const PINNED_DATE_FIELDS: [(&str, &str); 15] = [
@@ -48,6 +49,8 @@ pub struct ChatTemplate {
     supports_repeated_roles: bool,
     /// The template renders tools after the system text, and asks for `<tool_call>` elements.
     supports_tools: bool,
+    /// The template omits the reasoning of earlier turns, but cannot find its end in escaped text.
+    omits_reasoning: bool,
 }
 
 impl ChatTemplate {
@@ -91,6 +94,7 @@ impl ChatTemplate {
             supports_system_role: true,
             supports_repeated_roles: true,
             supports_tools: true,
+            omits_reasoning: false,
         };
         let system_text = "probe_system_text";
         let messages = [
@@ -118,6 +122,13 @@ impl ChatTemplate {
         let user_messages = [messages[1].clone(), messages[1].clone()];
         template.supports_repeated_roles = template.supports_system_role
             && template.render(&user_messages, &[], &str::to_owned).is_ok();
+        let answer = Message::new(
+            Role::Assistant,
+            format!("<think>probe_reasoning{REASONING_END_TAG}probe"),
+        );
+        let history = [messages[1].clone(), answer, messages[1].clone()];
+        template.omits_reasoning = (template.render(&history, &[], &str::to_owned))
+            .is_ok_and(|text| !text.contains("probe_reasoning"));
         template.render(&messages, &tools, &str::to_owned)?;
         Ok(template)
     }
@@ -130,10 +141,14 @@ impl ChatTemplate {
         escape: EscapeText,
     ) -> Result<String, Error> {
         let (messages, answer_prefix) = split_answer_prefix(messages);
-        // Escaping comes first, because the elements that `inline_tools` adds are not client text.
-        let mut messages: Vec<_> = (messages.iter())
-            .map(|message| escape_message(message, escape))
-            .collect();
+        let mut messages = messages.to_vec();
+        if self.omits_reasoning {
+            remove_earlier_reasoning(&mut messages);
+        }
+        // Escaping precedes `inline_tools`, whose elements are not client text.
+        for message in &mut messages {
+            escape_message(message, escape);
+        }
         let tools: Vec<_> = tools.iter().map(|tool| escape_json(tool, escape)).collect();
         if !self.supports_tools {
             inline_tools(&mut messages, &tools);
@@ -242,14 +257,23 @@ fn append_paragraph(text: &mut String, paragraph: &str) {
     text.push_str(paragraph);
 }
 
-fn escape_message(message: &Message, escape: EscapeText) -> Message {
-    let mut message = message.clone();
+/// Removes the reasoning of the assistant messages before the last user message.
+fn remove_earlier_reasoning(messages: &mut [Message]) {
+    let earlier_messages =
+        (messages.iter_mut().rev()).skip_while(|message| message.role != Role::User);
+    for message in earlier_messages.filter(|message| message.role == Role::Assistant) {
+        if let Some((_, answer)) = message.content.rsplit_once(REASONING_END_TAG) {
+            message.content = answer.trim_start_matches('\n').to_owned();
+        }
+    }
+}
+
+fn escape_message(message: &mut Message, escape: EscapeText) {
     message.content = escape(&message.content);
     for call in &mut message.tool_calls {
         call.name = escape(&call.name);
         call.arguments = escape_json(&call.arguments, escape);
     }
-    message
 }
 
 fn convert_message(message: &Message) -> Value {

@@ -155,3 +155,15 @@ fn answer_keeps_tool_call_tags_that_are_control_tokens() {
     assert_eq!(session.get_answer_bytes(last_token), b"<tool_call>");
     assert_eq!(session.get_answer_bytes(3), b"");
 }
+
+#[test]
+fn earlier_reasoning_is_omitted_only_if_the_template_omits_it() {
+    let template = "{% for message in messages %}|{% if message.role == 'assistant' %}\
+        {{ message.content.split('</think>')[-1] }}{% else %}{{ message.content }}{% endif %}{% endfor %}";
+    let text = "<think>a</think>b";
+    let messages = [Role::User, Role::Assistant, Role::User].map(|role| Message::new(role, text));
+    let prompt = create_prompt(messages.into(), Vec::new());
+    let render_with = |template| create_renderer(Vocabulary::SentencePiece, template)(&prompt);
+    assert_eq!(render_with(Some(template)), format!("|{text}|b|{text}"));
+    assert_eq!(render_with(None).matches(text).count(), 3);
+}
