@@ -141,7 +141,7 @@ fn create_parser_factory(weights: &Weights) -> Result<ParserFactory, EngineError
         InvalidRequest("tools and JSON output require a model with an end-of-sequence token".into())
     })?;
     let vocabulary_size = weights.vocabulary_size() as Token;
-    let get_trie_entry = |token| match weights.get_token_bytes(token, false) {
+    let get_trie_entry = |token| match weights.get_answer_bytes(token) {
         bytes if !bytes.is_empty() && !weights.is_end_of_answer(token) => bytes,
         _ => [
             vec![TokTrie::SPECIAL_TOKEN_MARKER],

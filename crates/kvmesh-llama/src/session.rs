@@ -278,16 +278,8 @@ impl Session {
         self.pending_token = sampler.sample_token(logits)?;
         Ok(self.pending_token.map(|token| GeneratedToken {
             token,
-            text: self.get_answer_bytes(token).into(),
+            text: self.weights.get_answer_bytes(token).into(),
         }))
-    }
-
-    /// Control tokens have no text in an answer, except for those that the tool-call parser needs.
-    pub fn get_answer_bytes(&self, token: Token) -> Vec<u8> {
-        match self.weights.get_token_bytes(token, true) {
-            bytes if bytes == b"<tool_call>" || bytes == b"</tool_call>" => bytes,
-            _ => self.weights.get_token_bytes(token, false),
-        }
     }
 
     fn get_layout(&self) -> Result<&StateLayout, EngineError> {

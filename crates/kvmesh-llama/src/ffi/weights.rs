@@ -173,6 +173,14 @@ impl Weights {
         .expect("a token's length fits in an i32")
     }
 
+    /// Control tokens have no text in an answer, except for those that the tool-call parser needs.
+    pub fn get_answer_bytes(&self, token: Token) -> Vec<u8> {
+        match self.get_token_bytes(token, true) {
+            bytes if bytes == b"<tool_call>" || bytes == b"</tool_call>" => bytes,
+            _ => self.get_token_bytes(token, false),
+        }
+    }
+
     /// Tokenizes `text`, in which llama.cpp recognizes user-defined tokens, but no control tokens.
     /// Returns `None` if it throws, as for a byte without a token.
     pub fn tokenize_text(&self, text: &str) -> Option<Vec<Token>> {

@@ -152,8 +152,11 @@ fn answer_keeps_tool_call_tags_that_are_control_tokens() {
     };
     let (_, _, session) = load_test_model(spec.write_file().path());
     let last_token = session.weights().vocabulary_size() as Token - 1;
-    assert_eq!(session.get_answer_bytes(last_token), b"<tool_call>");
-    assert_eq!(session.get_answer_bytes(3), b"");
+    assert_eq!(
+        session.weights().get_answer_bytes(last_token),
+        b"<tool_call>"
+    );
+    assert_eq!(session.weights().get_answer_bytes(3), b"");
 }
 
 #[test]
