@@ -9,7 +9,6 @@ use kvmesh_core::identity::NodeId;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::clearance::CATCH_UP_TIMEOUT;
 use super::protocol::{Request, RetryPolicy};
 use super::record::{Record, RecordError};
 use super::record_set::InsertError;
@@ -21,8 +20,6 @@ pub const REPLICA_COUNT: usize = 3;
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long one peer may take to download and save a change before another is asked.
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
-/// For a box that has reached a member. After a power cut, a first sync can take half a minute.
-const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Each poll makes a peer that holds a newer version download the record again.
 const MAX_CONFIRM_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,27 +30,6 @@ impl Mesh {
     pub async fn catch_up(&self) -> Result<(), MeshError> {
         self.reach_quorum(|peer| self.sync_with_peer(peer, RetryPolicy::NORMAL))
             .await
-    }
-
-    /// Resolves once this process has synced with a peer, so that an old disk does not supply an
-    /// outdated template. An isolated box must still answer, so its wait ends 10 s after the start.
-    pub async fn wait_for_first_sync(&self) {
-        let is_pending = || {
-            let has_peers = self.get_quorum_size() > 1;
-            let state = self.lock_state();
-            let timeout = if state.clearance.has_witness() {
-                FIRST_SYNC_TIMEOUT
-            } else {
-                CATCH_UP_TIMEOUT
-            };
-            has_peers && !state.has_synced && state.clearance.start_time.elapsed() < timeout
-        };
-        if is_pending() {
-            self.lock_state().select_links_now();
-        }
-        while is_pending() {
-            sleep(POLL_INTERVAL).await;
-        }
     }
 
     /// Resolves once this box serves some peers after its start, or sends its summary regardless.

@@ -8,6 +8,7 @@ mod admission;
 mod clearance;
 mod credentials;
 mod directory;
+mod freshness;
 mod join;
 mod join_schedule;
 mod known_members;
@@ -29,6 +30,7 @@ mod state;
 mod storage;
 mod survey;
 mod sync;
+mod template_check;
 mod template_history;
 mod view;
 

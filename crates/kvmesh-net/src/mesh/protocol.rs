@@ -78,6 +78,31 @@ pub enum Request {
         digest: u64,
         cursor: Option<RecordKey>,
     },
+    /// The response is a [`TemplateResponse`]. Boxes before 0.5.0 do not respond.
+    QueryTemplates(TemplateQuery),
+    /// Asks for a later page of a [`TemplateResponse`]. The response is a [`ListResponse`].
+    ListTemplates { cursor: Option<RecordKey> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TemplateQuery {
+    /// Of the sender's published templates.
+    pub digest: u64,
+    /// The time since the sender's start or pause. An older check says nothing about what it missed.
+    pub max_age_ms: u64,
+    /// Asks the receiver to run a check, unless it is verified.
+    pub is_delegation: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TemplateResponse {
+    /// Whether the sender has had links for so long that pushes keep it up to date.
+    pub is_current: bool,
+    /// Whether the sender completed a check that is no older than `max_age_ms`.
+    pub is_verified: bool,
+    pub member_count: u32,
+    /// Empty if the digests are equal. `None` until the sender has a witness.
+    pub page: Option<ListResponse>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -115,7 +140,7 @@ impl ListResponse {
 pub struct RetryPolicy {
     attempt_count: u32,
     max_interval: Duration,
-    is_urgent: bool,
+    pub is_urgent: bool,
     is_expedited: bool,
 }
 

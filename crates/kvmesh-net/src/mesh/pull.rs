@@ -276,8 +276,20 @@ impl Mesh {
         }
     }
 
+    /// Downloads a record that a resident waits for, ahead of the queue and despite congestion.
+    pub(super) async fn download_urgently(
+        &self,
+        peer: NodeId,
+        announcement: Announcement,
+    ) -> Option<()> {
+        let group = PullGroup {
+            ids: vec![announcement.id],
+            size_bytes: MAX_RECORD_BYTES.min(announcement.size_bytes as usize),
+        };
+        (self.pull_chunks(peer, &group, RetryPolicy::NORMAL.with_urgency(true))).await
+    }
+
     async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {
-        let is_nearby = self.lock_state().link_table.is_nearby(&peer);
         let chunk_count = group.size_bytes.div_ceil(MAX_CHUNK_BYTES);
         let is_expedited = chunk_count > 1
             && (self.lock_state().expedited_limiter).try_spend((), chunk_count as f64);
@@ -286,6 +298,16 @@ impl Mesh {
         } else {
             RetryPolicy::NORMAL
         };
+        self.pull_chunks(peer, group, policy).await
+    }
+
+    async fn pull_chunks(
+        &self,
+        peer: NodeId,
+        group: &PullGroup,
+        policy: RetryPolicy,
+    ) -> Option<()> {
+        let is_nearby = self.lock_state().link_table.is_nearby(&peer);
         let mut calls = Vec::new();
         for offset in (0..group.size_bytes as u32).step_by(MAX_CHUNK_BYTES) {
             let request = Request::Pull {
@@ -306,7 +328,9 @@ impl Mesh {
         while let Some(chunk) = responses.next().await {
             encoded.extend_from_slice(&chunk?);
             let state = self.lock_state();
-            if !group.ids.iter().any(|id| state.pull_queue.contains(id)) {
+            let is_missing =
+                |id| state.pull_queue.contains(id) || (policy.is_urgent && state.needs_record(id));
+            if !group.ids.iter().any(is_missing) {
                 return Some(());
             }
         }

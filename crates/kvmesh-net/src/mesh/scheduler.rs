@@ -71,6 +71,8 @@ impl Mesh {
                 link.sync_deadline = Some(Instant::now());
             }
             state.peer_search.record_link_loss();
+            state.freshness.record_pause();
+            state.freshness.first_sync_time = None;
             state.scheduler_wakeup.notify_one();
         }
     }

@@ -34,8 +34,11 @@ impl Mesh {
                 self.refuse_request(peer, &request);
                 continue;
             }
-            // A box that has not caught up sends this request, and would refuse a sync.
-            if !matches!(request, Request::ListRevocations { .. }) {
+            // A box that has not caught up sends these requests, and would refuse a sync.
+            if !matches!(
+                request,
+                Request::ListRevocations { .. } | Request::QueryTemplates(_)
+            ) {
                 self.lock_state().sync_if_recovered(&peer);
             }
             let response = self.handle_request(peer, request);
@@ -55,7 +58,9 @@ impl Mesh {
         };
         !state.is_cleared(&peer)
             && match request {
-                Request::Compare { .. } | Request::List { .. } => true,
+                Request::Compare { .. } | Request::List { .. } | Request::ListTemplates { .. } => {
+                    true
+                }
                 Request::Pull { ids, .. } => {
                     !(ids.iter().filter_map(|id| state.records.get_by_id(id))).all(is_public)
                 }
@@ -146,6 +151,15 @@ impl Mesh {
             }
             Request::ListRevocations { digest, cursor } => {
                 encode_message(&self.lock_state().list_revocations(&peer, digest, cursor))
+            }
+            Request::QueryTemplates(query) => {
+                encode_message(&self.answer_template_query(peer, query))
+            }
+            Request::ListTemplates { cursor } => {
+                let state = self.lock_state();
+                let templates = (state.records.iter_topic(Topic::Template))
+                    .filter(|record| Some(record.header.key) > cursor);
+                encode_message(&ListResponse::create_page(templates))
             }
             Request::Pull { ids, offset } => encode_message(&read_chunk(
                 &self.lock_state().records,

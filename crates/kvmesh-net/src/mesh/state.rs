@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::admission::Admission;
 use super::clearance::Clearance;
+use super::freshness::Freshness;
 use super::links::{Link, LinkTable};
 use super::peer_search::PeerSearch;
 use super::pull::{EXPEDITED_LIMIT, PullQueue};
@@ -51,6 +52,7 @@ pub struct State {
     pub save_deadline: Option<Instant>,
     pub selection_deadline: Option<Instant>,
     pub clearance: Clearance,
+    pub freshness: Freshness,
     pub peer_search: PeerSearch,
     pub expedited_limiter: RateLimiter,
     pub comparison_limiter: RateLimiter<NodeId>,
@@ -97,6 +99,7 @@ impl State {
             save_deadline: None,
             selection_deadline: None,
             clearance: Clearance::new(local_id, is_join_pending),
+            freshness: Freshness::new(),
             peer_search: PeerSearch::new(),
             expedited_limiter: RateLimiter::new(EXPEDITED_LIMIT),
             comparison_limiter: RateLimiter::new(COMPARISON_LIMIT),

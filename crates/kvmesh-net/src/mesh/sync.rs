@@ -24,6 +24,7 @@ impl Mesh {
         self.exchange_records(peer, policy).await?;
         let mut state = self.lock_state();
         state.has_synced = true;
+        (state.freshness.first_sync_time).get_or_insert_with(Instant::now);
         state.peer_search.record_sync(peer);
         Some(())
     }

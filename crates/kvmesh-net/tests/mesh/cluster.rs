@@ -7,6 +7,7 @@ use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_net::mesh::{
     Credentials, Invitation, Mesh, MeshConfig, MeshError, MeshView, Operator, ViewScope,
 };
+use kvmesh_platform::Platform;
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
 use tokio::time::{Instant, sleep};
 
@@ -67,6 +68,16 @@ impl Cluster {
     }
 
     pub async fn start_with_invitation(&self, index: usize, invitation: &Invitation) -> Mesh {
+        let platform = self.network.start_node(index);
+        self.start_on_platform(&platform, index, invitation).await
+    }
+
+    pub async fn start_on_platform(
+        &self,
+        platform: &Platform,
+        index: usize,
+        invitation: &Invitation,
+    ) -> Mesh {
         let config = MeshConfig {
             credentials: Credentials::enrol(
                 invitation,
@@ -76,9 +87,7 @@ impl Cluster {
             join_addresses: vec![get_node_address(0)],
             fingerprint: Fingerprint::default(),
         };
-        Mesh::start(&self.network.start_node(index), config)
-            .await
-            .unwrap()
+        Mesh::start(platform, config).await.unwrap()
     }
 
     pub fn get_id(&self, index: usize) -> NodeId {

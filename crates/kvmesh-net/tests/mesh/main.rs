@@ -4,6 +4,7 @@ mod addresses;
 mod catch_up;
 mod cluster;
 mod dishonest_member;
+mod freshness;
 mod lossy_join;
 mod lost_records;
 mod partitions;

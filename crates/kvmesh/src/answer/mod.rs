@@ -30,6 +30,19 @@ pub struct AnswerSummary {
     /// Includes the time in the queue.
     pub prefill_duration: Duration,
     pub decode_duration: Duration,
+    /// Of the published template that the box inserted.
+    pub template_version: Option<u64>,
+}
+
+impl AnswerSummary {
+    /// Returns the `kvmesh` object of a response.
+    pub fn describe_sources(&self) -> serde_json::Value {
+        let mut object = serde_json::json!(self.sources);
+        if let Some(version) = self.template_version {
+            object["template_version"] = version.into();
+        }
+        object
+    }
 }
 
 pub struct CompleteAnswer {
@@ -48,6 +61,7 @@ pub struct Answer {
     pending_events: VecDeque<AnswerEvent>,
     sources: TokenSources,
     completion_tokens: usize,
+    template_version: Option<u64>,
     start_time: Instant,
     prefill_duration: Duration,
 }
@@ -59,6 +73,7 @@ impl Answer {
         stop_sequences: Vec<String>,
         parser: ToolCallParser,
         allows_parallel_calls: bool,
+        template_version: Option<u64>,
     ) -> Self {
         Self {
             completion: Some(completion),
@@ -68,6 +83,7 @@ impl Answer {
             pending_events: VecDeque::new(),
             sources: TokenSources::default(),
             completion_tokens: 0,
+            template_version,
             start_time: Instant::now(),
             prefill_duration: Duration::ZERO,
         }
@@ -151,6 +167,7 @@ impl Answer {
             .push_back(AnswerEvent::Finished(AnswerSummary {
                 finish_reason,
                 sources: self.sources,
+                template_version: self.template_version,
                 completion_tokens: self.completion_tokens,
                 prefill_duration: self.prefill_duration,
                 decode_duration: self.start_time.elapsed() - self.prefill_duration,

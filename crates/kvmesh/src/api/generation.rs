@@ -18,6 +18,7 @@ const SHARED_PREFIX_HEADER: &str = "Kvmesh-Shared-Prefix-Bytes";
 pub struct NamedModel {
     pub name: String,
     pub template_text: Option<Arc<str>>,
+    pub template_version: Option<u64>,
 }
 
 pub struct Generation {
@@ -43,10 +44,12 @@ impl Server {
             .map(|template| NamedModel {
                 name: template.name,
                 template_text: template.text,
+                template_version: Some(template.version),
             });
         std::iter::once(NamedModel {
             name: base_name.clone(),
             template_text: None,
+            template_version: None,
         })
         .chain(template_models)
         .collect()
@@ -133,6 +136,7 @@ impl Server {
             stop_sequences,
             parser,
             allows_parallel_calls,
+            model.template_version,
         ))
     }
 }

@@ -67,6 +67,7 @@ pub async fn create_router(
     let reporter = Reporter::new(node.clone(), config.data_directory.clone());
     let grant_ledger = Arc::new(GrantLedger::load(platform.disk.clone()).await);
     if let Some(mesh) = node.mesh() {
+        platform.spawn(mesh.clone().detect_short_pauses());
         platform.spawn(answer_status_requests(
             mesh.clone(),
             reporter.clone(),

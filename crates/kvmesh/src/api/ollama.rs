@@ -339,6 +339,6 @@ fn add_summary(mut object: Value, summary: &AnswerSummary) -> Value {
     object["prompt_eval_duration"] = prefill_ns.into();
     object["eval_count"] = summary.completion_tokens.into();
     object["eval_duration"] = decode_ns.into();
-    object["kvmesh"] = json!(summary.sources);
+    object["kvmesh"] = summary.describe_sources();
     object
 }

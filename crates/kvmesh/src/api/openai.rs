@@ -313,7 +313,7 @@ fn add_usage(mut envelope: Value, summary: &AnswerSummary) -> Value {
         "total_tokens": prompt_tokens + summary.completion_tokens,
         "prompt_tokens_details": {"cached_tokens": summary.sources.count_cached_tokens()},
     });
-    envelope["kvmesh"] = json!(summary.sources);
+    envelope["kvmesh"] = summary.describe_sources();
     envelope
 }
 

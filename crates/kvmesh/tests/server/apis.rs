@@ -198,7 +198,10 @@ fn waiting_streams_get_keep_alives_and_a_disconnect_cancels() {
 #[test]
 fn published_template_is_a_model_that_inserts_its_current_text() {
     let test_box = TestBox::start_member("1A", None);
-    for text in ["Quiet hours start at ten.", "Quiet hours start at nine."] {
+    for (version, text) in [
+        (1, "Quiet hours start at ten."),
+        (2, "Quiet hours start at nine."),
+    ] {
         run_future(kvmesh::operator::publish_template(
             &test_box.url,
             &create_operator(),
@@ -213,6 +216,17 @@ fn published_template_is_a_model_that_inserts_its_current_text() {
             response["choices"][0]["message"]["content"],
             test_box.compute_expected_answer(&format!("{text}\nBe brief."), "Hello")
         );
+        assert_eq!(response["kvmesh"]["template_version"], version);
+        let ollama_request = json!({
+            "model": "house",
+            "messages": request["messages"],
+            "stream": false,
+            "options": {"num_predict": 1},
+        });
+        let response = test_box
+            .post_json("/api/chat", &ollama_request)
+            .parse_json();
+        assert_eq!(response["kvmesh"]["template_version"], version);
         let output = test_box.run_json_command(&[
             "ask",
             "--template",

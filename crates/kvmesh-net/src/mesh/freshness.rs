@@ -1,0 +1,208 @@
+//! Whether this box may lack a published template, after a start or a pause, and the wait of a
+//! request that inserts one. See journal/template-freshness.md.
+
+use std::time::Duration;
+
+use kvmesh_core::budget::BudgetLimit;
+use kvmesh_core::identity::NodeId;
+use tokio::time::{Instant, sleep};
+
+use super::Mesh;
+use super::protocol::{ListResponse, TemplateQuery, TemplateResponse};
+use super::record::Topic;
+use super::state::State;
+use crate::rate_limiter::RateLimiter;
+
+/// This long after its first sync, the links of a box have brought it what the mesh holds.
+const CONVERGENCE_PERIOD: Duration = Duration::from_secs(60);
+/// How long after the start of a check requests wait for it, unless a template is being downloaded.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A push takes about as long to reach a running box.
+const MIN_PAUSE: Duration = Duration::from_millis(750);
+/// Per peer, for the checks that it delegates to this box.
+const DELEGATION_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 3.0,
+    refill_per_s: 1.0 / 60.0,
+};
+
+#[derive(Clone, Copy)]
+pub struct CheckTimes {
+    pub start_time: Instant,
+    /// The check must find the templates that other boxes held at this time.
+    pub required_time: Instant,
+}
+
+pub enum CheckResult {
+    /// This box holds the templates that the reachable boxes held at this time.
+    Verified(Instant),
+    Isolated,
+    TimedOut,
+}
+
+pub struct Freshness {
+    /// The start, or the end of a pause or of an isolation, unless a check has covered it.
+    required_time: Option<Instant>,
+    /// Whether the last check heard no member.
+    is_isolated: bool,
+    verified_time: Option<Instant>,
+    /// Of the first sync since the start, or since the last pause that broke the links.
+    pub first_sync_time: Option<Instant>,
+    heartbeat_time: Option<Instant>,
+    running_check: Option<CheckTimes>,
+    /// The peers from which the running check is downloading.
+    pub download_count: usize,
+    delegation_limiter: RateLimiter<NodeId>,
+}
+
+impl Freshness {
+    pub fn new() -> Self {
+        Self {
+            required_time: Some(Instant::now()),
+            is_isolated: false,
+            verified_time: None,
+            first_sync_time: None,
+            heartbeat_time: None,
+            running_check: None,
+            download_count: 0,
+            delegation_limiter: RateLimiter::new(DELEGATION_LIMIT),
+        }
+    }
+
+    pub fn record_pause(&mut self) {
+        (self.required_time, self.is_isolated) = (Some(Instant::now()), false);
+    }
+
+    fn record_heartbeat(&mut self) {
+        let previous_time = self.heartbeat_time.replace(Instant::now());
+        if previous_time.is_some_and(|time| time.elapsed() > MIN_PAUSE) {
+            self.record_pause();
+        }
+    }
+
+    pub fn was_paused_since(&self, time: Instant) -> bool {
+        self.required_time > Some(time)
+    }
+
+    /// Whether pushes keep this box up to date.
+    fn is_current(&self) -> bool {
+        (self.first_sync_time).is_some_and(|time| time.elapsed() >= CONVERGENCE_PERIOD)
+    }
+
+    fn finish_check(&mut self, check: CheckTimes, result: CheckResult) {
+        self.running_check = None;
+        if self.was_paused_since(check.start_time) {
+            return;
+        }
+        self.is_isolated = matches!(result, CheckResult::Isolated);
+        self.required_time = self.is_isolated.then(Instant::now);
+        if let CheckResult::Verified(time) = result {
+            self.verified_time = Some(time);
+        }
+    }
+}
+
+impl State {
+    pub fn compute_template_digest(&self) -> u64 {
+        (self.records.iter_topic(Topic::Template))
+            .fold(0, |digest, record| digest ^ u64::from_le_bytes(record.id.0))
+    }
+}
+
+impl Mesh {
+    /// Resolves once this box holds the published templates that it missed while it was down or
+    /// paused, as far as reachable boxes hold them. Takes at most 2 s if no member is heard.
+    pub async fn wait_for_first_sync(&self) {
+        while self.poll_template_check() {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Starts a check if one is needed. Returns whether a request must wait for it.
+    fn poll_template_check(&self) -> bool {
+        let (required_time, is_isolated) = {
+            let freshness = &mut self.lock_state().freshness;
+            // After SIGCONT, a request can run before the heartbeat's timer.
+            if freshness.heartbeat_time.is_some() {
+                freshness.record_heartbeat();
+            }
+            match freshness.required_time {
+                Some(time) if !freshness.is_current() || time.elapsed() < CONVERGENCE_PERIOD => {
+                    (time, freshness.is_isolated)
+                }
+                _ => return false,
+            }
+        };
+        if is_isolated && !self.has_heard_member_since(required_time) {
+            return false;
+        }
+        let state = &mut *self.lock_state();
+        let check = self.start_template_check(state, required_time);
+        check.start_time.max(required_time).elapsed() < REQUEST_TIMEOUT
+            || state.freshness.download_count > 0
+    }
+
+    pub(super) fn has_heard_member_since(&self, time: Instant) -> bool {
+        !self.transport().list_senders_since(time).is_empty()
+    }
+
+    /// Returns the check that is running already, or else a new one.
+    fn start_template_check(&self, state: &mut State, required_time: Instant) -> CheckTimes {
+        if let Some(check) = state.freshness.running_check {
+            return check;
+        }
+        let own_time = state.freshness.required_time;
+        let check = CheckTimes {
+            start_time: Instant::now(),
+            required_time: own_time.map_or(required_time, |time| time.max(required_time)),
+        };
+        state.freshness.running_check = Some(check);
+        if !state.has_synced {
+            // Later publications arrive over the links.
+            state.select_links_now();
+        }
+        let mesh = self.clone();
+        self.inner.platform.spawn(async move {
+            let result = mesh.check_templates(check).await;
+            mesh.lock_state().freshness.finish_check(check, result);
+        });
+        check
+    }
+
+    pub(super) fn answer_template_query(
+        &self,
+        peer: NodeId,
+        query: TemplateQuery,
+    ) -> TemplateResponse {
+        let state = &mut *self.lock_state();
+        let running_time = state.clearance.start_time.elapsed();
+        let required_time =
+            Instant::now() - Duration::from_millis(query.max_age_ms).min(running_time);
+        let is_verified = state.freshness.verified_time >= Some(required_time);
+        if query.is_delegation
+            && !is_verified
+            && state.freshness.running_check.is_none()
+            && state.freshness.delegation_limiter.try_spend(peer, 1.0)
+        {
+            self.start_template_check(state, required_time);
+        }
+        let is_different = query.digest != state.compute_template_digest();
+        let templates = (state.records.iter_topic(Topic::Template)).filter(|_| is_different);
+        TemplateResponse {
+            is_current: state.freshness.is_current(),
+            is_verified,
+            member_count: state.records.members().len() as u32,
+            page: (state.is_cleared(&peer)).then(|| ListResponse::create_page(templates)),
+        }
+    }
+
+    /// Makes [`Mesh::wait_for_first_sync`] notice every pause, however soon after it a request
+    /// runs. The caller spawns it, because its timer would dominate the cost of a long simulation.
+    pub async fn detect_short_pauses(self) {
+        loop {
+            self.lock_state().freshness.record_heartbeat();
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+}
