@@ -231,12 +231,14 @@ impl Catalog {
 
 fn apply_delta(mut filter: BloomFilter, entries: &[u32]) -> Result<BloomFilter, UpdateError> {
     let mut index = 0_usize;
+    let mut bits = Vec::with_capacity(entries.len());
     for entry in entries {
         index = index.saturating_add((entry / 2) as usize);
         if index >= filter.bit_count() {
             return Err(UpdateError::OutOfRange);
         }
-        filter.set_bit(index, entry % 2 == 1);
+        bits.push((index, entry % 2 == 1));
     }
+    filter.set_bits(bits.into_iter());
     Ok(filter)
 }

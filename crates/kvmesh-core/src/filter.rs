@@ -1,5 +1,7 @@
 //! Bloom filters over block keys: a counting one at the holder, and its bit vector at neighbors.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::key::KeyHash;
@@ -48,18 +50,23 @@ impl FilterKey {
     }
 }
 
-/// A plain bit vector. The default has no bits and contains nothing.
+/// A plain bit vector. The default has no bits and contains nothing. Clones are copy-on-write.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BloomFilter(#[serde(with = "hex_or_bytes")] Vec<u8>);
+pub struct BloomFilter(#[serde(with = "hex_or_bytes")] Arc<[u8]>);
 
 impl BloomFilter {
     /// Returns the filter of `byte_count` bytes that holds exactly `key_hashes`.
     pub fn from_keys(byte_count: usize, key_hashes: impl IntoIterator<Item = KeyHash>) -> Self {
-        let mut filter = CountingFilter::new(byte_count);
-        for key_hash in key_hashes {
-            filter.insert(key_hash);
-        }
-        filter.bits().clone()
+        let mut filter = Self::create_empty(byte_count);
+        let bit_count = filter.bit_count();
+        let indexes = (key_hashes.into_iter())
+            .flat_map(|key_hash| FilterKey::from(key_hash).iter_indexes(bit_count));
+        filter.set_bits(indexes.map(|index| (index, true)));
+        filter
+    }
+
+    fn create_empty(byte_count: usize) -> Self {
+        Self(vec![0; byte_count.clamp(MIN_FILTER_BYTES, MAX_FILTER_BYTES)].into())
     }
 
     /// Has false positives, and no false negatives.
@@ -72,9 +79,16 @@ impl BloomFilter {
         self.0.len()
     }
 
+    /// Returns an equal filter in a new allocation.
+    pub fn copy_bits(&self) -> Self {
+        Self(Arc::from(&*self.0))
+    }
+
     /// Whether every set bit is also set in `other`, a filter of the same size.
     pub fn is_subset_of(&self, other: &Self) -> bool {
-        std::iter::zip(&self.0, &other.0).all(|(byte, other_byte)| byte & !other_byte == 0)
+        // Without an early exit, the loop is vectorized.
+        let pairs = std::iter::zip(&*self.0, &*other.0);
+        pairs.fold(0, |excess, (byte, other_byte)| excess | byte & !other_byte) == 0
     }
 
     #[inline]
@@ -87,9 +101,13 @@ impl BloomFilter {
         self.0[index / 8] & (1 << (index % 8)) != 0
     }
 
-    pub(crate) fn set_bit(&mut self, index: usize, value: bool) {
-        let byte = &mut self.0[index / 8];
-        *byte = *byte & !(1 << (index % 8)) | u8::from(value) << (index % 8);
+    /// Sets the bit at each index to its value.
+    pub(crate) fn set_bits(&mut self, bits: impl Iterator<Item = (usize, bool)>) {
+        let bytes = Arc::make_mut(&mut self.0);
+        bits.for_each(|(index, value)| {
+            let byte = &mut bytes[index / 8];
+            *byte = *byte & !(1 << (index % 8)) | u8::from(value) << (index % 8);
+        });
     }
 
     /// The ascending indexes of the bits that differ, or `None` if the sizes differ.
@@ -115,10 +133,10 @@ pub struct CountingFilter {
 
 impl CountingFilter {
     pub fn new(byte_count: usize) -> Self {
-        let byte_count = byte_count.clamp(MIN_FILTER_BYTES, MAX_FILTER_BYTES);
+        let bits = BloomFilter::create_empty(byte_count);
         Self {
-            counters: vec![0; byte_count * 8],
-            bits: BloomFilter(vec![0; byte_count]),
+            counters: vec![0; bits.bit_count()],
+            bits,
         }
     }
 
@@ -136,18 +154,21 @@ impl CountingFilter {
     }
 
     fn add_to_counters(&mut self, key_hash: KeyHash, increment: i8) {
-        for index in FilterKey::from(key_hash).iter_indexes(self.counters.len()) {
+        let indexes = FilterKey::from(key_hash).iter_indexes(self.counters.len());
+        self.bits.set_bits(indexes.map(|index| {
             let counter = &mut self.counters[index];
             if *counter < u8::MAX {
                 *counter = counter.saturating_add_signed(increment);
             }
-            self.bits.set_bit(index, *counter > 0);
-        }
+            (index, *counter > 0)
+        }));
     }
 }
 
 /// Hexadecimal in text formats, raw bytes in binary ones.
 mod hex_or_bytes {
+    use std::sync::Arc;
+
     use serde::{Deserialize, Deserializer, Serializer};
 
     pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -158,11 +179,12 @@ mod hex_or_bytes {
         }
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[u8]>, D::Error> {
         if deserializer.is_human_readable() {
-            hex::decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+            let bytes = hex::decode(String::deserialize(deserializer)?);
+            bytes.map(Arc::from).map_err(serde::de::Error::custom)
         } else {
-            bytes::Bytes::deserialize(deserializer).map(Vec::from)
+            bytes::Bytes::deserialize(deserializer).map(|bytes| Arc::from(&*bytes))
         }
     }
 }

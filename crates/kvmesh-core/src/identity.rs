@@ -1,8 +1,5 @@
 //! Ed25519 keys of boxes, invitations and the operator.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
-
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::Serialize;
 
@@ -10,6 +7,7 @@ pub use ed25519_dalek::Signature;
 
 use crate::codec::encode;
 use crate::digest::{Digest, define_identifier};
+use crate::memo::memoize_output;
 
 define_identifier! {
     /// An Ed25519 public key.
@@ -44,7 +42,11 @@ impl KeyPair {
 
     /// `context` names the kind of `value`, so that a signature is valid for one kind only.
     pub fn sign(&self, context: &'static str, value: &impl Serialize) -> Signature {
-        self.0.sign(&hash_message(context, value))
+        let message = hash_message(context, value);
+        let signature = self.0.sign(&message);
+        // Spares a simulation the first verification too.
+        (self.public_key()).memoize_validity(message, &signature, || true);
+        signature
     }
 
     /// Derives an independent secret for `purpose`.
@@ -66,31 +68,22 @@ impl PublicKey {
             key.and_then(|key| key.verify_strict(&message, signature))
                 .is_ok()
         };
-        let is_valid = VALID_SIGNATURES.with_borrow_mut(|cache| {
-            let Some(cache) = cache else {
-                return verify_message();
-            };
-            let entry = (message, self.0, signature.to_bytes());
-            cache.contains(&entry) || (verify_message() && cache.insert(entry))
-        });
+        let is_valid = self.memoize_validity(message, signature, verify_message);
         is_valid.then_some(()).ok_or(SignatureError {
             signer: *self,
             context,
         })
     }
-}
 
-/// A message hash, its signer and its signature.
-type SignedMessage = ([u8; 32], [u8; 32], [u8; 64]);
-
-thread_local! {
-    static VALID_SIGNATURES: RefCell<Option<BTreeSet<SignedMessage>>> = const { RefCell::new(None) };
-}
-
-/// Makes this thread memoize valid signatures, in a new and unbounded cache. This is for a
-/// simulation, in which hundreds of nodes verify the same records. It changes no result.
-pub fn reset_signature_cache() {
-    VALID_SIGNATURES.set(Some(BTreeSet::new()));
+    fn memoize_validity(
+        &self,
+        message: [u8; 32],
+        signature: &Signature,
+        is_valid: impl FnOnce() -> bool,
+    ) -> bool {
+        let arguments = [self.0, message, *signature.r_bytes(), *signature.s_bytes()];
+        memoize_output("Ed25519", &arguments, || is_valid().then(Default::default)).is_some()
+    }
 }
 
 fn hash_message(context: &'static str, value: &impl Serialize) -> [u8; 32] {

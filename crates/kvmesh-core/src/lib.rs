@@ -12,6 +12,7 @@ pub mod identity;
 pub mod interceptor;
 pub mod key;
 pub mod layout;
+pub mod memo;
 pub mod path;
 pub mod placement;
 pub mod template;

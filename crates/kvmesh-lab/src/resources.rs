@@ -67,16 +67,6 @@ pub fn read_memory_field(path: &str, field_name: &str) -> Result<u64> {
     Ok(size_kib * 1024)
 }
 
-/// Returns freed heap pages to the operating system. glibc otherwise keeps the blocks
-/// that a simulated history held.
-pub fn release_free_memory() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: `malloc_trim` has no preconditions and is thread-safe.
-    unsafe {
-        libc::malloc_trim(0);
-    }
-}
-
 fn check_bytes(resource_name: &str, required_bytes: u64, actual_bytes: u64) -> Result<()> {
     ensure!(
         actual_bytes >= required_bytes,

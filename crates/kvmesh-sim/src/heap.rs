@@ -1,7 +1,9 @@
 //! Attributes heap memory to the simulated node that allocated it.
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+
+use mimalloc::MiMalloc;
 
 /// Nodes with a higher index are not counted.
 const MAX_COUNTED_NODE_COUNT: usize = 1024;
@@ -14,13 +16,19 @@ thread_local! {
         const { [const { Cell::new(0) }; MAX_COUNTED_NODE_COUNT] };
 }
 
-/// The system allocator, with the owner's index stored after each allocation. A binary must install
-/// it as its `#[global_allocator]` for [`get_heap_bytes`] to count.
+/// mimalloc, with the owner's index stored after each allocation. A binary must install it as its
+/// `#[global_allocator]` for [`get_heap_bytes`] to count. Consecutive events touch different nodes'
+/// memory, so mimalloc's huge pages save many TLB misses.
 pub struct CountingAllocator;
 
 /// The bytes that the tasks of `node` have allocated on this thread, and that are not freed yet.
 pub fn get_heap_bytes(node: usize) -> u64 {
     LIVE_BYTES.with(|counts| counts.get(node).map_or(0, Cell::get).max(0) as u64)
+}
+
+/// Returns the free pages of [`CountingAllocator`] to the operating system.
+pub fn release_free_memory() {
+    mimalloc::collect(true);
 }
 
 /// Attributes the allocations of `action` to `node`, or to no node.
@@ -53,7 +61,7 @@ unsafe fn write_owner(pointer: *mut u8, size: usize, owner: u16) -> *mut u8 {
     pointer
 }
 
-// SAFETY: `System` always receives the caller's layout extended by the trailer, and the caller's
+// SAFETY: `MiMalloc` always receives the caller's layout extended by the trailer, and the caller's
 // bytes are never accessed.
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -61,7 +69,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
             return std::ptr::null_mut();
         };
         // SAFETY: `extended` is not empty, and includes the trailer.
-        unsafe { write_owner(System.alloc(extended), layout.size(), CURRENT_OWNER.get()) }
+        unsafe { write_owner(MiMalloc.alloc(extended), layout.size(), CURRENT_OWNER.get()) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
@@ -71,7 +79,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
         // SAFETY: as in `alloc`.
         unsafe {
             write_owner(
-                System.alloc_zeroed(extended),
+                MiMalloc.alloc_zeroed(extended),
                 layout.size(),
                 CURRENT_OWNER.get(),
             )
@@ -83,7 +91,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
         unsafe {
             let owner = pointer.add(layout.size()).cast::<u16>().read_unaligned();
             add_bytes(owner, -(layout.size() as isize));
-            System.dealloc(
+            MiMalloc.dealloc(
                 pointer,
                 add_trailer(layout.size(), layout.align()).unwrap_unchecked(),
             );
@@ -99,7 +107,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
         unsafe {
             let owner = pointer.add(layout.size()).cast::<u16>().read_unaligned();
             let old_layout = add_trailer(layout.size(), layout.align()).unwrap_unchecked();
-            let new_pointer = System.realloc(pointer, old_layout, new_layout.size());
+            let new_pointer = MiMalloc.realloc(pointer, old_layout, new_layout.size());
             if !new_pointer.is_null() {
                 add_bytes(owner, -(layout.size() as isize));
             }

@@ -20,13 +20,15 @@ pub mod link;
 mod network;
 mod part_pool;
 mod process;
+mod trace;
 
 pub use address::{Destination, get_node_address, get_node_ip, resolve_destination};
 pub use disk::{DiskFaults, ExternalDisk, SimDisk};
-pub use heap::{CountingAllocator, get_heap_bytes};
+pub use heap::{CountingAllocator, get_heap_bytes, release_free_memory};
 pub use link::{Counters, LinkConfig, LinkFault, LinkModel, Topology};
-pub use network::{DeliveryFaults, SimNetwork, TracedEvent};
+pub use network::{DeliveryFaults, SimNetwork};
 pub use part_pool::PartPool;
+pub use trace::TracedEvent;
 
 /// Returns a single-threaded runtime whose clock advances only when all tasks wait.
 pub fn create_simulation_runtime() -> tokio::runtime::Runtime {

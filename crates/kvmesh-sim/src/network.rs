@@ -20,17 +20,12 @@ use crate::disk::SimDisk;
 use crate::heap::allocate_for;
 use crate::link::{Counters, LinkConfig, LinkFault, LinkModel, Packet};
 use crate::process::Process;
+use crate::trace::{Trace, TracedEvent};
 
 /// Like a kernel's receive buffer, this fills while a node is paused.
 const INBOX_CAPACITY_PACKETS: usize = 256;
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct TracedEvent {
-    /// Since the network was created.
-    pub time: Duration,
-    pub node: usize,
-    pub event: Event,
-}
+/// Several times the blocks that a node signs in a day, which keeps collisions rare.
+const MEMO_SLOTS_PER_NODE: usize = 4096;
 
 /// Faults of delivered packets, beyond those of the link model.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,7 +57,7 @@ struct State {
     delivery_faults: DeliveryFaults,
     /// Keyed by delivery time and a random tie-breaker.
     delayed_packets: BTreeMap<(Duration, u64), Packet>,
-    events: Vec<TracedEvent>,
+    trace: Trace,
     rng: Xoshiro256PlusPlus,
     driver_waker: Option<Waker>,
     driver_deadline: Option<Duration>,
@@ -150,7 +145,7 @@ impl SimNetwork {
 
     /// Every node's address has `port`. Destination ports are ignored.
     pub fn with_port(config: LinkConfig, port: u16) -> Self {
-        kvmesh_core::identity::reset_signature_cache();
+        kvmesh_core::memo::enable_memoization(config.node_count * MEMO_SLOTS_PER_NODE);
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed.rotate_left(32));
         let hosts = (0..config.node_count).map(|_| Host {
             disk: SimDisk::new(rng.random()),
@@ -167,7 +162,7 @@ impl SimNetwork {
             packet_filter: None,
             delivery_faults: DeliveryFaults::default(),
             delayed_packets: BTreeMap::new(),
-            events: Vec::new(),
+            trace: Trace::default(),
             rng,
             driver_waker: None,
             driver_deadline: None,
@@ -296,7 +291,7 @@ impl SimNetwork {
 
     /// Returns the events that nodes reported since the previous call, in time order.
     pub fn take_events(&self) -> Vec<TracedEvent> {
-        std::mem::take(&mut self.state.lock().events)
+        std::mem::take(&mut self.state.lock().trace).events
     }
 
     /// Calls `action` on the link model at the current time.
@@ -381,8 +376,7 @@ impl Observer for NodeHandle {
             let (time, node) = (self.network.get_elapsed_time(), self.node);
             // The copy belongs to the trace, and not to the node's heap.
             allocate_for(None, || {
-                let event = event.clone();
-                (self.network.state.lock().events).push(TracedEvent { time, node, event });
+                (self.network.state.lock().trace).copy_event(time, node, &event);
             });
         }
     }

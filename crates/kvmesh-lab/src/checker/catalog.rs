@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kvmesh_core::filter::BloomFilter;
-use kvmesh_core::key::{BlockId, Scope};
+use kvmesh_core::filter::{BloomFilter, FilterKey};
+use kvmesh_core::key::Scope;
 use kvmesh_core::trace::Event;
 
 use super::holdings::Holding;
@@ -25,6 +25,8 @@ struct NeighborView<'a> {
     listed_periods: Intervals,
     /// The node's copy of the neighbor's summary from each time on, in order of time.
     summaries: Vec<(f64, Option<&'a BloomFilter>)>,
+    /// The elements of `summaries` that may lack a key of their predecessor.
+    shrinking_summaries: Vec<(f64, Option<&'a BloomFilter>)>,
 }
 
 impl NeighborView<'_> {
@@ -39,18 +41,30 @@ impl NeighborView<'_> {
         (self.summaries).partition_point(|(update_s, _)| *update_s <= time_s)
     }
 
-    /// Returns the first time within `period` at which an update lacked `id`.
-    fn find_loss_s(&self, id: &BlockId, period: &Range<f64>) -> Option<f64> {
-        (self.summaries[self.count_updates_until(period.start)..].iter())
+    fn index_shrinking_summaries(&mut self) {
+        let may_lose_key = |pair: &&[(f64, Option<&BloomFilter>)]| {
+            (pair[0].1.zip(pair[1].1)).is_none_or(|(old, new)| {
+                old.byte_count() != new.byte_count() || !old.is_subset_of(new)
+            })
+        };
+        let pairs = self.summaries.windows(2).filter(may_lose_key);
+        self.shrinking_summaries = pairs.map(|pair| pair[1]).collect();
+    }
+
+    /// Returns the first time within `period` at which an update lacked `key`. The summary must
+    /// contain `key` at `period.start`.
+    fn find_loss_s(&self, key: FilterKey, period: &Range<f64>) -> Option<f64> {
+        let summaries = &self.shrinking_summaries;
+        (summaries[summaries.partition_point(|(time_s, _)| *time_s <= period.start)..].iter())
             .take_while(|(time_s, _)| *time_s < period.end)
-            .find(|(_, summary)| !contains_block(*summary, id))
+            .find(|(_, summary)| !contains_block(*summary, key))
             .map(|(time_s, _)| *time_s)
     }
 
-    /// Returns since when the summary has had `id` at the end of `period`, but not a time before
-    /// its start. If it lacked `id` then, returns when `id` arrived afterwards.
-    fn find_arrival_s(&self, id: &BlockId, period: &Range<f64>) -> Option<f64> {
-        let has_block = |(_, summary): &&(f64, Option<&BloomFilter>)| contains_block(*summary, id);
+    /// Returns since when the summary has had `key` at the end of `period`, but not a time before
+    /// its start. If it lacked `key` then, returns when `key` arrived afterwards.
+    fn find_arrival_s(&self, key: FilterKey, period: &Range<f64>) -> Option<f64> {
+        let has_block = |(_, summary): &&(f64, Option<&BloomFilter>)| contains_block(*summary, key);
         let (earlier, later) = self
             .summaries
             .split_at(self.count_updates_until(period.end));
@@ -61,8 +75,8 @@ impl NeighborView<'_> {
     }
 }
 
-fn contains_block(summary: Option<&BloomFilter>, id: &BlockId) -> bool {
-    summary.is_some_and(|summary| summary.contains(id.key.to_key_hash()))
+fn contains_block(summary: Option<&BloomFilter>, key: FilterKey) -> bool {
+    summary.is_some_and(|summary| summary.contains(key))
 }
 
 /// Returns the views of `node`, by the neighbor's index.
@@ -101,6 +115,7 @@ fn list_views<'a>(run: &Run<'a>, node: usize) -> BTreeMap<usize, NeighborView<'a
             _ => {}
         }
     }
+    (views.values_mut()).for_each(NeighborView::index_shrinking_summaries);
     views
 }
 
@@ -167,7 +182,8 @@ fn check_arrival(
         return None;
     }
     run.count_cases("catalog_delay", 1);
-    let arrival_s = view.find_arrival_s(&holding.id, &(start_s..deadline_s));
+    let key = FilterKey::from(holding.id.key.to_key_hash());
+    let arrival_s = view.find_arrival_s(key, &(start_s..deadline_s));
     let delay_s = arrival_s.unwrap_or(f64::INFINITY).min(owed_until_s) - start_s;
     (run.worst_delays.borrow_mut()).record(
         allowance.check_name,
@@ -177,7 +193,7 @@ fn check_arrival(
     );
     let (time_s, outcome) = match arrival_s {
         Some(arrival_s) if arrival_s <= deadline_s => {
-            let loss_s = view.find_loss_s(&holding.id, &(deadline_s..owed_until_s))?;
+            let loss_s = view.find_loss_s(key, &(deadline_s..owed_until_s))?;
             (loss_s, "an update removed it".into())
         }
         Some(arrival_s) => (

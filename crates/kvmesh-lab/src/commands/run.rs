@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use kvmesh_sim::{create_simulation_runtime, run_simulation};
+use kvmesh_sim::{create_simulation_runtime, release_free_memory, run_simulation};
 use tokio::time::Instant;
 
 use super::outcome::to_exit_code;
@@ -18,7 +18,7 @@ use crate::files::{create_directory, write_file};
 use crate::process::{EngineSettings, PortReservation, ProcessCluster, count_file_descriptors};
 use crate::replay::Replay;
 use crate::report::{RESULT_FILE_NAMES, Report, write_trace};
-use crate::resources::{Requirements, check_resources, release_free_memory};
+use crate::resources::{Requirements, check_resources};
 use crate::simulation::SimulatedCluster;
 use crate::workload::{EventKind, Workload, parse_workload};
 

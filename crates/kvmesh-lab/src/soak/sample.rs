@@ -22,8 +22,6 @@ pub struct NodeSample {
 
 /// By node index.
 pub fn sample_nodes(cluster: &SimulatedCluster) -> Vec<NodeSample> {
-    // Nodes allocate this cache, but only in a simulation.
-    kvmesh_core::identity::reset_signature_cache();
     let traffic = cluster.get_traffic();
     let sample_node = |node| {
         let disk = cluster.network().get_disk(node);

@@ -173,7 +173,7 @@ impl PeerTable {
     pub fn rank_peers(&self, local_id: &NodeId) -> Vec<(NodeId, Peer)> {
         let get_tie_break = |id: &NodeId| [id.0[4] ^ local_id.0[4], id.0[5] ^ local_id.0[5]];
         let mut peers: Vec<_> = self.peers.iter().map(|(id, peer)| (*id, *peer)).collect();
-        peers.sort_by_key(|(id, peer)| (peer.compute_cost() as u64, get_tie_break(id)));
+        peers.sort_by_cached_key(|(id, peer)| (peer.compute_cost() as u64, get_tie_break(id)));
         peers
     }
 

@@ -2,6 +2,7 @@
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_core::memo::memoize_output;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use snow::HandshakeState;
@@ -41,10 +42,10 @@ impl NoiseIdentity {
         is_initiator: bool,
         rng: &mut StdRng,
     ) -> Option<HandshakeState> {
-        let peer_key = VerifyingKey::from_bytes(&peer.0)
-            .ok()
-            .filter(|key| !key.is_weak())?;
-        let peer_key = peer_key.to_montgomery().to_bytes();
+        let peer_key = memoize_output("Montgomery form", &[peer.0], || {
+            let key = VerifyingKey::from_bytes(&peer.0).ok()?;
+            (!key.is_weak()).then(|| key.to_montgomery().to_bytes())
+        })?;
         // Two Ed25519 keys share each X25519 key, so the prologue binds the exact IDs.
         let (initiator, responder) = if is_initiator {
             (&self.id, peer)

@@ -1,17 +1,28 @@
 //! X25519 from aws-lc for Noise. Its assembly is faster than snow's default implementation, and
 //! handshakes are most of the CPU time of neighbor discovery.
 
+use std::sync::OnceLock;
+
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
+use kvmesh_core::memo::memoize_output;
 use snow::types::{Dh, Random};
 
 const KEY_BYTES: usize = 32;
 
 #[derive(Default)]
 pub(super) struct X25519KeyPair {
-    /// `None` until a key is set, or if aws-lc failed. `dh` then fails.
-    key: Option<PrivateKey>,
+    /// Parsed on demand, because that costs a scalar multiplication.
+    key: OnceLock<Option<PrivateKey>>,
     private_bytes: [u8; KEY_BYTES],
-    public_bytes: [u8; KEY_BYTES],
+    /// `None` until a key is set, or if aws-lc failed. `dh` then fails.
+    public_bytes: Option<[u8; KEY_BYTES]>,
+}
+
+impl X25519KeyPair {
+    fn get_key(&self) -> Option<&PrivateKey> {
+        let parse_key = || PrivateKey::from_private_key(&X25519, &self.private_bytes).ok();
+        self.key.get_or_init(parse_key).as_ref()
+    }
 }
 
 impl Dh for X25519KeyPair {
@@ -29,12 +40,11 @@ impl Dh for X25519KeyPair {
 
     fn set(&mut self, private_bytes: &[u8]) {
         self.private_bytes.copy_from_slice(private_bytes);
-        self.key = PrivateKey::from_private_key(&X25519, private_bytes)
-            .ok()
-            .and_then(|key| {
-                self.public_bytes = key.compute_public_key().ok()?.as_ref().try_into().ok()?;
-                Some(key)
-            });
+        self.key = OnceLock::new();
+        self.public_bytes = memoize_output("X25519 public key", &[self.private_bytes], || {
+            let public_key = self.get_key()?.compute_public_key().ok()?;
+            public_key.as_ref().try_into().ok()
+        });
     }
 
     fn generate(&mut self, rng: &mut dyn Random) -> Result<(), snow::Error> {
@@ -45,7 +55,7 @@ impl Dh for X25519KeyPair {
     }
 
     fn pubkey(&self) -> &[u8] {
-        &self.public_bytes
+        self.public_bytes.as_ref().unwrap_or(&[0; KEY_BYTES])
     }
 
     fn privkey(&self) -> &[u8] {
@@ -53,17 +63,17 @@ impl Dh for X25519KeyPair {
     }
 
     fn dh(&self, peer_key: &[u8], secret: &mut [u8]) -> Result<(), snow::Error> {
-        let key = self.key.as_ref().ok_or(snow::Error::Dh)?;
-        let peer_key = peer_key.get(..KEY_BYTES).ok_or(snow::Error::Dh)?;
-        agree(
-            key,
-            UnparsedPublicKey::new(&X25519, peer_key),
-            snow::Error::Dh,
-            |shared| {
-                secret[..KEY_BYTES].copy_from_slice(shared);
-                Ok(())
-            },
-        )
+        let public_key = self.public_bytes.ok_or(snow::Error::Dh)?;
+        let peer_key = *peer_key.first_chunk().ok_or(snow::Error::Dh)?;
+        // Both sides compute the same secret.
+        let arguments = [public_key.min(peer_key), public_key.max(peer_key)];
+        let shared = memoize_output("X25519 shared secret", &arguments, || {
+            let peer_key = UnparsedPublicKey::new(&X25519, peer_key);
+            let copy_secret = |shared: &[u8]| shared.try_into().map_err(drop);
+            agree(self.get_key()?, peer_key, (), copy_secret).ok()
+        });
+        secret[..KEY_BYTES].copy_from_slice(&shared.ok_or(snow::Error::Dh)?);
+        Ok(())
     }
 }
 

@@ -111,6 +111,7 @@ pub(super) struct SessionTable {
     socket: Arc<PacketSocket>,
     directory: Arc<dyn PeerDirectory>,
     rng: StdRng,
+    start_time: Instant,
     /// Only members, and peers that this box addressed, have an entry.
     peers: BTreeMap<NodeId, Box<Peer>>,
     /// Covers sessions and outgoing handshakes.
@@ -135,6 +136,7 @@ impl SessionTable {
             socket,
             directory,
             rng,
+            start_time: Instant::now(),
             peers: BTreeMap::new(),
             session_owners: BTreeMap::new(),
             sent_messages: VecDeque::new(),
@@ -213,7 +215,7 @@ impl SessionTable {
     }
 
     fn get_or_insert_peer(&mut self, peer: NodeId) -> &mut Peer {
-        if !self.peers.contains_key(&peer) {
+        if self.start_time.elapsed() > PEER_RETENTION_TIME && !self.peers.contains_key(&peer) {
             self.remove_idle_peers();
         }
         let mut create_peer = || Peer {
