@@ -11,7 +11,7 @@ use kvmesh_core::trace::Event;
 use kvmesh_node::TokenSources;
 use serde::Serialize;
 
-use crate::cluster::{ChatRequest, ModelVariant, TrafficCounters};
+use crate::cluster::{ChatRequest, ModelVariant, ServicePackets, TrafficCounters};
 use crate::workload::{Fault, Publication};
 
 #[derive(Clone, Debug, Default)]
@@ -38,6 +38,11 @@ pub struct Evidence {
     pub history_traffic: TrafficCounters,
     /// Cumulative counts, every few seconds. The first is at time 0 and the last at `end_s`.
     pub traffic_samples: Vec<Timed<TrafficCounters>>,
+    /// From the first event to `end_s`, each with the time of its end. Silent intervals are omitted.
+    pub control_intervals: Vec<Timed<ControlInterval>>,
+    /// From the first event to the end of the history.
+    pub history_service_packets: Option<ServicePackets>,
+    pub measured_service_packets: Option<ServicePackets>,
     /// When the last prompt had finished, or the scenario's `duration_s` if that is later.
     pub end_s: f64,
 }
@@ -61,6 +66,7 @@ impl Evidence {
         }
         shift_items(&mut self.publications, offset_s);
         shift_items(&mut self.faults, offset_s);
+        shift_items(&mut self.control_intervals, offset_s);
         shift_items(&mut self.corrupted_files, offset_s);
     }
 }
@@ -69,6 +75,13 @@ impl Evidence {
 pub struct Timed<T> {
     pub time_s: f64,
     pub value: T,
+}
+
+/// The control traffic of a few seconds.
+#[derive(Clone, Debug)]
+pub struct ControlInterval {
+    pub duration_s: f64,
+    pub packet_count: u64,
 }
 
 #[derive(Clone, Debug)]

@@ -6,7 +6,7 @@ use kvmesh_sim::{Counters, LinkConfig};
 use crate::cluster::{NodeTraffic, TrafficCounters};
 use crate::workload::{LinkFault, Scenario};
 
-const CONTROL_CLASS: usize = 0;
+pub(crate) const CONTROL_CLASS: usize = 0;
 const BLOCK_CLASS: usize = 1;
 
 pub fn create_link_config(scenario: &Scenario) -> LinkConfig {

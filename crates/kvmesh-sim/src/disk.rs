@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
 use crate::heap::allocate_for;
-use crate::part_pool::PartPool;
+use crate::part_pool::{MIN_POOLED_PART_BYTES, PartPool};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskFaults {
@@ -34,7 +34,7 @@ pub struct DiskFaults {
 
 #[derive(Clone)]
 struct File {
-    parts: Vec<Bytes>,
+    parts: Arc<[Bytes]>,
     is_synced: bool,
 }
 
@@ -44,7 +44,7 @@ impl File {
     }
 
     fn join_parts(&self) -> Bytes {
-        match self.parts.as_slice() {
+        match &*self.parts {
             [part] => part.clone(),
             parts => parts.concat().into(),
         }
@@ -59,7 +59,7 @@ impl File {
         } else {
             content[kept_bytes..].fill(0);
         }
-        self.parts = vec![content.into()];
+        self.parts = [content.into()].into();
     }
 }
 
@@ -146,12 +146,21 @@ impl State {
     fn start_write(&mut self, path: &str, parts: &[Bytes]) -> io::Result<File> {
         // The copies belong to the disk, and not to the node's heap.
         allocate_for(None, || {
-            let copy_part = |part: &Bytes| match &self.pool {
-                Some(pool) => pool.intern_part(part),
-                None => Bytes::copy_from_slice(part),
+            // The first part, a header, differs between nodes. The others are often equal, and small
+            // ones take less memory together.
+            let (header, body) = parts.split_at(parts.len().min(1));
+            let groups =
+                body.chunk_by(|left, right| left.len().max(right.len()) < MIN_POOLED_PART_BYTES);
+            let copy_group = |group: &[Bytes]| match (&self.pool, group) {
+                (Some(pool), [part]) => pool.intern_part(part),
+                (Some(pool), _) => pool.intern_part(&group.concat()),
+                (None, _) => group.concat().into(),
             };
             let file = File {
-                parts: parts.iter().map(copy_part).collect(),
+                parts: std::iter::once(header)
+                    .chain(groups)
+                    .map(copy_group)
+                    .collect(),
                 is_synced: false,
             };
             self.check_capacity(file.count_bytes())?;
@@ -161,13 +170,17 @@ impl State {
     }
 
     fn list_files(&self, directory: &str) -> Vec<FileEntry> {
-        let entries = self.files.iter().filter_map(|(path, file)| {
-            let name = strip_directory(path, directory)?.to_owned();
-            Some(FileEntry {
-                name,
-                size_bytes: file.count_bytes(),
-            })
-        });
+        // '0' is the character after '/'.
+        let entries = self
+            .files
+            .range(format!("{directory}/")..format!("{directory}0"))
+            .filter_map(|(path, file)| {
+                let name = strip_directory(path, directory)?.to_owned();
+                Some(FileEntry {
+                    name,
+                    size_bytes: file.count_bytes(),
+                })
+            });
         entries.collect()
     }
 
@@ -269,7 +282,7 @@ impl SimDisk {
         state.set_entry(
             path,
             Some(File {
-                parts: vec![content],
+                parts: [content].into(),
                 is_synced: true,
             }),
         );
@@ -393,7 +406,7 @@ impl Disk for ExternalDisk {
     async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {
         let content = self.read(source).await?;
         self.remove(source).await?;
-        self.write(destination, vec![content], true).await
+        self.write(destination, [content].into(), true).await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {

@@ -284,6 +284,11 @@ impl SimNetwork {
         self.state.lock().model.get_counters()
     }
 
+    /// A part of `get_counters` that takes constant time.
+    pub fn count_sent_packets(&self, class: usize) -> u64 {
+        self.state.lock().model.get_sent_volume(class).packets
+    }
+
     /// Returns the traffic since the previous call.
     pub fn take_counters(&self) -> Counters {
         self.access_model(LinkModel::take_counters)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-const MIN_POOLED_PART_BYTES: usize = 4096;
+pub(crate) const MIN_POOLED_PART_BYTES: usize = 1024;
 const MIN_POOL_SWEEP_SIZE: usize = 1024;
 
 /// Keeps one copy of equal parts for all disks that share it.

@@ -36,6 +36,17 @@ pub(crate) use timeline::Timeline;
 /// How many cases each check examined, by its name. A check without cases cannot fail.
 pub type CaseCounts = BTreeMap<&'static str, usize>;
 
+/// The cases that were examined for the promise whose violations have `kind`.
+pub fn count_promise_cases(case_counts: &CaseCounts, kind: ViolationKind) -> usize {
+    let is_of_kind = |check_name: &str| {
+        check_name == kind.get_name()
+            || (kind == ViolationKind::Privacy
+                && (check_name.starts_with("privacy_") || check_name == "summary_bits"))
+    };
+    let counts = case_counts.iter().filter(|(name, _)| is_of_kind(name));
+    counts.map(|(_, count)| count).sum()
+}
+
 pub struct Verdict {
     /// In the order of their kinds.
     pub violations: Vec<Violation>,

@@ -1,5 +1,6 @@
 //! Replays a workload on any [`Cluster`] and collects the [`Evidence`].
 
+mod control_traffic;
 mod disk;
 mod faults;
 mod prompts;
@@ -83,10 +84,14 @@ impl<'a> Replay<'a> {
             cluster,
             Instant::now() + Duration::from_secs_f64(span_s),
         );
-        phase.replay_events(history, 0.0).await?;
+        let (result, service_packets) = phase
+            .record_control_traffic(phase.replay_events(history, 0.0))
+            .await;
+        result?;
         phase.collect_traces()?;
         let mut evidence = self.evidence.borrow_mut();
         evidence.history_traffic = cluster.get_traffic();
+        evidence.history_service_packets = service_packets;
         evidence.shift_times(-phase.get_time_s());
         Ok(())
     }
@@ -113,7 +118,8 @@ impl<'a> Replay<'a> {
         let (history, events) = self.workload.split_history();
         cluster.end_history();
         if !history.is_empty() {
-            sleep(SETTLING_DURATION).await;
+            let phase = Phase::new(self, cluster, history_end);
+            phase.record_control_traffic(sleep(SETTLING_DURATION)).await;
         }
         let phase = Phase::new(self, cluster, Instant::now());
         self.evidence
@@ -128,10 +134,14 @@ impl<'a> Replay<'a> {
                 sleep(Duration::from_secs_f64(sample_interval_s)).await;
             }
         };
+        let replay_events = phase.replay_events(events, self.workload.scenario.duration_s);
         tokio::select! {
             biased;
             () = sample_periodically => {}
-            result = phase.replay_events(events, self.workload.scenario.duration_s) => result?,
+            (result, service_packets) = phase.record_control_traffic(replay_events) => {
+                result?;
+                self.evidence.borrow_mut().measured_service_packets = service_packets;
+            }
         }
         self.evidence.borrow_mut().end_s = phase.sample_traffic();
         cluster.end_measurement();

@@ -1,8 +1,10 @@
 //! `report.html`: one page without scripts or external assets.
 
 use super::chart::render_chart;
+use super::control_traffic::{ControlTraffic, iterate_window_rates};
 use super::prompts::{iterate_measured_prompts, sort_ttfts};
 use super::{MeshRates, NodeLoad, Report};
+use crate::checker::count_promise_cases;
 use crate::evidence::Evidence;
 
 const STYLE: &str = "\
@@ -35,13 +37,15 @@ pub fn render_page(report: &Report, evidence: &Evidence) -> String {
         "<!doctype html><html lang=en><meta charset=utf-8><meta name=viewport content='width=device-width'>\
          <title>{title}</title><style>{STYLE}</style><h1>{title}</h1>{warning}\
          <p>{} nodes, {mode}, seed {}, {:.0} s measured.</p><pre>{}</pre>\n\
-         <h2>Time to first token (TTFT)</h2>{}\n<h2>Airtime</h2>{}\n<h2>Load per node</h2>{}\n<h2>Promises</h2>{}</html>\n",
+         <h2>Time to first token (TTFT)</h2>{}\n<h2>Airtime</h2>{}\n<h2>Control traffic</h2>{}\n\
+         <h2>Load per node</h2>{}\n<h2>Promises</h2>{}</html>\n",
         report.scenario.node_count,
         report.scenario.seed,
         report.measured_duration_s,
         escape_text(&report.format_summary()),
         render_ttft(report, evidence),
         render_airtime(evidence),
+        render_control_traffic(&report.mesh.control, evidence),
         render_load(&report.nodes),
         render_promises(report),
     )
@@ -148,10 +152,38 @@ fn render_load(nodes: &[NodeLoad]) -> String {
     .concat()
 }
 
+fn render_control_traffic(traffic: &ControlTraffic, evidence: &Evidence) -> String {
+    let rows = (traffic.history_control_packets.iter().flatten()).map(|(name, history_count)| {
+        let measured_count =
+            (traffic.measured_control_packets.as_ref()).and_then(|counts| counts.get(name));
+        let measured_text = measured_count.map_or("not counted".into(), u64::to_string);
+        vec![name.clone(), history_count.to_string(), measured_text]
+    });
+    render_table(
+        &[
+            "Service",
+            "Packets in the history",
+            "In the measured period",
+        ],
+        rows,
+    ) + &render_chart(
+        "Mean of the last five minutes (packets/s)",
+        "Time, history included (s)",
+        iterate_window_rates(&evidence.control_intervals)
+            .map(|(end_s, rate)| (end_s - evidence.control_intervals[0].time_s, rate)),
+    )
+}
+
 fn render_promises(report: &Report) -> String {
-    let rows =
-        (report.violations.iter()).map(|(kind, count)| vec![kind.get_name(), count.to_string()]);
-    render_table(&["Kind", "Violations"], rows)
+    let rows = report.violations.iter().map(|(&kind, &violation_count)| {
+        let case_count = count_promise_cases(&report.checked_cases, kind);
+        let result = match (case_count, violation_count) {
+            (0, 0) => "not checked".into(),
+            _ => violation_count.to_string(),
+        };
+        vec![kind.get_name(), case_count.to_string(), result]
+    });
+    render_table(&["Kind", "Cases", "Violations"], rows)
 }
 
 fn render_table(headings: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {

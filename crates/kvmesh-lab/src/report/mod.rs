@@ -1,6 +1,7 @@
 //! A run's output files.
 
 mod chart;
+mod control_traffic;
 mod html;
 mod load;
 mod prompts;
@@ -20,6 +21,7 @@ use crate::evidence::{Evidence, Violation, ViolationKind};
 use crate::files::{write_file, write_json_lines};
 use crate::policy::LabPolicy;
 use crate::workload::{Scenario, Workload};
+use control_traffic::ControlTraffic;
 pub(crate) use load::{DAY_S, MAX_BACKGROUND_SHARE};
 use load::{HistoryShares, MeshRates, NodeLoad, compute_history_shares, compute_node_loads};
 use prompts::{
@@ -53,7 +55,7 @@ pub struct Report {
     pub measured_duration_s: f64,
     /// By tag. `all` covers every measured prompt.
     pub prompts: BTreeMap<String, PromptTotals>,
-    pub mesh: MeshRates,
+    pub mesh: MeshTraffic,
     pub history: HistoryShares,
     /// 0 in a simulation, whose nodes are not processes.
     pub node_peak_rss_mb: f64,
@@ -61,6 +63,15 @@ pub struct Report {
     pub emulator_lag: Option<String>,
     /// Over the measured period, by node index.
     pub nodes: Vec<NodeLoad>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct MeshTraffic {
+    /// Over the measured period.
+    #[serde(flatten)]
+    pub rates: MeshRates,
+    #[serde(flatten)]
+    pub control: ControlTraffic,
 }
 
 impl Report {
@@ -103,7 +114,10 @@ impl Report {
             invalid_reason: history.check_budgets().err().map(|error| error.to_string()),
             measured_duration_s: evidence.end_s,
             prompts: sum_prompts_by_tag(evidence),
-            mesh: MeshRates::new(&first.value, &last.value, last.time_s - first.time_s),
+            mesh: MeshTraffic {
+                rates: MeshRates::new(&first.value, &last.value, last.time_s - first.time_s),
+                control: ControlTraffic::new(evidence),
+            },
             history,
             node_peak_rss_mb: 0.0,
             emulator_lag: None,
@@ -145,10 +159,14 @@ impl Report {
         }
         lines.push(format!(
             "traffic: {:.1} packets/s and {:.1} KB/s, of which control {:.1} packets/s and {:.1} KB/s",
-            self.mesh.packets_per_s,
-            self.mesh.bytes_per_s / 1e3,
-            self.mesh.control_packets_per_s,
-            self.mesh.control_bytes_per_s / 1e3,
+            self.mesh.rates.packets_per_s,
+            self.mesh.rates.bytes_per_s / 1e3,
+            self.mesh.rates.control_packets_per_s,
+            self.mesh.rates.control_bytes_per_s / 1e3,
+        ));
+        lines.push(format!(
+            "busiest five minutes: {:.1} control packets/s, until {:.0} s",
+            self.mesh.control.max_control_packets_per_s, self.mesh.control.max_control_window_end_s,
         ));
         let qualifier = if self.violations_are_expected {
             " (expected with this policy)"

@@ -162,3 +162,42 @@ fn invalid_workload_is_an_error_that_names_the_line() {
         }
     }
 }
+
+#[test]
+fn html_report_marks_promises_without_cases_as_not_checked() {
+    let directory = tempfile::tempdir().unwrap();
+    replay_workload(
+        "simulate",
+        WORKLOAD_PATH.as_ref(),
+        "flood",
+        directory.path(),
+    );
+    let page = read_text(directory.path(), "report.html");
+    assert!(page.contains("<td>catalog_delay<td>0<td>not checked"));
+    let case_count =
+        &read_json(&directory.path().join("report.json"))["checked_cases"]["wrong_answer"];
+    assert!(page.contains(&format!("<td>wrong_answer<td>{case_count}<td>0<")));
+}
+
+#[test]
+fn control_packets_by_service_add_up_to_the_emulator_count_across_restarts() {
+    let directory = tempfile::tempdir().unwrap();
+    replay_workload(
+        "simulate",
+        WORKLOAD_PATH.as_ref(),
+        "default",
+        directory.path(),
+    );
+    let report = read_json(&directory.path().join("report.json"));
+    let (mesh, to_number) = (&report["mesh"], |value: &Value| value.as_f64().unwrap());
+    let counts = mesh["measured_control_packets"].as_object().unwrap();
+    let expected =
+        to_number(&mesh["control_packets_per_s"]) * to_number(&report["measured_duration_s"]);
+    assert_eq!(
+        counts.values().map(to_number).sum::<f64>(),
+        expected.round()
+    );
+    assert!(to_number(&counts["other"]) < expected / 2.0, "{counts:?}");
+    assert!(to_number(&mesh["history_control_packets"]["summaries"]) > 0.0);
+    assert!(to_number(&mesh["max_control_packets_per_s"]) > 0.0);
+}

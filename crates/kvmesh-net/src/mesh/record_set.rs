@@ -42,6 +42,8 @@ pub struct RecordSet {
     bucket_digests: [u64; BUCKET_COUNT],
     members: BTreeMap<NodeId, Arc<Member>>,
     member_list: OnceLock<Arc<[Arc<Member>]>>,
+    /// The encoded size of all records that were ever removed or replaced.
+    pub removed_bytes: u64,
 }
 
 impl RecordSet {
@@ -54,6 +56,7 @@ impl RecordSet {
             bucket_digests: [0; BUCKET_COUNT],
             members: BTreeMap::new(),
             member_list: OnceLock::new(),
+            removed_bytes: 0,
         }
     }
 
@@ -123,6 +126,7 @@ impl RecordSet {
     fn remove(&mut self, key: &RecordKey) -> Option<Arc<Record>> {
         let record = self.records_by_key.remove(key)?;
         self.records_by_id.remove(&record.id);
+        self.removed_bytes += record.encoded.len() as u64;
         self.toggle_digest(record.id);
         if key.topic == Topic::Membership {
             self.members.remove(&key.signer);

@@ -129,7 +129,9 @@ impl Mesh {
             let get_current = |id: &_| state.records.get_by_id(id).cloned();
             // The new segment has the unsaved records, so their older copies are outdated.
             let (replaced_indices, mut records) = storage
-                .plan_compaction(|id| get_current(id).filter(|_| !state.unsaved_ids.contains(id)));
+                .plan_compaction(state.records.removed_bytes, |id| {
+                    get_current(id).filter(|_| !state.unsaved_ids.contains(id))
+                });
             records.extend(state.unsaved_ids.iter().filter_map(get_current));
             (replaced_indices, records)
         };

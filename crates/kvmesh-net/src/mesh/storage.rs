@@ -20,6 +20,8 @@ const MAX_SMALL_SEGMENT_COUNT: usize = 16;
 struct Segment {
     ids: Vec<RecordId>,
     size_bytes: usize,
+    /// Below this `removed_bytes`, more than half of the segment is certainly current.
+    next_check_removed_bytes: u64,
 }
 
 #[derive(Default)]
@@ -63,6 +65,7 @@ impl Storage {
                 Segment {
                     ids,
                     size_bytes: encoded.len(),
+                    next_check_removed_bytes: 0,
                 },
             );
             records.extend(intact);
@@ -74,9 +77,10 @@ impl Storage {
     }
 
     /// Returns the segments that the next save should replace, and the records in them for which
-    /// `get_current` returns a record.
+    /// `get_current` returns a record. `removed_bytes` sums all records that ever ceased to be current.
     pub fn plan_compaction(
-        &self,
+        &mut self,
+        removed_bytes: u64,
         get_current: impl Fn(&RecordId) -> Option<Arc<Record>>,
     ) -> (Vec<u64>, Vec<Arc<Record>>) {
         let is_small = |segment: &Segment| segment.size_bytes < SMALL_SEGMENT_BYTES;
@@ -87,12 +91,19 @@ impl Storage {
             .count()
             >= MAX_SMALL_SEGMENT_COUNT;
         let (mut indices, mut records) = (Vec::new(), Vec::new());
-        for (&index, segment) in &self.segments {
+        for (&index, segment) in &mut self.segments {
+            let is_merged = merges_small && is_small(segment);
+            if !is_merged && removed_bytes < segment.next_check_removed_bytes {
+                continue;
+            }
             let current: Vec<_> = segment.ids.iter().filter_map(&get_current).collect();
             let current_bytes: usize = current.iter().map(|record| record.encoded.len()).sum();
-            if 2 * current_bytes <= segment.size_bytes || (merges_small && is_small(segment)) {
+            if 2 * current_bytes <= segment.size_bytes || is_merged {
                 indices.push(index);
                 records.extend(current);
+            } else {
+                let margin_bytes = current_bytes - segment.size_bytes / 2;
+                segment.next_check_removed_bytes = removed_bytes + margin_bytes as u64;
             }
         }
         (indices, records)
@@ -120,6 +131,7 @@ impl Storage {
             Segment {
                 ids: ids.into_iter().collect(),
                 size_bytes,
+                next_check_removed_bytes: 0,
             },
         );
         for index in replaced_indices {

@@ -53,7 +53,8 @@ impl Responder {
         if let Some(layer) = self.layer.upgrade()
             && layer.may_serve(&self.peer, self.request_header)
         {
-            layer.send_payload(self.peer, RESPONSE, &self.request_id, payload);
+            let service = Service::from_code(self.request_header & !TYPE_MASK);
+            layer.send_payload(self.peer, service, RESPONSE, &self.request_id, payload);
         }
     }
 }
@@ -94,23 +95,30 @@ impl DatagramLayer {
     }
 
     pub fn send(self: &Arc<Self>, peer: NodeId, service: Service, payload: &[u8]) {
-        self.send_payload(peer, ONE_WAY | service as u8, &[], payload);
+        self.send_payload(peer, Some(service), ONE_WAY | service as u8, &[], payload);
     }
 
-    fn send_payload(self: &Arc<Self>, peer: NodeId, header: u8, request_id: &[u8], payload: &[u8]) {
+    fn send_payload(
+        self: &Arc<Self>,
+        peer: NodeId,
+        service: Option<Service>,
+        header: u8,
+        request_id: &[u8],
+        payload: &[u8],
+    ) {
         match encode_message(header, request_id, payload) {
-            Ok(message) => self.send_message(peer, message),
+            Ok(message) => self.send_message(peer, service, message),
             Err(cause) => tracing::error!(?peer, header, cause, "datagram dropped"),
         }
     }
 
-    fn send_message(self: &Arc<Self>, peer: NodeId, message: Bytes) {
+    fn send_message(self: &Arc<Self>, peer: NodeId, service: Option<Service>, message: Bytes) {
         if peer == self.local_id {
             self.dispatch_message(peer, message);
         } else if (message.first()).is_some_and(|header| self.may_serve(&peer, *header))
             && self.admit_message(peer, &message)
         {
-            self.sessions.lock().send_message(peer, message);
+            self.sessions.lock().send_message(peer, service, message);
         }
     }
 
@@ -149,7 +157,7 @@ impl DatagramLayer {
         let header = service.map_or(PING, |service| REQUEST | service as u8);
         let message = encode_message(header, &request_id, payload)
             .map_err(|cause| TransportError::Failed { peer, cause })?;
-        let send_request = || self.send_message(peer, message.clone());
+        let send_request = || self.send_message(peer, service, message.clone());
         let response =
             self.requests
                 .run_request((peer, request_id), attempt_count, timeout, send_request);
@@ -229,7 +237,7 @@ impl DatagramLayer {
             }
             PING => {
                 let request_id: RequestId = take_array(&mut payload)?;
-                self.send_payload(peer, RESPONSE, &request_id, &[]);
+                self.send_payload(peer, None, RESPONSE, &request_id, &[]);
                 return Some(());
             }
             _ => return None,

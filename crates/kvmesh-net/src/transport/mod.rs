@@ -40,7 +40,7 @@ use identify::Identifier;
 pub use identify::{Identification, IdentifySchedule, PathLoad};
 use limits::PeerLimiter;
 use packet::{PacketKind, PacketSocket};
-pub use packet::{Traffic, TrafficClass, TrafficCounters, classify_packet};
+pub use packet::{ServiceTraffic, Traffic, TrafficClass, TrafficCounters, classify_packet};
 pub use repetition::RepetitionGuard;
 use repetition::RepetitionTable;
 pub use retry::{CallProgress, CallResponse, RetryStep};
@@ -173,6 +173,7 @@ impl Transport {
         let socket = Arc::new(PacketSocket {
             socket: platform.socket.clone(),
             traffic: Mutex::default(),
+            service_traffic: Mutex::default(),
             spawner: platform.spawner.clone(),
             repetitions: Mutex::new(RepetitionTable::new()),
         });
@@ -350,6 +351,10 @@ impl Transport {
         self.datagrams.sessions.lock().remove_peer(peer);
         self.control_endpoint.pool.remove_peer(peer);
         self.block_endpoint.pool.remove_peer(peer);
+    }
+
+    pub fn get_service_traffic(&self) -> ServiceTraffic {
+        *self.socket.service_traffic.lock()
     }
 
     pub fn get_traffic(&self) -> Traffic {

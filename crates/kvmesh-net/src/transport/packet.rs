@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::repetition::{COPY_INTERVAL, RepetitionTable};
+use super::{SERVICE_COUNT, Service};
 
 /// The high nibble is the wire format version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,10 +84,27 @@ impl Traffic {
     }
 }
 
+/// Control packets sent since the start. Pings, identification, handshakes without a message, and
+/// repeated copies belong to no service.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ServiceTraffic {
+    /// By service code.
+    datagram_packets: [u64; SERVICE_COUNT],
+    /// Control streams of all services, which share connections.
+    pub stream_packets: u64,
+}
+
+impl ServiceTraffic {
+    pub fn iter_datagram_packets(&self) -> impl Iterator<Item = (Service, u64)> {
+        Service::ALL.into_iter().zip(self.datagram_packets)
+    }
+}
+
 /// The node's socket, with counters.
 pub(super) struct PacketSocket {
     pub socket: Arc<dyn Socket>,
     pub traffic: Mutex<Traffic>,
+    pub service_traffic: Mutex<ServiceTraffic>,
     pub spawner: Arc<dyn Spawner>,
     pub repetitions: Mutex<RepetitionTable>,
 }
@@ -99,6 +117,9 @@ impl PacketSocket {
         kind: PacketKind,
         parts: &[&[u8]],
     ) {
+        if kind == PacketKind::ControlQuic {
+            self.service_traffic.lock().stream_packets += 1;
+        }
         let body_length: usize = parts.iter().map(|part| part.len()).sum();
         let mut payload = Vec::with_capacity(1 + body_length);
         payload.put_u8(kind as u8);
@@ -137,6 +158,12 @@ impl PacketSocket {
             counters.sent_bytes += payload.len() as u64;
         }
         self.socket.send(destination, payload);
+    }
+
+    pub fn count_datagram(&self, service: Option<Service>) {
+        if let Some(service) = service {
+            self.service_traffic.lock().datagram_packets[service as usize] += 1;
+        }
     }
 
     pub fn count_received(&self, payload: &[u8]) {

@@ -250,6 +250,11 @@ impl LinkModel {
         counters
     }
 
+    /// A part of `get_counters` that takes constant time.
+    pub fn get_sent_volume(&self, class: usize) -> Volume {
+        self.counters.sent[class]
+    }
+
     /// Returns the counts and resets them.
     pub fn take_counters(&mut self) -> Counters {
         let counters = self.get_counters();

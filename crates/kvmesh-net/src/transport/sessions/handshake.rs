@@ -74,6 +74,7 @@ impl SessionTable {
             self.queue_message(peer, message);
         }
         let entry = self.peers.get_mut(&peer)?;
+        (self.socket).count_datagram(message.as_ref().and_then(|message| message.service));
         let payload = encode(&HandshakePayload {
             epoch: entry.local_epoch.to_le_bytes(),
             sequence: entry.allocate_sequence(),

@@ -19,11 +19,11 @@ use serde::{Deserialize, Serialize};
 use snow::StatelessTransportState;
 use tokio::time::Instant;
 
-use super::PeerDirectory;
 use super::limits::create_packet_limiter;
 use super::noise::{NoiseIdentity, SessionId, TAG_BYTES};
 use super::packet::{PacketKind, PacketSocket, take_array};
 use super::replay::ReplayFilter;
+use super::{PeerDirectory, Service};
 use crate::rate_limiter::NestedRateLimiter;
 pub(super) use handshake::compute_handshake_capacity;
 use handshake::{IncomingHandshake, OutgoingHandshake};
@@ -51,6 +51,9 @@ struct Message {
     /// Also the nonce. A resend keeps it, and so repeats a nonce only with equal plaintext.
     sequence: u32,
     plaintext: Bytes,
+    /// Only for the sender's counters.
+    #[serde(skip)]
+    service: Option<Service>,
 }
 
 struct Session {
@@ -190,7 +193,7 @@ impl SessionTable {
         self.sent_messages.retain(|sent| sent.peer != *peer);
     }
 
-    pub fn send_message(&mut self, peer: NodeId, plaintext: Bytes) {
+    pub fn send_message(&mut self, peer: NodeId, service: Option<Service>, plaintext: Bytes) {
         let entry = self.get_or_insert_peer(peer);
         // A new epoch, with new keys, begins long before the nonce could wrap.
         if entry.next_sequence > u32::MAX / 2 || entry.is_idle_for(PEER_IDLE_TIMEOUT) {
@@ -202,6 +205,7 @@ impl SessionTable {
             Message {
                 sequence,
                 plaintext,
+                service,
             },
         );
     }
@@ -261,6 +265,7 @@ impl SessionTable {
             &buffer[..length],
         ];
         self.socket.send_packet(address, PacketKind::Data, &parts);
+        self.socket.count_datagram(message.service);
 
         while self.sent_messages.len() >= MAX_RESENDABLE_MESSAGES
             || self
