@@ -17,7 +17,7 @@ pub struct SoakOptions {
     #[arg(long = "nodes", value_name = "COUNT", default_value_t = 200)]
     #[arg(value_parser = clap::value_parser!(u16).range(6..=1000))]
     node_count: u16,
-    /// The number of virtual days; the heap's growth is checked from 6 days on, and that of files from 24
+    /// The number of virtual days; growth is checked from 6 days on, and that of template histories from 24
     #[arg(long = "days", value_name = "COUNT", default_value_t = 7)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=360))]
     day_count: u32,
@@ -43,15 +43,16 @@ pub fn soak_mesh(options: SoakOptions) -> Result<ExitCode> {
     )?;
     let (days, outcome) = run_soak(&case, &settings)?;
     println!(
-        "| Day | Mean heap, KB | Largest heap, KB | State files, KB | Flash writes, MB | Background compute | Control airtime |"
+        "| Day | Mean heap, KB | Largest heap, KB | State files, KB | Current state, KB | Flash writes, MB | Background compute | Control airtime |"
     );
-    println!("| --- | --- | --- | --- | --- | --- | --- |");
+    println!("| --- | --- | --- | --- | --- | --- | --- | --- |");
     for (day, number) in days.iter().zip(1..) {
         println!(
-            "| {number} | {:.0} | {:.0} | {:.0} | {:.0} | {:.1} % | {:.2} % |",
+            "| {number} | {:.0} | {:.0} | {:.0} | {:.0} | {:.0} | {:.1} % | {:.2} % |",
             day.mean_heap_bytes / 1e3,
             day.max_heap_bytes / 1e3,
             day.mean_state_file_bytes / 1e3,
+            day.mean_current_state_bytes / 1e3,
             day.written_bytes / 1e6,
             day.background_compute_share * 100.0,
             day.control_airtime_share * 100.0,

@@ -18,6 +18,8 @@ pub struct DayReport {
     pub mean_heap_bytes: f64,
     pub max_heap_bytes: f64,
     pub mean_state_file_bytes: f64,
+    /// The same without outdated records and the templates' histories.
+    pub mean_current_state_bytes: f64,
     /// These are the maxima over all nodes.
     pub written_bytes: f64,
     pub background_compute_share: f64,
@@ -42,6 +44,9 @@ impl DayReport {
                 .map(|sample| sample.heap_bytes)
                 .fold(0, u64::max) as f64,
             mean_state_file_bytes: compute_mean(|sample| sample.state_file_bytes),
+            mean_current_state_bytes: compute_mean(|sample| {
+                sample.state_file_bytes - sample.record_file_bytes + sample.current_record_bytes
+            }),
             ..Self::default()
         };
         for ((trace, before), after) in evidence.traces.iter().zip(before).zip(after) {

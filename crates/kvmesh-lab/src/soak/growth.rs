@@ -1,14 +1,15 @@
 //! Checks that memory and files stay flat once the bounded tables have filled.
 
 use super::DayReport;
+use super::sample::NodeSample;
 use crate::fuzz::Findings;
 
 /// From the middle day to the last, the stable nodes' mean heap and state files may grow by this
 /// share per day.
 const MAX_DAILY_GROWTH: f64 = 0.02;
 /// Sessions, recent texts, the usage table and advertisements level off within 4 days.
-const MIN_DAY_COUNT_FOR_HEAP_GROWTH: usize = 6;
-/// A template's history fills in 8 days, and the rendezvous tables in about a month.
+const MIN_DAY_COUNT_FOR_GROWTH: usize = 6;
+/// A template's history fills in 8 days, and one compaction changes the files' size by up to 12 %.
 const MIN_DAY_COUNT_FOR_STATE_FILE_GROWTH: usize = 24;
 
 pub fn check_growth(days: &[DayReport], findings: &Findings) {
@@ -21,7 +22,7 @@ pub fn check_growth(days: &[DayReport], findings: &Findings) {
             });
         }
     };
-    check_sizes("heap_growth", MIN_DAY_COUNT_FOR_HEAP_GROWTH, |day| {
+    check_sizes("heap_growth", MIN_DAY_COUNT_FOR_GROWTH, |day| {
         day.mean_heap_bytes
     });
     check_sizes(
@@ -29,6 +30,22 @@ pub fn check_growth(days: &[DayReport], findings: &Findings) {
         MIN_DAY_COUNT_FOR_STATE_FILE_GROWTH,
         |day| day.mean_state_file_bytes,
     );
+    check_sizes("current_state_growth", MIN_DAY_COUNT_FOR_GROWTH, |day| {
+        day.mean_current_state_bytes
+    });
+}
+
+/// A node rewrites a segment once half of it is outdated, which bounds the files on any day.
+pub(super) fn check_record_files(day: u32, samples: &[NodeSample], findings: &Findings) {
+    for (node, sample) in samples.iter().enumerate() {
+        let limit_bytes = 2 * (sample.current_record_bytes + sample.history_bytes);
+        findings.check("record_file_size", sample.record_file_bytes <= limit_bytes, || {
+            format!(
+                "node {node} has {} bytes of record files on day {day}; the limit is {limit_bytes}",
+                sample.record_file_bytes
+            )
+        });
+    }
 }
 
 /// As a share of the middle one of `sizes`, of which there are at least 3.

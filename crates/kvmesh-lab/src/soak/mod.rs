@@ -50,6 +50,7 @@ pub fn run_soak(case: &Case, settings: &ClusterSettings) -> Result<(Vec<DayRepor
         let report = DayReport::new(&outcome.evidence, end_s, &pair[0], &pair[1]);
         report.check_limits(day, &findings);
         drift::check_drift(&outcome.evidence, end_s, &pair[1], &findings);
+        growth::check_record_files(day, &pair[1], &findings);
         days.push(report);
     }
     growth::check_growth(&days, &findings);

@@ -1,17 +1,27 @@
 //! What the soak reads from the running nodes once a day.
 
 use kvmesh_core::key::BlockId;
+use kvmesh_net::mesh::{MemberTopic, Mesh, ViewScope};
 use kvmesh_store::BLOCK_DIRECTORY;
 use kvmesh_store::format::FileName;
 
 use crate::cluster::Cluster;
 use crate::simulation::SimulatedCluster;
 
+/// A record's signer, signature, slot and version.
+const RECORD_HEADER_BYTES: usize = 108;
+
 /// One node at the end of a day.
 pub struct NodeSample {
     pub heap_bytes: u64,
     /// The size of all files but blocks.
     pub state_file_bytes: u64,
+    /// The part of `state_file_bytes` that is in `records/`, outdated records included.
+    pub record_file_bytes: u64,
+    /// The records in effect.
+    pub current_record_bytes: u64,
+    /// The published templates' earlier revisions.
+    pub history_bytes: u64,
     /// Since the node was installed. Blocks count in their compact size.
     pub written_bytes: u64,
     /// Since the node was installed.
@@ -31,9 +41,17 @@ pub fn sample_nodes(cluster: &SimulatedCluster) -> Vec<NodeSample> {
         let blocks = cluster
             .get_node(node)
             .map(|node| node.store().list_blocks());
+        let (current_record_bytes, history_bytes) = cluster
+            .get_mesh(node)
+            .map_or((0, 0), |mesh| measure_records(&mesh));
         NodeSample {
             heap_bytes: kvmesh_sim::get_heap_bytes(node),
             state_file_bytes: state_files.map(|file| file.len() as u64).sum(),
+            record_file_bytes: (disk.copy_files("records/").iter())
+                .map(|(_, file)| file.len() as u64)
+                .sum(),
+            current_record_bytes,
+            history_bytes,
             written_bytes: disk.get_written_bytes(),
             control_airtime_s: traffic.nodes[node].control_airtime_s,
             file_blocks: (block_paths.iter())
@@ -43,4 +61,20 @@ pub fn sample_nodes(cluster: &SimulatedCluster) -> Vec<NodeSample> {
         }
     };
     (0..cluster.count_nodes()).map(sample_node).collect()
+}
+
+/// Returns the size in bytes of the records in effect, and of the templates' histories.
+fn measure_records(mesh: &Mesh) -> (u64, u64) {
+    let measure_view = |scope| mesh.export_view(&scope).len() as u64;
+    let template_bytes = measure_view(ViewScope::Templates);
+    let revision_bytes: u64 = (mesh.get_published_templates().into_iter())
+        .map(|template| measure_view(ViewScope::Template(template.name)))
+        .sum();
+    let advertisement_bytes: u64 = (mesh.get_records(MemberTopic::TemplateAdvertisement).iter())
+        .map(|record| (RECORD_HEADER_BYTES + record.body.len()) as u64)
+        .sum();
+    (
+        measure_view(ViewScope::Members) + template_bytes + advertisement_bytes,
+        revision_bytes.saturating_sub(template_bytes),
+    )
 }
