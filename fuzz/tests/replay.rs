@@ -60,7 +60,6 @@ fn mesh_scenario_exposes_every_protocol_and_state_file() {
         "MembershipBody",
         "InvitationClosure",
         "PublishedTemplate",
-        "TemplateRevision",
         "Certificate",
         "neighbors::messages::Message",
         "PeerList",

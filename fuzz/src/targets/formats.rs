@@ -92,7 +92,7 @@ pub fn check_records(input: &[u8]) {
         .expect("a view lists its own members");
     let _ = operator.sign_invitation_closure(&view, create_invitation().id());
     for template in view.get_templates() {
-        view.get_history(&template.name);
+        kvmesh_net::mesh::TemplateHistory::new(&view, &template.name).list_earlier_texts();
         if let Ok(change) = operator.sign_template_edit(
             &view,
             &template.name,

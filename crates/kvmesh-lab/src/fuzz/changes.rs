@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::mesh::{Mesh, MeshView, SignedChange, TemplateEdit, TemplateHistory, ViewScope};
+use kvmesh_net::mesh::{
+    HISTORY_LENGTH, Mesh, MeshView, SignedChange, TemplateEdit, TemplateHistory, ViewScope,
+};
 use tokio::time::{Instant, timeout};
 
 use super::Findings;
@@ -35,7 +37,7 @@ pub struct Change {
     pub node: usize,
     pub signing_time: Instant,
     pub is_confirmed: bool,
-    /// The signed record that the change consists of, without a template's history.
+    /// The signed record that the change consists of, without a closure's copy.
     pub record: Bytes,
     version: u64,
     pub texts: TemplateTexts,
@@ -119,9 +121,7 @@ impl ChangeLog {
             };
             // A reference would keep a node's allocation alive, and look like a leak.
             let texts = texts.map(|text| text.as_deref().map(Arc::from));
-            let edit = TemplateHistory::new(&view, &name).sign_edit(operator, &view, edit, 0)?;
-            // Unlike the command line, submits both at once, so that every logged change is submitted.
-            let change = edit.into_single_change();
+            let change = operator.sign_template_edit(&view, &name, edit, 0)?;
             Ok((Subject::Template(name), change, texts))
         };
         let (subject, SignedChange { encoded, version }, texts) = match request {
@@ -151,7 +151,7 @@ impl ChangeLog {
             node,
             signing_time: Instant::now(),
             is_confirmed: false,
-            record: get_last_record(encoded.clone()),
+            record: get_first_record(&encoded),
             version,
             texts,
         };
@@ -204,19 +204,14 @@ impl ChangeLog {
         });
     }
 
-    /// `mesh` must have the last confirmed change of each subject, or one that was signed later.
+    /// `mesh` must have every confirmed change within the history length, and no earlier one in effect.
     pub fn check_final_records(&self, node: usize, mesh: &Mesh, findings: &Findings) {
         let changes = self.changes.borrow();
         for (index, change) in changes.iter().enumerate() {
             let accepted_changes = changes[index..]
                 .iter()
                 .filter(|other| other.subject == change.subject);
-            if !change.is_confirmed
-                || accepted_changes
-                    .clone()
-                    .skip(1)
-                    .any(|other| other.is_confirmed)
-            {
+            if !change.is_confirmed {
                 continue;
             }
             let is_present = match &change.subject {
@@ -226,13 +221,14 @@ impl ChangeLog {
                         .map_or([None, None], |template| {
                             [template.text, template.staged_text]
                         });
+                    let revisions = mesh.export_view(&ViewScope::Template(name.clone()));
                     accepted_changes.clone().any(|other| other.texts == texts)
+                        && (accepted_changes.skip(1).count() > usize::from(HISTORY_LENGTH)
+                            || contains_bytes(&revisions, &change.record))
                 }
-                Subject::Revocation(_) => has_member_record(mesh, &change.record),
-                // Of two closures that were signed concurrently, either may win.
-                Subject::InvitationClosure => (changes.iter())
-                    .filter(|other| other.subject == change.subject)
-                    .any(|other| has_member_record(mesh, &other.record)),
+                Subject::Revocation(_) | Subject::InvitationClosure => {
+                    has_member_record(mesh, &change.record)
+                }
             };
             findings.check("surviving_change", is_present, || {
                 format!(
@@ -264,15 +260,9 @@ fn plan_edit(view: &MeshView, name: &str, edit: &Edit) -> Option<TemplateEdit> {
 }
 
 /// Each record starts with the length of its remainder.
-fn get_last_record(mut records: Bytes) -> Bytes {
-    loop {
-        let prefix = *records.first_chunk().expect("a change has a record");
-        let length = prefix.len() + u32::from_le_bytes(prefix) as usize;
-        if length == records.len() {
-            return records;
-        }
-        records = records.slice(length..);
-    }
+fn get_first_record(records: &Bytes) -> Bytes {
+    let prefix = *records.first_chunk().expect("a change has a record");
+    records.slice(..prefix.len() + u32::from_le_bytes(prefix) as usize)
 }
 
 pub fn has_member_record(mesh: &Mesh, record: &[u8]) -> bool {

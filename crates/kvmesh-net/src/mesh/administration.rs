@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::protocol::{Request, RetryPolicy};
-use super::record::{Record, RecordError};
+use super::record::{Record, RecordError, Topic};
 use super::record_set::InsertError;
 use super::view::{ViewScope, encode_view};
 use super::{Mesh, MeshError};
@@ -57,6 +57,11 @@ impl Mesh {
         encode_view(self.local_id(), &self.lock_state().records, scope)
     }
 
+    /// Returns the version of the template `name`, even if it is removed, or 0 if there is none.
+    pub fn get_template_version(&self, name: &str) -> u64 {
+        self.lock_state().records.get_template_version(name)
+    }
+
     /// Applies records that the operator signed. Resolves once they are on the flash of three
     /// boxes, or of all in a smaller mesh. After an error, they may still take effect.
     pub async fn submit_change(&self, encoded: &[u8]) -> Result<(), MeshError> {
@@ -97,7 +102,11 @@ impl Mesh {
 
     fn check_current(&self, records: &[Arc<Record>]) -> Result<(), MeshError> {
         let state = self.lock_state();
-        let is_current = |record: &Arc<Record>| state.records.get_by_id(&record.id).is_some();
+        // Closures take effect together, so none replaces another.
+        let is_current = |record: &Arc<Record>| {
+            record.header.key.topic == Topic::InvitationClosure
+                || state.records.is_in_effect(&record.id)
+        };
         if records.iter().all(is_current) {
             Ok(())
         } else {
@@ -114,6 +123,10 @@ impl Mesh {
                 .call_peer::<bool>(peer, &request, RetryPolicy::NORMAL.with_urgency(true))
                 .await?
             {
+                // No box retains a closure's superseded copy, whose other record has the same list.
+                if self.lock_state().records.get_by_id(&record.id).is_none() {
+                    break;
+                }
                 if Instant::now() > deadline {
                     return None;
                 }

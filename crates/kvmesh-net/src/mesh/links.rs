@@ -55,6 +55,8 @@ pub struct Link {
     pub last_receive_time: Instant,
     /// Whether this box refused a request because it had not caught up.
     pub has_refused_request: bool,
+    /// Whether the peer retains superseded records. `None` until a sync has shown it.
+    pub retains_superseded: Option<bool>,
     pub pending_ids: BTreeSet<RecordId>,
     /// Records that were gossiped over other links, oldest first. The next push announces them.
     pub gossiped_ids: VecDeque<RecordId>,
@@ -75,6 +77,7 @@ impl Link {
             has_contact: false,
             last_receive_time: Instant::now(),
             has_refused_request: false,
+            retains_superseded: None,
             pending_ids: BTreeSet::new(),
             gossiped_ids: VecDeque::new(),
             push_deadline: None,

@@ -28,6 +28,8 @@ mod server;
 mod spreading;
 mod state;
 mod storage;
+mod superseded;
+mod superseded_sync;
 mod survey;
 mod sync;
 mod template_check;
@@ -51,13 +53,14 @@ pub use administration::REPLICA_COUNT;
 pub use admission::MAX_BOXES_PER_OPEN_INVITATION;
 pub use credentials::{Credentials, Invitation, MAX_LABEL_BYTES};
 pub use known_members::KnownMembers;
-pub use operator::{HISTORY_LENGTH, Operator, SignedChange, SignedEdit, TemplateEdit};
+pub use operator::{Operator, SignedChange, TemplateEdit};
 use record::{Content, Topic};
 pub use record::{MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, RecordError};
 pub use record_set::InsertError;
 use state::State;
 use storage::Storage;
-pub use template_history::{HistoryError, TemplateHistory};
+pub use superseded::HISTORY_LENGTH;
+pub use template_history::{HistoryError, Revision, RevisionId, TemplateHistory};
 pub use view::{MeshView, ViewScope};
 
 /// After a power cut, the syncs of this many boxes saturate the channel that the summaries need.
@@ -292,6 +295,14 @@ impl Mesh {
                 .retain(|id| !state.records.is_revoked(id));
         }
         templates
+    }
+
+    /// Returns `None` if the template `name` is removed or was never published.
+    pub fn get_published_template(&self, name: &str) -> Option<PublishedTemplate> {
+        let records = &self.lock_state().records;
+        let mut template = records.get_template(name)?.clone();
+        template.trusted_boxes.retain(|id| !records.is_revoked(id));
+        Some(template)
     }
 
     pub fn get_records(&self, topic: MemberTopic) -> Vec<MemberRecord> {

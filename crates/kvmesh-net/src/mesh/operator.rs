@@ -10,17 +10,12 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::record::{
-    Content, Header, InvitationClosure, MAX_TEMPLATE_BYTES, Record, RecordError, RecordKey, Topic,
-    derive_slot,
+    COMPATIBILITY_CLOSURE_VERSION, Header, InvitationClosure, MAX_TEMPLATE_BYTES, Record,
+    RecordError, RecordKey, Topic, derive_slot,
 };
-use super::{
-    Invitation, Member, Mesh, MeshError, MeshView, PublishedTemplate, TemplateRevision, Urgency,
-    ViewScope,
-};
+use super::{Invitation, Member, Mesh, MeshError, MeshView, PublishedTemplate, Urgency, ViewScope};
 
 pub const MAX_TEMPLATE_NAME_BYTES: usize = 64;
-/// Earlier texts that boxes keep of each template.
-pub const HISTORY_LENGTH: u8 = 8;
 const MAX_TRUSTED_BOX_COUNT: usize = 4;
 
 #[derive(Clone, Debug)]
@@ -37,24 +32,6 @@ pub struct SignedChange {
     pub encoded: Bytes,
     /// The new version of the template, revocation or closure.
     pub version: u64,
-}
-
-/// An edit in two steps, so that no failure between its records loses the text that it replaces.
-pub struct SignedEdit {
-    /// Stores the replaced text, and changes nothing else. Confirm it before submitting `change`.
-    pub backup: Option<SignedChange>,
-    pub change: SignedChange,
-}
-
-impl SignedEdit {
-    /// For a caller that submits the backup together with the change.
-    pub fn into_single_change(self) -> SignedChange {
-        let Self { backup, mut change } = self;
-        if let Some(backup) = backup {
-            change.encoded = [backup.encoded, change.encoded].concat().into();
-        }
-        change
-    }
 }
 
 #[derive(Clone)]
@@ -103,8 +80,9 @@ impl Operator {
         MeshView::decode(self.public_key(), &mesh.export_view(scope))
     }
 
-    /// Signs an edit as one change, with its backup and without an index, as 0.2.0 did.
-    /// [`TemplateHistory::sign_edit`](super::TemplateHistory::sign_edit) keeps the history exact.
+    /// Signs the next version of the template `name`, which trusts the box that exported `view`.
+    /// The version also exceeds those signed here before and `last_signed_version`, in case that
+    /// box is in a partition that missed the previous edit.
     pub fn sign_template_edit(
         &self,
         view: &MeshView,
@@ -112,27 +90,8 @@ impl Operator {
         edit: TemplateEdit,
         last_signed_version: u64,
     ) -> Result<SignedChange, MeshError> {
-        let edit = self.sign_template_records(view, name, edit, last_signed_version)?;
-        Ok(edit.into_single_change())
-    }
-
-    /// Signs the next version of the template `name`, which trusts the box that exported `view`.
-    /// The version also exceeds those signed here before and `last_signed_version`, in case that
-    /// box is in a partition that missed the previous edit.
-    pub(super) fn sign_template_records(
-        &self,
-        view: &MeshView,
-        name: &str,
-        edit: TemplateEdit,
-        last_signed_version: u64,
-    ) -> Result<SignedEdit, MeshError> {
         validate_edit(name, &edit)?;
         let slot = derive_slot(name);
-        let get_version = |topic, slot| {
-            view.records
-                .get_operator_record(topic, slot)
-                .map_or(0, |record| record.header.version)
-        };
         let mut signed_versions = self.signed_versions.lock();
         let signed_version = signed_versions.entry(name.into()).or_default();
         let version = view
@@ -145,37 +104,9 @@ impl Operator {
         let current_text = current.and_then(|template| template.text.clone());
         let (text, staged_text) = match edit {
             TemplateEdit::Publish(text) => (Some(text), None),
-            TemplateEdit::Stage(text) => (current_text.clone(), Some(text)),
+            TemplateEdit::Stage(text) => (current_text, Some(text)),
             TemplateEdit::Remove => (None, None),
         };
-        let mut backup = None;
-        if let Some((current, current_text)) = current.zip(current_text)
-            && text.as_ref() != Some(&current_text)
-        {
-            let history_slots = (0..HISTORY_LENGTH).map(|index| derive_slot(&(name, index)));
-            // A failed edit may have stored this text already, and must not cost a second slot.
-            let has_current_text = |slot| {
-                let record = view
-                    .records
-                    .get_operator_record(Topic::TemplateHistory, slot);
-                matches!(record.map(|record| &record.content),
-                    Some(Content::TemplateHistory(revision)) if revision.version == current.version)
-            };
-            let oldest_slot = history_slots.min_by_key(|slot| {
-                (
-                    !has_current_text(*slot),
-                    get_version(Topic::TemplateHistory, *slot),
-                )
-            });
-            let revision = TemplateRevision {
-                name: name.into(),
-                version: current.version,
-                text: current_text,
-            };
-            let slot = oldest_slot.expect("HISTORY_LENGTH is not 0");
-            let encoded = self.sign_record(Topic::TemplateHistory, slot, version, &revision)?;
-            backup = Some(SignedChange { encoded, version });
-        }
         let mut trusted_boxes = vec![view.box_id];
         let earlier_boxes = current.iter().flat_map(|template| &template.trusted_boxes);
         trusted_boxes.extend(
@@ -191,8 +122,7 @@ impl Operator {
             trusted_boxes,
         };
         let encoded = self.sign_record(Topic::Template, slot, version, &template)?;
-        let change = SignedChange { encoded, version };
-        Ok(SignedEdit { backup, change })
+        Ok(SignedChange { encoded, version })
     }
 
     /// A revocation is permanent. The box can enrol again under a new key.
@@ -213,40 +143,41 @@ impl Operator {
         self.sign_selective_closure(view, invitation, |_| true)
     }
 
-    /// Also expels the boxes of `invitation` that fail `is_kept`, after it was misused.
+    /// Also expels the boxes of `invitation` that fail `is_kept`, after it was misused. A box
+    /// stays a member only if every closure of its invitation lists it.
     pub fn sign_selective_closure(
         &self,
         view: &MeshView,
         invitation: PublicKey,
         is_kept: impl Fn(&Member) -> bool,
     ) -> Result<SignedChange, MeshError> {
-        let slot = derive_slot(&invitation);
-        // Repeating a closure confirms the first one, whose list stays fixed.
-        if let Some(record) = view
-            .records
-            .get_operator_record(Topic::InvitationClosure, slot)
-        {
-            return Ok(SignedChange {
-                encoded: record.encoded.clone(),
-                version: record.header.version,
-            });
-        }
-        let members = view.records.members().values();
-        let admitted_boxes = members
-            .filter(|member| member.invitation == invitation && is_kept(member))
-            .map(|member| member.id)
-            .collect();
-        let encoded = self.sign_record(
-            Topic::InvitationClosure,
-            slot,
-            1,
-            &InvitationClosure {
-                invitation,
-                admitted_boxes,
-            },
-        )?;
+        let members = view.records.members();
+        // A closed invitation may admit boxes that `view` does not list yet.
+        let mut admitted_boxes = match view.records.get_admitted_boxes(&invitation) {
+            Some(ids) => ids.to_vec(),
+            None => (members.values())
+                .filter(|member| member.invitation == invitation)
+                .map(|member| member.id)
+                .collect(),
+        };
+        admitted_boxes.retain(|id| {
+            (members.get(id))
+                .is_none_or(|member| member.invitation != invitation || is_kept(member))
+        });
+        let closure = InvitationClosure {
+            invitation,
+            admitted_boxes,
+        };
+        let sign_closure =
+            |slot, version| self.sign_record(Topic::InvitationClosure, slot, version, &closure);
+        // No other closure has the first record's slot, so boxes of every release store and forward
+        // it. Those before 0.5.0 enforce only the slot of the second.
+        let records = [
+            sign_closure(derive_slot(&closure), 1)?,
+            sign_closure(derive_slot(&invitation), COMPATIBILITY_CLOSURE_VERSION)?,
+        ];
         Ok(SignedChange {
-            encoded,
+            encoded: records.concat().into(),
             version: 1,
         })
     }
@@ -259,11 +190,6 @@ impl Operator {
         body: &impl Serialize,
     ) -> Result<Bytes, RecordError> {
         let signer = self.public_key();
-        let urgency = if topic == Topic::TemplateHistory {
-            Urgency::Lazy
-        } else {
-            Urgency::Immediate
-        };
         let header = Header {
             key: RecordKey {
                 topic,
@@ -271,7 +197,7 @@ impl Operator {
                 slot,
             },
             version,
-            urgency,
+            urgency: Urgency::Immediate,
         };
         Ok(
             Record::sign(&signer, &self.key_pair, header, encode(body).into())?

@@ -82,6 +82,14 @@ pub enum Request {
     QueryTemplates(TemplateQuery),
     /// Asks for a later page of a [`TemplateResponse`]. The response is a [`ListResponse`].
     ListTemplates { cursor: Option<RecordKey> },
+    /// The response has the bucket digests of the superseded records. Boxes before 0.5.0 do not respond.
+    CompareSuperseded,
+    /// Asks for the superseded records in the buckets of `bucket_mask`. The response is a
+    /// `Vec<Announcement>` in ID order. Boxes before 0.5.0 do not respond.
+    ListSuperseded {
+        bucket_mask: u128,
+        cursor: Option<RecordId>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -115,7 +123,8 @@ pub struct JoinResponse {
 #[derive(Serialize, Deserialize)]
 pub struct CompareResponse {
     pub observed_address: Option<SocketAddr>,
-    /// Empty if the digests are equal.
+    /// Empty if the digests are equal. One digest of all superseded records follows the buckets;
+    /// boxes before 0.5.0 neither send nor read it.
     pub bucket_digests: Vec<[u8; 8]>,
 }
 

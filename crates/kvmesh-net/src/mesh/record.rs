@@ -19,6 +19,9 @@ pub const MAX_MEMBER_COUNT: usize = 4096;
 pub const MAX_TEMPLATE_BYTES: usize = 64 << 10;
 /// Above the largest body of any topic, with its header.
 pub const MAX_RECORD_BYTES: usize = 160 << 10;
+/// The version of a closure's copy for boxes before 0.5.0. It never supersedes their closures,
+/// which have version 1 and no other record.
+pub const COMPATIBILITY_CLOSURE_VERSION: u64 = 0;
 
 const SIGNATURE_CONTEXT: &str = "record 1";
 const LENGTH_PREFIX_BYTES: usize = 4;
@@ -37,6 +40,11 @@ pub enum Topic {
 impl Topic {
     pub fn is_operator_topic(self) -> bool {
         self < Self::Membership
+    }
+
+    /// Whether boxes retain [superseded records](super::superseded) of this topic.
+    pub fn retains_superseded(self) -> bool {
+        matches!(self, Self::InvitationClosure | Self::Template)
     }
 
     /// Whether a record of this topic can end a box's membership.
@@ -75,7 +83,7 @@ impl MemberTopic {
     }
 }
 
-/// A box stores one record per key: that with the highest version.
+/// Of the records with one key, that with the highest version supersedes the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RecordKey {
     pub topic: Topic,
@@ -107,12 +115,19 @@ pub struct InvitationClosure {
     pub admitted_boxes: Vec<NodeId>,
 }
 
+/// Omits the texts, so that a retained revision has them in memory only once, in its encoding.
+pub struct TemplateMetadata {
+    pub name: String,
+    /// Of the text in effect.
+    pub text_digest: Option<Digest>,
+}
+
 /// The decoded body of a record.
 pub enum Content {
     Revocation(NodeId),
     InvitationClosure(InvitationClosure),
-    /// A removed template has no text and no staged text.
-    Template(PublishedTemplate),
+    Template(TemplateMetadata),
+    /// Signed only by releases before 0.5.0.
     TemplateHistory(TemplateRevision),
     Membership(Arc<Member>),
     Member(MemberRecord),
@@ -214,6 +229,11 @@ impl Record {
         Ok(record)
     }
 
+    /// Returns `None` for another topic. A removed template has no text and no staged text.
+    pub fn decode_template(&self) -> Option<PublishedTemplate> {
+        (self.header.key.topic == Topic::Template).then(|| decode(&self.body).ok())?
+    }
+
     /// The ID breaks ties, so that all boxes choose the same of two concurrent changes.
     pub fn is_newer_than(&self, other: &Self) -> bool {
         (self.header.version, self.id) > (other.header.version, other.id)
@@ -250,7 +270,12 @@ fn decode_content(
     let content = match topic {
         Topic::Revocation => decode(body).map(Content::Revocation),
         Topic::InvitationClosure => decode(body).map(Content::InvitationClosure),
-        Topic::Template => decode(body).map(Content::Template),
+        Topic::Template => decode(body).map(|template: PublishedTemplate| {
+            Content::Template(TemplateMetadata {
+                name: template.name,
+                text_digest: template.text.map(|text| Digest::compute(text.as_bytes())),
+            })
+        }),
         Topic::TemplateHistory => decode(body).map(Content::TemplateHistory),
         Topic::Membership => {
             let MembershipBody {

@@ -1,7 +1,7 @@
-//! The latest authorized record of each key. Two boxes that have exchanged their records have the
-//! same digests, whatever the order of arrival.
+//! The latest authorized record of each key, and the retained superseded ones. Two boxes that have
+//! exchanged their records have the same digests, whatever the order of arrival.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
 
@@ -9,18 +9,26 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 
 use super::quota::Quota;
 use super::record::{Content, MAX_MEMBER_COUNT, Record, RecordId, RecordKey, Topic, derive_slot};
+use super::superseded::SupersededRecords;
 use super::{Member, MemberTopic, PublishedTemplate};
 
 /// The digests of all buckets fit in one datagram, and a `u128` selects any subset.
 pub const BUCKET_COUNT: usize = 128;
 
-fn get_bucket_index(id: RecordId) -> usize {
+pub fn get_bucket_index(id: RecordId) -> usize {
     usize::from(id.0[0]) % BUCKET_COUNT
 }
 
 /// Whether `id` is in one of the buckets of `bucket_mask`.
 pub fn is_in_buckets(id: RecordId, bucket_mask: u128) -> bool {
     bucket_mask >> get_bucket_index(id) & 1 == 1
+}
+
+/// Returns a bit for each bucket whose digests differ.
+pub fn compare_buckets(digests: &[u64], peer_digests: &[[u8; 8]]) -> u128 {
+    let pairs = digests.iter().zip(peer_digests);
+    let bits = pairs.map(|(own, other)| u128::from(own.to_le_bytes() != *other));
+    (bits.enumerate()).fold(0, |mask, (index, bit)| mask | bit << index)
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,6 +46,13 @@ pub struct RecordSet {
     operator: PublicKey,
     records_by_key: BTreeMap<RecordKey, Arc<Record>>,
     records_by_id: BTreeMap<RecordId, Arc<Record>>,
+    superseded: SupersededRecords,
+    /// The latest revisions by slot, without removed templates.
+    templates: BTreeMap<u128, PublishedTemplate>,
+    /// The number of `templates` that trust each box.
+    trust_counts: BTreeMap<NodeId, usize>,
+    /// For each closed invitation, the boxes that all its closures list, in ID order.
+    admitted_boxes: BTreeMap<PublicKey, Vec<NodeId>>,
     quotas: BTreeMap<MemberTopic, Quota>,
     bucket_digests: [u64; BUCKET_COUNT],
     members: BTreeMap<NodeId, Arc<Member>>,
@@ -52,6 +67,10 @@ impl RecordSet {
             operator,
             records_by_key: BTreeMap::new(),
             records_by_id: BTreeMap::new(),
+            superseded: SupersededRecords::new(),
+            templates: BTreeMap::new(),
+            trust_counts: BTreeMap::new(),
+            admitted_boxes: BTreeMap::new(),
             quotas: BTreeMap::new(),
             bucket_digests: [0; BUCKET_COUNT],
             members: BTreeMap::new(),
@@ -69,14 +88,16 @@ impl RecordSet {
         records
     }
 
-    /// Returns the records that `record` replaced, displaced or deprived of their authorization.
+    /// Returns the records that are no longer stored: replaced, evicted or unauthorized.
     pub fn insert(&mut self, record: &Arc<Record>) -> Result<Vec<Arc<Record>>, InsertError> {
         let key = record.header.key;
-        if self
-            .get_by_key(&key)
-            .is_some_and(|stored| !record.is_newer_than(stored))
-        {
+        if self.get_by_id(&record.id).is_some() {
             return Err(InsertError::Outdated);
+        }
+        if let Some(latest) = self.get_by_key(&key).cloned()
+            && latest.is_newer_than(record)
+        {
+            return self.insert_superseded(record, &latest);
         }
         if !self.is_authorized(record) {
             return Err(InsertError::Unauthorized);
@@ -87,6 +108,9 @@ impl RecordSet {
             .iter()
             .filter_map(|key| self.remove(key))
             .collect();
+        if let Some(replaced) = removed.pop_if(|_| key.topic.retains_superseded()) {
+            removed = self.superseded.insert(replaced, record);
+        }
         self.records_by_key.insert(key, record.clone());
         self.records_by_id.insert(record.id, record.clone());
         self.toggle_digest(record.id);
@@ -94,19 +118,72 @@ impl RecordSet {
             self.members.insert(member.id, member.clone());
             self.member_list.take();
         }
-        match key.topic {
-            Topic::Revocation | Topic::InvitationClosure => {
-                self.remove_unauthorized(Topic::Membership, &mut removed);
-                for topic in MemberTopic::ALL {
-                    self.remove_unauthorized(Topic::Member(topic), &mut removed);
-                }
-            }
-            Topic::Template if !removed.is_empty() => {
-                self.remove_unauthorized(Topic::Member(MemberTopic::DigestList), &mut removed);
-            }
-            _ => {}
+        if key.topic.is_revocation_topic() {
+            self.apply_revocation(record, &mut removed);
+        }
+        if let Some(template) = record.decode_template() {
+            self.apply_template(key.slot, template, &mut removed);
         }
         Ok(removed)
+    }
+
+    fn insert_superseded(
+        &mut self,
+        record: &Arc<Record>,
+        latest: &Record,
+    ) -> Result<Vec<Arc<Record>>, InsertError> {
+        let topic = record.header.key.topic;
+        if !topic.retains_superseded() {
+            return Err(InsertError::Outdated);
+        }
+        let mut removed = self.superseded.insert(record.clone(), latest);
+        if removed.iter().any(|evicted| evicted.id == record.id) {
+            return Err(InsertError::Outdated);
+        }
+        if topic.is_revocation_topic() {
+            self.apply_revocation(record, &mut removed);
+        }
+        Ok(removed)
+    }
+
+    /// Removes the records of the boxes that a revocation or an invitation closure excludes.
+    fn apply_revocation(&mut self, record: &Record, removed: &mut Vec<Arc<Record>>) {
+        if let Content::InvitationClosure(closure) = &record.content {
+            let mut ids: BTreeSet<_> = closure.admitted_boxes.iter().copied().collect();
+            ids.retain(|id| !self.is_excluded(id, &closure.invitation));
+            self.admitted_boxes
+                .insert(closure.invitation, ids.into_iter().collect());
+        }
+        self.remove_unauthorized(Topic::Membership, removed);
+        for topic in MemberTopic::ALL {
+            self.remove_unauthorized(Topic::Member(topic), removed);
+        }
+    }
+
+    fn apply_template(
+        &mut self,
+        slot: u128,
+        template: PublishedTemplate,
+        removed: &mut Vec<Arc<Record>>,
+    ) {
+        let replaced = self.templates.remove(&slot);
+        if template.text.is_some() || template.staged_text.is_some() {
+            for id in &template.trusted_boxes {
+                *self.trust_counts.entry(*id).or_default() += 1;
+            }
+            self.templates.insert(slot, template);
+        }
+        for id in replaced.iter().flat_map(|template| &template.trusted_boxes) {
+            self.trust_counts.entry(*id).and_modify(|count| *count -= 1);
+        }
+        if self
+            .trust_counts
+            .extract_if(.., |_, count| *count == 0)
+            .count()
+            > 0
+        {
+            self.remove_unauthorized(Topic::Member(MemberTopic::DigestList), removed);
+        }
     }
 
     fn remove_unauthorized(&mut self, topic: Topic, removed: &mut Vec<Arc<Record>>) {
@@ -145,9 +222,7 @@ impl RecordSet {
             Content::Member(record) => {
                 self.members.contains_key(&record.signer)
                     && (record.topic != MemberTopic::DigestList
-                        || self
-                            .iter_templates()
-                            .any(|template| template.trusted_boxes.contains(&record.signer)))
+                        || self.trust_counts.contains_key(&record.signer))
             }
             _ => true,
         }
@@ -181,17 +256,20 @@ impl RecordSet {
 
     /// Whether a box with a valid certificate of `invitation` is a member.
     pub fn is_admitted(&self, id: &NodeId, invitation: &PublicKey) -> bool {
-        let closure = self.get_operator_record(Topic::InvitationClosure, derive_slot(invitation));
-        let is_excluded = matches!(
-            closure.map(|record| &record.content),
-            Some(Content::InvitationClosure(closure)) if !closure.admitted_boxes.contains(id)
-        );
-        !is_excluded && !self.is_revoked(id)
+        !self.is_excluded(id, invitation) && !self.is_revoked(id)
+    }
+
+    fn is_excluded(&self, id: &NodeId, invitation: &PublicKey) -> bool {
+        (self.get_admitted_boxes(invitation)).is_some_and(|ids| ids.binary_search(id).is_err())
+    }
+
+    /// Returns `None` if `invitation` is open.
+    pub fn get_admitted_boxes(&self, invitation: &PublicKey) -> Option<&[NodeId]> {
+        self.admitted_boxes.get(invitation).map(Vec::as_slice)
     }
 
     pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
-        self.get_operator_record(Topic::InvitationClosure, derive_slot(invitation))
-            .is_some()
+        self.admitted_boxes.contains_key(invitation)
     }
 
     pub fn is_revoked(&self, id: &NodeId) -> bool {
@@ -207,6 +285,29 @@ impl RecordSet {
         })
     }
 
+    /// Iterates over the superseded records of an operator's slot and its latest one, oldest first.
+    pub fn iter_operator_records(
+        &self,
+        topic: Topic,
+        slot: u128,
+    ) -> impl Iterator<Item = &Arc<Record>> {
+        let latest = self.get_operator_record(topic, slot).into_iter();
+        latest.flat_map(|latest| self.iter_versions(latest))
+    }
+
+    /// Iterates over the records that `latest` supersedes, oldest first, and then `latest`.
+    pub fn iter_versions<'a>(
+        &'a self,
+        latest: &'a Arc<Record>,
+    ) -> impl Iterator<Item = &'a Arc<Record>> {
+        let superseded = self.superseded.get_by_key(&latest.header.key);
+        superseded.iter().rev().chain([latest])
+    }
+
+    pub fn superseded(&self) -> &SupersededRecords {
+        &self.superseded
+    }
+
     pub fn get_membership_record(&self, signer: NodeId) -> Option<&Arc<Record>> {
         self.get_by_key(&RecordKey {
             topic: Topic::Membership,
@@ -219,11 +320,19 @@ impl RecordSet {
         self.records_by_key.get(key)
     }
 
-    pub fn get_by_id(&self, id: &RecordId) -> Option<&Arc<Record>> {
-        self.records_by_id.get(id)
+    /// Whether the record `id` is stored and in effect. All closures of an invitation are in effect.
+    pub fn is_in_effect(&self, id: &RecordId) -> bool {
+        self.records_by_id.contains_key(id)
+            || (self.superseded.get_by_id(id))
+                .is_some_and(|record| record.header.key.topic == Topic::InvitationClosure)
     }
 
-    /// Iterates in key order over the records after `cursor`, or over all.
+    /// Includes superseded records.
+    pub fn get_by_id(&self, id: &RecordId) -> Option<&Arc<Record>> {
+        (self.records_by_id.get(id)).or_else(|| self.superseded.get_by_id(id))
+    }
+
+    /// Iterates in key order over the latest records after `cursor`, or over all.
     pub fn iter_after(&self, cursor: Option<RecordKey>) -> impl Iterator<Item = &Arc<Record>> {
         let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
         self.records_by_key
@@ -257,15 +366,17 @@ impl RecordSet {
 
     /// Skips removed templates.
     pub fn iter_templates(&self) -> impl Iterator<Item = &PublishedTemplate> {
-        self.iter_topic(Topic::Template)
-            .filter_map(|record| match &record.content {
-                Content::Template(template)
-                    if template.text.is_some() || template.staged_text.is_some() =>
-                {
-                    Some(template)
-                }
-                _ => None,
-            })
+        self.templates.values()
+    }
+
+    /// Returns `None` if the template `name` is removed or was never published.
+    pub fn get_template(&self, name: &str) -> Option<&PublishedTemplate> {
+        self.templates.get(&derive_slot(name))
+    }
+
+    pub fn get_template_version(&self, name: &str) -> u64 {
+        let record = self.get_operator_record(Topic::Template, derive_slot(name));
+        record.map_or(0, |record| record.header.version)
     }
 
     /// In name order.
@@ -297,6 +408,7 @@ impl RecordSet {
     pub fn compute_digest(&self) -> u64 {
         self.bucket_digests
             .iter()
+            .chain(self.superseded.bucket_digests())
             .fold(0, |digest, bucket| digest ^ bucket)
     }
 }

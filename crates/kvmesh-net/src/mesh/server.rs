@@ -58,9 +58,11 @@ impl Mesh {
         };
         !state.is_cleared(&peer)
             && match request {
-                Request::Compare { .. } | Request::List { .. } | Request::ListTemplates { .. } => {
-                    true
-                }
+                Request::Compare { .. }
+                | Request::List { .. }
+                | Request::ListTemplates { .. }
+                | Request::CompareSuperseded
+                | Request::ListSuperseded { .. } => true,
                 Request::Pull { ids, .. } => {
                     !(ids.iter().filter_map(|id| state.records.get_by_id(id))).all(is_public)
                 }
@@ -125,6 +127,7 @@ impl Mesh {
                 let mut bucket_digests = Vec::new();
                 if digest != state.records.compute_digest() {
                     bucket_digests.extend(state.records.bucket_digests().map(u64::to_le_bytes));
+                    bucket_digests.push(state.records.superseded().compute_digest().to_le_bytes());
                 }
                 // A sync can take minutes in a congested mesh, which a revocation cannot wait for.
                 let may_lack_revocation = !bucket_digests.is_empty()
@@ -149,6 +152,18 @@ impl Mesh {
                     .filter(|record| is_in_buckets(record.id, bucket_mask));
                 encode_message(&ListResponse::create_page(records))
             }
+            Request::CompareSuperseded => {
+                let digests = *self.lock_state().records.superseded().bucket_digests();
+                encode_message(&digests.map(u64::to_le_bytes).as_slice())
+            }
+            Request::ListSuperseded {
+                bucket_mask,
+                cursor,
+            } => {
+                let state = self.lock_state();
+                let records = state.records.superseded().iter_buckets(bucket_mask, cursor);
+                encode_message(&ListResponse::create_page(records).announcements)
+            }
             Request::ListRevocations { digest, cursor } => {
                 encode_message(&self.lock_state().list_revocations(&peer, digest, cursor))
             }
@@ -169,7 +184,7 @@ impl Mesh {
             Request::Confirm(announcement) => {
                 self.receive_announcements(peer, &[announcement]);
                 let state = self.lock_state();
-                let is_stored = state.records.get_by_id(&announcement.id).is_some();
+                let is_stored = state.records.is_in_effect(&announcement.id);
                 encode_message(&(is_stored && !state.unsaved_ids.contains(&announcement.id)))
             }
         }

@@ -9,10 +9,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Mesh;
 use super::protocol::{CompareResponse, ListResponse, Request, RetryPolicy};
 use super::record::{RecordId, RecordKey};
-use super::record_set::is_in_buckets;
+use super::record_set::{BUCKET_COUNT, compare_buckets, is_in_buckets};
 
 /// Bounds the memory and the requests of one sync, at about 60,000 records.
-const MAX_PAGE_COUNT: usize = 512;
+pub const MAX_PAGE_COUNT: usize = 512;
 /// A peer that answers slowly must not keep a box from getting a revocation from another.
 const SYNC_LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,8 +30,8 @@ impl Mesh {
     }
 
     async fn exchange_records(&self, peer: NodeId, policy: RetryPolicy) -> Option<()> {
-        let mut bucket_mask = self.compare_digests(peer, policy).await?;
-        if bucket_mask == 0 {
+        let mut digests = self.compare_digests(peer, policy).await?;
+        if digests.is_empty() {
             return Some(());
         }
         // One listing at a time: the first peer usually has all that the others would list.
@@ -41,10 +41,19 @@ impl Mesh {
                 let guard = timeout(SYNC_LOCK_TIMEOUT, self.inner.sync_lock.lock())
                     .await
                     .ok();
-                bucket_mask = self.compare_digests(peer, RetryPolicy::NORMAL).await?;
+                digests = self.compare_digests(peer, RetryPolicy::NORMAL).await?;
                 guard
             }
         };
+        self.exchange_latest_records(peer, &digests).await?;
+        match digests.get(BUCKET_COUNT) {
+            Some(digest) => self.exchange_superseded_records(peer, *digest).await,
+            None => Some(()),
+        }
+    }
+
+    async fn exchange_latest_records(&self, peer: NodeId, peer_digests: &[[u8; 8]]) -> Option<()> {
+        let bucket_mask = compare_buckets(self.lock_state().records.bucket_digests(), peer_digests);
         if bucket_mask == 0 {
             return Some(());
         }
@@ -107,8 +116,8 @@ impl Mesh {
         is_complete.then_some(ids)
     }
 
-    /// Returns a bit for each bucket that differs.
-    async fn compare_digests(&self, peer: NodeId, policy: RetryPolicy) -> Option<u128> {
+    /// Returns the bucket digests of `peer`, or none if all equal those of this box.
+    async fn compare_digests(&self, peer: NodeId, policy: RetryPolicy) -> Option<Vec<[u8; 8]>> {
         let request = {
             let state = self.lock_state();
             Request::Compare {
@@ -122,16 +131,15 @@ impl Mesh {
         state.record_contact(&peer);
         if response.bucket_digests.is_empty() {
             state.link_table.record_equal_revocations(&peer);
+        } else if let Some(link) = state.link_table.links.get_mut(&peer) {
+            link.retains_superseded = Some(response.bucket_digests.len() > BUCKET_COUNT);
         }
-        let pairs = state
-            .records
-            .bucket_digests()
-            .iter()
-            .zip(response.bucket_digests);
-        let bits = pairs.map(|(own, other)| u128::from(own.to_le_bytes() != other));
-        Some(
-            bits.enumerate()
-                .fold(0, |mask, (index, bit)| mask | bit << index),
-        )
+        let mut digests = response.bucket_digests;
+        // The total digest of a peer before 0.5.0 omits the superseded records.
+        if digests == state.records.bucket_digests().map(u64::to_le_bytes) {
+            state.link_table.record_equal_revocations(&peer);
+            digests.clear();
+        }
+        Some(digests)
     }
 }

@@ -1,67 +1,116 @@
-//! Resolves a version of a template to its text, or reports that the box may lack that text.
+//! Resolves a version of a template to its text, or reports why it cannot.
 //!
-//! A template and its earlier texts are separate records that arrive in any order, and some edits,
-//! such as staging, replace no text. So a gap in the versions is either a missing record or such
-//! an edit. The *index* tells them apart: it lists the versions that replaced no text. It is a
-//! history record under a name that no template can have, which every release stores and forwards.
+//! Each edit is one record with the whole template. A gap in the versions is a record that the box
+//! lacks, and two records of one version are concurrent edits.
+
+mod legacy;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
+use std::fmt;
+use std::num::ParseIntError;
 use std::ops::RangeInclusive;
+use std::str::FromStr;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use super::record::{Record, Topic, derive_slot};
+use super::{HISTORY_LENGTH, MeshView, TemplateRevision, ViewScope};
+use legacy::{LegacyHistory, format_index_name};
 
-use super::record::{Content, RecordError, Topic, derive_slot};
-use super::{
-    HISTORY_LENGTH, MeshError, MeshView, Operator, SignedEdit, TemplateEdit, TemplateRevision,
-    ViewScope,
-};
+/// A version such as `2`, or one of its concurrent edits, such as `2.9f86d081`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct RevisionId {
+    pub version: u64,
+    record_id_prefix: Option<u32>,
+}
 
-/// Older versions resolve only if a stored text has exactly their number.
-const MAX_INDEX_LENGTH: usize = 128;
+impl From<u64> for RevisionId {
+    fn from(version: u64) -> Self {
+        Self {
+            version,
+            record_id_prefix: None,
+        }
+    }
+}
+
+impl RevisionId {
+    fn new(version: u64, record: &Record) -> Self {
+        let record_id_prefix = record.id.0.first_chunk().copied().map(u32::from_be_bytes);
+        Self {
+            version,
+            record_id_prefix,
+        }
+    }
+}
+
+impl FromStr for RevisionId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let Some((version, prefix)) = text.split_once('.') else {
+            return text.parse::<u64>().map(Self::from);
+        };
+        Ok(Self {
+            version: version.parse()?,
+            record_id_prefix: Some(u32::from_str_radix(prefix, 16)?),
+        })
+    }
+}
+
+impl fmt::Display for RevisionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}", self.version)?;
+        (self.record_id_prefix).map_or(Ok(()), |prefix| write!(formatter, ".{prefix:08x}"))
+    }
+}
+
+impl fmt::Debug for RevisionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum HistoryError {
     #[error("no earlier text is stored")]
     Empty,
-    /// After a removal was undone, or after an aborted edit whose successor's index is missing.
+    /// After a removal was undone.
     #[error(
         "the last stored text equals the one in effect; the box has those of {stored_versions:?}"
     )]
     Unchanged { stored_versions: Vec<u64> },
     #[error("the stored versions are {} to {}", .0.start(), .0.end())]
     OutOfRange(RangeInclusive<u64>),
-    #[error("the box may lack the text of version {version}; it has those of {stored_versions:?}")]
+    #[error("the box may lack the text of version {id}; it has those of {stored_versions:?}")]
     Incomplete {
-        version: u64,
+        id: RevisionId,
         stored_versions: Vec<u64>,
     },
+    #[error("the concurrent edits {0:?} have the same version")]
+    Concurrent(Vec<RevisionId>),
 }
 
-struct StoredText {
-    /// The last version in which `text` was in effect.
-    last_version: u64,
-    /// The version of the edit that replaced it.
-    replacing_version: u64,
-    slot_index: u8,
-    text: Arc<str>,
+/// A template after one edit. A removal has neither text.
+#[derive(Debug)]
+pub struct Revision {
+    pub id: RevisionId,
+    pub text: Option<Arc<str>>,
+    pub staged_text: Option<Arc<str>>,
 }
 
 pub struct TemplateHistory {
     name: String,
-    /// The version of the template's record, or 0.
+    /// The version in effect, or 0.
     pub version: u64,
-    /// Exceeds `version` if the box has only some records of a later edit.
+    /// Exceeds `version` if the box has only some records of a later edit by an older release.
     pub latest_version: u64,
-    /// The version of the last edit that has stored a backup, or 0.
-    backup_version: u64,
-    current_text: Option<Arc<str>>,
-    /// Oldest first.
-    earlier_texts: Vec<StoredText>,
-    /// Whether a text may have been overwritten.
-    is_full: bool,
+    /// Oldest first. The last is in effect.
+    revisions: Vec<Revision>,
     /// The versions that are known to have replaced no text.
-    index: BTreeSet<u64>,
+    unchanged_versions: BTreeSet<u64>,
+    /// The versions whose text is known to have been replaced, even if the next is not stored.
+    replaced_versions: BTreeSet<u64>,
 }
 
 impl TemplateHistory {
@@ -71,340 +120,201 @@ impl TemplateHistory {
     }
 
     pub fn new(view: &MeshView, name: &str) -> Self {
-        let get_revision = |slot| {
-            let record = (view.records).get_operator_record(Topic::TemplateHistory, slot)?;
-            match &record.content {
-                Content::TemplateHistory(revision) => Some((record.header.version, revision)),
-                _ => None,
-            }
-        };
-        let mut earlier_texts: Vec<_> = (0..HISTORY_LENGTH)
-            .filter_map(|slot_index| {
-                let (replacing_version, revision) = get_revision(derive_slot(&(name, slot_index)))?;
-                Some(StoredText {
-                    last_version: revision.version,
-                    replacing_version,
-                    slot_index,
-                    text: revision.text.clone(),
+        let records = view
+            .records
+            .iter_operator_records(Topic::Template, derive_slot(name));
+        let mut revisions: Vec<_> = records
+            .filter_map(|record| {
+                let template = record.decode_template()?;
+                Some(Revision {
+                    id: RevisionId::new(record.header.version, record),
+                    text: template.text,
+                    staged_text: template.staged_text,
                 })
             })
             .collect();
-        earlier_texts.sort_by_key(|stored| (stored.last_version, stored.replacing_version));
-        let index_record = get_revision(derive_slot(&format_index_name(name)));
-        let (template, version) = (view.get_template(name), view.get_template_version(name));
-        let latest_version = (earlier_texts.iter().map(|stored| stored.last_version))
-            .chain(index_record.map(|(version, _)| version))
-            .fold(version, u64::max);
-        let mut index: BTreeSet<u64> = match index_record {
-            Some((_, revision)) => revision.text.split(' ').flat_map(str::parse).collect(),
-            None => infer_index(&earlier_texts),
-        };
-        if template.is_some_and(|template| template.staged_text.is_some()) {
-            index.insert(version);
+        let legacy = LegacyHistory::new(view, name);
+        let mut unchanged_versions = legacy.unchanged_versions;
+        for revision in &revisions {
+            let version = revision.id.version;
+            unchanged_versions.extend(revision.staged_text.is_some().then_some(version));
+            unchanged_versions.extend(version.checked_add(1).filter(|_| revision.text.is_none()));
         }
-        let backup_version =
-            (earlier_texts.iter().map(|stored| stored.replacing_version)).fold(0, u64::max);
-        let is_full = earlier_texts.len() == usize::from(HISTORY_LENGTH);
-        // These are the backups of edits that did not follow.
-        earlier_texts.retain(|stored| {
-            stored.last_version < version && !index.contains(&stored.replacing_version)
-        });
+        let mut replaced_versions = BTreeSet::new();
+        for backup in legacy.backups {
+            replaced_versions.insert(backup.id.version);
+            if !(revisions.iter())
+                .any(|other| other.id.version == backup.id.version && other.text == backup.text)
+            {
+                revisions.push(backup);
+            }
+        }
+        revisions.sort_by_key(|revision| revision.id.version);
+        let version = view.get_template_version(name);
         Self {
             name: name.to_owned(),
             version,
-            latest_version,
-            backup_version,
-            current_text: template.and_then(|template| template.text.clone()),
-            earlier_texts,
-            is_full,
-            index,
+            latest_version: version.max(legacy.latest_version),
+            revisions,
+            unchanged_versions,
+            replaced_versions,
         }
+    }
+
+    /// Returns the ID of the revision in effect.
+    pub fn get_current_id(&self) -> Option<RevisionId> {
+        self.revisions.last().map(|revision| revision.id)
+    }
+
+    /// Yields the revisions that differ from another of the same version, oldest first.
+    pub fn iter_concurrent_edits(&self) -> impl Iterator<Item = &Revision> {
+        self.iter_versions()
+            .filter(|revisions| has_conflict(revisions))
+            .flatten()
+    }
+
+    /// Whether the version in effect has concurrent edits. Any later edit resolves them.
+    pub fn has_conflict(&self) -> bool {
+        self.iter_versions().next_back().is_some_and(has_conflict)
+    }
+
+    /// Returns the texts that were replaced, newest first.
+    pub fn list_earlier_texts(&self) -> Vec<TemplateRevision> {
+        let pairs = self.revisions.windows(2).rev();
+        pairs
+            .filter(|pair| self.is_replaced(&pair[0], &pair[1]))
+            .filter_map(|pair| {
+                Some(TemplateRevision {
+                    name: self.name.clone(),
+                    version: pair[0].id.version,
+                    text: pair[0].text.clone()?,
+                })
+            })
+            .collect()
     }
 
     /// Returns the text that was replaced last.
     pub fn find_previous_text(&self) -> Result<Arc<str>, HistoryError> {
-        let stored = self.earlier_texts.last();
-        // Version 1 has no predecessor to replace.
-        let replacing_version = stored.map_or(1, |stored| stored.replacing_version);
-        self.check_unchanged(replacing_version, self.version)?;
-        let text = &stored.ok_or(HistoryError::Empty)?.text;
-        if self.current_text.as_ref() == Some(text) {
-            let stored_versions = self.list_versions();
-            return Err(HistoryError::Unchanged { stored_versions });
+        let mut versions = self.iter_versions().rev().map(select_revision);
+        let current = versions.next().ok_or(HistoryError::Empty)??;
+        let mut successor = current;
+        for revision in versions {
+            let revision = revision?;
+            self.check_unchanged(revision.id.version + 1, successor.id.version)?;
+            if let Some(text) = &revision.text
+                && self.is_replaced(revision, successor)
+            {
+                if revision.text == current.text {
+                    let stored_versions = self.list_versions();
+                    return Err(HistoryError::Unchanged { stored_versions });
+                }
+                return Ok(text.clone());
+            }
+            if revision.id.version + 1 < successor.id.version {
+                self.check_unchanged(revision.id.version, revision.id.version + 1)?;
+            }
+            successor = revision;
         }
-        Ok(text.clone())
+        // Version 1 has no predecessor to replace.
+        self.check_unchanged(1, successor.id.version)?;
+        Err(HistoryError::Empty)
     }
 
-    /// Returns the text that was in effect at `version`, or else the next that was, and the last
-    /// version in which it was.
-    pub fn find_text(&self, version: u64) -> Result<(u64, Arc<str>), HistoryError> {
-        let oldest_text = self.earlier_texts.first().filter(|_| self.is_full);
-        let first_version = oldest_text.map_or(1, |stored| stored.last_version);
-        let (last_version, _) = self.iter_texts().last().ok_or(HistoryError::Empty)?;
-        let (last_version, text) = (self.iter_texts())
-            .find(|(last_version, _)| (first_version..=*last_version).contains(&version))
-            .ok_or(HistoryError::OutOfRange(first_version..=last_version))?;
-        self.check_unchanged(version, last_version)?;
-        Ok((last_version, text.clone()))
+    /// Returns the revision `id`, or `None` if it is not stored.
+    pub fn find_revision(&self, id: RevisionId) -> Result<Option<&Revision>, HistoryError> {
+        let revisions = self.get_revisions(id);
+        if has_conflict(revisions) {
+            return Err(create_concurrent_error(revisions));
+        }
+        Ok(revisions.last())
     }
 
-    /// Returns the versions for which [`Self::find_text`] returns the text of `last_version`.
-    pub fn find_range(&self, last_version: u64) -> RangeInclusive<u64> {
-        let first_version = (2..=last_version).rfind(|version| !self.index.contains(version));
-        first_version.unwrap_or(1)..=last_version
+    /// Returns the text that was in effect at `id`, or else the next that was.
+    pub fn find_text(&self, id: RevisionId) -> Result<Arc<str>, HistoryError> {
+        let stored_versions = self.list_versions();
+        let last_version = *stored_versions.last().ok_or(HistoryError::Empty)?;
+        if id.record_id_prefix.is_some() {
+            let text = self
+                .get_revisions(id)
+                .last()
+                .and_then(|revision| revision.text.clone());
+            return text.ok_or(HistoryError::Incomplete {
+                id,
+                stored_versions,
+            });
+        }
+        let is_full = self.revisions.len() > usize::from(HISTORY_LENGTH);
+        let first_version = if is_full { stored_versions[0] } else { 1 };
+        let range_error = HistoryError::OutOfRange(first_version..=last_version);
+        let later_versions = self
+            .iter_versions()
+            .filter(|revisions| (1..=revisions[0].id.version).contains(&id.version));
+        for revision in later_versions.map(select_revision) {
+            let revision = revision?;
+            let Some(text) = &revision.text else { continue };
+            return match self.check_unchanged(id.version, revision.id.version) {
+                Err(_) if id.version < first_version => Err(range_error),
+                result => result.map(|()| text.clone()),
+            };
+        }
+        Err(range_error)
     }
 
-    /// `view` is that of [`Self::new`]. The new version exceeds `signed_version` and `latest_version`.
-    pub fn sign_edit(
-        &self,
-        operator: &Operator,
-        view: &MeshView,
-        edit: TemplateEdit,
-        signed_version: u64,
-    ) -> Result<SignedEdit, MeshError> {
-        let new_text = match &edit {
-            TemplateEdit::Publish(text) => Some(text.clone()),
-            TemplateEdit::Stage(_) => self.current_text.clone(),
-            TemplateEdit::Remove => None,
+    /// Yields the revisions of each stored version, oldest first.
+    fn iter_versions(&self) -> impl DoubleEndedIterator<Item = &[Revision]> {
+        (self.revisions).chunk_by(|left, right| left.id.version == right.id.version)
+    }
+
+    fn get_revisions(&self, id: RevisionId) -> &[Revision] {
+        let revisions = match id.record_id_prefix {
+            Some(_) => self
+                .revisions
+                .chunks(1)
+                .find(|revisions| revisions[0].id == id),
+            None => self
+                .iter_versions()
+                .find(|revisions| revisions[0].id.version == id.version),
         };
-        // A backup with a lower version than that of an aborted edit would be outdated at once.
-        let latest_version =
-            (signed_version.max(self.latest_version)).max(self.backup_version.saturating_sub(1));
-        let SignedEdit { backup, mut change } =
-            operator.sign_template_records(view, &self.name, edit, latest_version)?;
-        let index_record = self.sign_index(operator, change.version, new_text.as_deref())?;
-        change.encoded = [index_record, change.encoded].concat().into();
-        Ok(SignedEdit { backup, change })
+        revisions.unwrap_or_default()
     }
 
-    /// `new_text` is the text in effect after the edit `version`.
-    fn sign_index(
-        &self,
-        operator: &Operator,
-        version: u64,
-        new_text: Option<&str>,
-    ) -> Result<Bytes, RecordError> {
-        let keeps_text = (self.current_text.as_deref()).is_none_or(|text| Some(text) == new_text);
-        let versions = (self.index.iter().copied()).chain(keeps_text.then_some(version));
-        let words: Vec<_> = (versions.rev().take(MAX_INDEX_LENGTH))
-            .map(|version| version.to_string())
-            .collect();
-        let revision = TemplateRevision {
-            name: format_index_name(&self.name),
-            version,
-            text: words.join(" ").into(),
-        };
-        let slot = derive_slot(&revision.name);
-        operator.sign_record(Topic::TemplateHistory, slot, version, &revision)
-    }
-
-    /// Yields each text with its last version, oldest first.
-    fn iter_texts(&self) -> impl Iterator<Item = (u64, &Arc<str>)> {
-        (self.earlier_texts.iter())
-            .map(|stored| (stored.last_version, &stored.text))
-            .chain(self.current_text.iter().map(|text| (self.version, text)))
-    }
-
+    /// Returns the stored versions that have a text in effect.
     fn list_versions(&self) -> Vec<u64> {
-        self.iter_texts().map(|(version, _)| version).collect()
+        self.iter_versions()
+            .filter(|revisions| revisions.iter().any(|revision| revision.text.is_some()))
+            .map(|revisions| revisions[0].id.version)
+            .collect()
+    }
+
+    fn is_replaced(&self, revision: &Revision, successor: &Revision) -> bool {
+        revision.text != successor.text || self.replaced_versions.contains(&revision.id.version)
     }
 
     /// Fails unless the edits after `first_version`, up to `last_version`, replaced no text.
     fn check_unchanged(&self, first_version: u64, last_version: u64) -> Result<(), HistoryError> {
-        match (first_version..last_version).rfind(|version| !self.index.contains(&(version + 1))) {
+        let mut versions = first_version..last_version;
+        match versions.rfind(|version| !self.unchanged_versions.contains(&(version + 1))) {
             None => Ok(()),
             Some(version) => Err(HistoryError::Incomplete {
-                version,
+                id: version.into(),
                 stored_versions: self.list_versions(),
             }),
         }
     }
 }
 
-fn format_index_name(name: &str) -> String {
-    format!("{name}/index")
+fn has_conflict(revisions: &[Revision]) -> bool {
+    (revisions.windows(2))
+        .any(|pair| pair[0].text != pair[1].text || pair[0].staged_text != pair[1].staged_text)
 }
 
-/// For a template that only 0.1.0 or 0.2.0 has edited. Texts take the slots in turn, so none is
-/// missing between two in consecutive slots, or before the first text of all.
-fn infer_index(earlier_texts: &[StoredText]) -> BTreeSet<u64> {
-    // In a history that has wrapped, slot 0 is the oldest only if the last slot is the newest.
-    let can_have_wrapped =
-        (earlier_texts.iter()).any(|stored| stored.slot_index == HISTORY_LENGTH - 1);
-    let first_gap = (earlier_texts.first())
-        .filter(|first| first.slot_index == 0 && !can_have_wrapped)
-        .map(|first| 2..=first.last_version);
-    let gaps = (earlier_texts.windows(2))
-        .filter(|pair| pair[1].slot_index == (pair[0].slot_index + 1) % HISTORY_LENGTH)
-        .map(|pair| pair[0].replacing_version + 1..=pair[1].last_version);
-    let versions = first_gap.into_iter().chain(gaps).flatten();
-    versions.rev().take(MAX_INDEX_LENGTH).collect()
+/// Returns the last of the `revisions` of one version, if all have the same text in effect.
+fn select_revision(revisions: &[Revision]) -> Result<&Revision, HistoryError> {
+    (revisions.last())
+        .filter(|last| revisions.iter().all(|other| other.text == last.text))
+        .ok_or_else(|| create_concurrent_error(revisions))
 }
 
-#[cfg(test)]
-mod tests {
-    use kvmesh_core::identity::KeyPair;
-    use proptest::prelude::*;
-
-    use super::super::record::Record;
-    use super::*;
-
-    const NAME: &str = "house";
-
-    fn decode_view(operator: &Operator, records: &[Bytes]) -> MeshView {
-        let mut view = MeshView::decode(operator.public_key(), &[0; 32]).unwrap();
-        for record in Record::verify_all(&view.operator, &records.concat()) {
-            // A repeated backup is outdated.
-            let _ = view.records.insert(&record.unwrap());
-        }
-        view
-    }
-
-    /// Returns the records of `edits`, and the text in effect at each version, starting at 0.
-    /// The first `unindexed_count` edits are signed as 0.2.0 did. Each later one follows a removal
-    /// that was aborted after its backup, if its index is a multiple of 3.
-    fn sign_edits(
-        operator: &Operator,
-        edits: &[TemplateEdit],
-        unindexed_count: usize,
-    ) -> (Vec<Bytes>, Vec<Option<Arc<str>>>) {
-        let (mut records, mut texts) = (Vec::new(), vec![None]);
-        let sign_edit = |records: &[Bytes], edit| {
-            // Each command is a new process.
-            let (operator, view) = (
-                Operator::new(operator.key_pair().clone()),
-                decode_view(operator, records),
-            );
-            TemplateHistory::new(&view, NAME)
-                .sign_edit(&operator, &view, edit, 0)
-                .unwrap()
-        };
-        for (edit_index, edit) in edits.iter().enumerate() {
-            let is_indexed = edit_index >= unindexed_count;
-            if is_indexed && edit_index % 3 == 0 {
-                records.extend(
-                    sign_edit(&records, TemplateEdit::Remove)
-                        .backup
-                        .map(|backup| backup.encoded),
-                );
-            }
-            let SignedEdit { backup, change } = sign_edit(&records, edit.clone());
-            records.extend(backup.map(|backup| backup.encoded));
-            let public_key = operator.public_key();
-            let signed =
-                Record::verify_all(&public_key, &change.encoded).skip(usize::from(!is_indexed));
-            records.extend(signed.map(|record| record.unwrap().encoded.clone()));
-            texts.push(match edit {
-                TemplateEdit::Publish(text) => Some(text.clone()),
-                TemplateEdit::Stage(_) => texts[edit_index].clone(),
-                TemplateEdit::Remove => None,
-            });
-        }
-        (records, texts)
-    }
-
-    fn generate_edits() -> impl Strategy<Value = Vec<TemplateEdit>> {
-        let generate_text = || (0..5).prop_map(|index| Arc::from(format!("text {index}")));
-        let edit = prop_oneof![
-            4 => generate_text().prop_map(TemplateEdit::Publish),
-            2 => generate_text().prop_map(TemplateEdit::Stage),
-            1 => Just(TemplateEdit::Remove),
-        ];
-        prop::collection::vec(edit, 1..24)
-    }
-
-    fn find_expected_previous_text(texts: &[Option<Arc<str>>]) -> Option<Arc<str>> {
-        let mut pairs = texts.windows(2);
-        pairs.rfind(|pair| pair[0].is_some() && pair[0] != pair[1])?[0].clone()
-    }
-
-    fn find_expected_text(texts: &[Option<Arc<str>>], version: u64) -> Option<Arc<str>> {
-        texts[version as usize..].iter().flatten().next().cloned()
-    }
-
-    proptest! {
-        #[test]
-        fn history_with_missing_records_never_returns_a_wrong_text(
-            edits in generate_edits(),
-            unindexed_count in 0..24usize,
-            missing_indexes in prop::collection::vec(any::<prop::sample::Index>(), 0..6),
-        ) {
-            let operator = Operator::new(KeyPair::from_seed([1; 32]));
-            let (mut records, texts) = sign_edits(&operator, &edits, unindexed_count);
-            let template_record = records.pop().unwrap();
-            for index in missing_indexes {
-                if !records.is_empty() {
-                    records.remove(index.index(records.len()));
-                }
-            }
-            records.push(template_record);
-            let history = TemplateHistory::new(&decode_view(&operator, &records), NAME);
-            if let Ok(text) = history.find_previous_text() {
-                prop_assert_eq!(Some(text), find_expected_previous_text(&texts));
-            }
-            for version in 1..=history.version {
-                if let Ok((_, text)) = history.find_text(version) {
-                    prop_assert_eq!(Some(text), find_expected_text(&texts, version));
-                }
-            }
-        }
-
-        #[test]
-        fn complete_history_resolves_every_stored_version(edits in generate_edits()) {
-            let operator = Operator::new(KeyPair::from_seed([1; 32]));
-            let (records, texts) = sign_edits(&operator, &edits, 0);
-            let history = TemplateHistory::new(&decode_view(&operator, &records), NAME);
-            let expected = match find_expected_previous_text(&texts) {
-                None => Err(HistoryError::Empty),
-                text if text == history.current_text => {
-                    Err(HistoryError::Unchanged { stored_versions: history.list_versions() })
-                }
-                Some(text) => Ok(text),
-            };
-            prop_assert_eq!(history.find_previous_text(), expected);
-            for version in 1..=history.version {
-                let result = history.find_text(version);
-                prop_assert!(!matches!(result, Err(HistoryError::Incomplete { .. })), "{:?}", result);
-            }
-        }
-    }
-
-    #[test]
-    fn aborted_edits_take_one_slot_and_change_no_lookup() {
-        let operator = Operator::new(KeyPair::from_seed([1; 32]));
-        let edits = ["a", "b"].map(|text| TemplateEdit::Publish(text.into()));
-        let (mut records, _) = sign_edits(&operator, &edits, 0);
-        // Each computer has another version in its journal.
-        for signed_version in [0, 7, 0].repeat(HISTORY_LENGTH.into()) {
-            let view = decode_view(&operator, &records);
-            let history = TemplateHistory::new(&view, NAME);
-            assert_eq!(
-                (history.latest_version, history.find_previous_text()),
-                (2, Ok("a".into()))
-            );
-            let edit = history
-                .sign_edit(&operator, &view, TemplateEdit::Remove, signed_version)
-                .unwrap();
-            assert!(edit.change.version >= history.backup_version);
-            records.push(edit.backup.unwrap().encoded);
-        }
-        assert_eq!(decode_view(&operator, &records).get_history(NAME).len(), 2);
-    }
-
-    #[test]
-    fn staged_versions_without_an_index_resolve_by_their_slots() {
-        let operator = Operator::new(KeyPair::from_seed([1; 32]));
-        let edits = ["a", "b", "c"].map(|text| {
-            [
-                TemplateEdit::Publish(text.into()),
-                TemplateEdit::Stage("next".into()),
-            ]
-        });
-        let (records, _) = sign_edits(&operator, edits.as_flattened(), usize::MAX);
-        let history = TemplateHistory::new(&decode_view(&operator, &records), NAME);
-        for (version, last_version, text) in [(1, 2, "a"), (3, 4, "b"), (5, 6, "c")] {
-            assert_eq!(history.find_text(version), Ok((last_version, text.into())));
-            assert_eq!(history.find_range(last_version), version..=last_version);
-        }
-    }
+fn create_concurrent_error(revisions: &[Revision]) -> HistoryError {
+    HistoryError::Concurrent(revisions.iter().map(|revision| revision.id).collect())
 }

@@ -10,14 +10,14 @@ use serde::{Deserialize, Serialize};
 use super::record::{Content, Record, RecordError, Topic, derive_slot};
 use super::record_set::RecordSet;
 use super::storage::Storage;
-use super::{Credentials, Member, MeshError, PublishedTemplate, TemplateRevision};
+use super::{Credentials, Member, MeshError, PublishedTemplate, SignedChange};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ViewScope {
     /// Members, revocations and closed invitations.
     Members,
-    /// All templates, without their history.
+    /// All templates, with the concurrent edits of their latest version but no history.
     Templates,
     /// The template of this name, with its history.
     Template(String),
@@ -40,11 +40,15 @@ impl ViewScope {
 
 pub fn encode_view(box_id: NodeId, records: &RecordSet, scope: &ViewScope) -> Bytes {
     let mut encoded = box_id.0.to_vec();
-    for record in records
-        .iter_after(None)
-        .filter(|record| scope.contains(record))
-    {
-        encoded.extend_from_slice(&record.encoded);
+    for latest in (records.iter_after(None)).filter(|record| scope.contains(record)) {
+        // Oldest first, because commands before 0.5.0 reject a record after a newer one.
+        for record in records.iter_versions(latest) {
+            if !matches!(scope, ViewScope::Templates)
+                || record.header.version == latest.header.version
+            {
+                encoded.extend_from_slice(&record.encoded);
+            }
+        }
     }
     encoded.into()
 }
@@ -138,31 +142,22 @@ impl MeshView {
     }
 
     pub fn get_template(&self, name: &str) -> Option<&PublishedTemplate> {
-        self.records
-            .iter_templates()
-            .find(|template| template.name == name)
+        self.records.get_template(name)
     }
 
     /// Returns the version of the template `name`, even if it is removed, or 0 if there is none.
     pub fn get_template_version(&self, name: &str) -> u64 {
-        let record = self
-            .records
-            .get_operator_record(Topic::Template, derive_slot(name));
-        record.map_or(0, |record| record.header.version)
+        self.records.get_template_version(name)
     }
 
-    /// Returns the earlier texts of the template `name`, newest first.
-    pub fn get_history(&self, name: &str) -> Vec<TemplateRevision> {
-        let get_revision = |record: &Arc<Record>| match &record.content {
-            Content::TemplateHistory(revision) if revision.name == name => Some(revision.clone()),
-            _ => None,
-        };
-        let mut history: Vec<_> = self
+    /// Returns the latest record of the template `name`. Submitting it confirms it again.
+    pub fn get_template_record(&self, name: &str) -> Option<SignedChange> {
+        let record = self
             .records
-            .iter_topic(Topic::TemplateHistory)
-            .filter_map(get_revision)
-            .collect();
-        history.sort_by_key(|revision| std::cmp::Reverse(revision.version));
-        history
+            .get_operator_record(Topic::Template, derive_slot(name))?;
+        Some(SignedChange {
+            encoded: record.encoded.clone(),
+            version: record.header.version,
+        })
     }
 }

@@ -7,6 +7,7 @@ mod dishonest_member;
 mod freshness;
 mod lossy_join;
 mod lost_records;
+mod merging;
 mod partitions;
 mod revocation_priority;
 mod scale;
@@ -16,7 +17,8 @@ use bytes::Bytes;
 use cluster::{Cluster, create_key_pair, has_template_text, sleep_seconds};
 use kvmesh_core::identity::KeyPair;
 use kvmesh_net::mesh::{
-    Credentials, MemberTopic, Mesh, MeshError, Operator, TemplateEdit, Urgency, ViewScope,
+    Credentials, MemberTopic, Mesh, MeshError, Operator, TemplateEdit, TemplateHistory, Urgency,
+    ViewScope,
 };
 use kvmesh_platform::Disk;
 use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, SimDisk, run_simulation};
@@ -361,12 +363,12 @@ fn history_is_bounded_and_a_stale_edit_is_refused() {
                 .await
                 .unwrap();
         }
-        let history = cluster
+        let view = cluster
             .operator
             .get_view(&cluster.meshes[2], &scope)
             .await
-            .unwrap()
-            .get_history("house");
+            .unwrap();
+        let history = TemplateHistory::new(&view, "house").list_earlier_texts();
         let versions: Vec<_> = history.iter().map(|revision| revision.version).collect();
         assert_eq!(versions, [39, 38, 37, 36, 35, 34, 33, 32]);
         assert_eq!(&*history[0].text, "text 39");

@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use kvmesh_core::key::BLOCK_TOKENS;
-use kvmesh_net::mesh::{MAX_TEMPLATE_BYTES, Mesh, MeshError, MeshView, ViewScope};
+use kvmesh_net::mesh::{MAX_TEMPLATE_BYTES, Mesh, MeshError};
 use serde_json::{Value, json};
 
 use super::body::JsonBody;
@@ -57,6 +57,7 @@ async fn export_view(
     }
     Ok(Json(ViewResponse {
         operator: mesh.operator_key(),
+        retains_revisions: true,
         view_hex: hex::encode(mesh.export_view(&request.scope)),
     }))
 }
@@ -70,9 +71,7 @@ async fn submit_change(
     let mesh = get_mesh(&server)?;
     // No await separates this check from the insertion, so only one of two concurrent edits passes.
     if let Some(base) = request.base {
-        let encoded = mesh.export_view(&ViewScope::Template(base.name.clone()));
-        let view = MeshView::decode(mesh.operator_key(), &encoded).map_err(convert_error)?;
-        base.check_current(view.get_template_version(&base.name))
+        base.check_current(mesh.get_template_version(&base.name))
             .map_err(|error| ApiError::new(StatusCode::CONFLICT, error.to_string()))?;
     }
     mesh.submit_change(&records).await.map_err(convert_error)?;

@@ -20,6 +20,9 @@ pub struct ViewRequest {
 #[derive(Serialize, Deserialize)]
 pub struct ViewResponse {
     pub operator: PublicKey,
+    /// False for a box before 0.5.0, which discards the revision that an edit supersedes.
+    #[serde(default)]
+    pub retains_revisions: bool,
     pub view_hex: String,
 }
 

@@ -1,6 +1,6 @@
 //! Publishes a template without prompts or a journal, for programs such as the lab.
 
-use kvmesh_net::mesh::{Operator, SignedEdit, TemplateEdit};
+use kvmesh_net::mesh::{Operator, TemplateEdit};
 
 use super::requests::submit_change;
 use super::template_view::TemplateView;
@@ -17,8 +17,13 @@ pub async fn publish_template(
     let (name, edit) = (name.to_owned(), TemplateEdit::Publish(text.into()));
     let publish = move || {
         let view = TemplateView::fetch(&client, &name, true)?;
-        let SignedEdit { backup, change } = view.sign_edit(&operator, edit, 0)?;
-        (backup.iter().chain([&change])).try_for_each(|change| submit_change(&client, change, None))
+        let change = operator.sign_template_edit(
+            &view.mesh_view,
+            &name,
+            edit,
+            view.history.latest_version,
+        )?;
+        submit_change(&client, &change, None)
     };
     tokio::task::spawn_blocking(publish).await?
 }

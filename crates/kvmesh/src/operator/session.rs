@@ -12,7 +12,7 @@ use kvmesh_net::mesh::{
 use super::journal::{Journal, warn_if_unsaved};
 use super::messages::TemplateVersion;
 use super::quorum::wait_for_quorum;
-use super::requests::{fetch_records, fetch_view, submit_backup, submit_change};
+use super::requests::{fetch_records, fetch_view, submit_change};
 use super::template_view::TemplateView;
 use crate::client::Client;
 use crate::terminal::Confirmation;
@@ -120,16 +120,6 @@ impl Session {
             let delay = PROPAGATION_TIME.saturating_sub(self.start_time.elapsed());
             std::thread::sleep(delay);
         }
-    }
-
-    pub fn submit_backup(
-        &self,
-        backup: &SignedChange,
-        base: TemplateVersion,
-    ) -> anyhow::Result<()> {
-        wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
-            submit_backup(&self.client, backup, base)
-        })
     }
 
     /// The box refuses `change` if `base` is no longer current.

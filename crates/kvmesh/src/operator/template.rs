@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Subcommand;
-use kvmesh_net::mesh::{MeshView, ViewScope};
+use kvmesh_net::mesh::{MeshView, RevisionId, TemplateHistory, ViewScope};
 use serde_json::json;
 
 use super::requests::fetch_view;
@@ -58,9 +58,9 @@ pub enum Command {
         /// Print the staged text
         #[arg(long)]
         staged: bool,
-        /// Print the text that was in effect at this version
-        #[arg(long, value_name = "VERSION", conflicts_with = "staged")]
-        at: Option<u64>,
+        /// Print the text that was in effect at this version, or in one of its concurrent edits
+        #[arg(long, value_name = "VERSION")]
+        at: Option<RevisionId>,
         /// Print the text that you share, even if a published template has the same name
         #[arg(long, conflicts_with_all = ["staged", "at"])]
         shared: bool,
@@ -73,7 +73,7 @@ pub enum Command {
         name: String,
         /// Restore the text that was in effect at this version; boxes keep the last eight texts
         #[arg(long, value_name = "VERSION")]
-        to: Option<u64>,
+        to: Option<RevisionId>,
         #[command(flatten)]
         options: EditOptions,
     },
@@ -166,9 +166,14 @@ fn list_templates(
     ];
     table[0].extend(counts_adoption.then(|| "ADOPTION".to_owned()));
     let mut entries = Vec::new();
+    let conflicting_names: Vec<_> = view.iter().flat_map(list_conflicting_names).collect();
+    for name in &conflicting_names {
+        eprintln!("warning: {name:?} has concurrent edits; see `kvmesh template show {name}`");
+    }
     for template in view.iter().flat_map(MeshView::get_templates) {
         let name = &template.name;
         let mut entry = json!({"name": name, "version": template.version});
+        entry["has_conflict"] = json!(conflicting_names.contains(name));
         for (text, state, key_prefix) in [
             (&template.text, "in effect", ""),
             (&template.staged_text, "staged", "staged_"),
@@ -211,6 +216,11 @@ fn list_templates(
     output.print_result(entries, &format_table(&table))
 }
 
+fn list_conflicting_names(view: &MeshView) -> impl Iterator<Item = String> {
+    let names = view.get_template_names().into_iter();
+    names.filter(|name| TemplateHistory::new(view, name).has_conflict())
+}
+
 fn list_removed_rows(view: &MeshView) -> impl Iterator<Item = Vec<String>> {
     let names = view.get_template_names().into_iter();
     (names.filter(|name| view.get_template(name).is_none())).map(|name| {
@@ -229,14 +239,14 @@ fn print_shared_text(name: &str, text: &str, output: Output) -> anyhow::Result<(
 fn show_template(
     name: &str,
     shows_staged: bool,
-    version: Option<u64>,
+    revision_id: Option<RevisionId>,
     options: &ClientOptions,
     output: Output,
 ) -> anyhow::Result<()> {
     let client = options.connect()?;
     let fetch_template = || TemplateView::fetch(&client, name, false);
-    if let Some(version) = version {
-        return show_version(&fetch_template()?, version, output);
+    if let Some(id) = revision_id {
+        return show_revision(&fetch_template()?, id, shows_staged, output);
     }
     if !shows_staged
         && let Some(text) = share::fetch_shared_texts(options)?.get(name)
@@ -245,8 +255,9 @@ fn show_template(
         return print_shared_text(name, text, output);
     }
     let view = fetch_template()?;
+    view.print_concurrent_edits();
     let template = view.require_template()?;
-    let history = view.mesh_view.get_history(name);
+    let history = view.history.list_earlier_texts();
     let text = match &template.text {
         Some(text) if !shows_staged => text,
         _ => view.require_staged_text()?,
@@ -265,35 +276,46 @@ fn show_template(
     }
     let mut json = serde_json::to_value(template)?;
     json["history"] = serde_json::to_value(history)?;
+    json["concurrent_edits"] = (view.history.iter_concurrent_edits())
+        .map(|revision| {
+            json!({
+                "revision": revision.id.to_string(), "version": revision.id.version,
+                "text": revision.text, "staged_text": revision.staged_text,
+            })
+        })
+        .collect();
     output.print_result(json, text)
 }
 
-fn show_version(view: &TemplateView, version: u64, output: Output) -> anyhow::Result<()> {
+fn show_revision(
+    view: &TemplateView,
+    id: RevisionId,
+    shows_staged: bool,
+    output: Output,
+) -> anyhow::Result<()> {
     let name = &view.name;
-    let staging_template = (view.get_template())
-        .filter(|template| template.version == version && template.staged_text.is_some());
-    ensure!(
-        staging_template.is_none_or(|template| template.text.is_some()),
-        "version {version} of {name:?} was staged, and no text is in effect; --staged prints the staged text"
-    );
-    let (last_version, text) =
-        (view.history.find_text(version)).map_err(|error| view.describe_error(error, "--at"))?;
-    let versions = view.history.find_range(last_version);
-    if staging_template.is_some() {
-        eprintln!(
-            "warning: version {version} was staged. This is the text in effect; --staged prints the staged text"
+    let describe_error = |error| view.describe_error(error, "--at");
+    let revision = view.history.find_revision(id).map_err(describe_error)?;
+    let staged_text = revision.and_then(|revision| revision.staged_text.clone());
+    let text = if shows_staged {
+        staged_text.with_context(|| {
+            format!("the box stores no staged text for version {id} of {name:?}")
+        })?
+    } else {
+        ensure!(
+            staged_text.is_none() || revision.is_some_and(|revision| revision.text.is_some()),
+            "version {id} of {name:?} was staged, and no text was in effect; --staged prints the staged text"
         );
-    } else if versions.start() != versions.end() {
-        // The history stores only texts that took effect, and not the action of each version.
-        eprintln!(
-            "warning: boxes store one text for versions {} to {}, the one that took effect. \
-             If version {version} was staged, this may differ from its staged text, which is not stored",
-            versions.start(),
-            versions.end()
-        );
-    }
+        let text = view.history.find_text(id).map_err(describe_error)?;
+        if staged_text.is_some() {
+            eprintln!(
+                "warning: version {id} was staged. This is the text in effect; --staged prints the staged text"
+            );
+        }
+        text
+    };
     output.print_result(
-        json!({"name": name, "version": version, "text": text}),
+        json!({"name": name, "version": id.version, "text": text}),
         &text,
     )
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use kvmesh_net::mesh::{SignedChange, SignedEdit, TemplateEdit, ViewScope};
+use kvmesh_net::mesh::{SignedChange, TemplateEdit, ViewScope};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -20,9 +20,6 @@ use crate::terminal::Output;
 
 /// With `--yes`, no decision depends on the counts, so unreachable boxes must not delay the change.
 const UNATTENDED_POLL_TIMEOUT: Duration = Duration::from_secs(3);
-/// In hexadecimal, they must fit the request body limit of 1 MiB. Only a history of texts near the
-/// maximum size exceeds this, and a redundant edit then creates a new version.
-const MAX_RESUBMITTED_BYTES: usize = 500 << 10;
 
 #[derive(Args)]
 pub struct EditOptions {
@@ -112,17 +109,36 @@ fn apply_action(
     let latest_version = (journal.load_signed_version(name)).max(view.history.latest_version);
     // If a later version was signed, only a new version can supersede that one.
     if latest_version == view.history.version
-        && view.records.len() <= MAX_RESUBMITTED_BYTES
         && action.is_redundant(&view)
+        && let Some(change) = view.mesh_view.get_template_record(name)
     {
-        return confirm_current_version(session, view, options);
+        return confirm_current_version(session, view, &change, options);
+    }
+    ensure!(
+        view.retains_revisions || view.history.version == 0,
+        "nothing was changed: the box runs a release before 0.5.0, and would discard version {} of {name:?}; \
+         upgrade it, or pass the --url of an upgraded box",
+        view.history.version
+    );
+    if view.history.has_conflict() {
+        view.print_concurrent_edits();
     }
     let edit = action.plan_edit(&view, latest_version, journal.load_unconfirmed_edit(name))?;
     if latest_version == 0 {
         check_new_name(session, name)?;
     }
-    let SignedEdit { backup, change } =
-        view.sign_edit(&session.operator, edit.clone(), latest_version)?;
+    if latest_version > view.history.version {
+        eprintln!(
+            "warning: the box lacks version {latest_version} of {name:?}. This edit supersedes it; \
+             if it was confirmed, it appears in the history when its boxes reconnect"
+        );
+    }
+    let change = (session.operator).sign_template_edit(
+        &view.mesh_view,
+        name,
+        edit.clone(),
+        latest_version,
+    )?;
     let version = change.version;
     let (verb, action_name, outcome) = match &edit {
         TemplateEdit::Publish(_) => ("Publish", "publish", "in effect"),
@@ -151,11 +167,12 @@ fn apply_action(
         let question = format!("{verb} {name:?} as version {version}?");
         (options.change_options.confirmation).require_answer(&question)?;
         // Another computer may have edited the template while the question was open.
-        let current_version = session.fetch_template(name)?.history.version;
-        view.get_version().check_current(current_version)?;
-    }
-    if let Some(backup) = backup {
-        session.submit_backup(&backup, view.get_version())?;
+        let current = session.fetch_template(name)?.history;
+        view.get_version().check_current(current.version)?;
+        ensure!(
+            current.has_conflict() == view.history.has_conflict(),
+            "nothing was changed: another command has changed {name:?} concurrently; check `kvmesh template show {name}`"
+        );
     }
     submit_edit(session, &view, action, edit, &change)?;
     result.message = format!("{name:?} is {outcome} as of version {version}.");
@@ -248,10 +265,11 @@ fn submit_edit(
     Ok(())
 }
 
-/// Submits the box's current records, because the edit that created them may be unconfirmed.
+/// Submits the box's current record, because the edit that created it may be unconfirmed.
 fn confirm_current_version(
     session: &Session,
     view: TemplateView,
+    change: &SignedChange,
     options: &EditOptions,
 ) -> anyhow::Result<EditResult> {
     let (action, outcome) = match view.get_template() {
@@ -260,8 +278,7 @@ fn confirm_current_version(
     };
     let (name, version) = (view.name, view.history.version);
     if !options.dry_run {
-        let encoded = view.records.into();
-        session.submit_change(&SignedChange { encoded, version }, None)?;
+        session.submit_change(change, None)?;
         warn_if_unsaved(session.journal.save_signed_version(&name, version));
         warn_if_unsaved(session.journal.save_unconfirmed_edit(&name, None));
     }

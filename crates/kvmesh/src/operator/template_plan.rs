@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::ensure;
-use kvmesh_net::mesh::TemplateEdit;
+use kvmesh_net::mesh::{RevisionId, TemplateEdit};
 
 use super::journal::UnconfirmedEdit;
 use super::template_view::TemplateView;
@@ -12,7 +12,7 @@ pub enum Action {
     Publish(Arc<str>),
     Stage(Arc<str>),
     Activate,
-    Rollback(Option<u64>),
+    Rollback(Option<RevisionId>),
     Remove,
     /// Keeps both texts, and makes the box of the command vouch for their state.
     Republish,
@@ -36,9 +36,11 @@ impl Action {
         self.get_copying_command().is_some()
     }
 
-    /// Whether the edit would change neither the texts nor the boxes that vouch for them.
+    /// Whether the edit would change neither the texts nor the boxes that vouch for them, and would
+    /// resolve no conflict.
     pub fn is_redundant(&self, view: &TemplateView) -> bool {
         match (self, view.get_template()) {
+            _ if view.history.has_conflict() => false,
             (Self::Publish(text), Some(template)) => {
                 template.text.as_ref() == Some(text)
                     && template.staged_text.is_none()
@@ -90,8 +92,8 @@ impl Action {
             Self::Publish(text) => TemplateEdit::Publish(text.clone()),
             Self::Stage(text) => TemplateEdit::Stage(text.clone()),
             Self::Activate => TemplateEdit::Publish(view.require_staged_text()?.clone()),
-            Self::Rollback(Some(version)) => {
-                TemplateEdit::Publish(view.history.find_text(*version).map_err(describe_error)?.1)
+            Self::Rollback(Some(id)) => {
+                TemplateEdit::Publish(view.history.find_text(*id).map_err(describe_error)?)
             }
             Self::Rollback(None) if view.get_staged_text().is_some() => {
                 publish_or_remove(view.get_text().cloned())

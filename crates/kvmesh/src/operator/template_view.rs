@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
-use kvmesh_net::mesh::{
-    HistoryError, MeshView, Operator, PublishedTemplate, SignedEdit, TemplateEdit, TemplateHistory,
-};
+use kvmesh_net::mesh::{HistoryError, MeshView, PublishedTemplate, TemplateHistory};
 
 use super::messages::TemplateVersion;
 use super::requests::fetch_records;
@@ -15,19 +13,19 @@ pub struct TemplateView {
     pub name: String,
     pub mesh_view: MeshView,
     pub history: TemplateHistory,
-    /// Submitting these signed records confirms them without a new version.
-    pub records: Vec<u8>,
+    /// Whether the box retains the revision that an edit supersedes.
+    pub retains_revisions: bool,
 }
 
 impl TemplateView {
     pub fn fetch(client: &Client, name: &str, requires_catch_up: bool) -> anyhow::Result<Self> {
         let scopes = TemplateHistory::get_scopes(name);
-        let (mesh_view, records) = fetch_records(client, scopes, requires_catch_up)?;
+        let (mesh_view, retains_revisions) = fetch_records(client, scopes, requires_catch_up)?;
         Ok(Self {
             name: name.to_owned(),
             history: TemplateHistory::new(&mesh_view, name),
             mesh_view,
-            records,
+            retains_revisions,
         })
     }
 
@@ -73,19 +71,38 @@ impl TemplateView {
                 "repeat the command in a few seconds, use another box, or pass one of these as {option}"
             ),
             HistoryError::Unchanged { .. } => format!("pass one of these as {option}"),
+            HistoryError::Concurrent(_) => format!(
+                "`kvmesh template show {}` describes them; pass one as {option}",
+                self.name
+            ),
             _ => "see `kvmesh template list`".to_owned(),
         };
         anyhow!("template {:?}: {error}; {advice}", self.name)
     }
 
-    pub fn sign_edit(
-        &self,
-        operator: &Operator,
-        edit: TemplateEdit,
-        signed_version: u64,
-    ) -> anyhow::Result<SignedEdit> {
-        Ok(self
-            .history
-            .sign_edit(operator, &self.mesh_view, edit, signed_version)?)
+    /// Prints the stored edits that were signed without knowledge of each other.
+    pub fn print_concurrent_edits(&self) {
+        if self.history.iter_concurrent_edits().next().is_none() {
+            return;
+        }
+        let level = if self.history.has_conflict() {
+            "warning"
+        } else {
+            "note"
+        };
+        eprintln!(
+            "{level}: {:?} has concurrent edits. Read one with `show --at`, and restore it with `rollback --to`:",
+            self.name
+        );
+        for revision in self.history.iter_concurrent_edits() {
+            let action = match (&revision.text, &revision.staged_text) {
+                (_, Some(text)) => format!("staged {} bytes", text.len()),
+                (Some(text), None) => format!("published {} bytes", text.len()),
+                (None, None) => "removed the template".to_owned(),
+            };
+            let is_current = self.history.get_current_id() == Some(revision.id);
+            let suffix = if is_current { " (in effect)" } else { "" };
+            eprintln!("  {} {action}{suffix}", revision.id);
+        }
     }
 }

@@ -11,9 +11,7 @@ use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
-use kvmesh_net::mesh::{
-    Credentials, MeshView, Operator, SignedChange, SignedEdit, TemplateEdit, TemplateHistory,
-};
+use kvmesh_net::mesh::{Credentials, MeshView, Operator, SignedChange, TemplateEdit};
 use kvmesh_platform::os::{OsDisk, TraceRecord};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -190,26 +188,20 @@ impl TestBox {
         assert!(!process.wait().unwrap().success());
     }
 
-    /// Confirms the first step of the next edit of "house", so that a fault can hit the second.
-    pub fn confirm_backup(&self) {
-        let backup = self.sign_edit(TemplateEdit::Remove).backup.unwrap();
-        assert_eq!(self.submit_change(&backup, Value::Null).status, 200);
-    }
-
     pub fn submit_change(&self, change: &SignedChange, base: Value) -> Response {
         let request = json!({"records_hex": hex::encode(&change.encoded), "base": base});
         self.post_json("/admin/mesh/changes", &request)
     }
 
     /// Signs `edit` for the box's version of "house".
-    pub fn sign_edit(&self, edit: TemplateEdit) -> SignedEdit {
+    pub fn sign_edit(&self, edit: TemplateEdit) -> SignedChange {
         let request = json!({"scope": {"template": "house"}, "requires_catch_up": false});
         let response = self.post_json("/admin/mesh/view", &request).parse_json();
         let encoded = hex::decode(response["view_hex"].as_str().unwrap()).unwrap();
         let operator = create_operator();
         let view = MeshView::decode(operator.public_key(), &encoded).unwrap();
-        TemplateHistory::new(&view, "house")
-            .sign_edit(&operator, &view, edit, 0)
+        operator
+            .sign_template_edit(&view, "house", edit, 0)
             .unwrap()
     }
 

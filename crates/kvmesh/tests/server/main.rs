@@ -7,6 +7,7 @@ mod building_view;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
+mod concurrent_edits;
 mod conversations;
 mod harness;
 mod known_faults;

@@ -111,7 +111,6 @@ fn repeated_unconfirmed_publication_waits_for_the_quorum() {
     first_box.publish_text("old text", &[&key_option]);
     let path = first_box.write_file("house.txt", "new text");
     let publish = ["template", "publish", &path, "--yes", &key_option];
-    first_box.confirm_backup();
     second_box.run_without_directory("records", |_| {
         // The second iteration repeats a change that the first box already has.
         for _ in 0..2 {
@@ -228,10 +227,10 @@ fn show_at_a_staged_version_reports_the_staging() {
     test_box.publish_text("fifth text", &[&key_option]);
     let (stdout, stderr) = show_version("4");
     assert_eq!(stdout, "third text\n");
-    assert!(
-        stderr.contains("versions 3 to 4") && stderr.contains("staged"),
-        "{stderr}"
-    );
+    assert!(stderr.contains("warning: version 4 was staged"), "{stderr}");
+    let (stdout, _) =
+        test_box.run_text_command(&["template", "show", "house", "--at", "4", "--staged"]);
+    assert_eq!(stdout, "fourth text\n");
     assert_eq!(
         show_version("5"),
         ("fifth text\n".to_owned(), String::new())

@@ -1,4 +1,4 @@
-//! Operator changes that overlap, or that go through a box with only some records of the last edit.
+//! Operator changes that overlap, or that go through a box that lacks a revision.
 
 use std::io::{Read, Write};
 use std::process::Stdio;
@@ -7,7 +7,7 @@ use kvmesh_net::mesh::TemplateEdit;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{SAVE_MESSAGE, TestBox, open_terminal};
+use crate::harness::{SAVE_MESSAGE, TestBox, open_terminal, wait_until};
 
 fn get_text(test_box: &TestBox) -> Value {
     test_box.run_json_command(&["template", "show", "house"])["text"].clone()
@@ -87,7 +87,7 @@ fn rollback_is_refused_through_a_box_that_lacks_the_previous_text() {
     );
     assert_eq!(get_text(&test_box), "current text");
 
-    // A later edit takes the missing text's slot, which must not hide the gap.
+    // A later edit must not hide the gap.
     test_box.publish_text("next text", &[&key_options[1]]);
     let rollback = ["template", "rollback", "house", "--yes", &key_options[1]];
     test_box.assert_failure(&[&rollback[..], &["--to", "2"]].concat(), expected_message);
@@ -111,22 +111,21 @@ fn rollback_skips_the_edits_of_another_computer_that_replaced_no_text() {
 }
 
 #[test]
-fn edit_is_refused_through_a_box_that_has_only_the_history_of_the_last_edit() {
+fn edit_is_refused_through_a_box_that_lacks_the_last_edit() {
     let mut test_box = TestBox::start_member("1A", None);
-    let [first_key, second_key] =
-        ["first.key", "second.key"].map(|name| test_box.write_operator_key_as(name));
+    let key_option = test_box.write_operator_key();
     for text in ["oldest text", "previous text", "current text"] {
-        test_box.publish_text(text, &[&first_key]);
+        test_box.publish_text(text, &[&key_option]);
     }
     drop_records(&mut test_box, "current");
 
     let path = test_box.write_file("house.txt", "next text");
     for command in [&["rollback", "house"][..], &["publish", &path, "--stage"]] {
-        let arguments = [&["template"], command, &["--yes", &second_key]].concat();
+        let arguments = [&["template"], command, &["--yes", &key_option]].concat();
         test_box.assert_failure(&arguments, "signed version 3");
     }
     assert_eq!(
-        test_box.publish_text("next text", &[&second_key])["version"],
+        test_box.publish_text("next text", &[&key_option])["version"],
         4
     );
 }
@@ -163,8 +162,8 @@ fn box_refuses_the_second_edit_of_one_version() {
     let test_box = TestBox::start_member("1A", None);
     let edits =
         ["first", "second"].map(|text| test_box.sign_edit(TemplateEdit::Publish(text.into())));
-    let responses = edits
-        .map(|edit| test_box.submit_change(&edit.change, json!({"name": "house", "version": 0})));
+    let responses =
+        edits.map(|edit| test_box.submit_change(&edit, json!({"name": "house", "version": 0})));
     assert_eq!(
         responses.each_ref().map(|response| response.status),
         [200, 409]
@@ -236,17 +235,21 @@ fn start_pair_with_history() -> (TestBox, TestBox, String) {
 }
 
 #[test]
-fn edit_takes_no_effect_before_the_text_that_it_replaces_is_confirmed() {
-    let (first_box, mut second_box, key_option) = start_pair_with_history();
+fn replaced_text_survives_the_loss_of_the_box_of_an_unconfirmed_edit() {
+    let (mut first_box, mut second_box, key_option) = start_pair_with_history();
     let path = first_box.write_file("house.txt", "new");
     let publish = ["template", "publish", &path, "--yes", &key_option];
     second_box.run_without_directory("records", |_| {
         first_box.abort_command(&publish, SAVE_MESSAGE)
     });
-    assert_eq!(get_text(&first_box), "bad");
-    // The stored copy of the text in effect does not count as the previous text.
+    wait_until("the edit has spread", || {
+        (get_text(&second_box) == "new").then_some(())
+    });
+    first_box.stop_process(Signal::KILL);
+    std::fs::remove_dir_all(first_box.config.data_directory.join("records")).unwrap();
+    first_box.start_process();
     first_box.run_json_command(&["template", "rollback", "house", "--yes", &key_option]);
-    assert_eq!(get_text(&first_box), "good");
+    assert_eq!(get_text(&first_box), "bad");
 }
 
 #[test]
@@ -287,7 +290,6 @@ fn unconfirmed_staging_can_be_repeated_after_its_records_are_lost() {
 fn repeating_an_unconfirmed_rollback_does_not_undo_it() {
     let (first_box, mut second_box, key_option) = start_pair_with_history();
     let rollback = ["template", "rollback", "house", "--yes", &key_option];
-    first_box.confirm_backup();
     second_box.run_without_directory("records", |_| {
         first_box.abort_command(&rollback, SAVE_MESSAGE)
     });

@@ -1,0 +1,198 @@
+use bytes::Bytes;
+use kvmesh_core::identity::KeyPair;
+use proptest::prelude::*;
+
+use super::*;
+use crate::mesh::{Operator, TemplateEdit};
+
+const NAME: &str = "house";
+
+/// Each command is a new process, which remembers no signed version.
+fn create_operator() -> Operator {
+    Operator::new(KeyPair::from_seed([1; 32]))
+}
+
+fn decode_view(records: &[Bytes]) -> MeshView {
+    let mut view = MeshView::decode(create_operator().public_key(), &[0; 32]).unwrap();
+    for record in Record::verify_all(&view.operator, &records.concat()) {
+        // A repeated backup is outdated.
+        let _ = view.records.insert(&record.unwrap());
+    }
+    view
+}
+
+fn sign_legacy_record(
+    slot: u128,
+    version: u64,
+    name: String,
+    last_version: u64,
+    text: Arc<str>,
+) -> Bytes {
+    let body = TemplateRevision {
+        name,
+        version: last_version,
+        text,
+    };
+    (create_operator().sign_record(Topic::TemplateHistory, slot, version, &body)).unwrap()
+}
+
+/// Returns the records of `edits`, and the text in effect at each version, starting at 0.
+///
+/// The first `legacy_count` edits are stored as by 0.4.0, and the first `unindexed_count` of those
+/// as by 0.2.0. Every third edit of 0.4.0 follows a removal that was aborted after its backup.
+fn sign_edits(
+    edits: &[TemplateEdit],
+    legacy_count: usize,
+    unindexed_count: usize,
+) -> (Vec<Bytes>, Vec<Option<Arc<str>>>) {
+    let (mut records, mut revisions, mut texts) = (Vec::new(), Vec::new(), vec![None::<Arc<str>>]);
+    let (mut backup_count, mut index_words) = (0u8, Vec::new());
+    for (edit_index, edit) in edits.iter().enumerate() {
+        let change =
+            create_operator().sign_template_edit(&decode_view(&revisions), NAME, edit.clone(), 0);
+        let (version, old_text) = (edit_index as u64 + 1, texts[edit_index].clone());
+        let text = match edit {
+            TemplateEdit::Publish(text) => Some(text.clone()),
+            TemplateEdit::Stage(_) => old_text.clone(),
+            TemplateEdit::Remove => None,
+        };
+        if edit_index < legacy_count {
+            revisions.clear();
+            let is_indexed = edit_index >= unindexed_count;
+            let replaces_text = old_text.is_some() && old_text != text;
+            if let Some(old_text) =
+                old_text.filter(|_| replaces_text || (is_indexed && edit_index % 3 == 0))
+            {
+                let slot = derive_slot(&(NAME, backup_count % 8));
+                records.push(sign_legacy_record(
+                    slot,
+                    version,
+                    NAME.into(),
+                    version - 1,
+                    old_text,
+                ));
+            }
+            backup_count += u8::from(replaces_text);
+            index_words.extend((!replaces_text).then(|| version.to_string()));
+            if is_indexed {
+                let name = format_index_name(NAME);
+                records.push(sign_legacy_record(
+                    derive_slot(&name),
+                    version,
+                    name,
+                    version,
+                    index_words.join(" ").into(),
+                ));
+            }
+        }
+        revisions.push(change.unwrap().encoded);
+        texts.push(text);
+    }
+    ([records, revisions].concat(), texts)
+}
+
+fn generate_edits() -> impl Strategy<Value = Vec<TemplateEdit>> {
+    let generate_text = || (0..5).prop_map(|index| Arc::from(format!("text {index}")));
+    let edit = prop_oneof![
+        4 => generate_text().prop_map(TemplateEdit::Publish),
+        2 => generate_text().prop_map(TemplateEdit::Stage),
+        1 => Just(TemplateEdit::Remove),
+    ];
+    prop::collection::vec(edit, 1..24)
+}
+
+/// Returns the last version whose text was replaced.
+fn find_replaced_version(texts: &[Option<Arc<str>>]) -> Option<usize> {
+    (texts.windows(2)).rposition(|pair| pair[0].is_some() && pair[0] != pair[1])
+}
+
+fn find_expected_text(texts: &[Option<Arc<str>>], version: u64) -> Option<Arc<str>> {
+    texts[version as usize..].iter().flatten().next().cloned()
+}
+
+proptest! {
+    #[test]
+    fn history_with_missing_records_never_returns_a_wrong_text(
+        edits in generate_edits(),
+        legacy_count in prop_oneof![Just(0), 0..24usize],
+        unindexed_count in 0..24usize,
+        missing_indexes in prop::collection::vec(any::<prop::sample::Index>(), 0..6),
+    ) {
+        let (mut records, texts) = sign_edits(&edits, legacy_count, unindexed_count);
+        let template_record = records.pop().unwrap();
+        for index in missing_indexes {
+            if !records.is_empty() {
+                records.remove(index.index(records.len()));
+            }
+        }
+        records.push(template_record);
+        let history = TemplateHistory::new(&decode_view(&records), NAME);
+        if let Ok(text) = history.find_previous_text() {
+            prop_assert_eq!(&Some(text), &texts[find_replaced_version(&texts).unwrap()]);
+        }
+        for version in 1..=history.version {
+            if let Ok(text) = history.find_text(version.into()) {
+                prop_assert_eq!(Some(text), find_expected_text(&texts, version));
+            }
+        }
+    }
+
+    #[test]
+    fn complete_history_resolves_every_version_within_its_length(
+        edits in generate_edits(),
+        legacy_count in prop_oneof![Just(0), 0..24usize],
+    ) {
+        let (records, texts) = sign_edits(&edits, legacy_count, 0);
+        let history = TemplateHistory::new(&decode_view(&records), NAME);
+        let expected = match find_replaced_version(&texts).and_then(|version| texts[version].clone()) {
+            None => Err(HistoryError::Empty),
+            text if text == texts[edits.len()] => {
+                Err(HistoryError::Unchanged { stored_versions: history.list_versions() })
+            }
+            Some(text) => Ok(text),
+        };
+        let first_version = history.version.saturating_sub(HISTORY_LENGTH.into()).max(1);
+        if find_replaced_version(&texts).unwrap_or(1) as u64 >= first_version {
+            prop_assert_eq!(history.find_previous_text(), expected);
+        }
+        for version in (first_version..=history.version).chain(history.list_versions()) {
+            prop_assert_eq!(history.find_text(version.into()).ok(), find_expected_text(&texts, version));
+        }
+    }
+}
+
+fn create_staged_edits(text_count: usize) -> Vec<TemplateEdit> {
+    let create_edits = |index| {
+        [
+            TemplateEdit::Publish(format!("text {index}").into()),
+            TemplateEdit::Stage("next".into()),
+        ]
+    };
+    (0..text_count).flat_map(create_edits).collect()
+}
+
+#[test]
+fn staged_versions_without_an_index_resolve_by_their_slots() {
+    let (records, texts) = sign_edits(&create_staged_edits(3), usize::MAX, usize::MAX);
+    let history = TemplateHistory::new(&decode_view(&records), NAME);
+    for version in 1..=6 {
+        assert_eq!(
+            history.find_text(version.into()).ok(),
+            texts[version as usize]
+        );
+    }
+}
+
+#[test]
+fn staging_evicts_none_of_the_last_eight_texts() {
+    let (records, _) = sign_edits(&create_staged_edits(20), 0, 0);
+    let texts = TemplateHistory::new(&decode_view(&records), NAME).list_earlier_texts();
+    let expected_texts = (11..19).rev().map(|index| format!("text {index}"));
+    assert!(
+        texts
+            .iter()
+            .map(|revision| &*revision.text)
+            .eq(expected_texts),
+        "{texts:?}"
+    );
+}

@@ -1,0 +1,182 @@
+//! Operator changes that are signed in different partitions, and merged afterwards.
+
+use kvmesh_net::mesh::{HISTORY_LENGTH, Mesh, MeshView, Operator, TemplateEdit, ViewScope};
+use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+use proptest::prelude::*;
+
+use crate::cluster::{Cluster, sleep_seconds};
+
+#[test]
+fn confirmed_expulsion_survives_an_earlier_unconfirmed_closure() {
+    // The omitted box varies the ID of the first closure, which breaks a version tie.
+    for (omitted_index, expelled_index) in
+        (1..=4).flat_map(|index| [5, 6, 7].map(|other| (index, other)))
+    {
+        run_simulation(async move {
+            let mut cluster = Cluster::start(LinkConfig::flat(9), 9).await;
+            sleep_seconds(20).await;
+            let view = (cluster.operator).get_view(&cluster.meshes[8], &ViewScope::Members);
+            let view = view.await.unwrap();
+            let [first, second] = [omitted_index, expelled_index].map(|index| {
+                let (invitation, id) = (cluster.invitation.id(), cluster.get_id(index));
+                let change =
+                    (cluster.operator)
+                        .sign_selective_closure(&view, invitation, |member| member.id != id);
+                change.unwrap().encoded
+            });
+            (0..8).for_each(|index| cluster.network.kill_node(index));
+            assert!(cluster.meshes[8].submit_change(&first).await.is_err());
+            cluster.network.kill_node(8);
+            for index in 0..8 {
+                cluster.start_box(index).await;
+            }
+            sleep_seconds(120).await;
+            cluster.meshes[0].submit_change(&second).await.unwrap();
+            sleep_seconds(120).await;
+            cluster.start_box(8).await;
+            sleep_seconds(7200).await;
+            for mesh in [&cluster.meshes[0], &cluster.meshes[8]] {
+                assert!(mesh.get_member(&cluster.get_id(expelled_index)).is_none());
+                assert_eq!(mesh.get_members().len(), 7);
+            }
+        });
+    }
+}
+
+const BOX_COUNT: usize = 6;
+
+fn has_revision(mesh: &Mesh, name: &str, record: &[u8]) -> bool {
+    let view = mesh.export_view(&ViewScope::Template(name.into()));
+    view.windows(record.len()).any(|bytes| bytes == record)
+}
+
+/// One edit by a new computer, after a new partition and possibly the return of an old disk.
+#[derive(Clone, Debug)]
+struct Round {
+    partition: Vec<usize>,
+    /// Only boxes 4 and 5 revert, so that one of the three copies of a change survives.
+    reverted_index: Option<usize>,
+    box_index: usize,
+    edit: TemplateEdit,
+}
+
+fn generate_round() -> impl Strategy<Value = Round> {
+    let edit = prop_oneof![
+        3 => "[a-z]{8}".prop_map(|text| TemplateEdit::Publish(text.into())),
+        1 => "[a-z]{8}".prop_map(|text| TemplateEdit::Stage(text.into())),
+        1 => Just(TemplateEdit::Remove),
+    ];
+    let partition = prop::sample::subsequence(Vec::from_iter(0..BOX_COUNT), 2..=3);
+    (
+        partition,
+        prop::option::of(4..BOX_COUNT),
+        0..BOX_COUNT,
+        edit,
+    )
+        .prop_map(|(partition, reverted_index, box_index, edit)| Round {
+            partition,
+            reverted_index,
+            box_index,
+            edit,
+        })
+}
+
+async fn check_convergence(rounds: Vec<Round>) {
+    let mut cluster = Cluster::start(LinkConfig::flat(BOX_COUNT), BOX_COUNT).await;
+    cluster.publish_template(0, "first").await.unwrap();
+    sleep_seconds(20).await;
+    let old_disks: Vec<_> = (0..BOX_COUNT)
+        .map(|index| cluster.network.get_disk(index).copy_files("records/"))
+        .collect();
+    let mut confirmed_records = Vec::new();
+    for round in rounds {
+        cluster
+            .network
+            .apply_fault(&LinkFault::Partition(round.partition));
+        if let Some(index) = round.reverted_index {
+            cluster.network.power_off_node(index);
+            let disk = cluster.network.get_disk(index);
+            disk.delete_files("records/");
+            for (path, content) in &old_disks[index] {
+                disk.set_file(path, content.clone());
+            }
+            cluster.start_box(index).await;
+        }
+        let mesh = &cluster.meshes[round.box_index];
+        let encoded = mesh.export_view(&ViewScope::Template("house".into()));
+        let view = MeshView::decode(mesh.operator_key(), &encoded).unwrap();
+        let operator = Operator::new(cluster.operator.key_pair().clone());
+        let change = operator
+            .sign_template_edit(&view, "house", round.edit, 0)
+            .unwrap();
+        if mesh.submit_change(&change.encoded).await.is_ok() {
+            confirmed_records.push(change.encoded);
+        }
+    }
+    cluster.network.apply_fault(&LinkFault::Heal);
+    let has_converged = |mesh: &Mesh| {
+        mesh.get_published_templates() == cluster.meshes[0].get_published_templates()
+            && (confirmed_records.iter()).all(|record| has_revision(mesh, "house", record))
+    };
+    cluster.wait_until(0..BOX_COUNT, 300, has_converged).await;
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn partitions_and_old_disks_converge_on_every_confirmed_edit(
+        rounds in prop::collection::vec(generate_round(), 1..=usize::from(HISTORY_LENGTH)),
+    ) {
+        run_simulation(check_convergence(rounds));
+    }
+}
+
+#[test]
+fn publication_costs_the_same_with_1000_templates_and_a_new_box_gets_all_revisions() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(4), 3).await;
+        let publish_text = async |index: usize, word: &str| {
+            let (name, text) = (format!("template-{index}"), word.repeat(400));
+            let result = cluster
+                .operator
+                .publish_template(&cluster.meshes[0], &name, &text);
+            result.await.unwrap();
+        };
+        // Returns the packets and the flash bytes of 150 edits.
+        let measure_edits = async |word| {
+            let disk = cluster.network.get_disk(1);
+            let start_bytes = disk.get_written_bytes();
+            cluster.network.take_counters();
+            for index in 0..150 {
+                publish_text(index, word).await;
+            }
+            [
+                cluster.network.take_counters().count_packets(),
+                disk.get_written_bytes() - start_bytes,
+            ]
+        };
+        let small_library_costs = measure_edits("aaaa ").await;
+        for index in 150..1000 {
+            publish_text(index, "aaaa ").await;
+        }
+        let large_library_costs = measure_edits("bbbb ").await;
+        for (small_cost, large_cost) in small_library_costs.into_iter().zip(large_library_costs) {
+            assert!(
+                large_cost < small_cost * 3 / 2,
+                "{small_library_costs:?}, {large_library_costs:?}"
+            );
+        }
+
+        cluster.start_box(3).await;
+        sleep_seconds(600).await;
+        assert_eq!(cluster.meshes[3].get_published_templates().len(), 1000);
+        for index in 0..150 {
+            assert!(has_revision(
+                &cluster.meshes[3],
+                &format!("template-{index}"),
+                b"aaaa aaaa"
+            ));
+        }
+    });
+}
