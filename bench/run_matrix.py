@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Simulate workloads x policies x seeds in parallel, and print pooled Markdown tables.
 
-A policy may carry overrides of its switches: `default,audits=false,replicates=false`.
+A policy may carry overrides of its switches: `default,attests=false,replicates=false`.
 """
 
 import argparse

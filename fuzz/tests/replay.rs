@@ -70,7 +70,7 @@ fn mesh_scenario_exposes_every_protocol_and_state_file() {
         "transfer::Request",
         "transfer::Response",
         "rendezvous::Request",
-        "Hint",
+        "rendezvous::Reply",
         "texts::Request",
         "TemplateText",
         "Advertisement",

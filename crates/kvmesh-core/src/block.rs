@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::attestation::Provenance;
 use crate::codec::encode;
 use crate::digest::{Digest, Fingerprint};
 use crate::identity::{KeyPair, NodeId, Signature, SignatureError};
@@ -177,6 +178,7 @@ impl VerifiedHeader {
         Ok(VerifiedBlock {
             header: self,
             slices,
+            provenance: Provenance::default(),
         })
     }
 }
@@ -203,6 +205,7 @@ impl VerifiedSlice {
 pub struct VerifiedBlock {
     header: VerifiedHeader,
     slices: Arc<[VerifiedSlice]>,
+    provenance: Provenance,
 }
 
 impl VerifiedBlock {
@@ -237,14 +240,24 @@ impl VerifiedBlock {
         Self {
             header: VerifiedHeader(Arc::new(header)),
             slices,
+            provenance: Provenance::default(),
         }
     }
 
-    /// Takes `header` if it describes the same state, so that the box that computed it stays named.
-    pub fn adopt_header(&mut self, header: &VerifiedHeader) {
+    pub fn with_provenance(self, provenance: Provenance) -> Self {
+        Self { provenance, ..self }
+    }
+
+    /// Takes a fetched `header` if it describes the same state, so that the box that computed it
+    /// stays named. The block then rests on `provenance` alone, whatever preceded it here.
+    pub fn adopt_header(&mut self, header: &VerifiedHeader, provenance: &Provenance) {
         if (header.id, &header.slices) == (self.header.id, &self.header.slices) {
-            self.header = header.clone();
+            (self.header, self.provenance) = (header.clone(), provenance.clone());
         }
+    }
+
+    pub fn provenance(&self) -> &Provenance {
+        &self.provenance
     }
 
     pub fn id(&self) -> &BlockId {

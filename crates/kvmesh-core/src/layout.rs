@@ -3,7 +3,7 @@
 
 use crate::Token;
 use crate::digest::Fingerprint;
-use crate::key::{BLOCK_TOKENS, BlockId, BlockKey, PrivateSalt, Scope};
+use crate::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash, PrivateSalt, Scope};
 
 /// What, besides tokens, determines a box's block keys.
 #[derive(Clone)]
@@ -127,6 +127,14 @@ impl Layout {
             .into_iter()
             .filter(|id| id.scope == Scope::Shared)
             .collect()
+    }
+
+    /// Selects the verifiers of the template: its first marked block, or the last block of a
+    /// published one. All marked templates that have a block in common have the same anchor.
+    pub fn get_anchor(&self) -> Option<KeyHash> {
+        let first_end = (self.boundaries.published + 1).next_multiple_of(BLOCK_TOKENS);
+        let end = self.boundaries.count_shared_tokens().min(first_end);
+        (end > 0).then(|| self.derive_block(end).key.to_key_hash())
     }
 
     /// The shared blocks that a box with the published template still needs, one per index.

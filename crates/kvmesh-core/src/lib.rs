@@ -1,5 +1,6 @@
 //! The data types and decisions of kvmesh. Nothing here performs I/O or reads a clock.
 
+pub mod attestation;
 pub mod block;
 pub mod budget;
 pub mod catalog;

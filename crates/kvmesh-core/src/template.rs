@@ -1,23 +1,28 @@
-//! Marked templates as the mesh knows them, and the choice of their rendezvous boxes.
+//! Templates as the mesh knows them, and the choice of their rendezvous boxes.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::attestation::Attestation;
 use crate::codec::encode;
 use crate::digest::{Digest, Fingerprint};
 use crate::identity::NodeId;
 use crate::key::{BLOCK_TOKENS, KeyHash};
+use crate::layout::Layout;
 
-/// A longer marked text is shared as state, but its text does not spread.
+/// No verifier can pull a longer marked text, so its state stays on the box that computed it.
 pub const MAX_TEMPLATE_TEXT_BYTES: usize = 60_000;
 /// Allows contexts of 32,768 tokens.
 pub const MAX_TEMPLATE_BLOCKS: usize = 128;
+/// A rendezvous box's count cannot be checked, so the weight of one template is limited, and so is
+/// what all templates of one box add to the total.
+pub const MAX_USE_COUNT: f32 = 4096.0;
 
 pub type TemplateId = Digest;
 
-/// A marked text, relative to the published template that it extends. An edit of that template
-/// therefore changes neither the ID nor the rendezvous box, and the demand carries over.
+/// A text, relative to the published template that it extends. An edit of that template therefore
+/// keeps the ID, and the demand carries over. A published template is its name with an empty suffix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TemplateText {
     pub base_name: Option<String>,
@@ -30,21 +35,56 @@ impl TemplateText {
     }
 }
 
-/// What a box needs to decide whether to hold a template: 3 % of the size of its text.
+/// A template on one text of its base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TemplateVersion {
+    pub id: TemplateId,
+    /// See [`Layout::get_anchor`].
+    pub anchor: KeyHash,
+}
+
+/// What a box needs to decide whether to hold a template, and to serve it afterwards.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Advertisement {
-    pub template_id: TemplateId,
+    pub version: TemplateVersion,
+    /// The anchor of the published text that the template is or extends.
+    pub base: Option<KeyHash>,
     /// Decays with time. 0 withdraws the advertisement.
     pub use_count: f32,
+    /// The only box that has used a marked template so far. Copies count against its share.
+    pub sponsor: Option<NodeId>,
+    /// 0 for a published template.
     pub published_token_count: u32,
     pub token_count: u32,
     /// Of the blocks that end after `published_token_count`.
     pub key_hashes: Vec<KeyHash>,
+    /// The verifier's, and for a published template also the trusted box's.
+    pub attestations: Vec<Attestation>,
     /// Present while demand is rising fast: every box then computes the template at once.
     pub trending_text: Option<TemplateText>,
 }
 
 impl Advertisement {
+    /// Describes the template with `layout`, with one use and no signature.
+    pub fn new(version: TemplateVersion, base: Option<KeyHash>, layout: &Layout) -> Self {
+        let (published_token_count, blocks) = if layout.boundaries().is_marked() {
+            (layout.boundaries().published, layout.list_marked_blocks())
+        } else {
+            (0, layout.list_shared_blocks())
+        };
+        Self {
+            version,
+            base,
+            use_count: 1.0,
+            sponsor: None,
+            published_token_count: published_token_count as u32,
+            token_count: layout.tokens().len() as u32,
+            key_hashes: blocks.iter().map(|id| id.key.to_key_hash()).collect(),
+            attestations: Vec::new(),
+            trending_text: None,
+        }
+    }
+
     pub fn is_well_formed(&self) -> bool {
         let (start, end) = (
             self.published_token_count as usize,
@@ -52,6 +92,7 @@ impl Advertisement {
         );
         self.use_count.is_finite()
             && self.use_count > 0.0
+            && self.attestations.len() <= 2
             && start < end
             && end <= MAX_TEMPLATE_BLOCKS * BLOCK_TOKENS
             && self.key_hashes.len() == end.div_ceil(BLOCK_TOKENS) - start / BLOCK_TOKENS

@@ -7,7 +7,7 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::identity::{KeyPair, PublicKey};
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
-use kvmesh_core::template::Advertisement;
+use kvmesh_core::template::{Advertisement, TemplateVersion};
 
 #[track_caller]
 fn check_limit(limit: usize, is_accepted: impl Fn(usize) -> bool) {
@@ -54,7 +54,13 @@ fn block_limits() {
 fn advertisement_limit() {
     check_limit(32_768, |token_count| {
         let advertisement = Advertisement {
-            template_id: Digest::default(),
+            version: TemplateVersion {
+                id: Digest::default(),
+                anchor: KeyHash([0; 8]),
+            },
+            base: None,
+            sponsor: None,
+            attestations: Vec::new(),
             use_count: 1.0,
             published_token_count: 0,
             token_count: token_count as u32,

@@ -91,10 +91,10 @@ mod tests {
 
     #[test]
     fn overrides_replace_only_the_named_fields() {
-        let assignments = ["fetch_mode=Overlapped".into(), "audits=true".into()];
+        let assignments = ["fetch_mode=Overlapped".into(), "attests=true".into()];
         let expected = Policy {
             fetch_mode: FetchMode::Overlapped,
-            audits: true,
+            attests: true,
             ..Policy::TEXTBOOK
         };
         assert_eq!(
@@ -105,7 +105,7 @@ mod tests {
 
     #[test]
     fn invalid_overrides_are_named() {
-        for assignment in ["audits", "unknown=1", "audits=3"] {
+        for assignment in ["attests", "unknown=1", "attests=3"] {
             let error = apply_overrides(Policy::TEXTBOOK, &[assignment.into()]).unwrap_err();
             assert!(error.to_string().contains(assignment), "{error}");
         }

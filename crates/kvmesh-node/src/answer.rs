@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use kvmesh_core::block::VerifiedHeader;
 use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
-use kvmesh_core::template::TemplateId;
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::{EngineError, Prompt, Role, Sampling};
 use kvmesh_platform::Deferral;
@@ -18,16 +16,19 @@ use crate::cache::Offer;
 use crate::context::Context;
 use crate::prefill::{Prefill, PromptGoal};
 use crate::shared::Shared;
+use crate::templates::Template;
 use crate::transfer::{Fetch, Inbox};
 use crate::{
     Completion, CompletionEvent, CompletionRequest, FinishReason, SubmitError, TokenSources,
 };
 
 const RECENT_TTFT_COUNT: usize = 32;
+/// Two colluding signers are caught after this many of their fetches in the whole mesh, on average.
+const FETCHES_PER_AUDIT: u32 = 8;
 
 pub struct PromptJob {
     layout: Layout,
-    template_id: Option<TemplateId>,
+    template: Option<Arc<Template>>,
     lookup_id: LookupId,
     sampling: Sampling,
     max_tokens: usize,
@@ -70,24 +71,26 @@ pub fn submit_prompt(
         },
         preamble: encoded.preamble_token_count,
     };
-    let uses_rendezvous =
-        boundaries.is_marked() && shared.policy.uses_rendezvous && shared.peers.is_some();
+    let layout = Layout::new(&shared.key_space, encoded.tokens, boundaries);
+    let template = find_template(shared, &layout, marked_text);
     let (events, receiver) = mpsc::unbounded_channel();
     let cancellation = CancellationToken::new();
     let lookup_id = shared.rng.lock().random();
     let inbox_closed = cancellation.child_token();
     let fetch = Fetch {
         shared: shared.clone(),
-        layout: Layout::new(&shared.key_space, encoded.tokens, boundaries),
+        layout,
         lookup_id,
-        template_id: uses_rendezvous
-            .then(|| shared.remember_text(shared.split_marked_text(marked_text))),
+        version: template
+            .as_ref()
+            .filter(|template| !template.is_published())
+            .map(|template| template.version),
         inbox: Arc::new(Inbox::new(inbox_closed.clone())),
         submitted_at,
     };
     shared.work.push_prompt(PromptJob {
         layout: fetch.layout.clone(),
-        template_id: fetch.template_id,
+        template,
         lookup_id,
         sampling: request.sampling,
         max_tokens: request
@@ -107,6 +110,30 @@ pub fn submit_prompt(
         events: receiver,
         _cancel_on_drop: cancellation.drop_guard(),
     })
+}
+
+/// The marked or published template that a prompt begins with, if other boxes may learn of its use.
+fn find_template(shared: &Shared, layout: &Layout, marked_text: &str) -> Option<Arc<Template>> {
+    if !shared.policy.uses_rendezvous || shared.peers.is_none() {
+        return None;
+    }
+    let is_marked = layout.boundaries().is_marked();
+    let template = if is_marked {
+        shared.resolve_template(shared.split_marked_text(marked_text))?
+    } else {
+        shared.resolve_published(layout.get_anchor()?)?
+    };
+    let is_new = shared.library.get_text(&template.version.id).is_none();
+    (shared.library).insert_text(
+        template.version.id,
+        &template.text,
+        is_marked,
+        shared.get_uptime_s(),
+    );
+    if is_new {
+        shared.remove_expired_texts();
+    }
+    Some(template)
 }
 
 /// The start of the first system message that the request or the resident marked as shareable.
@@ -145,9 +172,7 @@ pub async fn answer_prompt(
     let Err(error) = result else { return true };
     job.send_event(CompletionEvent::Failed(error));
     // Wrong state can cause the error, and would then fail every retry.
-    if job.layout.boundaries().is_marked() {
-        queue_audit(shared, context, &job, &mut None);
-    }
+    job.queue_audit(shared, context);
     false
 }
 
@@ -183,16 +208,16 @@ async fn generate_answer(
         has_import_failed: false,
         disk_deferral,
     };
-    let mut fetched_headers = prefill.run_with_inbox(&job.inbox).await?;
-    let sources = prefill.sources;
-    // This box signs what it audits, because a requester trusts only a holder's own signature.
-    fetched_headers.retain(|header| {
-        !shared.policy.audits || header.id.token_range().end <= layout.boundaries().published
-    });
+    let fetched_headers = prefill.run_with_inbox(&job.inbox).await?;
+    let (sources, has_import_failed) = (prefill.sources, prefill.has_import_failed);
+    context.fetched_headers = fetched_headers;
+    if has_import_failed {
+        job.queue_audit(shared, context);
+    }
     shared.cache.history.lock().usage.start_prompt();
     if cancellation.is_cancelled() {
         // A client that timed out and retries continues from here.
-        return cache_prompt(shared, context, job, &fetched_headers).await;
+        return cache_prompt(shared, context, job).await;
     }
     job.record_prefill(shared, sources, started_at);
     job.send_event(CompletionEvent::Prefilled(sources));
@@ -208,16 +233,16 @@ async fn generate_answer(
         if !std::mem::replace(&mut is_prompt_cached, true) {
             // Lets the first token leave before the export.
             tokio::task::yield_now().await;
-            cache_prompt(shared, context, job, &fetched_headers).await?;
+            cache_prompt(shared, context, job).await?;
         }
         if cancellation.is_cancelled() {
             break;
         }
     }
     job.send_event(CompletionEvent::Finished(finish_reason));
-    // An empty answer needs its audit too: wrong state may be what ended it.
+
     if !is_prompt_cached {
-        cache_prompt(shared, context, job, &fetched_headers).await?;
+        cache_prompt(shared, context, job).await?;
     }
     let conversation = Layout::new(
         &shared.key_space,
@@ -230,7 +255,7 @@ async fn generate_answer(
         .lock()
         .usage
         .record_blocks(&conversation);
-    let blocks = context.cache_blocks(shared, &conversation, &[]).await?;
+    let blocks = context.cache_blocks(shared, &conversation).await?;
     shared.cache.offer_blocks(Offer {
         blocks,
         is_background: false,
@@ -239,12 +264,11 @@ async fn generate_answer(
     Ok(())
 }
 
-/// Caches the prompt's template and preamble, and has fetched state audited before it is saved.
+/// Caches the prompt's template and preamble, and makes the template servable.
 async fn cache_prompt(
     shared: &Arc<Shared>,
     context: &mut Context,
     job: &PromptJob,
-    fetched_headers: &[VerifiedHeader],
 ) -> Result<(), EngineError> {
     let boundaries = job.layout.boundaries();
     let (tokens, shared_count) = (job.layout.tokens(), boundaries.count_shared_tokens());
@@ -257,42 +281,47 @@ async fn cache_prompt(
     };
     let layout = Layout::new(&shared.key_space, tokens[..end].to_vec(), boundaries);
     shared.cache.history.lock().usage.record_blocks(&layout);
-    let blocks = context
-        .cache_blocks(shared, &layout, fetched_headers)
-        .await?;
-    let mut template_use = job
-        .template_id
-        .map(|template_id| (template_id, job.lookup_id));
-    queue_audit(shared, context, job, &mut template_use);
+    let blocks = context.cache_blocks(shared, &layout).await?;
+    let template = job.template.as_ref();
     shared.cache.offer_blocks(Offer {
         blocks,
         is_background: false,
-        template_use,
+        template_use: (template.filter(|template| !template.is_published()))
+            .map(|template| (template.version, job.lookup_id)),
     });
+    if let Some(template) = template {
+        let last_key = template.chain.last().map(|id| &id.key);
+        let mut certificates = context
+            .fetched_headers
+            .iter()
+            .flat_map(|fetched| &fetched.certificate);
+        let certificate = certificates
+            .find(|certificate| certificate.digests().last().map(|(key, _)| key) == last_key);
+        if let Some(certificate) = certificate.filter(|_| !shared.is_attested(template.version)) {
+            shared
+                .library
+                .insert_certificate(template.version, (**certificate).clone());
+        }
+        shared.start_certification(template.clone());
+    }
+    if !context.fetched_headers.is_empty() && shared.rng.lock().random_ratio(1, FETCHES_PER_AUDIT) {
+        job.queue_audit(shared, context);
+    }
     Ok(())
 }
 
-/// If the prompt used unaudited state, queues its audit, which then takes `template_use`.
-fn queue_audit(
-    shared: &Shared,
-    context: &Context,
-    job: &PromptJob,
-    template_use: &mut Option<(TemplateId, LookupId)>,
-) {
-    if context.unaudited_headers().is_empty() {
-        return;
-    }
-    let shared_count = job.layout.boundaries().count_shared_tokens();
-    shared.work.push_background_job(BackgroundJob {
-        layout: shared.lay_out_marked(job.layout.tokens()[..shared_count].to_vec()),
-        purpose: Purpose::Audit {
-            headers: context.unaudited_headers().to_vec(),
-            template_use: template_use.take(),
-        },
-    });
-}
-
 impl PromptJob {
+    /// Has the template recomputed when the box is idle, if the prompt used other boxes' state.
+    fn queue_audit(&self, shared: &Shared, context: &Context) {
+        let is_local =
+            context.get_provenance(usize::MAX).is_local() && context.fetched_headers.is_empty();
+        if let Some(template) = self.template.clone().filter(|_| !is_local) {
+            let mut job = BackgroundJob::new(Purpose::Attestation, template);
+            job.fetched_headers = context.fetched_headers.clone();
+            shared.work.push_background_job(job);
+        }
+    }
+
     fn send_event(&self, event: CompletionEvent) {
         // A client that left has cancelled the job.
         let _ = self.events.send(event);

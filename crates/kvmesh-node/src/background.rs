@@ -1,90 +1,125 @@
-//! Work for an idle engine. Every job computes a template from audited state alone.
+//! Work for an idle engine. Every job computes a template without fetched state, so each one also
+//! audits the cached blocks of that template, and may sign the result.
 
 use std::sync::Arc;
 
-use kvmesh_core::block::{VerifiedBlock, VerifiedHeader};
+use kvmesh_core::attestation::{Certificate, DigestList};
 use kvmesh_core::budget::BudgetLimit;
-use kvmesh_core::key::{BlockId, Scope};
+use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::Layout;
-use kvmesh_core::template::TemplateId;
-use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_core::trace::Event;
 use kvmesh_engine::EngineError;
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::TokenSources;
 use crate::cache::{BACKGROUND_WRITE_LIMIT, Offer};
 use crate::context::Context;
 use crate::prefill::Prefill;
 use crate::shared::Shared;
+use crate::templates::Template;
+use crate::transfer::AcceptedHeader;
+use crate::trust::audit_cached_blocks;
 
 /// In seconds of engine time: at most 9.1 % of any day, and one job more.
 const COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 1800.0,
     refill_per_s: 0.07,
 };
-/// Any member can declare a template trending, and must not thereby prevent audits.
+/// Any member can declare a template trending, and must not thereby prevent attestations.
 const TRENDING_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 1500.0,
     ..COMPUTE_LIMIT
 };
-/// Copies stop earlier, so that audits and urgent templates always find some budget left.
+/// Copies stop earlier, so that attestations and urgent templates always find some budget left.
 const REPLICA_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 1200.0,
     ..COMPUTE_LIMIT
 };
 
+/// In order of urgency.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
     Published,
     /// Stays in memory until demand appears here, so that 600 copies cause no deltas.
     Trending,
-    /// Checks fetched state, which may then be saved.
-    Audit {
-        headers: Vec<VerifiedHeader>,
-        template_use: Option<(TemplateId, LookupId)>,
-    },
-    Replica(TemplateId),
+    /// For another box. The copy reaches flash like any other, if it is worth that.
+    Verification,
+    /// Of a template that this box used or is trusted for.
+    Attestation,
+    Replica,
 }
 
-/// Lower is more urgent.
-pub type Priority = u8;
-
 pub struct BackgroundJob {
-    pub layout: Layout,
     pub purpose: Purpose,
+    layout: Layout,
+    /// `None` for a staged text, which no box serves yet.
+    template: Option<Arc<Template>>,
+    /// Audited even if their blocks were not cached.
+    pub fetched_headers: Vec<Arc<AcceptedHeader>>,
+    /// Fires when the job has ended or was dropped.
+    completion: Option<DropGuard>,
 }
 
 impl BackgroundJob {
-    pub fn get_priority(&self) -> Priority {
-        match self.purpose {
-            Purpose::Published => 0,
-            Purpose::Trending => 1,
-            Purpose::Audit { .. } => 2,
-            Purpose::Replica(_) => 3,
+    pub fn new(purpose: Purpose, template: Arc<Template>) -> Self {
+        Self {
+            purpose,
+            layout: template.layout.clone(),
+            template: Some(template),
+            fetched_headers: Vec::new(),
+            completion: None,
         }
     }
 
     pub fn is_duplicate(&self, other: &Self) -> bool {
-        !matches!(self.purpose, Purpose::Audit { .. })
-            && self.get_priority() == other.get_priority()
+        other.completion.is_none()
+            && other.fetched_headers.is_empty()
+            && self.purpose == other.purpose
             && self.layout.tokens() == other.layout.tokens()
     }
 }
 
 impl Shared {
-    /// Queues the published templates that this box should hold or vouch for, but does not.
-    pub fn queue_published_jobs(&self) {
+    /// Queues the published templates that this box should hold but does not. With
+    /// `includes_unsigned`, also those that it holds without a certificate.
+    pub fn queue_published_jobs(&self, includes_unsigned: bool) {
         let pinned_blocks = self.list_precomputed_blocks();
-        let is_missing =
-            |id: &BlockId| pinned_blocks.contains(id) && self.store.get(&id.key).is_none();
-        for published in self.get_published_texts().iter() {
-            if published.blocks.iter().any(is_missing) || self.owes_digest_list(&published.blocks) {
+        let is_stored = |id: &BlockId| self.store.get(&id.key).is_some();
+        for text in self.get_published_texts() {
+            let is_missing =
+                (text.blocks.iter()).any(|id| !is_stored(id) && pinned_blocks.contains(id));
+            let may_be_unsigned =
+                includes_unsigned && self.policy.attests && is_stored(text.get_last_block());
+            if !is_missing && !may_be_unsigned {
+                continue;
+            }
+            let template = self.resolve_published(text.get_anchor());
+            let is_unsigned = (template.as_ref())
+                .is_some_and(|template| self.library.get_certificate(template.version).is_none());
+            if let Some(layout) = self
+                .lay_out_text(&text.text)
+                .filter(|_| is_missing || is_unsigned)
+            {
                 self.work.push_background_job(BackgroundJob {
-                    layout: published.layout.clone(),
                     purpose: Purpose::Published,
+                    layout,
+                    template,
+                    fetched_headers: Vec::new(),
+                    completion: None,
                 });
             }
         }
+    }
+
+    /// Returns when this box has signed `template`, or has no budget for that.
+    pub async fn compute_attestation(&self, purpose: Purpose, template: Arc<Template>) {
+        let completion = CancellationToken::new();
+        self.work.push_background_job(BackgroundJob {
+            completion: Some(completion.clone().drop_guard()),
+            ..BackgroundJob::new(purpose, template)
+        });
+        completion.cancelled().await;
     }
 
     fn has_compute_budget(&self, limit: BudgetLimit) -> bool {
@@ -92,10 +127,24 @@ impl Shared {
         !budget.is_exhausted(limit, self.get_uptime_s())
     }
 
+    pub fn has_attestation_budget(&self) -> bool {
+        self.has_compute_budget(COMPUTE_LIMIT)
+    }
+
     pub fn has_replica_budget(&self) -> bool {
         let writes = self.cache.history.lock().background_writes;
         self.has_compute_budget(REPLICA_COMPUTE_LIMIT)
             && !writes.is_exhausted(BACKGROUND_WRITE_LIMIT, self.get_uptime_s())
+    }
+
+    fn sign_template(&self, template: &Template, mut digests: DigestList) {
+        let version = template.version;
+        digests.retain(|(key, _)| template.chain.iter().any(|id| id.key == *key));
+        let mut certificate = Certificate::new(digests);
+        certificate.sign(&self.key_pair);
+        (self.library).insert_text(version.id, &template.text, false, self.get_uptime_s());
+        self.library.insert_certificate(version, certificate);
+        self.apply_advertised_attestations(version);
     }
 }
 
@@ -106,16 +155,23 @@ pub async fn run_background_job(
     job: &BackgroundJob,
     interrupt: &CancellationToken,
 ) -> Result<bool, EngineError> {
-    let layout = &job.layout;
-    let is_allowed = match &job.purpose {
+    let (layout, version) = (
+        &job.layout,
+        job.template.as_ref().map(|template| template.version),
+    );
+    let is_allowed = match job.purpose {
         // A neighbor may have saved a copy while the job was queued.
-        Purpose::Replica(template_id) => {
-            shared.has_replica_budget() && shared.is_replica_useful(template_id)
+        Purpose::Replica => {
+            shared.has_replica_budget()
+                && version.is_some_and(|version| shared.is_replica_useful(&version))
         }
         Purpose::Trending => shared.has_compute_budget(TRENDING_COMPUTE_LIMIT),
-        Purpose::Published | Purpose::Audit { .. } => shared.has_compute_budget(COMPUTE_LIMIT),
+        Purpose::Published | Purpose::Verification | Purpose::Attestation => {
+            shared.has_attestation_budget()
+        }
     };
-    if !is_allowed {
+    let is_withdrawn = || version.is_some_and(|version| shared.library.is_withdrawn(&version.id));
+    if !is_allowed || is_withdrawn() {
         return Ok(true);
     }
     let started_at = Instant::now();
@@ -143,69 +199,22 @@ pub async fn run_background_job(
         return Ok(false);
     }
 
-    let mut offer = Offer {
-        blocks: context.cache_blocks(shared, layout, &[]).await?,
-        is_background: true,
-        template_use: None,
+    let Some(digests) = audit_cached_blocks(shared, context, layout, interrupt).await? else {
+        return Ok(false);
     };
-    match &job.purpose {
-        Purpose::Published => {
-            let ids = layout.list_shared_blocks();
-            if shared.owes_digest_list(&ids) {
-                let mut headers = Vec::new();
-                for id in ids {
-                    headers.push(context.export_block(shared, id).await?.header().clone());
-                }
-                shared.publish_digest_list(&headers);
-                // The other boxes can fetch only what this one holds.
-                shared.cache.history.lock().usage.start_prompt();
-                shared.cache.history.lock().usage.record_blocks(layout);
-            }
-        }
-        Purpose::Trending => {
-            context.discard_deferred_blocks();
-            return Ok(true);
-        }
-        Purpose::Audit {
-            headers,
-            template_use,
-        } => {
-            offer
-                .blocks
-                .extend(audit_headers(shared, context, layout, headers).await?);
-            offer.template_use = *template_use;
-        }
-        Purpose::Replica(_) => {}
+    shared.audit_headers(&job.fetched_headers, &digests);
+    if let Some(template) = job.template.as_ref().filter(|_| shared.policy.attests) {
+        shared.sign_template(template, digests);
     }
-    shared.cache.offer_blocks(offer);
+    let blocks = context.cache_blocks(shared, layout).await?;
+    if is_withdrawn() || matches!(job.purpose, Purpose::Trending | Purpose::Verification) {
+        context.discard_deferred_blocks();
+    } else if !blocks.is_empty() {
+        shared.cache.offer_blocks(Offer {
+            blocks,
+            is_background: true,
+            template_use: None,
+        });
+    }
     Ok(true)
-}
-
-/// Compares fetched `headers` with the engine's state. Returns the private blocks that passed.
-async fn audit_headers(
-    shared: &Shared,
-    context: &mut Context,
-    layout: &Layout,
-    headers: &[VerifiedHeader],
-) -> Result<Vec<VerifiedBlock>, EngineError> {
-    let mut audited_blocks = Vec::new();
-    for header in headers {
-        let end = header.id.token_range().end;
-        // The other headers belong to another template's audit.
-        if end <= layout.tokens().len() && layout.derive_block(end) == header.id {
-            let expected_digest = context
-                .export_block(shared, header.id)
-                .await?
-                .header()
-                .compute_payload_digest();
-            let has_passed = expected_digest == header.compute_payload_digest();
-            shared.status.lock().audited_block_count += 1;
-            if !has_passed {
-                shared.report_wrong_state(header, expected_digest);
-            }
-            audited_blocks.extend(shared.cache.memory.lock().settle_audit(header, has_passed));
-        }
-    }
-    audited_blocks.retain(|block| block.id().scope == Scope::Private);
-    Ok(audited_blocks)
 }

@@ -1,19 +1,20 @@
 //! The engine's sequence, with the tokens that it holds and where their state came from.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::Token;
-use kvmesh_core::block::{
-    VerifiedBlock, VerifiedHeader, VerifiedSlice, count_slices, get_slice_range,
-};
+use kvmesh_core::attestation::Provenance;
+use kvmesh_core::block::{VerifiedBlock, VerifiedSlice, count_slices, get_slice_range};
 use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Layout, count_common_tokens};
 use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, StateReuse};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::cache::{CachedBlock, MEMORY_TIER_BYTES, Offer};
+use crate::cache::{MEMORY_TIER_BYTES, Offer};
 use crate::shared::Shared;
+use crate::transfer::AcceptedHeader;
 
 /// The measured prefill rate averages over about this many tokens.
 const RATE_WINDOW_TOKENS: f64 = 1024.0;
@@ -28,13 +29,12 @@ pub struct Context {
     shared_token_count: usize,
     /// Whether a background job, whose text another box may have chosen, computed `tokens`.
     is_background: bool,
-    /// The fetched blocks that the state from `unaudited_start` on is built on.
-    unaudited_headers: Vec<VerifiedHeader>,
-    unaudited_start: usize,
+    /// The start of each import that rests on other boxes. All later state does so too.
+    imports: Vec<(usize, Provenance)>,
     /// Sampled, but not yet appended by the engine.
     pending_token: Option<Token>,
-    /// Of the current job.
-    fetched_headers: Vec<VerifiedHeader>,
+    /// Of the current job. They name the producers of the blocks that it caches.
+    pub fetched_headers: Vec<Arc<AcceptedHeader>>,
     /// Blocks that are not exported yet, because a copy of a whole context would double its memory.
     deferred_blocks: Vec<BlockId>,
 }
@@ -46,8 +46,7 @@ impl Context {
             tokens: Vec::new(),
             shared_token_count: 0,
             is_background: false,
-            unaudited_headers: Vec::new(),
-            unaudited_start: usize::MAX,
+            imports: Vec::new(),
             pending_token: None,
             fetched_headers: Vec::new(),
             deferred_blocks: Vec::new(),
@@ -58,11 +57,17 @@ impl Context {
         &self.tokens
     }
 
-    pub fn unaudited_headers(&self) -> &[VerifiedHeader] {
-        &self.unaudited_headers
+    /// What the state before position `end` rests on.
+    pub fn get_provenance(&self, end: usize) -> Provenance {
+        let mut provenance = Provenance::default();
+        for (_, imported) in self.imports.iter().filter(|(start, _)| *start < end) {
+            provenance.merge(imported);
+        }
+        provenance
     }
 
-    /// Keeps the state that is a prefix of `layout`, unless some of the sequence is unaudited.
+    /// Keeps the state that is a prefix of `layout`, and still trusted. A background job keeps only
+    /// what this box computed alone.
     ///
     /// A background job and a prompt reuse only each other's shared tokens: other boxes choose the
     /// job's text and see when either ends, so a shorter duration would confirm a guess.
@@ -72,9 +77,8 @@ impl Context {
         layout: &Layout,
         is_background: bool,
     ) -> Result<(), EngineError> {
-        if !self.unaudited_headers.is_empty() {
-            self.tokens.clear();
-            self.engine.erase_state().await?;
+        if !shared.is_trusted(&self.get_provenance(usize::MAX)) {
+            self.erase_state().await?;
         }
         let shared_token_count = layout.boundaries().count_shared_tokens();
         let mut token_count = count_common_tokens(&self.tokens, layout.tokens());
@@ -85,13 +89,21 @@ impl Context {
         }
         (self.shared_token_count, self.is_background) = (shared_token_count, is_background);
         self.fetched_headers.clear();
-        self.unaudited_headers.clear();
-        self.unaudited_start = usize::MAX;
+        if let Some((start, _)) = self.imports.first().filter(|_| is_background) {
+            token_count = token_count.min(*start);
+        }
         self.truncate(shared.key_space.align_down(token_count))
             .await
     }
 
+    /// Wrong state can leave a NaN in unused memory, which `truncate` would keep.
+    pub async fn erase_state(&mut self) -> Result<(), EngineError> {
+        self.truncate(0).await?;
+        self.engine.erase_state().await
+    }
+
     pub async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
+        self.imports.retain(|(start, _)| *start < token_count);
         self.tokens.truncate(token_count);
         self.pending_token = None;
         self.discard_deferred_blocks();
@@ -103,7 +115,7 @@ impl Context {
         &mut self,
         tokens: &[Token],
         slices: &[VerifiedSlice],
-        unaudited_headers: &[VerifiedHeader],
+        provenance: &Provenance,
     ) -> Result<(), EngineError> {
         let (Some(first), Some(last)) = (slices.first(), slices.last()) else {
             return Ok(());
@@ -114,17 +126,10 @@ impl Context {
             "import at {} leaves a gap",
             range.start
         );
-        for header in unaudited_headers {
-            self.unaudited_start = self.unaudited_start.min(range.start);
-            if !self
-                .unaudited_headers
-                .iter()
-                .any(|other| **other == **header)
-            {
-                self.unaudited_headers.push(header.clone());
-            }
-        }
         self.truncate(range.start).await?;
+        if !provenance.is_local() {
+            self.imports.push((range.start, provenance.clone()));
+        }
         self.engine.import(&tokens[range.clone()], slices).await?;
         self.tokens.extend(&tokens[range]);
         Ok(())
@@ -186,34 +191,29 @@ impl Context {
             id,
             self.engine.export(ranges).await?,
             &shared.key_pair,
-        ))
+        )
+        .with_provenance(self.get_provenance(id.token_range().end)))
     }
 
     /// Puts the blocks of `layout` that the engine holds and the store lacks into the memory tier.
     /// Returns those that may be offered now, and defers the others until flash has caught up.
-    /// `fetched_headers` name the producers of fetched blocks.
     pub async fn cache_blocks(
         &mut self,
         shared: &Shared,
         layout: &Layout,
-        fetched_headers: &[VerifiedHeader],
     ) -> Result<Vec<VerifiedBlock>, EngineError> {
-        self.fetched_headers.extend_from_slice(fetched_headers);
         let mut ids = layout.list_blocks();
         ids.retain(|id| {
             id.token_range().end <= self.tokens.len() && shared.store.get(&id.key).is_none()
         });
         let mut entries = Vec::new();
         for id in &ids[..count_leading_blocks(shared, &ids, MEMORY_TIER_BYTES)] {
-            entries.push(self.load_entry(shared, *id).await?);
+            entries.push(self.load_block(shared, *id).await?);
         }
         // The front is inserted last, so that it stays longest in the memory tier.
         for entry in entries.iter().rev() {
             shared.cache.memory.lock().insert(entry.clone());
         }
-        ids.retain(|id| {
-            id.token_range().end <= self.unaudited_start || has_audited_copy(shared, id)
-        });
         self.deferred_blocks = ids;
         self.take_deferred_blocks(shared).await
     }
@@ -249,42 +249,27 @@ impl Context {
         let ids: Vec<_> = self.deferred_blocks.drain(..block_count).collect();
         let mut blocks = Vec::new();
         for id in ids {
-            let entry = self.load_entry(shared, id).await?;
-            if entry.unaudited_headers.is_empty() {
-                blocks.push(entry.block);
-            }
+            blocks.push(self.load_block(shared, id).await?);
         }
         Ok(blocks)
     }
 
     /// Returns the block from the memory tier, or else from the engine.
-    async fn load_entry(
+    async fn load_block(
         &mut self,
         shared: &Shared,
         id: BlockId,
-    ) -> Result<CachedBlock, EngineError> {
-        let unaudited_headers = if id.token_range().end > self.unaudited_start {
-            self.unaudited_headers.clone()
-        } else {
-            Vec::new()
-        };
-        let allows_unaudited = !unaudited_headers.is_empty();
-        if let Some(entry) = shared.cache.memory.lock().get(&id.key, allows_unaudited) {
-            return Ok(entry);
+    ) -> Result<VerifiedBlock, EngineError> {
+        let cached = shared.cache.memory.lock().get(&id.key);
+        if let Some(block) = cached.filter(|block| shared.is_trusted(block.provenance())) {
+            return Ok(block);
         }
         let mut block = self.export_block(shared, id).await?;
-        for header in &self.fetched_headers {
-            block.adopt_header(header);
+        for fetched in &self.fetched_headers {
+            block.adopt_header(&fetched.header, &fetched.provenance);
         }
-        Ok(CachedBlock {
-            block,
-            unaudited_headers,
-        })
+        Ok(block)
     }
-}
-
-fn has_audited_copy(shared: &Shared, id: &BlockId) -> bool {
-    shared.cache.memory.lock().get(&id.key, false).is_some()
 }
 
 /// The number of leading `ids` whose payload starts within the first `limit_bytes`.

@@ -15,6 +15,7 @@ mod scheduler;
 mod shared;
 mod status;
 pub mod summaries;
+mod task_set;
 mod templates;
 mod transfer;
 mod trust;
@@ -26,3 +27,6 @@ pub use request::{
 };
 pub use status::{NodeStatus, TemplateStatus};
 pub use trust::Evidence;
+
+/// Texts and certificates of templates, relative to the data directory.
+pub const TEMPLATE_DIRECTORY: &str = "templates";

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_platform::{HeaderOrder, Platform, StateFile};
+use rand::RngExt;
 
 use crate::cache::CacheHistory;
 use crate::demand::RendezvousTable;
@@ -16,6 +17,8 @@ const STATE_FILE: StateFile = StateFile {
 };
 /// A crash loses at most this much of the usage statistics, and none of the blocks.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1800);
+/// Keeps requests to verifiers out of the first minutes after a power cut.
+const START_DELAY_RANGE_S: std::ops::Range<u64> = 120..600;
 
 /// The uptime in seconds, and the tables that refer to it.
 pub async fn load_node_state(platform: &Platform) -> (f64, CacheHistory, RendezvousTable) {
@@ -29,8 +32,13 @@ pub async fn load_node_state(platform: &Platform) -> (f64, CacheHistory, Rendezv
 }
 
 impl Shared {
+    pub fn remove_expired_texts(&self) {
+        (self.library).remove_expired(self.get_uptime_s(), |key| self.store.get(key).is_some());
+    }
+
     pub async fn save_node_state(&self) {
         let _writer = self.state_writer.lock().await;
+        self.blocklist.save(&*self.platform.disk).await;
         let save = STATE_FILE.save(
             &*self.platform.disk,
             &(
@@ -49,9 +57,17 @@ pub async fn run_maintenance(shared: Arc<Shared>) {
     shared
         .platform
         .spawn(supervise_verification(shared.clone()));
+    let storage = shared.clone();
+    (shared.platform)
+        .spawn(async move { storage.library.run_storage(&*storage.platform.disk).await });
+    shared.queue_published_jobs(false);
+    let start_delay_s = shared.rng.lock().random_range(START_DELAY_RANGE_S);
+    tokio::time::sleep(Duration::from_secs(start_delay_s)).await;
     loop {
-        shared.queue_published_jobs();
+        shared.certify_own_templates();
+        shared.hand_over_templates(None);
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        shared.queue_published_jobs(true);
         shared.withdraw_expired_advertisements();
         shared.remove_expired_texts();
         shared.save_node_state().await;
@@ -62,6 +78,7 @@ pub async fn run_maintenance(shared: Arc<Shared>) {
 async fn supervise_verification(shared: Arc<Shared>) {
     (shared.store).prioritize_verification(&shared.rank_stored_blocks());
     shared.store.wait_until_verified().await;
+    shared.library.wait_until_loaded().await;
     // Verification may have found published blocks damaged.
-    shared.queue_published_jobs();
+    shared.queue_published_jobs(true);
 }

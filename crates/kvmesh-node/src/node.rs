@@ -26,7 +26,10 @@ use crate::mesh_records::follow_mesh_changes;
 use crate::scheduler::{WorkQueue, run_scheduler};
 use crate::shared::{Peers, Shared};
 use crate::summaries::Summaries;
+use crate::task_set::TaskSet;
+use crate::templates::Library;
 use crate::transfer::{download_whole_blocks, run_upload_server};
+use crate::trust::Blocklist;
 use crate::{Completion, CompletionRequest, NodeStatus, Policy, SubmitError, TemplateStatus};
 
 /// Keeps the rate finite for an engine without compute delay.
@@ -125,8 +128,13 @@ impl Node {
             mesh,
             peers,
             locator,
-            templates: Mutex::default(),
-            trust: Mutex::default(),
+            published: Mutex::default(),
+            resident_texts: Mutex::default(),
+            library: Library::default(),
+            blocklist: Blocklist::load(&*platform.disk).await,
+            certifications: TaskSet::default(),
+            verifications: TaskSet::default(),
+            evidence_collections: TaskSet::default(),
             demand: Demand::new(rendezvous_table),
             status: Mutex::new(NodeStatus {
                 prefill_tokens_per_s,
@@ -173,13 +181,34 @@ impl Node {
         submit_prompt(&self.0, request)
     }
 
-    /// Replaces the texts that the resident registered as shareable on this box.
+    /// Replaces the texts that the resident registered as shareable on this box. The box stops
+    /// serving those that are left out; [`Node::save_templates`] makes that durable.
     pub fn set_resident_templates(&self, texts: &[String]) -> Result<(), PromptError> {
         texts
             .iter()
             .try_for_each(|text| self.0.tokenizer.encode_template(text).map(drop))?;
-        self.0.templates.lock().resident_texts = texts.to_vec();
+        let previous_texts = std::mem::replace(&mut *self.0.resident_texts.lock(), texts.to_vec());
+        for text in previous_texts.iter().filter(|text| !texts.contains(text)) {
+            self.0.withdraw_text(text);
+        }
         Ok(())
+    }
+
+    /// Returns whether the texts, certificates and withdrawals of this box are on flash.
+    pub async fn save_templates(&self) -> bool {
+        self.0.library.save_changes(&*self.0.platform.disk).await
+    }
+
+    /// The texts that this box marked, by a header or by registration, and still serves.
+    pub fn list_marked_texts(&self) -> Vec<Arc<str>> {
+        (self.0.library.list_marked_texts().iter())
+            .map(|(_, text)| {
+                self.0
+                    .join_text(text)
+                    .map_or_else(|| text.suffix.clone(), |(text, _)| text)
+                    .into()
+            })
+            .collect()
     }
 
     /// Fetches whole blocks from `holder`, as far as it serves them, for the lab's baselines.
@@ -234,7 +263,7 @@ impl Node {
                 name: published.name.clone(),
                 version: published.version,
                 is_staged: published.is_staged,
-                token_count: published.layout.tokens().len(),
+                token_count: published.get_last_block().token_range().end,
                 saved_token_count: saved_blocks.map(|id| usize::from(id.token_count)).sum(),
             });
         }
@@ -244,6 +273,7 @@ impl Node {
     /// Writes all state that is otherwise saved lazily, before an orderly stop.
     pub async fn flush(&self) {
         self.0.save_node_state().await;
+        self.save_templates().await;
         if let Some(neighbors) = self.neighbors() {
             neighbors.flush().await;
         }

@@ -25,8 +25,8 @@ pub struct Policy {
     pub precomputes_published: bool,
     /// Compute popular marked templates while idle.
     pub replicates: bool,
-    /// Recompute fetched state of marked templates before saving it.
-    pub audits: bool,
+    /// Use fetched state only with two signatures. Off only in the lab's baselines, which trust everyone.
+    pub attests: bool,
 }
 
 impl Policy {
@@ -38,7 +38,7 @@ impl Policy {
         evicts_by_value: false,
         precomputes_published: false,
         replicates: false,
-        audits: false,
+        attests: false,
     };
     pub const LOCAL_PRECOMPUTE: Self = Self {
         precomputes_published: true,
@@ -58,12 +58,11 @@ impl Policy {
         evicts_by_value: true,
         precomputes_published: true,
         replicates: true,
-        audits: true,
+        attests: true,
     };
     pub const NO_REPLICATION: Self = Self {
         precomputes_published: false,
         replicates: false,
-        audits: false,
         ..Self::DEFAULT
     };
     pub const NO_FETCH: Self = Self {

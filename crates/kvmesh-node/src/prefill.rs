@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::block::{SLICE_TOKENS, VerifiedHeader, VerifiedSlice};
+use kvmesh_core::attestation::Provenance;
+use kvmesh_core::block::{SLICE_TOKENS, VerifiedBlock, VerifiedSlice};
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::{Event, LookupId};
@@ -14,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
 use crate::shared::Shared;
-use crate::transfer::Inbox;
+use crate::transfer::{AcceptedHeader, Inbox};
 use crate::{FetchMode, TokenSources};
 
 /// A failing card can block a read for minutes. A working one takes under a second.
@@ -34,7 +35,7 @@ pub struct Prefill<'a> {
     pub goal: Option<PromptGoal<'a>>,
     pub interrupt: &'a CancellationToken,
     pub sources: TokenSources,
-    /// The engine refused state or flash timed out, so all remaining tokens are computed.
+    /// State was unusable or flash timed out, so all remaining tokens are computed.
     pub has_import_failed: bool,
     /// Ends after the first run of cached blocks.
     pub disk_deferral: Option<Deferral>,
@@ -51,7 +52,7 @@ impl Prefill<'_> {
     pub async fn run_with_inbox(
         &mut self,
         inbox: &Inbox,
-    ) -> Result<Vec<VerifiedHeader>, EngineError> {
+    ) -> Result<Vec<Arc<AcceptedHeader>>, EngineError> {
         self.restore_prefix().await?;
         if self.get_position() >= self.layout.boundaries().count_shared_tokens() {
             inbox.close();
@@ -112,11 +113,9 @@ impl Prefill<'_> {
 
     async fn import_cached_block(&mut self) -> Result<bool, EngineError> {
         let position = self.get_position();
-        let allows_unaudited = self.goal.is_some() && self.layout.boundaries().is_marked();
-        let id = self.can_import().then(|| {
-            self.shared
-                .find_cached_block(self.layout, position, allows_unaudited)
-        });
+        let id = self
+            .can_import()
+            .then(|| self.shared.find_cached_block(self.layout, position));
         let Some(id) = id.flatten() else {
             return Ok(false);
         };
@@ -124,34 +123,38 @@ impl Prefill<'_> {
             Some(_) => ReadPriority::Prompt,
             None => ReadPriority::Background,
         };
-        let read = self
-            .shared
-            .read_cached_block(&id, allows_unaudited, priority);
+        let read = self.shared.read_cached_block(&id, priority);
         let read = self.interrupt.run_until_cancelled(read);
         let Ok(cached) = timeout(BLOCK_READ_TIMEOUT, read).await else {
             tracing::warn!("flash returned no block within {BLOCK_READ_TIMEOUT:?}; computing");
             self.has_import_failed = true;
             return Ok(false);
         };
-        let Some(cached) = cached.flatten() else {
+        let Some(cached) = cached.flatten().filter(|block| self.may_import(block)) else {
             return Ok(false);
         };
-        let slices = &cached.block.slices()[position % BLOCK_TOKENS / SLICE_TOKENS..];
-        let token_count = self
-            .import_slices(slices, &cached.unaudited_headers)
-            .await?;
+        let slices = &cached.slices()[position % BLOCK_TOKENS / SLICE_TOKENS..];
+        let token_count = self.import_slices(slices, cached.provenance()).await?;
         self.sources.local_tokens += token_count;
         Ok(true)
     }
 
+    /// A box signs the result of a background job, so that must be its own work.
+    fn may_import(&mut self, block: &VerifiedBlock) -> bool {
+        let provenance = block.provenance();
+        // Format version 1 stored fetched blocks with one signature, and built later ones on them.
+        self.has_import_failed |=
+            provenance.has_unrecorded_source && block.header().producer != self.shared.local_id();
+        !self.has_import_failed && (provenance.is_local() || self.goal.is_some())
+    }
+
     async fn import_fetched_slices(&mut self, inbox: &Inbox) -> Result<bool, EngineError> {
         let position = self.get_position();
-        let (slices, unaudited_headers) =
-            inbox.take_run(position, self.shared.key_space.alignment_tokens);
-        if slices.is_empty() || !self.can_import() {
+        let (slices, provenance) = inbox.take_run(position, self.shared.key_space.alignment_tokens);
+        if slices.is_empty() || !self.can_import() || !self.shared.is_trusted(&provenance) {
             return Ok(false);
         }
-        let token_count = self.import_slices(&slices, &unaudited_headers).await?;
+        let token_count = self.import_slices(&slices, &provenance).await?;
         self.sources.fetched_tokens += token_count;
         Ok(true)
     }
@@ -160,18 +163,18 @@ impl Prefill<'_> {
         !self.has_import_failed && self.get_position() < self.get_import_limit()
     }
 
-    /// Returns the number of added tokens. A member can sign state that the engine refuses: the
-    /// prefill then restarts at position 0, and the audit of `unaudited_headers` blocks the member.
+    /// Returns the number of added tokens. If the engine refuses the state, the prefill restarts at
+    /// position 0.
     async fn import_slices(
         &mut self,
         slices: &[VerifiedSlice],
-        unaudited_headers: &[VerifiedHeader],
+        provenance: &Provenance,
     ) -> Result<usize, EngineError> {
         let (tokens, position) = (self.layout.tokens(), self.get_position());
-        if let Err(error) = self.context.import(tokens, slices, unaudited_headers).await {
+        if let Err(error) = self.context.import(tokens, slices, provenance).await {
             tracing::warn!("cannot import state at token {position}; recomputing: {error}");
             (self.has_import_failed, self.sources) = (true, TokenSources::default());
-            self.context.truncate(0).await?;
+            self.context.erase_state().await?;
             return Ok(0);
         }
         Ok(self.truncate_to_import_limit().await? - position)

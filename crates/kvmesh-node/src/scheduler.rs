@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::SubmitError;
 use crate::answer::{PromptJob, answer_prompt};
-use crate::background::{BackgroundJob, Priority, run_background_job};
+use crate::background::{BackgroundJob, Purpose, run_background_job};
 use crate::context::Context;
 use crate::shared::Shared;
 
@@ -33,7 +33,7 @@ struct QueueState {
     prompts: VecDeque<PromptJob>,
     /// Most urgent first.
     background_jobs: VecDeque<BackgroundJob>,
-    running_job: Option<(Priority, CancellationToken)>,
+    running_job: Option<(Purpose, CancellationToken)>,
 }
 
 enum Work {
@@ -94,11 +94,11 @@ impl WorkQueue {
         let preempted_job = state
             .running_job
             .iter()
-            .filter(|(priority, _)| job.get_priority() < *priority);
+            .filter(|(priority, _)| job.purpose < *priority);
         preempted_job.for_each(|(_, interrupt)| interrupt.cancel());
         let index = state
             .background_jobs
-            .partition_point(|other| other.get_priority() <= job.get_priority());
+            .partition_point(|other| other.purpose <= job.purpose);
         state.background_jobs.insert(index, job);
         state.background_jobs.truncate(MAX_BACKGROUND_JOB_COUNT);
         self.work_added.notify_one();
@@ -109,7 +109,7 @@ impl WorkQueue {
         let mut state = self.state.lock();
         let index = state
             .background_jobs
-            .partition_point(|other| other.get_priority() < job.get_priority());
+            .partition_point(|other| other.purpose < job.purpose);
         state.background_jobs.insert(index, job);
     }
 
@@ -127,7 +127,7 @@ impl WorkQueue {
         }
         let job = state.background_jobs.pop_front()?;
         let interrupt = CancellationToken::new();
-        state.running_job = Some((job.get_priority(), interrupt.clone()));
+        state.running_job = Some((job.purpose, interrupt.clone()));
         Some(Work::Background(job, interrupt))
     }
 }
@@ -158,7 +158,7 @@ pub async fn run_scheduler(shared: Arc<Shared>, mut context: Context) {
         let has_failed = has_failed
             || (save_deferred_blocks(&shared, &mut context).await)
                 .is_err_and(|error| log_engine_error(&error));
-        if has_failed && let Err(error) = context.truncate(0).await {
+        if has_failed && let Err(error) = context.erase_state().await {
             log_engine_error(&error);
         }
         // An engine without delay never suspends, and would starve the node's other tasks.

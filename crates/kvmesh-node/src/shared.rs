@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_core::key::KeyHash;
 use kvmesh_core::layout::KeySpace;
+use kvmesh_core::template::TemplateVersion;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::{ModelInfo, Tokenizer};
 use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
@@ -19,9 +20,10 @@ use crate::cache::Cache;
 use crate::demand::Demand;
 use crate::scheduler::WorkQueue;
 use crate::summaries::Summaries;
-use crate::templates::Templates;
+use crate::task_set::TaskSet;
+use crate::templates::{Library, PublishedTexts};
 use crate::transfer::FetchTurn;
-use crate::trust::Trust;
+use crate::trust::Blocklist;
 use crate::{HolderLocator, NodeStatus, Policy};
 
 /// Present if the box is enrolled and its policy uses peers.
@@ -45,8 +47,13 @@ pub struct Shared {
     pub mesh: Option<Mesh>,
     pub peers: Option<Peers>,
     pub locator: Option<Arc<dyn HolderLocator>>,
-    pub templates: Mutex<Templates>,
-    pub trust: Mutex<Trust>,
+    pub published: Mutex<PublishedTexts>,
+    pub resident_texts: Mutex<Vec<String>>,
+    pub library: Library,
+    pub blocklist: Blocklist,
+    pub certifications: TaskSet<TemplateVersion>,
+    pub verifications: TaskSet<TemplateVersion>,
+    pub evidence_collections: TaskSet<NodeId>,
     pub demand: Demand,
     pub status: Mutex<NodeStatus>,
     pub rng: Mutex<StdRng>,

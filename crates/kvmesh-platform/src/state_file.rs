@@ -44,14 +44,14 @@ impl HeaderOrder {
     }
 }
 
-pub struct StateFile {
-    pub path: &'static str,
+pub struct StateFile<'path> {
+    pub path: &'path str,
     pub header_order: HeaderOrder,
     /// The reads of one load, while they fail with another error than a missing file.
     pub max_read_count: u32,
 }
 
-impl StateFile {
+impl StateFile<'_> {
     pub async fn load<T: DeserializeOwned>(&self, disk: &dyn Disk) -> Option<T> {
         for _ in 0..self.max_read_count {
             match disk.read(self.path).await {
@@ -70,7 +70,8 @@ impl StateFile {
         value: &impl Serialize,
     ) -> BoxFuture<'a, io::Result<()>> {
         let content = self.header_order.encode_file(value);
-        Box::pin(commit_file(disk, self.path, vec![content.into()]))
+        let path = self.path.to_owned();
+        Box::pin(async move { commit_file(disk, &path, vec![content.into()]).await })
     }
 }
 

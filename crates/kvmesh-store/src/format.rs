@@ -2,18 +2,20 @@
 //!
 //! A name holds the fingerprint's tag and the whole [`BlockId`], so a directory listing rebuilds
 //! the index. A file is [`MAGIC`], the format version and the header's length (each a
-//! little-endian `u16`), the signed header, and the slices.
+//! little-endian `u16`), the header, and the slices. The header of version 1 is the signed
+//! [`BlockHeader`]. Version 2 appends the block's [`Provenance`] and the checksum of that.
 
 use bytes::{Buf, Bytes};
-use kvmesh_core::block::{BlockError, BlockHeader, MAX_HEADER_BYTES, VerifiedBlock};
+use kvmesh_core::attestation::Provenance;
+use kvmesh_core::block::{BlockError, BlockHeader, VerifiedBlock};
 use kvmesh_core::codec::{DecodeError, decode, encode};
-use kvmesh_core::digest::Fingerprint;
+use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, Scope};
 
 /// Relative to the data directory.
 pub const BLOCK_DIRECTORY: &str = "blocks";
 pub const MAGIC: [u8; 4] = *b"KVMB";
-pub const FORMAT_VERSION: u16 = 1;
+pub const FORMAT_VERSION: u16 = 2;
 
 const EXTENSION: &str = ".block";
 
@@ -100,7 +102,12 @@ impl std::fmt::Display for FileName {
 
 /// Returns the parts of the file of `block`. Slices are not copied.
 pub fn encode_block_file(block: &VerifiedBlock) -> Vec<Bytes> {
-    let header = encode::<BlockHeader>(block.header());
+    let provenance = block.provenance();
+    let header = encode(&(
+        &**block.header(),
+        provenance,
+        Digest::compute(&encode(provenance)),
+    ));
     let version = FORMAT_VERSION.to_le_bytes();
     let header_length = (header.len() as u16).to_le_bytes();
     let prefix = [&MAGIC[..], &version, &header_length, &header].concat();
@@ -114,35 +121,52 @@ pub fn decode_block_file(
     fingerprint: &Fingerprint,
     id: &BlockId,
 ) -> Result<VerifiedBlock, FormatError> {
-    let header = split_header(&mut content)?;
-    Ok(header.verify(fingerprint, id)?.verify_payload(content)?)
+    let (header, provenance) = split_header(&mut content)?;
+    Ok(header
+        .verify(fingerprint, id)?
+        .verify_payload(content)?
+        .with_provenance(provenance))
 }
 
 /// Verifies a file of any model against its `name` (without the directory), its producer's
 /// signature and its digests.
 pub fn verify_block_file(name: &str, mut content: Bytes) -> Result<VerifiedBlock, FormatError> {
-    let header = split_header(&mut content)?;
+    let (header, provenance) = split_header(&mut content)?;
     let fingerprint = header.fingerprint;
     let file_name = FileName::parse(name)
         .filter(|file_name| file_name.has_fingerprint(&fingerprint))
         .ok_or_else(|| FormatError::InvalidName(name.to_owned()))?;
     let header = header.verify(&fingerprint, &file_name.id)?;
-    Ok(header.verify_payload(content)?)
+    Ok(header.verify_payload(content)?.with_provenance(provenance))
 }
 
 /// Decodes the header, and leaves the payload in `content`.
-fn split_header(content: &mut Bytes) -> Result<BlockHeader, FormatError> {
+fn split_header(content: &mut Bytes) -> Result<(BlockHeader, Provenance), FormatError> {
     if content.len() < MAGIC.len() + 2 * size_of::<u16>() || !content.starts_with(&MAGIC) {
         return Err(FormatError::InvalidPrefix);
     }
     content.advance(MAGIC.len());
     let version = content.get_u16_le();
-    if version != FORMAT_VERSION {
-        return Err(FormatError::UnsupportedVersion(version));
-    }
     let header_length = usize::from(content.get_u16_le());
-    if header_length > MAX_HEADER_BYTES.min(content.len()) {
+    if header_length > content.len() {
         return Err(FormatError::InvalidPrefix);
     }
-    Ok(decode(&content.split_to(header_length))?)
+    let bytes = content.split_to(header_length);
+    match version {
+        1 => {
+            let provenance = Provenance {
+                has_unrecorded_source: true,
+                ..Provenance::default()
+            };
+            Ok((decode(&bytes)?, provenance))
+        }
+        FORMAT_VERSION => {
+            let (header, provenance, checksum): (_, Provenance, Digest) = decode(&bytes)?;
+            let is_intact = checksum == Digest::compute(&encode(&provenance));
+            is_intact
+                .then_some((header, provenance))
+                .ok_or(FormatError::InvalidPrefix)
+        }
+        _ => Err(FormatError::UnsupportedVersion(version)),
+    }
 }

@@ -91,6 +91,11 @@ impl SharedTexts {
         .await
         .with_context(|| format!("cannot save {FILE_PATH}"))?;
         apply_texts(&self.node, current_texts.insert(texts));
+        ensure!(
+            self.node.save_templates().await,
+            "cannot write to the directory {}, so a restart could serve an unshared text again; check the card",
+            kvmesh_node::TEMPLATE_DIRECTORY
+        );
         Ok(())
     }
 }

@@ -65,7 +65,7 @@ struct PolicyOptions {
     /// The caching policy of all nodes
     #[arg(long, value_enum, default_value_t)]
     policy: LabPolicy,
-    /// Override one switch of the policy, such as audits=false; may be repeated
+    /// Override one switch of the policy, such as attests=false; may be repeated
     #[arg(long = "set", value_name = "FIELD=VALUE")]
     overrides: Vec<String>,
     /// The number of neighbors, and so of summaries, that each node aims for

@@ -1,8 +1,5 @@
 //! The local cache: a small memory tier in front of the store, and the task that decides which
 //! blocks reach flash.
-//!
-//! Flash holds only state that this box computed, or whose digest a trusted box signed. State that
-//! awaits an audit stays in memory, so it is never advertised or served.
 
 mod eviction;
 mod memory;
@@ -12,18 +9,19 @@ pub mod valuation;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::budget::{Budget, BudgetLimit};
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, KeyHash};
 use kvmesh_core::layout::Layout;
-use kvmesh_core::template::TemplateId;
+use kvmesh_core::template::TemplateVersion;
 use kvmesh_core::trace::LookupId;
 use kvmesh_platform::ReadPriority;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 
-pub use memory::{CachedBlock, MEMORY_TIER_BYTES};
+pub use memory::MEMORY_TIER_BYTES;
 pub use usage::UsageTable;
 
 use crate::shared::Shared;
@@ -52,7 +50,7 @@ pub struct Offer {
     pub blocks: Vec<VerifiedBlock>,
     pub is_background: bool,
     /// A use to report to the rendezvous box once the blocks are saved.
-    pub template_use: Option<(TemplateId, LookupId)>,
+    pub template_use: Option<(TemplateVersion, LookupId)>,
 }
 
 pub struct Cache {
@@ -131,17 +129,12 @@ fn count_payload_bytes<'a>(
 
 impl Shared {
     /// The longest cached block of `layout` that contains `position`.
-    pub fn find_cached_block(
-        &self,
-        layout: &Layout,
-        position: usize,
-        allows_unaudited: bool,
-    ) -> Option<BlockId> {
+    pub fn find_cached_block(&self, layout: &Layout, position: usize) -> Option<BlockId> {
         let start = position - position % BLOCK_TOKENS;
         let get_if_cached = |end: usize| {
             let id = (position < end && end <= layout.tokens().len())
                 .then(|| layout.derive_block(end))?;
-            self.is_cached(&id, allows_unaudited).then_some(id)
+            self.is_cached(&id).then_some(id)
         };
         get_if_cached(start + BLOCK_TOKENS).or_else(|| {
             let parent = layout.get_parent(position);
@@ -162,29 +155,29 @@ impl Shared {
             .collect()
     }
 
-    pub fn is_cached(&self, id: &BlockId, allows_unaudited: bool) -> bool {
-        self.store.get(&id.key).is_some()
-            || self
-                .cache
-                .memory
-                .lock()
-                .get(&id.key, allows_unaudited)
-                .is_some()
+    pub fn is_cached(&self, id: &BlockId) -> bool {
+        self.store.get(&id.key).is_some() || self.cache.memory.lock().get(&id.key).is_some()
     }
 
+    /// Removes a block that rests on a signer that is no longer trusted.
     pub async fn read_cached_block(
         &self,
         id: &BlockId,
-        allows_unaudited: bool,
         priority: ReadPriority,
-    ) -> Option<CachedBlock> {
-        match self.store.read_with_priority(&id.key, priority).await {
-            Some(block) => Some(CachedBlock {
-                block,
-                unaudited_headers: Vec::new(),
-            }),
-            None => self.cache.memory.lock().get(&id.key, allows_unaudited),
+    ) -> Option<VerifiedBlock> {
+        let stored_block = self.store.read_with_priority(&id.key, priority).await;
+        let block = stored_block.or_else(|| self.cache.memory.lock().get(&id.key))?;
+        if self.is_trusted(block.provenance()) {
+            return Some(block);
         }
+        // The first poll updates the index. The deletion queues behind the prompt that is reading.
+        self.remove_cached_block(id).now_or_never();
+        None
+    }
+
+    pub async fn remove_cached_block(&self, id: &BlockId) {
+        self.cache.memory.lock().remove(&id.key);
+        self.store.remove(&id.key).await;
     }
 }
 
@@ -225,9 +218,9 @@ pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
             }
         }
         (shared.cache.offered_bytes).send_modify(|bytes| *bytes -= payload_bytes);
-        if let Some((template_id, lookup_id)) = offer.template_use {
-            holdings.retain(|holding| holding.template.template_id != template_id);
-            shared.report_use(template_id, lookup_id);
+        if let Some((version, lookup_id)) = offer.template_use {
+            holdings.retain(|holding| holding.template.version != version);
+            shared.report_use(version, lookup_id);
         }
         shared.report_changed_holdings(holdings);
     }

@@ -31,8 +31,16 @@ impl Default for AdvertiserBudgets {
 }
 
 impl Shared {
+    pub fn is_member_share_spent(&self, member: NodeId) -> bool {
+        self.demand
+            .advertiser_budgets
+            .0
+            .lock()
+            .is_exhausted(&member)
+    }
+
     /// Charges `advertiser` for a job of `token_count` tokens, unless its share is spent.
-    pub(super) fn admit_advertised_job(&self, advertiser: NodeId, token_count: usize) -> bool {
+    pub fn admit_member_job(&self, advertiser: NodeId, token_count: usize) -> bool {
         let member_count = (self.mesh.as_ref()).map_or(1, |mesh| mesh.get_members().len());
         let weight = (member_count as f64 / FULL_CHARGE_MEMBER_COUNT as f64).min(1.0);
         let duration_s = token_count as f64 / self.get_prefill_tokens_per_s();
@@ -58,6 +66,11 @@ impl Shared {
         let token_count = (template.token_count - template.published_token_count) as usize;
         let share_tokens = FLASH_SHARE * self.convert_to_tokens(self.cache.budget_bytes as f64);
         (stored_tokens + token_count) as f64 <= share_tokens.max(MIN_FLASH_TOKENS)
-            && self.admit_advertised_job(advertiser, token_count)
+            && (template
+                .sponsor
+                .filter(|sponsor| *sponsor != advertiser)
+                .into_iter()
+                .chain([advertiser]))
+            .all(|member| self.admit_member_job(member, token_count))
     }
 }

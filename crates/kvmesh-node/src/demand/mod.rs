@@ -18,14 +18,12 @@ use advertisements::Advertisements;
 use advertiser_share::AdvertiserBudgets;
 use churn::ChurnMeter;
 use replication::ReviewSchedule;
-use texts::RecentTexts;
 
 pub struct Demand {
     pub advertisements: Mutex<Advertisements>,
     pub rendezvous_table: Mutex<RendezvousTable>,
     advertiser_budgets: AdvertiserBudgets,
     churn: Mutex<ChurnMeter>,
-    recent_texts: Mutex<RecentTexts>,
     reviews: ReviewSchedule,
 }
 
@@ -36,7 +34,6 @@ impl Demand {
             rendezvous_table: Mutex::new(rendezvous_table),
             advertiser_budgets: AdvertiserBudgets::default(),
             churn: Mutex::default(),
-            recent_texts: Mutex::default(),
             reviews: ReviewSchedule::default(),
         }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::budget::{Budget, BudgetLimit};
-use kvmesh_core::template::{Advertisement, TemplateId, TemplateText, compute_rank};
+use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion, compute_rank};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::Notify;
@@ -33,7 +33,7 @@ const MAX_JOBS_PER_S: f64 = 0.01;
 
 #[derive(Default)]
 pub struct ReviewSchedule {
-    due_at: Mutex<BTreeMap<TemplateId, Instant>>,
+    due_at: Mutex<BTreeMap<TemplateVersion, Instant>>,
     changed: Notify,
     job_budget: Mutex<Budget>,
 }
@@ -41,36 +41,33 @@ pub struct ReviewSchedule {
 impl Shared {
     pub fn handle_advertisement(
         &self,
-        template_id: TemplateId,
+        version: TemplateVersion,
         trending_text: Option<TemplateText>,
     ) {
         if !self.policy.replicates {
             return;
         }
-        let text =
-            trending_text.filter(|text| text.derive_id(&self.key_space.fingerprint) == template_id);
-        if let Some(layout) = text.and_then(|text| self.resolve_marked_text(&text))
-            && let Some((advertiser, _)) = { self.demand.advertisements.lock().get(&template_id) }
-            && self.admit_advertised_job(advertiser, layout.tokens().len())
+        let template = trending_text.and_then(|text| self.resolve_template(Arc::new(text)));
+        if let Some(template) = template.filter(|template| template.version == version)
+            && let Some((advertiser, _)) = { self.demand.advertisements.lock().get(&version) }
+            && self.admit_member_job(advertiser, template.layout.tokens().len())
         {
-            self.work.push_background_job(BackgroundJob {
-                layout,
-                purpose: Purpose::Trending,
-            });
+            self.work
+                .push_background_job(BackgroundJob::new(Purpose::Trending, template));
         }
-        let mut template_ids = self
+        let mut versions = self
             .demand
             .advertisements
             .lock()
             .take_next_for_review(EXTRA_REVIEW_COUNT);
-        template_ids.push(template_id);
-        for template in self.select_useful_templates(&template_ids) {
+        versions.push(version);
+        for template in self.select_useful_templates(&versions) {
             let due_at = Instant::now() + self.compute_review_delay(&template);
             self.demand
                 .reviews
                 .due_at
                 .lock()
-                .entry(template.template_id)
+                .entry(template.version)
                 .or_insert(due_at);
             self.demand.reviews.changed.notify_one();
         }
@@ -93,14 +90,14 @@ impl Shared {
         );
     }
 
-    pub fn is_replica_useful(&self, template_id: &TemplateId) -> bool {
-        !self.select_useful_templates(&[*template_id]).is_empty()
+    pub fn is_replica_useful(&self, version: &TemplateVersion) -> bool {
+        !self.select_useful_templates(&[*version]).is_empty()
     }
 
-    fn select_useful_templates(&self, template_ids: &[TemplateId]) -> Vec<Arc<Advertisement>> {
+    fn select_useful_templates(&self, versions: &[TemplateVersion]) -> Vec<Arc<Advertisement>> {
         let valuation = Valuation::new(self);
         let stored_blocks = self.list_stored_key_hashes();
-        let mut templates: Vec<_> = template_ids
+        let mut templates: Vec<_> = versions
             .iter()
             .filter_map(|id| Some(self.demand.advertisements.lock().get(id)?.1))
             .collect();
@@ -111,11 +108,11 @@ impl Shared {
     /// All boxes hear an advertisement at once, and each would copy it. Instead they go in stages of
     /// doubling size, by their rank among their neighbors, and see the earlier stages' copies.
     fn compute_review_delay(&self, template: &Advertisement) -> Duration {
-        let own_rank = compute_rank(&template.template_id, &self.local_id());
+        let own_rank = compute_rank(&template.version.id, &self.local_id());
         let neighbors = self.list_neighbor_rates();
         let earlier_count = neighbors
             .iter()
-            .filter(|(id, _)| compute_rank(&template.template_id, id) < own_rank)
+            .filter(|(id, _)| compute_rank(&template.version.id, id) < own_rank)
             .count();
         let token_count = template.token_count - template.published_token_count;
         let stage_s = f64::from(token_count) / self.get_prefill_tokens_per_s() + SUMMARY_DELAY_S;
@@ -123,9 +120,9 @@ impl Shared {
         Duration::from_secs_f64(stage * stage_s + self.rng.lock().random_range(0.0..1.0))
     }
 
-    async fn queue_replica(&self, template_id: TemplateId) -> Option<()> {
-        let (source, template) = self.demand.advertisements.lock().get(&template_id)?;
-        (self.has_replica_budget() && self.is_replica_useful(&template_id)).then_some(())?;
+    async fn queue_replica(&self, version: TemplateVersion) -> Option<()> {
+        let (source, template) = self.demand.advertisements.lock().get(&version)?;
+        (self.has_replica_budget() && self.is_replica_useful(&version)).then_some(())?;
         self.admit_advertised_copy(source, &template)
             .then_some(())?;
         self.charge_jobs(1.0);
@@ -140,26 +137,15 @@ impl Shared {
             .into_iter()
             .map(|(id, _)| id)
             .find(|id| holders.contains(id));
-        let text = match self
-            .obtain_text(neighbor.unwrap_or(source), template_id)
+        let resolved = match self
+            .obtain_template(neighbor.unwrap_or(source), version)
             .await
         {
-            None if neighbor.is_some() => self.obtain_text(source, template_id).await?,
-            text => text?,
+            None if neighbor.is_some() => self.obtain_template(source, version).await?,
+            resolved => resolved?,
         };
-        self.remember_text(text.clone());
-        let layout = self.resolve_marked_text(&text)?;
-        // The keys differ while an edit of the base has reached only one of the two boxes.
-        layout
-            .list_marked_blocks()
-            .iter()
-            .map(|id| id.key.to_key_hash())
-            .eq(template.key_hashes.iter().copied())
-            .then_some(())?;
-        self.work.push_background_job(BackgroundJob {
-            layout,
-            purpose: Purpose::Replica(template_id),
-        });
+        self.work
+            .push_background_job(BackgroundJob::new(Purpose::Replica, resolved));
         Some(())
     }
 }
@@ -197,7 +183,7 @@ pub async fn run_replication(shared: Arc<Shared>) {
             .filter(|(_, due_at)| **due_at <= Instant::now())
             .map(|(id, _)| *id)
             .collect();
-        let get_use_count = |id: &TemplateId| {
+        let get_use_count = |id: &TemplateVersion| {
             shared
                 .demand
                 .advertisements
@@ -205,9 +191,9 @@ pub async fn run_replication(shared: Arc<Shared>) {
                 .get(id)
                 .map_or(0, |(_, template)| template.use_count as u32)
         };
-        if let Some(template_id) = due_ids.into_iter().max_by_key(get_use_count) {
-            reviews.due_at.lock().remove(&template_id);
-            shared.queue_replica(template_id).await;
+        if let Some(version) = due_ids.into_iter().max_by_key(get_use_count) {
+            reviews.due_at.lock().remove(&version);
+            shared.queue_replica(version).await;
         }
     }
 }

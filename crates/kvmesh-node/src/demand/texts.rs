@@ -1,25 +1,21 @@
 //! Pulls the text of a marked template from a box that has it. Datagram calls need no handshake,
 //! which for 5 KB would double the traffic.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::template::{MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText};
+use kvmesh_core::template::{MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText, TemplateVersion};
 use kvmesh_net::transport::{Datagram, MAX_DATAGRAM_BYTES, Priority, Service};
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 use crate::shared::Shared;
+use crate::templates::Template;
 
-const RECENT_TEXT_COUNT: usize = 48;
-/// Spans the daily cycle of use. A box that lacks a text pulls it from the template's advertiser.
-const RECENT_TEXT_LIFETIME: Duration = Duration::from_secs(2 * 86_400);
 const COMPRESSION_LEVEL: u8 = 6;
 /// Leaves room for the fields beside the suffix.
 const MAX_ENCODED_TEXT_BYTES: usize = MAX_TEMPLATE_TEXT_BYTES + MAX_DATAGRAM_BYTES;
@@ -36,50 +32,36 @@ enum Request {
     },
 }
 
-/// The marked texts that this box used or copied last, with the time of that, oldest first.
-#[derive(Default)]
-pub struct RecentTexts(VecDeque<(TemplateId, TemplateText, Instant)>);
-
 impl Shared {
-    pub fn remember_text(&self, text: TemplateText) -> TemplateId {
-        let template_id = text.derive_id(&self.key_space.fingerprint);
-        let texts = &mut self.demand.recent_texts.lock().0;
-        texts.retain(|(other_id, ..)| *other_id != template_id);
-        if text.suffix.len() <= MAX_TEMPLATE_TEXT_BYTES {
-            texts.push_back((template_id, text, Instant::now()));
-        }
-        if texts.len() > RECENT_TEXT_COUNT {
-            texts.pop_front();
-        }
-        template_id
+    pub fn find_text(&self, template_id: &TemplateId) -> Option<Arc<TemplateText>> {
+        let find_advertised = || self.demand.rendezvous_table.lock().get_text(template_id);
+        (self.library.get_text(template_id).or_else(find_advertised))
+            .filter(|_| !self.library.is_withdrawn(template_id))
     }
 
-    pub fn remove_expired_texts(&self) {
-        let texts = &mut self.demand.recent_texts.lock().0;
-        texts.retain(|(.., use_time)| use_time.elapsed() < RECENT_TEXT_LIFETIME);
-    }
-
-    pub fn find_text(&self, template_id: &TemplateId) -> Option<TemplateText> {
-        let recent_text = self
-            .demand
-            .recent_texts
-            .lock()
-            .0
-            .iter()
-            .find(|(other_id, ..)| other_id == template_id)
-            .map(|(_, text, _)| text.clone());
-        recent_text.or_else(|| self.demand.rendezvous_table.lock().get_text(template_id))
-    }
-
-    /// Returns the text from memory or from `source`, checked against `template_id`.
-    pub async fn obtain_text(
+    /// Resolves the template with its text from this box or from `source`, and keeps that text. The
+    /// anchors differ while an edit of the base has reached only one of the two boxes.
+    pub async fn obtain_template(
         &self,
         source: NodeId,
-        template_id: TemplateId,
-    ) -> Option<TemplateText> {
-        if let Some(text) = self.find_text(&template_id) {
-            return Some(text);
-        }
+        version: TemplateVersion,
+    ) -> Option<Arc<Template>> {
+        let template = match (
+            self.resolve_published(version.anchor),
+            self.find_text(&version.id),
+        ) {
+            (Some(template), _) => template,
+            (None, Some(text)) => self.resolve_template(text)?,
+            (None, None) => {
+                self.resolve_template(Arc::new(self.pull_text(source, version.id).await?))?
+            }
+        };
+        (template.version == version).then_some(())?;
+        (self.library).insert_text(version.id, &template.text, false, self.get_uptime_s());
+        Some(template)
+    }
+
+    async fn pull_text(&self, source: NodeId, template_id: TemplateId) -> Option<TemplateText> {
         let peers = self.peers.as_ref().filter(|_| source != self.local_id())?;
         let priority = if peers.neighbors.is_reachable(&source) {
             Priority::Background
@@ -108,7 +90,6 @@ impl Shared {
             }
         }
         decompress_text(&bytes)
-            .filter(|text| text.derive_id(&self.key_space.fingerprint) == template_id)
     }
 }
 

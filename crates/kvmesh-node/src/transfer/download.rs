@@ -1,8 +1,10 @@
 //! One request to one holder, and the verification of what it sends.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use kvmesh_core::attestation::{Certificate, MAX_CERTIFICATE_BYTES};
 use kvmesh_core::block::{
     BlockError, MAX_HEADER_BYTES, VerifiedBlock, VerifiedHeader, VerifiedSlice, count_slices,
     get_slice_range,
@@ -25,7 +27,7 @@ pub enum DownloadError {
     Missing,
     #[error("the stream ended early")]
     Truncated,
-    #[error("the producer or the digest is not trusted")]
+    #[error("the block lacks two valid signatures, or is implausibly large")]
     Untrusted,
 
     #[error(transparent)]
@@ -41,6 +43,8 @@ pub enum DownloadError {
 pub struct Download<'a> {
     shared: &'a Shared,
     stream: Stream,
+    /// The last one that the holder sent.
+    pub certificate: Option<Arc<Certificate>>,
 }
 
 impl<'a> Download<'a> {
@@ -64,7 +68,9 @@ impl<'a> Download<'a> {
                 end: slices.end as u8,
             }
         };
-        let request = Request::V1 {
+        let has_slices = blocks.iter().any(|(_, slices)| !slices.is_empty());
+        let request = Request {
+            needs_certificate: shared.policy.attests && has_slices,
             lookup_id,
             max_upload_count,
             ranges: blocks.iter().map(create_range).collect(),
@@ -75,11 +81,21 @@ impl<'a> Download<'a> {
             .open_stream(holder, Service::Blocks, STALL_TIMEOUT)
             .await?;
         stream.write_frame(encode(&request).into()).await?;
-        Ok(Self { shared, stream })
+        Ok(Self {
+            shared,
+            stream,
+            certificate: None,
+        })
     }
 
     pub async fn read_header(&mut self, id: &BlockId) -> Result<VerifiedHeader, DownloadError> {
-        match decode(&self.read_frame(MAX_HEADER_BYTES).await?)? {
+        let mut response = decode(&self.read_frame(MAX_CERTIFICATE_BYTES).await?)?;
+        if let Response::Certificate(certificate) = response {
+            self.certificate = Some(Arc::new(certificate));
+            response = decode(&self.read_frame(MAX_HEADER_BYTES).await?)?;
+        }
+        match response {
+            Response::Certificate(_) => Err(DownloadError::Untrusted),
             Response::Header(header) => {
                 let header = header.verify(&self.shared.key_space.fingerprint, id)?;
                 // A producer could otherwise sign a huge block to exhaust the requester's memory.
@@ -124,6 +140,29 @@ impl<'a> Download<'a> {
             .await?
             .ok_or(DownloadError::Truncated)
     }
+}
+
+/// Downloads the headers of `ids` in order, as far as `holder` serves them.
+pub async fn download_headers(
+    shared: &Shared,
+    holder: NodeId,
+    ids: &[BlockId],
+) -> Vec<VerifiedHeader> {
+    let mut headers = Vec::new();
+    let ranges: Vec<_> = ids.iter().map(|id| (*id, 0..0)).collect();
+    let lookup_id = shared.rng.lock().random();
+    if let Some(peers) = &shared.peers
+        && let Ok(mut download) =
+            Download::start(shared, peers, holder, lookup_id, u8::MAX, &ranges).await
+    {
+        for id in ids {
+            let Ok(header) = download.read_header(id).await else {
+                break;
+            };
+            headers.push(header);
+        }
+    }
+    headers
 }
 
 /// Downloads `ids` in order, as far as `holder` serves them.

@@ -5,20 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::Token;
-use kvmesh_core::block::{VerifiedHeader, get_slice_range};
+use kvmesh_core::block::get_slice_range;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Layout, count_common_tokens};
-use kvmesh_core::template::TemplateId;
+use kvmesh_core::template::TemplateVersion;
 use kvmesh_core::trace::{Event, LookupId};
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Inbox;
 use super::download::{Download, DownloadError};
 use super::plan::{MIN_SAVING_S, Plan, Transfer};
+use super::{AcceptedHeader, Inbox};
 use crate::shared::{Peers, Shared};
-use crate::trust::Verdict;
 use crate::{FetchMode, Node};
 
 /// A transfer's rate is measured over this time.
@@ -36,7 +35,7 @@ pub struct Fetch {
     pub layout: Layout,
     pub lookup_id: LookupId,
     /// Set if the prompt is marked and the policy uses rendezvous boxes.
-    pub template_id: Option<TemplateId>,
+    pub version: Option<TemplateVersion>,
     pub inbox: Arc<Inbox>,
     pub submitted_at: Instant,
 }
@@ -119,11 +118,11 @@ impl Session<'_> {
     /// Fetches from neighbors, and then from the distant holders that a rendezvous box names.
     async fn run_round(&mut self) {
         self.run_transfers().await;
-        if let Some(template_id) = self.fetch.template_id
+        if let Some(version) = self.fetch.version
             && self.plan.count_remaining_s() >= MIN_SAVING_S
             && !self.fetch.inbox.is_full()
         {
-            self.ask_rendezvous(template_id).await;
+            self.ask_rendezvous(version).await;
             self.run_transfers().await;
         }
     }
@@ -160,21 +159,21 @@ impl Session<'_> {
         )
     }
 
-    async fn ask_rendezvous(&mut self, template_id: TemplateId) {
+    async fn ask_rendezvous(&mut self, version: TemplateVersion) {
         let Fetch {
             ref shared,
             ref layout,
             lookup_id,
             ..
         } = *self.fetch;
-        for rendezvous in shared.select_rendezvous_boxes(&template_id) {
+        for rendezvous in shared.select_rendezvous_boxes(version.anchor) {
             let keys = self
                 .plan
                 .claim_lookup(rendezvous, layout.boundaries().published);
             if keys.is_empty() {
                 return;
             }
-            let hints = shared.request_hints(rendezvous, template_id, lookup_id, keys.clone());
+            let hints = shared.request_hints(rendezvous, version, lookup_id, keys.clone());
             let Some(hints) = hints.await else { continue };
             // A neighbor's summary is more precise than a hint, once it shows the template.
             let summarized_holders: Vec<_> = (layout.list_marked_blocks().iter())
@@ -249,20 +248,6 @@ impl Session<'_> {
         false
     }
 
-    /// Returns whether state under `header` may be used only until an audit.
-    fn judge_header(&self, header: &VerifiedHeader, holder: NodeId) -> Result<bool, DownloadError> {
-        let Fetch { shared, layout, .. } = self.fetch;
-        let verdict = (shared.trust.lock()).judge_header(header, layout.boundaries().is_marked());
-        match verdict {
-            Verdict::Trusted => Ok(false),
-            // An audit can blame only the box that signed, so a holder must vouch for itself.
-            Verdict::NeedsAudit if !shared.policy.audits || header.producer == holder => {
-                Ok(shared.policy.audits)
-            }
-            Verdict::NeedsAudit | Verdict::Rejected => Err(DownloadError::Untrusted),
-        }
-    }
-
     /// Returns early if the plan has changed. Sets `block_id` to the block in transfer.
     async fn run_transfer(
         &mut self,
@@ -293,7 +278,14 @@ impl Session<'_> {
         for (id, slice_indexes) in blocks {
             *block_id = *id;
             let header = download.read_header(id).await?;
-            let needs_audit = self.judge_header(&header, holder)?;
+            let certificate = download.certificate.clone();
+            let provenance =
+                shared.accept_header(&self.fetch.layout, &header, certificate.as_deref());
+            let accepted = Arc::new(AcceptedHeader {
+                header: header.clone(),
+                provenance: provenance.ok_or(DownloadError::Untrusted)?,
+                certificate,
+            });
             let mut slices = Vec::new();
             for slice_index in slice_indexes.clone().rev() {
                 if get_slice_range(id, slice_index).end <= self.fetch.inbox.get_front()
@@ -312,7 +304,7 @@ impl Session<'_> {
                 // A sequential fetch uses whole blocks only.
                 if self.plan.is_overlapped || slice_index == slice_indexes.start {
                     for slice in slices.drain(..) {
-                        self.fetch.inbox.insert_slice(slice, &header, needs_audit);
+                        self.fetch.inbox.insert_slice(slice, &accepted);
                     }
                 }
                 if rate.is_some_and(|rate| !self.plan.record_rate(holder, id, rate)) {

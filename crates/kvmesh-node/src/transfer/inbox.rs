@@ -2,13 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
+use kvmesh_core::attestation::{Certificate, Provenance};
 use kvmesh_core::block::{SLICE_TOKENS, VerifiedHeader, VerifiedSlice};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 /// The state that a prompt may hold before the engine takes it up.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
+
+/// A fetched header whose signatures were accepted.
+pub struct AcceptedHeader {
+    pub header: VerifiedHeader,
+    pub provenance: Provenance,
+    pub certificate: Option<Arc<Certificate>>,
+}
 
 pub struct Inbox {
     state: Mutex<State>,
@@ -19,10 +28,10 @@ pub struct Inbox {
 #[derive(Default)]
 struct State {
     was_abandoned: bool,
-    /// By first token. The header is present if the slice needs an audit.
-    slices: BTreeMap<usize, (VerifiedSlice, Option<VerifiedHeader>)>,
+    /// By first token.
+    slices: BTreeMap<usize, (VerifiedSlice, Arc<AcceptedHeader>)>,
     received_bytes: usize,
-    headers: Vec<VerifiedHeader>,
+    headers: Vec<Arc<AcceptedHeader>>,
     /// The tokens that the engine is computing. It has all earlier ones.
     step: Range<usize>,
     step_interrupt: CancellationToken,
@@ -112,31 +121,33 @@ impl Inbox {
                 .is_none_or(|(slice, _)| slice.token_range().end < token_range.end)
     }
 
-    pub fn insert_slice(&self, slice: VerifiedSlice, header: &VerifiedHeader, needs_audit: bool) {
+    pub fn insert_slice(&self, slice: VerifiedSlice, header: &Arc<AcceptedHeader>) {
         let range = slice.token_range();
         if !self.is_needed(&range) {
             return;
         }
         let mut state = self.state.lock();
-        if state.headers.last().is_none_or(|last| **last != **header) {
+        if state
+            .headers
+            .last()
+            .is_none_or(|last| !Arc::ptr_eq(last, header))
+        {
             state.headers.push(header.clone());
         }
         state.received_bytes += slice.bytes().len();
         if range.start <= state.step.start {
             state.step_interrupt.cancel();
         }
-        state
-            .slices
-            .insert(range.start, (slice, needs_audit.then(|| header.clone())));
+        state.slices.insert(range.start, (slice, header.clone()));
     }
 
     /// Removes the contiguous slices from the one that contains `position` to a multiple of
-    /// `alignment_tokens`. Also returns the headers of those that need an audit.
+    /// `alignment_tokens`. Also returns what they rest on.
     pub fn take_run(
         &self,
         position: usize,
         alignment_tokens: usize,
-    ) -> (Vec<VerifiedSlice>, Vec<VerifiedHeader>) {
+    ) -> (Vec<VerifiedSlice>, Provenance) {
         let mut state = self.state.lock();
         let mut run = Vec::new();
         let mut start = position - position % SLICE_TOKENS;
@@ -155,8 +166,13 @@ impl Inbox {
         if let Some((slice, _)) = run.last() {
             state.step = slice.token_range().end..slice.token_range().end;
         }
-        let (slices, headers): (_, Vec<_>) = run.into_iter().unzip();
-        (slices, headers.into_iter().flatten().collect())
+        let mut provenance = Provenance::default();
+        run.iter()
+            .for_each(|(_, header)| provenance.merge(&header.provenance));
+        (
+            run.into_iter().map(|(slice, _)| slice).collect(),
+            provenance,
+        )
     }
 
     /// The start of the first slice after `position`, or `usize::MAX`.
@@ -170,7 +186,7 @@ impl Inbox {
     }
 
     /// Ends the fetch and frees the unused slices. Returns the headers of all that arrived.
-    pub fn finish(&self) -> Vec<VerifiedHeader> {
+    pub fn finish(&self) -> Vec<Arc<AcceptedHeader>> {
         self.close();
         std::mem::take(&mut *self.state.lock()).headers
     }

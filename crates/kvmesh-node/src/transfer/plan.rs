@@ -107,7 +107,6 @@ impl<'a> Plan<'a> {
             contacts: BTreeSet::new(),
         };
         let mut blocks: Vec<_> = (layout.list_shared_blocks().into_iter())
-            .filter(|id| shared.trust.lock().is_fetchable(&id.key))
             .map(create_block)
             .collect();
         let is_overlapped = shared.policy.fetch_mode != FetchMode::Sequential;
@@ -132,10 +131,9 @@ impl<'a> Plan<'a> {
 
     /// An earlier prompt may have added a block, and a read may have found one damaged.
     fn read_cache(&mut self) {
-        let is_marked = self.layout.boundaries().is_marked();
         for block in &mut self.blocks {
             let start = block.id.token_range().start;
-            let cached_id = self.shared.find_cached_block(self.layout, start, is_marked);
+            let cached_id = self.shared.find_cached_block(self.layout, start);
             block.cached_end = cached_id.map_or(0, |id| id.token_range().end);
         }
     }
@@ -218,7 +216,7 @@ impl<'a> Plan<'a> {
         let mut holders: Vec<_> = (block.holders.iter())
             .filter(|holder| {
                 block.may_contact(holder)
-                    && !self.shared.trust.lock().is_blocked(holder)
+                    && !self.shared.blocklist.contains_box(holder)
                     && (self.failure_counts.get(holder))
                         .is_none_or(|count| *count < MAX_FAILURE_COUNT)
             })

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_core::attestation::Certificate;
 use kvmesh_core::block::{SLICE_TOKENS, get_slice_range};
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::codec::{decode, encode};
@@ -90,7 +91,8 @@ impl UploadServer {
         .await
         .ok()?
         .ok()??;
-        let Request::V1 {
+        let Request {
+            needs_certificate,
             lookup_id,
             max_upload_count,
             ranges,
@@ -113,8 +115,23 @@ impl UploadServer {
             let other_holder = self.find_other_holder(&ranges.first()?.key, requester);
             return write_frame(stream, encode(&Response::Busy { other_holder }).into()).await;
         };
+        let mut sent_certificate: Option<Certificate> = None;
         for range in ranges {
-            if !self.send_range(stream, range).await? {
+            // A block without a certificate is withdrawn, or not signed yet.
+            let id = (shared.store.get(&range.key).map(|stored| stored.id)).filter(|id| {
+                id.scope == Scope::Shared
+                    && !(shared.policy.attests && shared.library.list_certificates(id).is_empty())
+            });
+            let certificate =
+                (id.filter(|_| needs_certificate)).and_then(|id| shared.find_certificate(&id));
+            let is_served = id.is_some() && certificate.is_some() == needs_certificate;
+            if let Some(certificate) =
+                certificate.filter(|new| sent_certificate.as_ref() != Some(new))
+            {
+                sent_certificate = Some(certificate.clone());
+                write_frame(stream, encode(&Response::Certificate(certificate)).into()).await?;
+            }
+            if !is_served || !self.send_range(stream, range).await? {
                 return write_frame(stream, encode(&Response::Missing).into()).await;
             }
         }
@@ -124,13 +141,6 @@ impl UploadServer {
     /// Returns whether this box has the block.
     async fn send_range(&self, stream: &mut Stream, range: SliceRange) -> Option<bool> {
         let shared = &self.shared;
-        if shared
-            .store
-            .get(&range.key)
-            .is_none_or(|stored| stored.id.scope != Scope::Shared)
-        {
-            return Some(false);
-        }
         (self.member_budgets.lock()).spend(stream.peer(), BLOCK_READ_COST_TOKENS);
         let Some(block) = shared.store.read(&range.key).await else {
             return Some(false);

@@ -5,11 +5,10 @@ use std::time::Duration;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::PublicKey;
 use kvmesh_core::key::BlockKey;
-use kvmesh_core::layout::{Boundaries, KeySpace, Layout};
-use kvmesh_core::template::{Advertisement, TemplateText, compute_rank};
-use kvmesh_net::mesh::{MemberTopic, Urgency};
+use kvmesh_core::template::Advertisement;
+use kvmesh_net::mesh::MemberTopic;
 use kvmesh_net::transport::{Service, Stream};
-use kvmesh_node::Node;
+use kvmesh_node::{Node, Policy};
 use kvmesh_sim::run_simulation;
 
 use crate::harness::*;
@@ -18,37 +17,11 @@ const DISHONEST: usize = 0;
 
 /// Has the dishonest box advertise `text`, which no other box used, with the highest count.
 fn advertise_text(mesh: &TestMesh, slot: u16, text: &str, is_trending: bool) {
-    let node = &mesh.nodes[DISHONEST];
-    let fingerprint = node.model_info().fingerprint;
-    let key_space = KeySpace {
-        fingerprint,
-        salt: kvmesh_core::key::PrivateSalt([0; 32]),
-        alignment_tokens: 1,
-    };
-    let tokens = node.tokenizer().encode_template(text).unwrap();
-    let boundaries = Boundaries {
-        marked: tokens.len(),
-        ..Boundaries::default()
-    };
-    let blocks = Layout::new(&key_space, tokens, boundaries).list_marked_blocks();
-    let text = TemplateText {
-        base_name: None,
-        suffix: text.into(),
-    };
     let advertisement = Advertisement {
-        template_id: text.derive_id(&fingerprint),
         use_count: 1e9,
-        published_token_count: 0,
-        token_count: boundaries.marked as u32,
-        key_hashes: blocks.iter().map(|id| id.key.to_key_hash()).collect(),
-        trending_text: is_trending.then_some(text),
+        ..create_advertisement(text, is_trending)
     };
-    let (topic, body) = (MemberTopic::TemplateAdvertisement, encode(&advertisement));
-    (node
-        .mesh()
-        .unwrap()
-        .publish_record(topic, slot, body.into(), Urgency::Immediate))
-    .unwrap();
+    publish_advertisement(mesh.get_mesh(DISHONEST), slot, &advertisement);
 }
 
 #[test]
@@ -72,6 +45,51 @@ fn false_trending_templates_take_a_bounded_share_of_the_background_budget() {
 }
 
 #[test]
+fn false_trending_templates_leave_budget_for_attestations() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::default()).await;
+        for index in 0..60 {
+            advertise_text(&mesh, 0, &format!("{index} {}", "a ".repeat(8000)), true);
+            sleep_seconds(200).await;
+        }
+        assert!(mesh.nodes[1].get_status().background_compute_s > 1200.0);
+        let text = create_text("word", 1200);
+        let ranked_indexes = rank_verifier_indexes(3, &text);
+        mesh.ask(ranked_indexes[1], create_marked_request(&text))
+            .await;
+        sleep_seconds(5).await;
+        let answer = mesh
+            .ask(ranked_indexes[2], create_marked_request(&text))
+            .await;
+        assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
+    });
+}
+
+#[test]
+fn one_off_templates_of_one_member_take_a_bounded_share_of_the_background_budget() {
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(16, settings).await;
+        // Together they take 11,700 s to compute.
+        for index in 0..250 {
+            let text = format!("{index} {}", "a ".repeat(2000));
+            mesh.ask(DISHONEST, create_marked_request(&text)).await;
+            sleep_seconds(1).await;
+        }
+        for node in &mesh.nodes[1..] {
+            let compute_s = node.get_status().background_compute_s;
+            assert!(
+                (100.0..740.0).contains(&compute_s),
+                "compute_s is {compute_s}"
+            );
+        }
+    });
+}
+
+#[test]
 fn false_advertisements_take_at_most_half_of_the_flash() {
     run_simulation(async {
         let settings = Settings::default();
@@ -81,7 +99,8 @@ fn false_advertisements_take_at_most_half_of_the_flash() {
             let text = create_text(&format!("false{slot}x"), 1500);
             // The dishonest box can then serve the text.
             mesh.ask(DISHONEST, create_marked_request(&text)).await;
-            advertise_text(&mesh, slot, &text, false);
+            // Its node uses the lower slots as a rendezvous box.
+            advertise_text(&mesh, 16 + slot, &text, false);
             sleep_seconds(3600).await;
         }
         for node in &mesh.nodes[1..] {
@@ -97,7 +116,11 @@ fn false_advertisements_take_at_most_half_of_the_flash() {
 
 /// Starts 3 boxes, of which box 1 holds `text`. Returns its ID and the keys of its shared blocks.
 async fn start_with_holder(text: &str) -> (TestMesh, PublicKey, Vec<BlockKey>) {
-    let mesh = TestMesh::start(3, Settings::default()).await;
+    let settings = Settings {
+        policy: Policy::NO_REPLICATION,
+        ..Settings::default()
+    };
+    let mesh = TestMesh::start(3, settings).await;
     mesh.ask(1, create_marked_request(text)).await;
     sleep_seconds(60).await;
     let holder = &mesh.nodes[1];
@@ -129,7 +152,7 @@ async fn request_slices(
 #[test]
 fn requester_that_does_not_read_leaves_an_upload_for_others() {
     run_simulation(async {
-        let text = create_text("word", 1200);
+        let text = create_text_with_verifier(0, 1200);
         let (mesh, holder, keys) = start_with_holder(&text).await;
         let mut streams = Vec::new();
         for _ in 0..20 {
@@ -199,21 +222,24 @@ fn only_a_rendezvous_box_replaces_an_advertisement() {
     run_simulation(async {
         let mesh = TestMesh::start(6, Settings::default()).await;
         let get_mesh = |index: usize| mesh.nodes[index].mesh().unwrap();
-        let request = create_marked_request(&create_text("word", 1500));
+        let text = create_text("word", 1500);
+        let request = create_marked_request(&text);
         mesh.ask(0, request.clone()).await;
         // Busy boxes postpone their copies.
         mesh.publish_template("house", &create_text("rule", 4000))
             .await;
         mesh.ask(1, request).await;
         let topic = MemberTopic::TemplateAdvertisement;
-        let mut advertisement: Advertisement =
-            decode(&get_mesh(0).get_records(topic)[0].body).unwrap();
-        advertisement.use_count = 1e-9;
-        let compute_own_rank =
-            |index: &usize| compute_rank(&advertisement.template_id, &get_mesh(*index).local_id());
-        let dishonest = get_mesh((0..6).max_by_key(compute_own_rank).unwrap());
-        (dishonest.publish_record(topic, 0, encode(&advertisement).into(), Urgency::Immediate))
+        let mut advertisement = (get_mesh(0).get_records(topic).iter())
+            .map(|record| decode::<Advertisement>(&record.body).unwrap())
+            .find(|advertisement| advertisement.base.is_none())
             .unwrap();
+        advertisement.use_count = 1e-9;
+        publish_advertisement(
+            get_mesh(rank_verifier_indexes(6, &text)[5]),
+            31,
+            &advertisement,
+        );
         sleep_seconds(600).await;
         let has_copy = |node: &Node| {
             let blocks = node.store().list_blocks();

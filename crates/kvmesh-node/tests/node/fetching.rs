@@ -27,7 +27,7 @@ fn create_settings(policy: Policy) -> Settings {
 fn overlapped_fetch_computes_the_front_and_beats_the_textbook() {
     let measure = |policy| {
         run_simulation(async {
-            let text = create_text("word", 1200);
+            let text = create_text_with_verifier(2, 1200);
             start_with_holder(3, create_settings(policy), &text)
                 .await
                 .0
@@ -51,7 +51,7 @@ fn overlapped_fetch_computes_the_front_and_beats_the_textbook() {
 fn holder_that_dies_during_a_transfer_costs_no_time() {
     for kill_after_ms in [0, 20, 300, 2000] {
         run_simulation(async {
-            let text = create_text("word", 1200);
+            let text = create_text_with_verifier(2, 1200);
             let (mesh, computed_ttft_s) =
                 start_with_holder(3, create_settings(Policy::NO_REPLICATION), &text).await;
             let kill_holder = async {
@@ -76,7 +76,7 @@ fn holder_that_dies_during_a_transfer_costs_no_time() {
 fn neighbor_below_a_quarter_of_the_prefill_rate_is_given_up_and_costs_no_time() {
     for (mbps, is_given_up) in [(0.25, true), (0.3, true), (0.6, false)] {
         run_simulation(async {
-            let text = create_text("word", 1200);
+            let text = create_text_with_verifier(2, 1200);
             let (mesh, computed_ttft_s) =
                 start_with_holder(3, create_settings(Policy::NO_REPLICATION), &text).await;
             mesh.network.apply_fault(&LinkFault::Degrade {
@@ -101,7 +101,7 @@ fn neighbor_below_a_quarter_of_the_prefill_rate_is_given_up_and_costs_no_time() 
 #[test]
 fn rendezvous_box_names_a_holder_that_is_no_neighbor() {
     run_simulation(async {
-        let text = create_text("word", 1200);
+        let text = create_text_with_verifier(2, 1200);
         let settings = Settings {
             neighbor_count: 4,
             ..create_settings(Policy::NO_REPLICATION)
@@ -165,7 +165,7 @@ fn rendezvous_box_stops_naming_a_holder_that_evicted_the_template() {
 #[test]
 fn queued_prompt_fetches_while_an_earlier_one_is_computed() {
     run_simulation(async {
-        let text = create_text("word", 1200);
+        let text = create_text_with_verifier(2, 1200);
         let (mesh, _) = start_with_holder(3, create_settings(Policy::NO_REPLICATION), &text).await;
         let private_request = create_request(&create_text("private", 1200), 0);
         let (first, second) = futures::join!(mesh.ask(1, private_request), async {
@@ -180,7 +180,7 @@ fn queued_prompt_fetches_while_an_earlier_one_is_computed() {
 #[test]
 fn queued_prompt_does_not_fetch_the_template_of_the_running_one() {
     run_simulation(async {
-        let text = create_text("word", 1200);
+        let text = create_text_with_verifier(2, 1200);
         let (mesh, _) = start_with_holder(3, create_settings(Policy::NO_REPLICATION), &text).await;
         let ask_node = || mesh.ask(1, create_marked_request(&text));
         let (first, second) = futures::join!(ask_node(), ask_node());
@@ -194,7 +194,7 @@ fn queued_prompt_does_not_fetch_the_template_of_the_running_one() {
 #[test]
 fn queued_prompt_holds_a_bounded_amount_of_state_and_stops_when_cancelled() {
     run_simulation(async {
-        let text = create_text("word", 6000);
+        let text = create_text_with_verifier(2, 6000);
         let settings = Settings {
             is_compact: false,
             ..create_settings(Policy::NO_REPLICATION)

@@ -6,13 +6,18 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use kvmesh_core::Token;
+use kvmesh_core::attestation::rank_verifiers;
 use kvmesh_core::block::VerifiedSlice;
-use kvmesh_core::identity::KeyPair;
+use kvmesh_core::codec::encode;
+use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_core::key::PrivateSalt;
+use kvmesh_core::layout::{Boundaries, KeySpace, Layout};
+use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
 use kvmesh_engine::{
     Engine, EngineError, GeneratedToken, Message, Prompt, Role, Sampling, generate_uncached,
 };
-use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
+use kvmesh_net::mesh::{Credentials, MemberTopic, Mesh, MeshConfig, Operator, Urgency};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, Policy, TokenSources};
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address};
@@ -52,6 +57,60 @@ pub fn create_marked_request(text: &str) -> CompletionRequest {
     create_request(text, text.len())
 }
 
+/// Describes `text` as a marked template without a base.
+pub fn create_advertisement(text: &str, is_trending: bool) -> Advertisement {
+    let model = load_model(StandInConfig {
+        is_compact: true,
+        ..StandInConfig::default()
+    });
+    let key_space = KeySpace {
+        fingerprint: model.info.fingerprint,
+        salt: PrivateSalt([0; 32]),
+        alignment_tokens: 1,
+    };
+    let tokens = model.tokenizer.encode_template(text).unwrap();
+    let boundaries = Boundaries {
+        marked: tokens.len(),
+        ..Boundaries::default()
+    };
+    let layout = Layout::new(&key_space, tokens, boundaries);
+    let text = TemplateText {
+        base_name: None,
+        suffix: text.into(),
+    };
+    let version = TemplateVersion {
+        id: text.derive_id(&key_space.fingerprint),
+        anchor: layout.get_anchor().unwrap(),
+    };
+    Advertisement {
+        trending_text: is_trending.then_some(text),
+        ..Advertisement::new(version, None, &layout)
+    }
+}
+
+pub fn publish_advertisement(mesh: &Mesh, slot: u16, advertisement: &Advertisement) {
+    let (topic, body) = (MemberTopic::TemplateAdvertisement, encode(advertisement));
+    mesh.publish_record(topic, slot, body.into(), Urgency::Immediate)
+        .unwrap();
+}
+
+/// The qualified verifiers of the marked `text`, in rank order.
+pub fn rank_verifier_indexes(node_count: usize, text: &str) -> Vec<usize> {
+    let get_id = |index: usize| KeyPair::from_seed([index as u8; 32]).public_key();
+    let anchor = create_advertisement(text, false).version.anchor;
+    (rank_verifiers(anchor, (0..node_count).map(get_id)).into_iter())
+        .filter_map(|id| (0..node_count).find(|index| get_id(*index) == id))
+        .collect()
+}
+
+/// A text whose first verifier among 3 boxes is `verifier_index`, so that no other box computes it.
+pub fn create_text_with_verifier(verifier_index: usize, token_count: usize) -> String {
+    (0..)
+        .map(|number| create_text(&format!("w{number}x"), token_count))
+        .find(|text| rank_verifier_indexes(3, text)[0] == verifier_index)
+        .unwrap()
+}
+
 #[derive(Debug)]
 pub struct Answer {
     pub is_identical: bool,
@@ -65,12 +124,10 @@ pub struct Settings {
     pub cache_budget_bytes: u64,
     pub neighbor_count: usize,
     pub is_compact: bool,
-    /// This box signs and serves slices that went through `corrupt_slice`.
-    pub dishonest_index: Option<usize>,
+    /// These boxes sign and serve slices that went through `corrupt_slice`.
+    pub dishonest_indexes: Vec<usize>,
     pub corrupt_slice: fn(Bytes) -> Bytes,
-    /// This box's engine fails at the first token, as a real one does if the logits contain NaN.
-    pub failing_index: Option<usize>,
-    /// This box's engine fails in the same way after any import, until its state is erased.
+    /// After an import, this box's engine fails until its state is erased, as a real one does with NaN.
     pub overflowing_index: Option<usize>,
 }
 
@@ -81,8 +138,8 @@ impl Default for Settings {
             cache_budget_bytes: 48_000_000,
             neighbor_count: 24,
             is_compact: true,
-            dishonest_index: None,
-            failing_index: None,
+            dishonest_indexes: Vec::new(),
+
             overflowing_index: None,
             corrupt_slice: |slice| [&[!slice[0]], &slice[1..]].concat().into(),
         }
@@ -95,7 +152,7 @@ pub struct TestMesh {
     settings: Settings,
 }
 
-fn create_operator() -> Operator {
+pub fn create_operator() -> Operator {
     Operator::new(KeyPair::from_seed([255; 32]))
 }
 
@@ -123,9 +180,9 @@ impl TestMesh {
         });
         model.engine = Box::new(FaultyEngine {
             engine: model.engine,
-            corrupt_slice: (self.settings.dishonest_index == Some(index))
+            corrupt_slice: (self.settings.dishonest_indexes.contains(&index))
                 .then_some(self.settings.corrupt_slice),
-            fails_to_generate: self.settings.failing_index == Some(index),
+
             overflows_on_import: self.settings.overflowing_index == Some(index),
             has_overflowed: false,
         });
@@ -160,7 +217,30 @@ impl TestMesh {
 
     pub async fn restart_node(&mut self, index: usize) {
         self.network.power_off_node(index);
+        self.start_node_again(index).await;
+    }
+
+    pub async fn start_node_again(&mut self, index: usize) {
         self.nodes[index] = self.start_node(index).await;
+    }
+
+    pub fn get_mesh(&self, index: usize) -> &Mesh {
+        self.nodes[index].mesh().unwrap()
+    }
+
+    pub fn get_id(&self, index: usize) -> NodeId {
+        self.get_mesh(index).local_id()
+    }
+
+    pub async fn revoke_node(&self, index: usize, submitting_index: usize) {
+        let revocation = create_operator()
+            .sign_revocation(self.get_id(index))
+            .unwrap();
+        (self
+            .get_mesh(submitting_index)
+            .submit_change(&revocation.encoded)
+            .await)
+            .unwrap();
     }
 
     /// Publishes through node 0.
@@ -213,7 +293,6 @@ impl TestMesh {
 struct FaultyEngine {
     engine: Box<dyn Engine>,
     corrupt_slice: Option<fn(Bytes) -> Bytes>,
-    fails_to_generate: bool,
     overflows_on_import: bool,
     has_overflowed: bool,
 }
@@ -265,7 +344,7 @@ impl Engine for FaultyEngine {
     }
 
     async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
-        if self.fails_to_generate || self.has_overflowed {
+        if self.has_overflowed {
             return Err(EngineError::Internal("the logits contain NaN".into()));
         }
         self.engine.generate_token().await

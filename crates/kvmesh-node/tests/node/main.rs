@@ -1,10 +1,12 @@
 //! Whole nodes on the calibrated stand-in, in virtual time. Every answer is compared with one that
 //! was computed without a cache.
 
+mod attestation;
 mod caching;
 mod exhaustion;
 mod fetching;
 mod harness;
 mod large_cache;
+mod privacy;
 mod replication;
-mod trust;
+mod wrong_state;

@@ -5,24 +5,17 @@ use kvmesh_sim::run_simulation;
 use crate::harness::*;
 
 #[test]
-fn template_spreads_only_after_a_second_box_used_it() {
+fn template_spreads_from_its_first_use() {
     run_simulation(async {
         let mesh = TestMesh::start(6, Settings::default()).await;
         let request = create_marked_request(&create_text("word", 1500));
-        let count_copies = || {
-            mesh.nodes[2..]
-                .iter()
-                .filter(|node| node.get_status().shared_block_count > 0)
-                .count()
-        };
-        for _ in 0..3 {
-            mesh.ask(0, request.clone()).await;
+        mesh.ask(0, request.clone()).await;
+        sleep_seconds(600).await;
+        mesh.network.kill_node(0);
+        for index in 1..6 {
+            let answer = mesh.ask(index, request.clone()).await;
+            assert!(answer.sources.count_cached_tokens() > 750, "{answer:?}");
         }
-        sleep_seconds(600).await;
-        assert_eq!(count_copies(), 0);
-        mesh.ask(1, request).await;
-        sleep_seconds(600).await;
-        assert!(count_copies() > 0);
     });
 }
 

@@ -9,8 +9,9 @@ use crate::shared_texts::RESIDENT_DIRECTORY;
 use crate::terminal::{Confirmation, Output, run_with_progress};
 
 /// Shared blocks and statistics are included, because they reveal which templates were used.
-const ERASED_DIRECTORIES: [&str; 3] = [
+const ERASED_DIRECTORIES: [&str; 4] = [
     kvmesh_store::BLOCK_DIRECTORY,
+    kvmesh_node::TEMPLATE_DIRECTORY,
     STATE_DIRECTORY,
     RESIDENT_DIRECTORY,
 ];

@@ -5,18 +5,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation};
+use kvmesh_core::codec::{decode, encode_versioned};
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::BlockKey;
-use kvmesh_core::template::{Advertisement, TemplateId, compute_rank};
+use kvmesh_core::key::{BlockKey, KeyHash};
+use kvmesh_core::template::{Advertisement, TemplateVersion};
 use kvmesh_core::trace::LookupId;
 use kvmesh_net::transport::{Priority, Service};
 
-use super::{Hint, Request, RequestKind};
+use super::{FORMAT_VERSION, Hint, RENDEZVOUS_BOX_COUNT, Reply, Request, RequestKind};
 use crate::shared::Shared;
 
-/// The second box has the same table, and takes over when the first does not answer.
-const RENDEZVOUS_BOX_COUNT: usize = 2;
 const ATTEMPT_COUNT: u32 = 4;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(6);
@@ -30,42 +29,45 @@ pub struct Holding {
 }
 
 impl Shared {
-    /// The boxes with this fingerprint that rank first for the template.
-    pub fn select_rendezvous_boxes(&self, template_id: &TemplateId) -> Vec<NodeId> {
-        let Some(peers) = &self.peers else {
-            return Vec::new();
-        };
-        let members = peers.mesh.get_members();
-        let compatible_members = members
-            .iter()
-            .filter(|member| member.fingerprint == self.key_space.fingerprint);
-        let mut ranked: Vec<_> = compatible_members
-            .map(|member| (compute_rank(template_id, &member.id), member.id))
-            .collect();
-        ranked.sort_unstable();
-        ranked
-            .iter()
-            .take(RENDEZVOUS_BOX_COUNT)
-            .map(|(_, id)| *id)
-            .collect()
+    pub fn select_rendezvous_boxes(&self, anchor: KeyHash) -> Vec<NodeId> {
+        let mut boxes = self.select_verifiers(anchor);
+        boxes.truncate(RENDEZVOUS_BOX_COUNT);
+        boxes
+    }
+
+    pub async fn request_attestations(
+        self: &Arc<Self>,
+        verifier: NodeId,
+        version: TemplateVersion,
+        own: Attestation,
+    ) -> Option<Reply> {
+        self.call_rendezvous(verifier, version, 0, RequestKind::Attest(Box::new(own)))
+            .await
+    }
+
+    pub async fn report_withdrawal(self: &Arc<Self>, version: TemplateVersion) {
+        for verifier in self
+            .select_verifiers(version.anchor)
+            .into_iter()
+            .take(ASKED_VERIFIER_COUNT)
+        {
+            self.call_rendezvous(verifier, version, 0, RequestKind::Withdraw)
+                .await;
+        }
     }
 
     pub async fn request_hints(
         self: &Arc<Self>,
         rendezvous: NodeId,
-        template_id: TemplateId,
+        version: TemplateVersion,
         lookup_id: LookupId,
         mut keys: Vec<BlockKey>,
     ) -> Option<Vec<Hint>> {
         keys.truncate(MAX_LOOKUP_KEY_COUNT);
         let mut hints = self
-            .call_rendezvous(
-                rendezvous,
-                template_id,
-                lookup_id,
-                RequestKind::Lookup { keys },
-            )
-            .await?;
+            .call_rendezvous(rendezvous, version, lookup_id, RequestKind::Lookup { keys })
+            .await?
+            .hints;
         hints.retain(|hint| hint.holder != self.local_id());
         // Such a transfer would gain little, and delay the summaries that cross the same relays.
         if (self.peers.as_ref()?.mesh.transport()).are_relays_congested() {
@@ -76,12 +78,13 @@ impl Shared {
 
     /// Tells the rendezvous boxes, in the background, about a use and whether this box holds the whole
     /// template. A hint of a partial copy would waste one of a lookup's three contacts.
-    pub fn report_use(self: &Arc<Self>, template_id: TemplateId, lookup_id: LookupId) {
-        let layout = self
-            .find_text(&template_id)
-            .and_then(|text| self.resolve_marked_text(&text));
-        let is_holder = layout.is_some_and(|layout| {
-            layout
+    pub fn report_use(self: &Arc<Self>, version: TemplateVersion, lookup_id: LookupId) {
+        let template = self
+            .find_text(&version.id)
+            .and_then(|text| self.resolve_template(text));
+        let is_holder = template.is_some_and(|template| {
+            template
+                .layout
                 .list_marked_blocks()
                 .iter()
                 .all(|id| self.store.get(&id.key).is_some())
@@ -89,11 +92,11 @@ impl Shared {
         let shared = self.clone();
         self.platform.spawn(async move {
             let mut is_backup = false;
-            for rendezvous in shared.select_rendezvous_boxes(&template_id) {
+            for rendezvous in shared.select_rendezvous_boxes(version.anchor) {
                 is_backup |= shared
                     .call_rendezvous(
                         rendezvous,
-                        template_id,
+                        version,
                         lookup_id,
                         RequestKind::Report {
                             is_holder,
@@ -133,29 +136,27 @@ impl Shared {
             if is_holder == was_holder {
                 continue;
             }
-            let (shared, template_id) = (self.clone(), template.template_id);
+            let (shared, version) = (self.clone(), template.version);
             self.platform.spawn(async move {
-                if let Some(rendezvous) = shared.select_rendezvous_boxes(&template_id).first() {
+                if let Some(rendezvous) = shared.select_rendezvous_boxes(version.anchor).first() {
                     let kind = RequestKind::Holding { is_holder };
-                    shared
-                        .call_rendezvous(*rendezvous, template_id, 0, kind)
-                        .await;
+                    shared.call_rendezvous(*rendezvous, version, 0, kind).await;
                 }
             });
         }
     }
 
-    async fn call_rendezvous(
+    pub(super) async fn call_rendezvous(
         self: &Arc<Self>,
         rendezvous: NodeId,
-        template_id: TemplateId,
+        version: TemplateVersion,
         lookup_id: LookupId,
         kind: RequestKind,
-    ) -> Option<Vec<Hint>> {
+    ) -> Option<Reply> {
         let peers = self.peers.as_ref()?;
         let is_lookup = matches!(kind, RequestKind::Lookup { .. });
-        let request = Request::V1 {
-            template_id,
+        let request = Request {
+            version,
             lookup_id,
             position: peers.neighbors.get_position(),
             kind,
@@ -163,7 +164,10 @@ impl Shared {
         if rendezvous == self.local_id() {
             return Some(self.handle_rendezvous_request(rendezvous, request));
         }
-        let (transport, payload) = (peers.mesh.transport(), encode(&request));
+        let (transport, payload) = (
+            peers.mesh.transport(),
+            encode_versioned(FORMAT_VERSION, &request),
+        );
         let service = Service::Rendezvous;
         let response = if is_lookup {
             transport

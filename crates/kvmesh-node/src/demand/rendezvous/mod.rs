@@ -1,31 +1,34 @@
-//! The rendezvous protocol. A template's rendezvous box names distant holders, counts demand, and
-//! advertises the template once two boxes have used it.
+//! The rendezvous protocol. A template's rendezvous box is its first verifier. It names distant
+//! holders, counts demand, and advertises the template with its signatures.
 
+mod advertiser;
 mod client;
 mod holders;
 mod server;
 mod table;
 mod uses;
 
+use kvmesh_core::attestation::Attestation;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockKey;
 use kvmesh_core::path::Position;
-use kvmesh_core::template::TemplateId;
+use kvmesh_core::template::TemplateVersion;
 use kvmesh_core::trace::LookupId;
 use serde::{Deserialize, Serialize};
 
 pub use server::run_rendezvous_server;
 pub use table::RendezvousTable;
 
-/// The response is a list of hints.
+const FORMAT_VERSION: u8 = 1;
+/// The second box has the same table, and takes over when the first does not answer.
+const RENDEZVOUS_BOX_COUNT: usize = 2;
+
 #[derive(Serialize, Deserialize)]
-enum Request {
-    V1 {
-        template_id: TemplateId,
-        lookup_id: LookupId,
-        position: Position,
-        kind: RequestKind,
-    },
+struct Request {
+    version: TemplateVersion,
+    lookup_id: LookupId,
+    position: Position,
+    kind: RequestKind,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +39,20 @@ enum RequestKind {
     Report { is_holder: bool, is_backup: bool },
     /// A box completed its copy of the template while idle, or evicted part of it.
     Holding { is_holder: bool },
+    /// The requester computed the template, and needs the receiver's attestation.
+    Attest(Box<Attestation>),
+    /// The requester was the rendezvous box before an edit of the base or a change of the members.
+    Handover { use_count: f32 },
+    /// The requester's resident stopped sharing the text.
+    Withdraw,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Reply {
+    pub hints: Vec<Hint>,
+    pub attestations: Vec<Attestation>,
+    /// The receiver is computing the template.
+    pub is_pending: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

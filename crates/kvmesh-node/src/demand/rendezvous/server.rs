@@ -1,19 +1,18 @@
-//! The rendezvous box's side: answers requests, and publishes advertisements.
+//! The rendezvous box's side: answers requests.
 
 use std::sync::Arc;
 
-use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::codec::{decode_versioned, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockKey;
 use kvmesh_core::path::Position;
-use kvmesh_core::template::{Advertisement, TemplateId, TemplateText};
 use kvmesh_core::trace::Event;
-use kvmesh_net::mesh::{MemberTopic, Urgency};
+use kvmesh_net::mesh::Urgency;
 use kvmesh_net::transport::Datagram;
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 
-use super::{Hint, Request, RequestKind};
+use super::{FORMAT_VERSION, Hint, Reply, Request, RequestKind};
 use crate::shared::Shared;
 
 impl Shared {
@@ -21,25 +20,32 @@ impl Shared {
         self: &Arc<Self>,
         requester: NodeId,
         request: Request,
-    ) -> Vec<Hint> {
-        let Request::V1 {
-            template_id,
+    ) -> Reply {
+        let Request {
+            version,
             lookup_id,
             position,
             kind,
         } = request;
-        let now_s = self.get_uptime_s();
-        let mut table = self.demand.rendezvous_table.lock();
-        let (hints, is_backup) = match kind {
+        let (template_id, now_s) = (version.id, self.get_uptime_s());
+        let mut reply = Reply::default();
+        let table = &self.demand.rendezvous_table;
+        let needs_verification = match kind {
             RequestKind::Holding { is_holder } => {
-                table.set_holder(&template_id, requester, is_holder.then_some(position));
-                return Vec::new();
+                table
+                    .lock()
+                    .set_holder(&template_id, requester, is_holder.then_some(position));
+                false
             }
             RequestKind::Lookup { keys } => {
-                table.record_use(template_id, requester, lookup_id, now_s);
-                let mut hints = table.take_hints(&template_id, requester, &position, now_s);
-                if hints.is_empty() {
-                    hints.extend(
+                table
+                    .lock()
+                    .record_use(template_id, requester, lookup_id, now_s);
+                reply.hints = table
+                    .lock()
+                    .take_hints(&template_id, requester, &position, now_s);
+                if reply.hints.is_empty() {
+                    reply.hints.extend(
                         keys.first()
                             .and_then(|key| self.find_nearby_hint(key, &position)),
                     );
@@ -51,37 +57,48 @@ impl Shared {
                         keys,
                     });
                 }
-                (hints, false)
+                true
             }
             RequestKind::Report {
                 is_holder,
                 is_backup,
             } => {
-                table.record_use(template_id, requester, lookup_id, now_s);
-                table.set_holder(&template_id, requester, is_holder.then_some(position));
-                (Vec::new(), is_backup)
+                table
+                    .lock()
+                    .record_use(template_id, requester, lookup_id, now_s);
+                table
+                    .lock()
+                    .set_holder(&template_id, requester, is_holder.then_some(position));
+                !is_backup
+            }
+            RequestKind::Attest(attestation) => {
+                table
+                    .lock()
+                    .adopt_template(template_id, requester, 1.0, now_s);
+                self.receive_attestations(version, requester, &[*attestation]);
+                let certificate = self.get_signed_certificate(version);
+                reply
+                    .attestations
+                    .extend(certificate.iter().flat_map(|own| own.attestations()));
+                true
+            }
+            RequestKind::Handover { use_count } => {
+                table
+                    .lock()
+                    .adopt_template(template_id, requester, use_count.into(), now_s);
+                true
+            }
+            RequestKind::Withdraw => {
+                let slot = table.lock().withdraw_user(&template_id, requester);
+                self.clear_slots(slot, Urgency::Normal);
+                false
             }
         };
-        if let Some(urgency) = (!is_backup)
-            .then(|| table.claim_advertisement(&template_id, now_s))
-            .flatten()
-        {
-            let shared = self.clone();
-            self.platform.spawn(async move {
-                let text = shared.obtain_text(requester, template_id).await;
-                if text
-                    .and_then(|text| shared.advertise_template(template_id, text, urgency))
-                    .is_none()
-                {
-                    shared
-                        .demand
-                        .rendezvous_table
-                        .lock()
-                        .release_claim(&template_id);
-                }
-            });
+        if needs_verification {
+            reply.is_pending = self.start_verification(version, requester);
+            self.update_advertisement(version);
         }
-        hints
+        reply
     }
 
     /// Partial copies are not reported, but those near this box are known.
@@ -100,69 +117,6 @@ impl Shared {
             predicted_bytes_per_s: predicted_bytes_per_s.map(|rate| rate as f32),
         })
     }
-
-    fn advertise_template(
-        &self,
-        template_id: TemplateId,
-        text: TemplateText,
-        urgency: Urgency,
-    ) -> Option<()> {
-        let layout = self.resolve_marked_text(&text)?;
-        let blocks = layout.list_marked_blocks();
-        let token_count = blocks.last()?.token_range().end as u32;
-        let (slot, use_count) = self.demand.rendezvous_table.lock().assign_slot(
-            &template_id,
-            text.clone(),
-            self.get_uptime_s(),
-        )?;
-        let advertisement = Advertisement {
-            template_id,
-            use_count: use_count as f32,
-            published_token_count: layout.boundaries().published as u32,
-            token_count,
-            key_hashes: blocks.iter().map(|id| id.key.to_key_hash()).collect(),
-            trending_text: (urgency == Urgency::Immediate).then_some(text),
-        };
-        self.publish_record(
-            MemberTopic::TemplateAdvertisement,
-            slot,
-            encode(&advertisement),
-            urgency,
-        );
-        Some(())
-    }
-
-    /// Advertises the new keys of this box's templates whose published base was edited.
-    pub fn rebase_advertisements(&self) {
-        let advertised = self.demand.rendezvous_table.lock().list_advertised();
-        for (template_id, text) in advertised {
-            let last_block = self
-                .resolve_marked_text(&text)
-                .and_then(|layout| layout.list_marked_blocks().pop());
-            let current = self.demand.advertisements.lock().get(&template_id);
-            if current.and_then(|(_, advertisement)| advertisement.key_hashes.last().copied())
-                != last_block.map(|id| id.key.to_key_hash())
-            {
-                self.advertise_template(template_id, text, Urgency::Normal);
-            }
-        }
-    }
-
-    pub fn withdraw_expired_advertisements(&self) {
-        let slots = self
-            .demand
-            .rendezvous_table
-            .lock()
-            .remove_expired(self.get_uptime_s());
-        for slot in slots {
-            self.publish_record(
-                MemberTopic::TemplateAdvertisement,
-                slot,
-                Vec::new(),
-                Urgency::Lazy,
-            );
-        }
-    }
 }
 
 pub async fn run_rendezvous_server(shared: Arc<Shared>, mut requests: mpsc::Receiver<Datagram>) {
@@ -172,7 +126,9 @@ pub async fn run_rendezvous_server(shared: Arc<Shared>, mut requests: mpsc::Rece
         responder,
     }) = requests.recv().await
     {
-        if let (Ok(request), Some(responder)) = (decode(&payload), responder) {
+        if let (Ok(request), Some(responder)) =
+            (decode_versioned(FORMAT_VERSION, &payload), responder)
+        {
             responder.respond(&encode(&shared.handle_rendezvous_request(peer, request)));
         }
     }

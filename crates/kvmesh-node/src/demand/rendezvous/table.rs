@@ -1,10 +1,11 @@
 //! A rendezvous box's templates, and when it advertises which. All of it is soft state. No I/O.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::Position;
-use kvmesh_core::template::{TemplateId, TemplateText};
+use kvmesh_core::template::{MAX_USE_COUNT, TemplateId, TemplateText};
 use kvmesh_core::trace::LookupId;
 use kvmesh_net::mesh::{MemberTopic, Urgency};
 use serde::{Deserialize, Serialize};
@@ -25,14 +26,30 @@ const MIN_USE_COUNT: f64 = 0.5;
 /// keep the advertisement, and receive it again after each edit of its base.
 const MAX_ADVERTISED_IDLE_TIME_S: f64 = 3.0 * 86_400.0;
 
+/// What the mesh knows of a template.
+#[derive(Clone, Copy)]
+pub enum AdvertisedState {
+    /// This box lacks the signatures for an advertisement.
+    Unattested,
+    Missing,
+    /// With this use count.
+    Current(f64),
+}
+
+pub struct SlotAssignment {
+    pub slot: u16,
+    pub use_count: f64,
+    pub sole_user: Option<NodeId>,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct Entry {
     uses: UseCounter,
     has_trended: bool,
     holders: HolderList,
-    text: Option<TemplateText>,
+    text: Option<Arc<TemplateText>>,
     slot: Option<u16>,
-    /// The count at the last attempt to advertise.
+    /// The count in the last advertisement.
     advertised_count: f64,
 }
 
@@ -48,13 +65,64 @@ impl RendezvousTable {
         now_s: f64,
     ) {
         if !self.0.contains_key(&template_id) {
-            self.make_room(user, now_s);
+            self.evict_entry(user, now_s);
         }
         let entry = self.0.entry(template_id).or_default();
         entry.uses.record_use(user, lookup_id, now_s);
     }
 
-    fn make_room(&mut self, user: NodeId, now_s: f64) {
+    pub fn contains(&self, template_id: &TemplateId) -> bool {
+        self.0.contains_key(template_id)
+    }
+
+    pub fn get_use_count(&self, template_id: &TemplateId, now_s: f64) -> f64 {
+        self.0
+            .get(template_id)
+            .map_or(0.0, |entry| entry.uses.get_count(now_s))
+    }
+
+    /// Takes the `use_count` that `sponsor` claims, unless this box advertises its own count.
+    pub fn adopt_template(
+        &mut self,
+        template_id: TemplateId,
+        sponsor: NodeId,
+        use_count: f64,
+        now_s: f64,
+    ) {
+        if !self.contains(&template_id) {
+            self.record_use(template_id, sponsor, 0, now_s);
+        }
+        if let Some(entry) = self
+            .0
+            .get_mut(&template_id)
+            .filter(|entry| entry.slot.is_none())
+        {
+            entry
+                .uses
+                .raise_count(use_count.min(MAX_USE_COUNT.into()), now_s);
+        }
+    }
+
+    /// Forgets that `user` holds the template, and the template itself if no other box has used it.
+    /// Returns the freed slot.
+    pub fn withdraw_user(&mut self, template_id: &TemplateId, user: NodeId) -> Option<u16> {
+        self.set_holder(template_id, user, None);
+        self.0
+            .get(template_id)?
+            .uses
+            .is_used_only_by(user)
+            .then_some(())?;
+        self.0.remove(template_id)?.slot
+    }
+
+    /// Returns the freed slot.
+    pub fn end_advertisement(&mut self, template_id: &TemplateId) -> Option<u16> {
+        let entry = self.0.get_mut(template_id)?;
+        (entry.text, entry.holders) = (None, HolderList::default());
+        entry.slot.take()
+    }
+
+    fn evict_entry(&mut self, user: NodeId, now_s: f64) {
         let unconfirmed = self
             .0
             .values()
@@ -103,33 +171,27 @@ impl RendezvousTable {
     }
 
     /// Whether the mesh should hear about the template now, and how quickly.
-    pub fn claim_advertisement(&mut self, template_id: &TemplateId, now_s: f64) -> Option<Urgency> {
-        let entry = self
-            .0
-            .get_mut(template_id)
-            .filter(|entry| entry.uses.has_several_users())?;
+    pub fn claim_advertisement(
+        &mut self,
+        template_id: &TemplateId,
+        state: AdvertisedState,
+        now_s: f64,
+    ) -> Option<Urgency> {
+        let entry = self.0.get_mut(template_id)?;
         let (use_count, is_trending) = (entry.uses.get_count(now_s), entry.uses.is_trending(now_s));
-        let urgency = if !entry.has_trended && is_trending {
-            entry.has_trended = true;
-            Urgency::Immediate
-        } else if entry.advertised_count == 0.0 {
-            Urgency::Normal
-        } else if use_count >= UPDATE_FACTOR * entry.advertised_count
-            && !is_trending
-            && (!entry.has_trended || use_count > RECENT_USE_COUNT as f64)
-        {
-            Urgency::Lazy
-        } else {
-            return None;
-        };
-        entry.advertised_count = use_count;
-        Some(urgency)
-    }
-
-    /// Makes the next use try again, because the text was not available.
-    pub fn release_claim(&mut self, template_id: &TemplateId) {
-        if let Some(entry) = self.0.get_mut(template_id) {
-            (entry.advertised_count, entry.has_trended) = (0.0, false);
+        if is_trending && !std::mem::replace(&mut entry.has_trended, true) {
+            return Some(Urgency::Immediate);
+        }
+        match state {
+            AdvertisedState::Unattested => None,
+            AdvertisedState::Missing => Some(Urgency::Normal),
+            AdvertisedState::Current(advertised_count) => {
+                let has_grown = use_count
+                    >= UPDATE_FACTOR * advertised_count.max(entry.advertised_count)
+                    && !is_trending
+                    && (!entry.has_trended || use_count > RECENT_USE_COUNT as f64);
+                has_grown.then_some(Urgency::Lazy)
+            }
         }
     }
 
@@ -138,9 +200,9 @@ impl RendezvousTable {
     pub fn assign_slot(
         &mut self,
         template_id: &TemplateId,
-        text: TemplateText,
+        text: &Arc<TemplateText>,
         now_s: f64,
-    ) -> Option<(u16, f64)> {
+    ) -> Option<SlotAssignment> {
         let use_count = self.0.get(template_id)?.uses.get_count(now_s);
         let free_slot =
             || (0..SLOT_COUNT).find(|slot| self.0.values().all(|entry| entry.slot != Some(*slot)));
@@ -156,18 +218,23 @@ impl RendezvousTable {
             }
         };
         let entry = self.0.get_mut(template_id)?;
-        (entry.slot, entry.text) = (Some(slot), Some(text));
-        Some((slot, use_count))
+        (entry.slot, entry.text, entry.advertised_count) =
+            (Some(slot), Some(text.clone()), use_count);
+        Some(SlotAssignment {
+            slot,
+            use_count,
+            sole_user: entry.uses.get_sole_user(),
+        })
     }
 
-    pub fn get_text(&self, template_id: &TemplateId) -> Option<TemplateText> {
+    pub fn get_text(&self, template_id: &TemplateId) -> Option<Arc<TemplateText>> {
         self.0.get(template_id)?.text.clone()
     }
 
-    pub fn list_advertised(&self) -> Vec<(TemplateId, TemplateText)> {
+    pub fn list_advertised(&self) -> Vec<Arc<TemplateText>> {
         self.0
-            .iter()
-            .filter_map(|(template_id, entry)| Some((*template_id, entry.text.clone()?)))
+            .values()
+            .filter_map(|entry| entry.text.clone())
             .collect()
     }
 
@@ -203,20 +270,31 @@ mod tests {
         now_s: f64,
     ) -> Option<Urgency> {
         table.record_use(TEMPLATE_ID, PublicKey([user; 32]), lookup_id, now_s);
-        table.claim_advertisement(&TEMPLATE_ID, now_s)
+        let state = match table.0[&TEMPLATE_ID].slot {
+            Some(_) => AdvertisedState::Current(1.0),
+            None => AdvertisedState::Missing,
+        };
+        table.claim_advertisement(&TEMPLATE_ID, state, now_s)
     }
 
     #[test]
-    fn template_is_advertised_after_a_second_box_and_expires_unused() {
+    fn template_is_advertised_once_attested_and_expires_unused() {
         let mut table = RendezvousTable::default();
-        assert_eq!(record_use(&mut table, 1, 1, 0.0), None);
-        assert_eq!(record_use(&mut table, 1, 2, 100.0), None);
-        assert_eq!(record_use(&mut table, 2, 3, 200.0), Some(Urgency::Normal));
+        table.record_use(TEMPLATE_ID, PublicKey([1; 32]), 1, 0.0);
+        assert_eq!(
+            table.claim_advertisement(&TEMPLATE_ID, AdvertisedState::Unattested, 0.0),
+            None
+        );
+        assert_eq!(record_use(&mut table, 1, 2, 100.0), Some(Urgency::Normal));
+        record_use(&mut table, 2, 3, 200.0);
         let text = TemplateText {
             base_name: None,
             suffix: "text".to_owned(),
         };
-        let (slot, _) = table.assign_slot(&TEMPLATE_ID, text, 200.0).unwrap();
+        let slot = table
+            .assign_slot(&TEMPLATE_ID, &Arc::new(text), 200.0)
+            .unwrap()
+            .slot;
         assert!(table.remove_expired(MAX_ADVERTISED_IDLE_TIME_S).is_empty());
         assert_eq!(table.remove_expired(2.0 * DEMAND_HALF_LIFE_S), [slot]);
         assert!(table.0.contains_key(&TEMPLATE_ID));
@@ -234,7 +312,10 @@ mod tests {
             base_name: None,
             suffix: "text".to_owned(),
         };
-        let (slot, _) = table.assign_slot(&TEMPLATE_ID, text, 1e4).unwrap();
+        let slot = table
+            .assign_slot(&TEMPLATE_ID, &Arc::new(text), 1e4)
+            .unwrap()
+            .slot;
         assert!(table.remove_expired(MAX_ADVERTISED_IDLE_TIME_S).is_empty());
         let now_s = 1e4 + MAX_ADVERTISED_IDLE_TIME_S;
         assert_eq!(table.remove_expired(now_s), [slot]);
@@ -255,7 +336,7 @@ mod tests {
             );
         }
         assert_eq!(table.0.len(), MAX_UNCONFIRMED_PER_MEMBER + 1);
-        assert_eq!(record_use(&mut table, 2, 2, 100.0), Some(Urgency::Normal));
+        assert!(table.contains(&TEMPLATE_ID));
     }
 
     #[test]

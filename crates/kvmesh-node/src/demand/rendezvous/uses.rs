@@ -53,8 +53,13 @@ impl UseCounter {
         (now_s - self.updated_at_s).max(0.0)
     }
 
-    pub fn has_several_users(&self) -> bool {
-        self.has_several_users
+    pub fn raise_count(&mut self, use_count: f64, now_s: f64) {
+        (self.use_count, self.updated_at_s) = (self.get_count(now_s).max(use_count), now_s);
+    }
+
+    pub fn get_sole_user(&self) -> Option<NodeId> {
+        let (user, ..) = self.recent_uses.back()?;
+        self.is_used_only_by(*user).then_some(*user)
     }
 
     pub fn is_used_only_by(&self, user: NodeId) -> bool {

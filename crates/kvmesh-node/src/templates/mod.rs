@@ -1,0 +1,180 @@
+//! The templates that this box knows as text, and their tokens and blocks.
+
+mod library;
+mod published;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kvmesh_core::Token;
+use kvmesh_core::key::{BlockId, KeyHash, derive_shared_chain};
+use kvmesh_core::layout::{Boundaries, Layout};
+use kvmesh_core::template::{TemplateText, TemplateVersion};
+
+pub use library::Library;
+pub use published::{PublishedText, PublishedTexts};
+
+use crate::shared::Shared;
+
+/// A published or marked template, on the current text of its base.
+pub struct Template {
+    pub version: TemplateVersion,
+    pub text: Arc<TemplateText>,
+    /// The anchor of the published text that it is or extends.
+    pub base: Option<KeyHash>,
+    pub layout: Layout,
+    /// One block per index, from position 0.
+    pub chain: Vec<BlockId>,
+}
+
+impl Template {
+    pub fn is_published(&self) -> bool {
+        !self.layout.boundaries().is_marked()
+    }
+}
+
+impl Shared {
+    pub fn get_published_texts(&self) -> Vec<Arc<PublishedText>> {
+        self.published.lock().list_texts()
+    }
+
+    /// Tokenizes the published texts that changed, and returns their names. One that does not fit
+    /// the context is skipped.
+    pub fn load_published_texts(&self) -> BTreeSet<String> {
+        let (mut current_names, mut changed_names) = (BTreeSet::new(), BTreeSet::new());
+        let templates = (self.mesh.iter()).flat_map(|mesh| mesh.get_published_templates());
+        for template in templates {
+            for (text, is_staged) in [(template.text, false), (template.staged_text, true)] {
+                let Some(text) = text else { continue };
+                let name = (is_staged, template.name.clone());
+                let is_unchanged = self.published.lock().get(&name).is_some_and(|previous| {
+                    previous.version == template.version
+                        && (Arc::ptr_eq(&previous.text, &text) || previous.text == text)
+                        && previous.trusted_boxes == template.trusted_boxes
+                });
+                if !is_unchanged {
+                    let Some(tokens) = self.encode_template(&text) else {
+                        continue;
+                    };
+                    changed_names.insert(template.name.clone());
+                    self.published.lock().insert(PublishedText {
+                        name: template.name.clone(),
+                        version: template.version,
+                        is_staged,
+                        text,
+                        blocks: derive_shared_chain(&self.key_space.fingerprint, &tokens),
+                        trusted_boxes: template.trusted_boxes.clone(),
+                    });
+                }
+                current_names.insert(name);
+            }
+        }
+        for text in self.get_published_texts() {
+            let name = (text.is_staged, text.name.clone());
+            if !current_names.contains(&name) {
+                self.published.lock().remove(&name);
+                changed_names.insert(name.1);
+            }
+        }
+        changed_names
+    }
+
+    pub fn count_published_tokens(&self, tokens: &[Token]) -> usize {
+        (self.published.lock()).count_matching_tokens(&self.key_space.fingerprint, tokens)
+    }
+
+    /// The length of the longest text that the resident registered and `message` starts with.
+    pub fn count_registered_bytes(&self, message: &str) -> usize {
+        let texts = self.resident_texts.lock();
+        let matching_texts = texts.iter().filter(|text| message.starts_with(*text));
+        matching_texts.map(String::len).max().unwrap_or(0)
+    }
+
+    /// Expresses a marked `text` relative to the longest published template that it extends.
+    pub fn split_marked_text(&self, text: &str) -> Arc<TemplateText> {
+        let base = self.published.lock().find_base(text);
+        Arc::new(TemplateText {
+            suffix: text[base.as_ref().map_or(0, |base| base.text.len())..].to_owned(),
+            base_name: base.map(|base| base.name.clone()),
+        })
+    }
+
+    /// Returns `text` after the current text of its base, and that base.
+    pub fn join_text(&self, text: &TemplateText) -> Option<(String, Option<KeyHash>)> {
+        let Some(name) = &text.base_name else {
+            return Some((text.suffix.clone(), None));
+        };
+        let base = self.published.lock().get(&(false, name.clone()))?;
+        let joined_text = format!("{}{}", base.text, text.suffix);
+        Some((joined_text, Some(base.get_anchor())))
+    }
+
+    /// Returns `None` without the base, or if the text is neither published nor has a block of its own.
+    pub fn resolve_template(&self, text: Arc<TemplateText>) -> Option<Arc<Template>> {
+        let (joined_text, base) = self.join_text(&text)?;
+        let layout = self.lay_out_text(&joined_text)?;
+        let anchor = layout.get_anchor()?;
+        (layout.boundaries().is_marked() || base == Some(anchor)).then(|| {
+            Arc::new(Template {
+                version: TemplateVersion {
+                    id: text.derive_id(&self.key_space.fingerprint),
+                    anchor,
+                },
+                text,
+                base,
+                chain: derive_shared_chain(&self.key_space.fingerprint, layout.tokens()),
+                layout,
+            })
+        })
+    }
+
+    /// The template in effect with `anchor`. Names with equal texts share the first of them.
+    pub fn resolve_published(&self, anchor: KeyHash) -> Option<Arc<Template>> {
+        let name = (self.published.lock().find_by_anchor(anchor).iter())
+            .filter(|text| !text.is_staged)
+            .map(|text| text.name.clone())
+            .min()?;
+        self.resolve_template(Arc::new(TemplateText {
+            base_name: Some(name),
+            suffix: String::new(),
+        }))
+    }
+
+    /// Lays out `text`, all of which is shareable.
+    pub fn lay_out_text(&self, text: &str) -> Option<Layout> {
+        let tokens = self.encode_template(text)?;
+        let boundaries = Boundaries {
+            published: self.count_published_tokens(&tokens),
+            marked: tokens.len(),
+            preamble: 0,
+        };
+        Some(Layout::new(&self.key_space, tokens, boundaries))
+    }
+
+    fn encode_template(&self, text: &str) -> Option<Vec<Token>> {
+        let mut tokens = self.tokenizer.encode_template(text).ok()?;
+        tokens.truncate(self.key_space.align_down(tokens.len()));
+        (1..self.model_info.context_tokens)
+            .contains(&tokens.len())
+            .then_some(tokens)
+    }
+
+    /// Stops serving the text and the state of `text` at once, and then deletes its blocks.
+    pub fn withdraw_text(self: &Arc<Self>, text: &str) {
+        let template = self.resolve_template(self.split_marked_text(text));
+        let Some(template) = template.filter(|template| !template.is_published()) else {
+            return;
+        };
+        self.library.withdraw_text(template.version.id, text);
+        let shared = self.clone();
+        self.platform.spawn(async move {
+            shared.cache.wait_for_offered_blocks().await;
+            for id in template.layout.list_marked_blocks() {
+                if shared.library.list_certificates(&id).is_empty() {
+                    shared.remove_cached_block(&id).await;
+                }
+            }
+            shared.report_withdrawal(template.version).await;
+        });
+    }
+}

@@ -1,0 +1,117 @@
+//! The operator's templates, indexed by their block keys. No I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kvmesh_core::Token;
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash};
+
+/// The text in effect, or the staged text, of one published template.
+pub struct PublishedText {
+    pub name: String,
+    pub version: u64,
+    pub is_staged: bool,
+    pub text: Arc<str>,
+    /// Not empty.
+    pub blocks: Vec<BlockId>,
+    pub trusted_boxes: Vec<NodeId>,
+}
+
+impl PublishedText {
+    pub fn get_last_block(&self) -> &BlockId {
+        &self.blocks[self.blocks.len() - 1]
+    }
+
+    pub fn get_anchor(&self) -> KeyHash {
+        self.get_last_block().key.to_key_hash()
+    }
+}
+
+/// Whether the text is staged, and its name.
+pub type TextName = (bool, String);
+
+#[derive(Default)]
+pub struct PublishedTexts {
+    texts: BTreeMap<TextName, Arc<PublishedText>>,
+    by_anchor: BTreeMap<KeyHash, Vec<Arc<PublishedText>>>,
+    /// The number of texts that have each block, by its parent, token count and key.
+    reference_counts: BTreeMap<(KeyHash, u16, BlockKey), u32>,
+}
+
+fn to_edge(id: &BlockId) -> (KeyHash, u16, BlockKey) {
+    (id.parent.to_key_hash(), id.token_count, id.key)
+}
+
+impl PublishedTexts {
+    /// Texts in effect come first.
+    pub fn list_texts(&self) -> Vec<Arc<PublishedText>> {
+        self.texts.values().cloned().collect()
+    }
+
+    pub fn get(&self, name: &TextName) -> Option<Arc<PublishedText>> {
+        self.texts.get(name).cloned()
+    }
+
+    /// Several names can have the same text.
+    pub fn find_by_anchor(&self, anchor: KeyHash) -> &[Arc<PublishedText>] {
+        self.by_anchor.get(&anchor).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn insert(&mut self, text: PublishedText) {
+        let (name, text) = ((text.is_staged, text.name.clone()), Arc::new(text));
+        self.remove(&name);
+        for id in &text.blocks {
+            *self.reference_counts.entry(to_edge(id)).or_default() += 1;
+        }
+        (self.by_anchor.entry(text.get_anchor()).or_default()).push(text.clone());
+        self.texts.insert(name, text);
+    }
+
+    pub fn remove(&mut self, name: &TextName) {
+        let Some(text) = self.texts.remove(name) else {
+            return;
+        };
+        for edge in text.blocks.iter().map(to_edge) {
+            if let Some(count @ 2..) = self.reference_counts.remove(&edge) {
+                self.reference_counts.insert(edge, count - 1);
+            }
+        }
+        let mut others = (self.by_anchor.remove(&text.get_anchor())).unwrap_or_default();
+        others.retain(|other| !Arc::ptr_eq(other, &text));
+        if !others.is_empty() {
+            self.by_anchor.insert(text.get_anchor(), others);
+        }
+    }
+
+    /// The number of leading `tokens` that are published: a whole template, or its full blocks.
+    pub fn count_matching_tokens(&self, fingerprint: &Fingerprint, tokens: &[Token]) -> usize {
+        let mut parent = BlockKey::derive_root(fingerprint);
+        for (index, chunk) in tokens.chunks(BLOCK_TOKENS).enumerate() {
+            let find_block = |token_count: usize| {
+                let id = BlockId::derive(parent, index, chunk.get(..token_count)?, None);
+                (self.reference_counts.contains_key(&to_edge(&id))).then_some(id)
+            };
+            if let Some(id) = find_block(BLOCK_TOKENS) {
+                parent = id.key;
+                continue;
+            }
+            let create_bound = |token_count| (parent.to_key_hash(), token_count, BlockKey([0; 32]));
+            let partial_block = (self.reference_counts)
+                .range(create_bound(1)..create_bound(BLOCK_TOKENS as u16))
+                .rev()
+                .find_map(|((_, token_count, _), _)| find_block(usize::from(*token_count)));
+            return partial_block.map_or(index * BLOCK_TOKENS, |id| id.token_range().end);
+        }
+        tokens.len()
+    }
+
+    /// The longest text in effect that `text` starts with.
+    pub fn find_base(&self, text: &str) -> Option<Arc<PublishedText>> {
+        (self.texts.values())
+            .filter(|base| !base.is_staged && text.starts_with(&*base.text))
+            .max_by_key(|base| base.text.len())
+            .cloned()
+    }
+}

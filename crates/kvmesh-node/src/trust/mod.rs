@@ -1,0 +1,120 @@
+//! Decides whose state may be used. See journal/trust.md.
+
+mod audit;
+mod certification;
+
+use kvmesh_core::attestation::{Certificate, Provenance, rank_verifiers, select_signers};
+use kvmesh_core::block::VerifiedHeader;
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::{BlockId, KeyHash};
+use kvmesh_core::layout::Layout;
+
+pub use audit::{Blocklist, Evidence, audit_cached_blocks};
+
+use crate::shared::Shared;
+
+impl Shared {
+    /// The boxes with this fingerprint that qualify as verifiers for `anchor`. The first two are
+    /// also the template's rendezvous boxes.
+    pub fn select_verifiers(&self, anchor: KeyHash) -> Vec<NodeId> {
+        let Some(peers) = &self.peers else {
+            return Vec::new();
+        };
+        let members = peers.mesh.get_members();
+        let compatible_ids = (members.iter())
+            .filter(|member| member.fingerprint == self.key_space.fingerprint)
+            .map(|member| member.id);
+        rank_verifiers(anchor, compatible_ids)
+    }
+
+    fn is_valid_signer(&self, id: &NodeId) -> bool {
+        let is_member = (self.mesh.as_ref()).is_some_and(|mesh| mesh.get_member(id).is_some());
+        is_member && !self.blocklist.contains_box(id)
+    }
+
+    /// Whether no signer that the state rests on was revoked, expelled or caught since.
+    pub fn is_trusted(&self, provenance: &Provenance) -> bool {
+        !self.blocklist.intersects(provenance)
+            && provenance.signers.iter().all(|id| self.is_valid_signer(id))
+    }
+
+    /// The boxes that the operator trusts as origins of the text that `certificate` covers, or
+    /// `None` if that text is not published.
+    fn find_trusted_origins(&self, certificate: &Certificate) -> Option<(KeyHash, Vec<NodeId>)> {
+        let (last_key, _) = certificate.digests().last()?;
+        let published = self.published.lock();
+        let texts = published.find_by_anchor(last_key.to_key_hash()).iter();
+        let mut texts = texts
+            .filter(|text| text.get_last_block().key == *last_key)
+            .peekable();
+        texts.peek()?;
+        let origins = texts.flat_map(|text| text.trusted_boxes.clone());
+        Some((last_key.to_key_hash(), origins.collect()))
+    }
+
+    /// Returns the origin and the verifier that make `certificate` acceptable: for the marked blocks
+    /// of a template with `marked_anchor`, or else for published blocks.
+    fn select_signers(
+        &self,
+        certificate: &Certificate,
+        marked_anchor: Option<KeyHash>,
+    ) -> Option<[NodeId; 2]> {
+        let (anchor, origins) = match marked_anchor {
+            Some(anchor) => (anchor, None),
+            None => (self.find_trusted_origins(certificate))
+                .map(|(anchor, origins)| (anchor, Some(origins)))?,
+        };
+        let mut verifiers = self.select_verifiers(anchor);
+        verifiers.retain(|id| self.is_valid_signer(id));
+        let is_origin = |id: &NodeId| {
+            self.is_valid_signer(id) && origins.as_ref().is_none_or(|origins| origins.contains(id))
+        };
+        select_signers(certificate, is_origin, &verifiers)
+    }
+
+    /// The signers for which other boxes accept this box's `certificate` of the template with `anchor`.
+    pub fn select_own_signers(
+        &self,
+        anchor: KeyHash,
+        certificate: &Certificate,
+    ) -> Option<[NodeId; 2]> {
+        let is_marked = self.find_trusted_origins(certificate).is_none();
+        self.select_signers(certificate, is_marked.then_some(anchor))
+    }
+
+    /// Returns what the state under a fetched `header` rests on, if a prompt with `layout` may use it.
+    pub fn accept_header(
+        &self,
+        layout: &Layout,
+        header: &VerifiedHeader,
+        certificate: Option<&Certificate>,
+    ) -> Option<Provenance> {
+        if !self.policy.attests {
+            return Some(Provenance::default());
+        }
+        let certificate = certificate?;
+        if certificate.get_digest(&header.id)? != header.compute_payload_digest() {
+            return None;
+        }
+        let is_marked = header.id.token_range().end > layout.boundaries().published;
+        let signers =
+            self.select_signers(certificate, is_marked.then_some(layout.get_anchor()?))?;
+        Some(Provenance {
+            signers: signers.into(),
+            has_unrecorded_source: false,
+        })
+    }
+
+    /// The certificate that this box sends with block `id`.
+    pub fn find_certificate(&self, id: &BlockId) -> Option<Certificate> {
+        let mut certificates = self.library.list_certificates(id);
+        // A marked template's certificate covers its published base too, but does not count there.
+        certificates.sort_by_cached_key(|(_, certificate)| {
+            let is_marked = self.find_trusted_origins(certificate).is_none();
+            (is_marked, certificate.digests().len())
+        });
+        (certificates.into_iter())
+            .find(|(anchor, certificate)| self.select_own_signers(*anchor, certificate).is_some())
+            .map(|(_, certificate)| certificate)
+    }
+}

@@ -1,0 +1,241 @@
+//! Failing verifiers, colluding signers, and blocks from before attestation.
+
+use kvmesh_core::block::{BlockHeader, VerifiedBlock};
+use kvmesh_core::codec::encode;
+use kvmesh_core::identity::KeyPair;
+use kvmesh_node::{CompletionRequest, Policy};
+use kvmesh_platform::commit_file;
+use kvmesh_sim::run_simulation;
+use kvmesh_store::format::FileName;
+
+use crate::harness::*;
+
+const NODE_COUNT: usize = 10;
+
+/// Returns the indexes of the qualified verifiers of `text` in rank order, and of the other boxes.
+fn split_by_rank(text: &str) -> (Vec<usize>, Vec<usize>) {
+    let verifiers = rank_verifier_indexes(NODE_COUNT, text);
+    let others = (0..NODE_COUNT).filter(|index| !verifiers.contains(index));
+    (verifiers.clone(), others.collect())
+}
+
+fn create_settings() -> Settings {
+    Settings {
+        policy: Policy::NO_REPLICATION,
+        ..Settings::default()
+    }
+}
+
+#[test]
+fn state_can_be_fetched_seconds_after_its_first_use() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (_, others) = split_by_rank(&text);
+        let mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+        mesh.ask(others[0], create_marked_request(&text)).await;
+        sleep_seconds(3).await;
+        let answer = mesh.ask(others[1], create_marked_request(&text)).await;
+        assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
+    });
+}
+
+#[test]
+fn dead_verifiers_cost_only_time_and_signatures_survive_a_power_cut() {
+    for dead_count in 0..=3 {
+        run_simulation(async {
+            let text = create_text("word", 1200);
+            let (verifiers, others) = split_by_rank(&text);
+            let mut mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+            (verifiers[..dead_count].iter()).for_each(|index| mesh.network.kill_node(*index));
+            mesh.ask(others[0], create_marked_request(&text)).await;
+            sleep_seconds(90).await;
+            if dead_count == 3 {
+                mesh.restart_node(verifiers[2]).await;
+                sleep_seconds(2000).await;
+            }
+            (verifiers.iter()).for_each(|index| mesh.network.kill_node(*index));
+            mesh.restart_node(others[0]).await;
+            sleep_seconds(60).await;
+            let answer = mesh.ask(others[1], create_marked_request(&text)).await;
+            assert!(
+                answer.sources.fetched_tokens > 600,
+                "{dead_count} dead: {answer:?}"
+            );
+        });
+    }
+}
+
+/// The origin and the first verifier sign the same wrong state. Returns their indexes and a victim's.
+async fn start_with_collusion(text: &str, settings: Settings) -> (TestMesh, [usize; 2], usize) {
+    let (verifiers, others) = split_by_rank(text);
+    let colluders = [others[0], verifiers[0]];
+    let settings = Settings {
+        dishonest_indexes: colluders.into(),
+        ..settings
+    };
+    let mesh = TestMesh::start(NODE_COUNT, settings).await;
+    mesh.ask_unchecked(colluders[0], create_marked_request(text))
+        .await;
+    sleep_seconds(30).await;
+    (mesh, colluders, others[1])
+}
+
+fn create_request_with_private_text(text: &str) -> CompletionRequest {
+    create_request(&format!("{text}{}", create_text("device", 600)), text.len())
+}
+
+#[test]
+fn revoking_one_of_two_signers_discards_their_state_and_its_descendants() {
+    for (revoked_index, restarts) in [(0, false), (1, true)] {
+        run_simulation(async {
+            let text = create_text("word", 1200);
+            let (mut mesh, colluders, victim) =
+                start_with_collusion(&text, create_settings()).await;
+            let request = create_request_with_private_text(&text);
+            let answer = mesh.ask_unchecked(victim, request.clone()).await;
+            assert!(!answer.is_identical, "the collusion had no effect");
+            sleep_seconds(5).await;
+            mesh.revoke_node(colluders[revoked_index], victim).await;
+            if restarts {
+                mesh.restart_node(victim).await;
+            }
+            for _ in 0..2 {
+                mesh.ask(victim, request.clone()).await;
+                mesh.ask(victim, create_request("other", 0)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn audits_of_a_sample_catch_colluding_signers_for_good() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (mut mesh, _, victim) = start_with_collusion(&text, create_settings()).await;
+        let request = create_request_with_private_text(&text);
+        for fetch_count in 0.. {
+            assert!(fetch_count < 60);
+            mesh.ask_unchecked(victim, request.clone()).await;
+            sleep_seconds(300).await;
+            if mesh.nodes[victim].get_status().failed_audit_count > 0 {
+                break;
+            }
+            mesh.ask(victim, create_request("other", 0)).await;
+            let store = mesh.nodes[victim].store();
+            for block in store.list_blocks() {
+                store.remove(&block.id.key).await;
+            }
+        }
+        mesh.restart_node(victim).await;
+        mesh.ask(victim, request).await;
+    });
+}
+
+#[test]
+fn attested_state_that_the_engine_refuses_is_recomputed() {
+    run_simulation(async {
+        let settings = Settings {
+            corrupt_slice: |slice| slice.slice(1..),
+            ..create_settings()
+        };
+        let text = create_text("word", 1200);
+        let (mesh, _, victim) = start_with_collusion(&text, settings).await;
+        let sources = mesh.ask(victim, create_marked_request(&text)).await.sources;
+        assert_eq!(
+            (sources.count_cached_tokens(), sources.computed_tokens),
+            (0, 1208)
+        );
+        sleep_seconds(120).await;
+        assert!(mesh.nodes[victim].get_status().failed_audit_count > 0);
+    });
+}
+
+#[test]
+fn state_of_a_failed_answer_is_erased_and_audited() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let settings = Settings {
+            overflowing_index: Some(split_by_rank(&text).1[1]),
+            ..create_settings()
+        };
+        let (mesh, _, victim) = start_with_collusion(&text, settings).await;
+        let _completion = mesh.nodes[victim]
+            .submit(create_marked_request(&text))
+            .unwrap();
+        sleep_seconds(20).await;
+        mesh.ask(victim, create_request("private text", 0)).await;
+        sleep_seconds(120).await;
+        let status = mesh.nodes[victim].get_status();
+        assert!(status.token_sources.fetched_tokens > 0 && status.failed_audit_count > 0);
+    });
+}
+
+/// Rewrites the blocks of node `index` in format version 1, and restarts it without its certificates.
+async fn downgrade_files(mesh: &mut TestMesh, index: usize, is_wrong: bool) {
+    let (store, disk) = (mesh.nodes[index].store(), mesh.network.get_disk(index));
+    for stored in store.list_blocks() {
+        let block = store.read(&stored.id.key).await.unwrap();
+        let corrupt_slice = if is_wrong {
+            Settings::default().corrupt_slice
+        } else {
+            std::convert::identity
+        };
+        let slices: Vec<_> = (block.slices().iter())
+            .map(|slice| corrupt_slice(slice.bytes().clone()))
+            .collect();
+        let (fingerprint, key_pair) = (
+            block.header().fingerprint,
+            KeyPair::from_seed([index as u8; 32]),
+        );
+        let block = VerifiedBlock::sign(fingerprint, stored.id, slices.clone(), &key_pair);
+        let header = encode::<BlockHeader>(block.header());
+        let length = (header.len() as u16).to_le_bytes();
+        let content = [b"KVMB\x01\x00", &length[..], &header, &slices.concat()].concat();
+        let path = FileName::new(&fingerprint, stored.id).to_path();
+        commit_file(&disk, &path, vec![content.into()])
+            .await
+            .unwrap();
+    }
+    mesh.network.kill_node(index);
+    let directory = kvmesh_node::TEMPLATE_DIRECTORY;
+    for file in kvmesh_platform::Disk::list(&disk, directory).await.unwrap() {
+        kvmesh_platform::Disk::remove(&disk, &format!("{directory}/{}", file.name))
+            .await
+            .unwrap();
+    }
+    mesh.start_node_again(index).await;
+}
+
+#[test]
+fn blocks_of_format_version_1_are_used_and_gain_their_signatures_when_idle() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (verifiers, others) = split_by_rank(&text);
+        let mut mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+        mesh.ask(others[0], create_marked_request(&text)).await;
+        sleep_seconds(60).await;
+        downgrade_files(&mut mesh, others[0], false).await;
+        let answer = mesh.ask(others[0], create_marked_request(&text)).await;
+        assert!(answer.sources.local_tokens >= 1200, "{answer:?}");
+        sleep_seconds(120).await;
+        assert_eq!(mesh.nodes[others[0]].get_status().audited_block_count, 5);
+        mesh.network.kill_node(verifiers[0]);
+        let answer = mesh.ask(others[1], create_marked_request(&text)).await;
+        assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
+    });
+}
+
+#[test]
+fn wrong_published_state_of_format_version_1_is_found_with_its_descendants() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(4, Settings::default()).await;
+        let text = create_text("word", 1200);
+        mesh.publish_template("house", &text).await;
+        let request = create_request(&format!("{text}{}", create_text("device", 600)), 0);
+        mesh.ask(1, request.clone()).await;
+        sleep_seconds(120).await;
+        downgrade_files(&mut mesh, 1, true).await;
+        sleep_seconds(60).await;
+        mesh.ask(1, request).await;
+    });
+}
