@@ -159,7 +159,8 @@ advertisements requires 98 % of them after 50 s and all within an hour, which fo
 
 ### Changes of tests for 0.3.0
 
-The commits that change the product or a checker were read as they landed. No limit, seed or workload was loosened.
+The commits that change the product or a checker were read as they landed. That reading missed shorter link faults and
+several exemptions, which [a later review](#review-of-the-loosened-fault-tests) covers.
 
 | Change | Decision |
 | --- | --- |
@@ -188,6 +189,43 @@ The commits that change the product or a checker were read as they landed. No li
 | The simulated disk is serial, tears the write in flight, and never repairs a failed sync | Stricter |
 | The lab's checker no longer excuses a node that was paused while stopped | Stricter |
 | The checker and the soak build filters with `BloomFilter::from_keys`; tests and scripts share helpers; the test of priorities has all seven | Unchanged or stricter |
+
+### Review of the loosened fault tests
+
+These changes followed failures, and had no review or an incomplete one. A model that wrote none of them reviewed them after 0.4.0.
+
+| Commit | Change | Decision |
+| --- | --- | --- |
+| `02523be` | Link faults lasted 13.3 s on average instead of 20.5 s, in a commit about something else. The share beyond the 24 s after which a neighbor is unreachable fell from 41 to 23 % | **Weaker; restored.** The same commit's shorter gaps stay, so links are now faulty for longer than ever |
+| `5565688` | A 404 from a wiped box | **Too wide; narrowed.** Any partition excused it, even one that cut off a single other box. Now no running member with its records may be on the box's side. The rest is right: such a box cannot know the name |
+| `82d6c9d` | A summary to a revoked box, from a box without a witness | **Too wide; narrowed** in the same way. The 10 s also counted from the kill, up to 3 s before the start. The rest follows from the 30 s promise for catalogs, and covers only bits of shared blocks |
+| `c0b28c2` | Summaries that a revoked box reads 10 s after its start | **Narrowed** by the same 3 s. The rest is accepted: about 1 s, once, in a process that predates the revocation. A member that ignores a revocation goes on sending for the second half of the run |
+| `899e5f7` | 1 s for packets in flight | **Too wide; narrowed.** It also waited for any fault of the revoked box, and postponed the checks of records and state, which concern only later requests. Those have no allowance again. Summaries keep 1 s, extended only by a pause, because the trace has the time of reading and the relay delays by up to 0.25 s |
+| `74274dd` | The growth of state files was checked from 24 days instead of 6 | **Weaker; replaced.** See below |
+| `73929dd` | 64 seeds instead of 40, of which one found the missing limit of contacts | **Restored to 40.** Each case now ends with a lookup whose holders, up to six, cannot read their flash. On 0.4.0's node, 12 of 40 seeds find the bug, and so does the saved `more-holders-fail-than-a-lookup-may-contact` |
+| `45ac741` | A third running box in `wrong_state_of_a_published_template_changes_no_answer` | **As strict.** Without it the dishonest box serves nothing, so the victim would reject nothing. The test still required an upload and the right answer |
+| `7860b2a` | The package test revokes its purged boxes | **As strict for packaging:** every assertion is kept. But it and `45ac741` removed the situation in which the witness rule costs a fetch. `two-restarted-boxes-reach-no-witness` has it again, and requires right answers, no delay and current catalogs. The fetch itself stays lost |
+
+`tests/test_audit_exemptions.py` has a case on each side of the four exemptions. After the narrowing, the audit at first missed its
+own planted summary, which lay exactly at the end of the allowance. It now lies 0.1 s beyond it.
+With the restored link faults, seeds 1 to 6 of 240 s had no violation on 0.4.0's processes. All but the first had the narrowed exemptions.
+
+The 6-day check of state files cannot return as it was: 0.4.0 grows by 12 % a day from day 4 to 7 with 40 nodes, without a leak. Nearly all of
+that is in `records/`, where a template's history fills for 8 days and outdated records wait for compaction (166 KB on day 8, 146 KB on day 9).
+The soak now separates these. The remainder, about 60 KB, has the old limit of 2 % a day from 6 days on, which is half as many bytes as before.
+Outdated records have the bound that compaction implies, on every day. Only a history that is never trimmed still needs 24 days.
+
+| Build, 40 nodes, 7 days | Result of the two new checks |
+| --- | --- |
+| 0.4.0's node, seeds 1 to 4 | No violation |
+| The same, seed 5 | **`current_state_growth` fails:** 6.8 % a day, from 56 to 67 KB |
+| The same with 100 nodes, seed 1 | **It fails too:** 2.5 % a day, from 66 to 71 KB |
+| Advertisements are never withdrawn | `current_state_growth`: 12.6 % a day |
+| Replaced segments are not deleted | `record_file_size`, from day 1 |
+
+The limit stays. In seed 5, 8 of the 11 KB are one day's step in the advertisements, the size of one stampede's text. The rest is steady:
+a withdrawn advertisement leaves an empty record that only its signer reuses, so the records went from 38 to 55, of which about 15 were empty.
+With 100 nodes they went from 69 to 95, of which 23 were empty, and made 3.4 of the 5 KB. That ends only at 32 records per member.
 
 ## Can the checker fail?
 

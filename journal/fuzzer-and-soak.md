@@ -67,6 +67,26 @@ box refuses such a change as superseded, so nothing confirmed is lost. It was re
 Lazy revocations were reported in 2 of 40 seeds at first, and in none once reminders repaired them. That bug is
 now a box that drops revocations.
 
+## A dishonest member
+
+10,000 seeds of 0.4.0 had no wrong answer, although one member could change another's: every node in them was honest.
+
+| Option | Result |
+| --- | --- |
+| A switch in the node | Not built: the shipped code would contain it |
+| A hand-written peer | Not built: it must follow each change of the protocol, and makes only the moves that its author foresaw |
+| The unchanged node with a wrapped engine, and block files forged on its disk | Chosen. It becomes origin, verifier, holder and trusted box by the product's own rules |
+
+Wrong state is one constant byte. Inverting a byte would restore a block that is forged twice, and two colluders would disagree after an import.
+The node comes from its own random stream, so each seed keeps its other events. On 0.4.0's node, 32 of seeds 0 to 99 have a wrong answer on
+an honest node, and no other check fails. Four small cases are saved: an origin, a holder, a revoked publisher and two colluders.
+
+One dishonest node cannot show that a revoked signer still counts, because the other signer is honest. `--collusion` adds a second one, and
+checks a node's answers once it has the revocation. That exempts most answers, so it is not the default.
+
+The dishonest node sends only what the honest code would: it never offers a certificate that it would itself refuse. The stand-in also changes wrong state
+when it imports it, so an honest box that signed imported state would not reproduce the wrong digests, as a real engine would.
+
 ## Measuring the nodes' heap
 
 | Option | Result |

@@ -226,6 +226,19 @@ fn a_wrong_answer_is_reported() {
 }
 
 #[test]
+fn an_exemption_covers_only_the_text_of_its_own_answer() {
+    let mut fixture = Fixture::new();
+    let line = fixture.evidence.prompts[0].line;
+    fixture.evidence.prompts[0].outcome = create_answer(3.0, false);
+    fixture.evidence.exempt_answer_lines.insert(line + 1);
+    fixture.assert_violations(&[WrongAnswer]);
+    fixture.evidence.exempt_answer_lines.insert(line);
+    fixture.assert_violations(&[]);
+    fixture.evidence.prompts[0].outcome = PromptOutcome::NodeDown;
+    fixture.assert_violations(&[Unanswered]);
+}
+
+#[test]
 fn only_an_injected_fault_excuses_a_missing_answer() {
     let mut fixture = Fixture::new();
     fixture.evidence.prompts[0].outcome = PromptOutcome::Failed {

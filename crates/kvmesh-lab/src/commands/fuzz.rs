@@ -15,7 +15,9 @@ use super::outcome::{
 };
 use crate::checker::{CaseCounts, WorstDelays};
 use crate::files::{create_directory, read_text_file};
-use crate::fuzz::{Case, FaultCounts, FuzzOutcome, count_faults, generate_case, run_case};
+use crate::fuzz::{
+    Case, FaultCounts, FuzzOutcome, count_faults, generate_case, generate_collusion_case, run_case,
+};
 
 #[derive(Args)]
 pub struct FuzzOptions {
@@ -29,6 +31,10 @@ pub struct FuzzOptions {
     /// The number of nodes [default: 3 to 48, by seed]
     #[arg(long = "nodes", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(3..))]
     node_count: Option<u16>,
+    /// Makes two nodes dishonest in each seed that may revoke one; a node's answers then count only
+    /// once it has the revocation
+    #[arg(long = "collusion", conflicts_with = "case_paths")]
+    has_collusion: bool,
     /// The number of seeds to run at once
     #[arg(long = "jobs", value_name = "COUNT", default_value = "1")]
     job_count: NonZero<usize>,
@@ -59,10 +65,15 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
         let name = path.file_prefix().unwrap_or_default().display().to_string();
         saved_cases.push((name, content));
     }
+    let generate_content = if options.has_collusion {
+        generate_collusion_case
+    } else {
+        generate_case
+    };
     let generated_cases = (options.seeds.clone().into_iter().flatten()).map(|seed| {
         (
             seed.to_string(),
-            generate_case(seed, options.node_count.map(usize::from)),
+            generate_content(seed, options.node_count.map(usize::from)),
         )
     });
     let remaining_cases = Mutex::new(generated_cases.chain(saved_cases));

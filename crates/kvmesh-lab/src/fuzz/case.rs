@@ -186,6 +186,12 @@ impl CaseWriter {
         self.texts.push(record);
     }
 
+    /// Keeps the line numbers of the events before `at_s`, which seed their texts and corruptions.
+    pub fn add_text_at(&mut self, at_s: f64, mut record: serde_json::Value) {
+        record["type"] = "text".into();
+        self.events.push((at_s, record));
+    }
+
     pub fn add_event(&mut self, at_s: f64, kind: &str, mut record: serde_json::Value) {
         record["type"] = kind.into();
         record["at_s"] = round_to_ms(at_s).into();

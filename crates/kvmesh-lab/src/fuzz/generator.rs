@@ -16,9 +16,23 @@ const FAULT_PERIOD_S: f64 = 400.0;
 const RECOVERY_PERIOD_S: f64 = 200.0;
 /// Longer than the checker allows for a `wipe` to take effect.
 const RESTORE_DELAY_S: f64 = 6.0;
+/// Selects the dishonest node's random stream, so that a seed's other events do not depend on it.
+const DISHONESTY_STREAM: u64 = 1 << 63;
+/// Twice the number of peers that a lookup may contact.
+const FAILING_HOLDER_COUNT: usize = 6;
 
 /// Returns a case in which all faults but those of disks and deliveries have ended before the end.
+/// One node is dishonest.
 pub fn generate_case(seed: u64, node_count: Option<usize>) -> String {
+    generate_case_with(seed, node_count, false)
+}
+
+/// Like [`generate_case`], but a node that is to be revoked colludes with another dishonest node.
+pub fn generate_collusion_case(seed: u64, node_count: Option<usize>) -> String {
+    generate_case_with(seed, node_count, true)
+}
+
+fn generate_case_with(seed: u64, node_count: Option<usize>, has_collusion: bool) -> String {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let max_node_count = *[6, 12, 48].choose(&mut rng).expect("not empty");
     let node_count = node_count.unwrap_or(rng.random_range(3..=max_node_count));
@@ -39,13 +53,21 @@ pub fn generate_case(seed: u64, node_count: Option<usize>) -> String {
         writer: CaseWriter::default(),
         stopped_nodes: BTreeSet::new(),
         recent_nodes: vec![0],
+        prompt_times_s: Vec::new(),
         roles: Roles::default(),
         flapping: None,
     };
     generator.add_texts();
     generator.add_initial_state();
     generator.add_fault_period();
-    scenario["duration_s"] = generator.add_recovery_period().into();
+    let end_s = generator.add_recovery_period();
+    generator.add_failing_holders(end_s);
+    generator.rng = Xoshiro256PlusPlus::seed_from_u64(seed ^ DISHONESTY_STREAM);
+    match generator.roles.revoked_node.filter(|_| has_collusion) {
+        Some(revoked_node) => generator.add_collusion(revoked_node),
+        None => generator.add_dishonest_node(),
+    }
+    scenario["duration_s"] = end_s.into();
     generator.writer.finish(scenario)
 }
 
@@ -55,6 +77,8 @@ struct Roles {
     old_disk_nodes: Vec<usize>,
     revoked_node: Option<usize>,
     late_nodes: Vec<usize>,
+    /// The node of each publication, which the operator thereby trusts.
+    publishing_nodes: Vec<usize>,
 }
 
 /// A partition that begins and ends repeatedly.
@@ -73,6 +97,7 @@ struct Generator {
     stopped_nodes: BTreeSet<usize>,
     /// The nodes of the latest prompts and publications, which probably save or serve blocks.
     recent_nodes: Vec<usize>,
+    prompt_times_s: Vec<f64>,
     roles: Roles,
     flapping: Option<Flapping>,
 }
@@ -179,6 +204,92 @@ impl Generator {
         end_s
     }
 
+    /// Makes a node look up a text that more holders advertise than it may contact, and that none
+    /// of them can read. It follows all other events.
+    fn add_failing_holders(&mut self, end_s: f64) {
+        let mut holders = self.list_all_nodes();
+        holders.retain(|node| Some(*node) != self.roles.revoked_node);
+        holders.shuffle(&mut self.rng);
+        let requester = holders.pop().expect("three nodes stay members");
+        holders.truncate(FAILING_HOLDER_COUNT);
+        let create_prompt = |node: usize, instructions: &[&str], max_tokens: usize| json!({"node": node, "instructions": instructions, "user_tokens": 5, "max_tokens": max_tokens});
+        self.time_s = end_s - 75.0;
+        (self.writer).add_text_at(self.time_s, json!({"id": "unreadable", "tokens": 600}));
+        // A long answer keeps the requester from computing the text in the background.
+        self.add_event("prompt", create_prompt(requester, &[], 450));
+        for &node in &holders {
+            self.add_event("prompt", create_prompt(node, &["unreadable"], 1));
+        }
+        self.time_s = end_s - 32.0;
+        for node in holders {
+            self.inject(Action::DiskFaults {
+                node,
+                latency_ms: 0,
+                read_error_share: 1.0,
+                write_error_share: 0.0,
+                capacity_bytes: None,
+            });
+        }
+        self.time_s += 1.0;
+        self.add_event("prompt", create_prompt(requester, &["unreadable"], 1));
+    }
+
+    fn add_dishonest_node(&mut self) {
+        let any_node = self.rng.random_range(0..self.node_count);
+        let node = match (self.rng.random_range(0..4), self.roles.revoked_node) {
+            (0 | 1, Some(revoked_node)) => revoked_node,
+            (1 | 2, _) => *(self.roles.publishing_nodes.choose(&mut self.rng)).unwrap_or(&any_node),
+            _ => any_node,
+        };
+        // A node with a correct engine forges blocks that others have already attested.
+        if self.rng.random_bool(0.8) {
+            let at_s = if self.rng.random() {
+                0.0
+            } else {
+                self.choose_prompt_time_s()
+            };
+            let first_position = if self.rng.random() {
+                0
+            } else {
+                self.rng.random_range(0..768)
+            };
+            (self.writer).add_injection(
+                at_s,
+                Action::FalsifyState {
+                    node,
+                    first_position,
+                },
+            );
+        }
+        for _ in 0..self.rng.random_range(1..6) {
+            let at_s = self.choose_prompt_time_s();
+            self.writer
+                .add_injection(at_s, Action::ForgeBlocks { node });
+        }
+    }
+
+    fn add_collusion(&mut self, revoked_node: usize) {
+        let other_node =
+            (revoked_node + self.rng.random_range(1..self.node_count)) % self.node_count;
+        for node in [revoked_node, other_node] {
+            (self.writer).add_injection(
+                0.0,
+                Action::FalsifyState {
+                    node,
+                    first_position: 0,
+                },
+            );
+        }
+    }
+
+    /// A uniform time would mostly fall into a case's long pause.
+    fn choose_prompt_time_s(&mut self) -> f64 {
+        *self
+            .prompt_times_s
+            .choose(&mut self.rng)
+            .expect("not empty")
+    }
+
     fn advance_time(&mut self, duration_s: f64) {
         let end_s = self.time_s + duration_s;
         while let Some(mut flapping) = self.flapping.take_if(|state| state.next_change_s <= end_s) {
@@ -257,6 +368,7 @@ impl Generator {
             (12, _) => self.inject(create_edit(Edit::Remove)),
             _ => {
                 let instructions = self.choose_instructions(1);
+                self.roles.publishing_nodes.push(node);
                 self.add_event(
                     "publish",
                     json!({"node": node, "name": name, "instructions": instructions}),
@@ -289,6 +401,7 @@ impl Generator {
         if self.rng.random_bool(0.3) {
             prompt["conversation"] = format!("{node}-{}", prompt["instructions"]).into();
         }
+        self.prompt_times_s.push(self.time_s);
         self.add_event("prompt", prompt);
     }
 

@@ -23,7 +23,7 @@ pub use case::Case;
 pub(crate) use case::{Action, CaseWriter, Edit};
 pub(crate) use cluster::FaultyCluster;
 pub use fault_counts::{FaultCounts, count_faults};
-pub use generator::generate_case;
+pub use generator::{generate_case, generate_collusion_case};
 
 use crate::checker::{CaseCounts, WorstDelays, check_promises};
 use crate::cluster::ClusterSettings;
