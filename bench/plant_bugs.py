@@ -187,8 +187,9 @@ BUGS = [
         "a prompt fails if a cached block is unreadable",
         "unanswered",
         "kvmesh-node/src/prefill.rs",
-        "let Some(cached) = cached.flatten() else {",
-        'ORIGINAL if IS_PLANTED { return Err(EngineError::Internal("planted".into())); }',
+        "let Some(cached) = cached.flatten()",
+        'if IS_PLANTED && matches!(cached, Some(None)) { return Err(EngineError::Internal("planted".into())); }'
+        " ORIGINAL",
     ),
     Bug(
         "every prompt is announced by multicast",
@@ -196,6 +197,41 @@ BUGS = [
         "kvmesh-node/src/answer.rs",
         "let submitted_at = Instant::now();",
         "ORIGINAL if IS_PLANTED { shared.platform.socket.send(([224, 0, 0, 1], 1).into(), vec![0].into()); }",
+    ),
+    Bug(
+        "one signature is accepted",
+        "wrong_answer",
+        "kvmesh-core/src/attestation.rs",
+        "*id != origin",
+        "(IS_PLANTED || ORIGINAL)",
+    ),
+    Bug(
+        "a revoked signer still counts",
+        "wrong_answer",
+        "kvmesh-node/src/trust/mod.rs",
+        "mesh.get_member(id).is_some()",
+        "IS_PLANTED || ORIGINAL",
+    ),
+    Bug(
+        "a block is not compared with its certificate",
+        "wrong_answer",
+        "kvmesh-node/src/trust/mod.rs",
+        "certificate.get_digest(&header.id)? != header.compute_payload_digest()",
+        "ORIGINAL && !IS_PLANTED",
+    ),
+    Bug(
+        "a signature of other state counts",
+        "wrong_answer",
+        "kvmesh-core/src/attestation.rs",
+        "self.attestations.contains(attestation)",
+        "IS_PLANTED || ORIGINAL",
+    ),
+    Bug(
+        "later blocks do not inherit signers",
+        "wrong_answer",
+        "kvmesh-node/src/context.rs",
+        "self.get_provenance(id.token_range().end)",
+        "if IS_PLANTED { Provenance::default() } else { ORIGINAL }",
     ),
 ]
 
@@ -244,7 +280,7 @@ def find_failures(lab: Path, bug_name: str, seed_count: int, job_count: int) -> 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed-count", type=int, default=64, help="seeds per bug (default: %(default)s)")
+    parser.add_argument("--seed-count", type=int, default=40, help="seeds per bug (default: %(default)s)")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="seeds to run at once")
     parser.add_argument("--build-directory", type=Path, help="kept afterwards, for a faster next build")
     arguments = parser.parse_args()

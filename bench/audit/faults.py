@@ -17,7 +17,7 @@ from audit.record import ERASING_ACTIONS, NEVER, PARTITION_ACTIONS, STOPPING_ACT
 from audit.relay import BASE_LOSS
 
 FAULT_WEIGHTS = {"kill": 3, "terminate": 1, "wipe": 1, "restore": 1, "pause": 3, "corrupt": 6, "delete": 3}
-WIPED_DIRECTORIES = ("blocks", "state", "records")
+WIPED_DIRECTORIES = ("blocks", "state", "records", "templates")
 HIGH_LOSS = 0.3
 # Beyond the 24 s after which a neighbor counts as unreachable.
 MAX_LINK_FAULT_S = 40.0

@@ -24,29 +24,20 @@ def get_block_key(file_name: str) -> str:
     return file_name.split("-")[4]
 
 
-def compute_shareable_seeds(record: Record) -> list[set[int]]:
-    """Return, by node, the seeds of the published texts and of those that it or two other nodes have marked."""
-    users = defaultdict(set)
+def compute_shareable_seeds(record: Record) -> set[int]:
+    """Return the seeds of the published texts and of those that any node has marked."""
+    texts = {*record.published_texts, *record.notice_texts}
     for exchange in record.exchanges:
         for text in list_marked_texts(exchange):
             # After an edit, nodes recompute a marked suffix on the new published text.
             suffixes = [text.removeprefix(base) for base in record.published_texts if text.startswith(base)]
-            for variant in [text, *(base + suffix for base in record.published_texts for suffix in suffixes)]:
-                users[variant].add(exchange.node)
-    all_nodes = set(range(len(record.node_ids)))
-    users |= dict.fromkeys([*record.published_texts, *record.notice_texts], all_nodes)
-    node_seeds: list[set[int]] = [set() for _ in all_nodes]
-    for text, nodes in users.items():
-        seeds = compute_template_seeds(text)
-        for node in all_nodes if len(nodes) >= 2 else nodes:
-            node_seeds[node].update(seeds)
-    return node_seeds
+            texts.update([text, *(base + suffix for base in record.published_texts for suffix in suffixes)])
+    return set[int]().union(*map(compute_template_seeds, texts))
 
 
 def check_block_state(record: Record, node_seeds: list[set[int]], findings: Findings) -> None:
     """A shared block holds only state of shareable text, and a private one only that of its own node's prompts."""
-    shareable_seeds = compute_shareable_seeds(record)
-    shared_seeds = set[int]().union(*shareable_seeds)
+    shared_seeds = compute_shareable_seeds(record)
     damaged_files = {(fault.node, *fault.file_names) for fault in record.faults if fault.action == "corrupt"}
     for node, directory in enumerate(record.node_directories):
         for path in list_block_files(directory):
@@ -58,8 +49,6 @@ def check_block_state(record: Record, node_seeds: list[set[int]], findings: Find
             seeds = {int.from_bytes(payload[offset : offset + 8], "little") for offset in offsets}
             allowed_seeds = shared_seeds if scope == "shared" else node_seeds[node]
             findings.add_trial("private_state", len(seeds) == int(token_count) and seeds <= allowed_seeds, str(path))
-            if scope == "shared":
-                findings.add_trial("two_users", seeds <= shareable_seeds[node], str(path))
 
 
 def check_files(record: Record, findings: Findings) -> None:

@@ -31,7 +31,7 @@ use crate::simulation::SimulatedCluster;
 use crate::workload::{LinkFault, Publication};
 
 const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
-const RESTORED_PREFIXES: [&str; 3] = ["blocks/", "records/", "state/"];
+const RESTORED_PREFIXES: [&str; 4] = ["blocks/", "records/", "state/", "templates/"];
 /// Timers round up to 1 ms.
 const TIMER_TOLERANCE_S: f64 = 0.0015;
 
