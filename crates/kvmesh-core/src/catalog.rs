@@ -127,12 +127,14 @@ impl LocalSummary {
         }
         let version_count = usize::try_from(self.version.sequence.checked_sub(base.sequence)?);
         let first_version = self.history.len().checked_sub(version_count.ok()?)?;
-        let indexes: BTreeSet<u32> = self
+        let mut indexes: Vec<u32> = self
             .history
             .range(first_version..)
             .flatten()
             .copied()
             .collect();
+        indexes.sort_unstable();
+        indexes.dedup();
         let mut previous_index = 0;
         let encode_entry = |index: u32| {
             let distance = index - std::mem::replace(&mut previous_index, index);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use kvmesh_core::decay::compute_decay_factor;
 use kvmesh_core::identity::NodeId;
 use tokio::time::Instant;
 
@@ -137,13 +138,20 @@ impl DelayEstimator {
     }
 
     fn compute_upper_quantile(&self, sample_count: usize, half_life: Duration) -> Duration {
-        let mut delays: Vec<_> = (self.samples.iter().take(sample_count))
-            .filter(|(_, sample)| sample.time.elapsed() < SAMPLE_LIFETIME)
-            .map(|(_, sample)| sample.compute_decayed(half_life))
+        // Runs several times per datagram, so it reads the clock and builds a `Duration` only once.
+        let now = Instant::now();
+        let mut delays_s: Vec<_> = (self.samples.iter().take(sample_count))
+            .map(|(_, sample)| (sample.duration, now - sample.time))
+            .filter(|(_, age)| *age < SAMPLE_LIFETIME)
+            .map(|(delay, age)| {
+                delay.as_secs_f64()
+                    * compute_decay_factor(age.as_secs_f64(), half_life.as_secs_f64())
+            })
             .collect();
-        delays.sort_unstable();
-        let outlier_count = delays.len().div_ceil(SAMPLES_PER_OUTLIER);
-        (delays.into_iter().nth_back(outlier_count)).unwrap_or(DEFAULT_DELAY)
+        delays_s.sort_unstable_by(f64::total_cmp);
+        let outlier_count = delays_s.len().div_ceil(SAMPLES_PER_OUTLIER);
+        (delays_s.into_iter().nth_back(outlier_count))
+            .map_or(DEFAULT_DELAY, Duration::from_secs_f64)
     }
 
     /// Includes a queue that only the path to `peer` has.

@@ -315,11 +315,10 @@ impl LinkModel {
         {
             return Some((packet.destination, link));
         }
-        let receiver = self
+        let route = self
             .router
-            .find_route(&self.graph, node, packet.destination)?
-            .next_hop as usize;
-        Some((receiver, self.graph.find_link(node, receiver)?))
+            .find_route(&self.graph, node, packet.destination)?;
+        Some((route.next_hop as usize, route.link as usize))
     }
 
     /// Delivers `packet`, which is at `node`, or queues it for its next hop.

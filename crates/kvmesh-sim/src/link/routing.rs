@@ -9,6 +9,8 @@ use super::topology::Graph;
 #[derive(Clone, Copy)]
 pub(super) struct Route {
     pub next_hop: u32,
+    /// The index of the link to `next_hop`.
+    pub link: u32,
     /// Of one full-size frame over the whole path.
     pub airtime_ns: u64,
 }
@@ -71,6 +73,7 @@ impl Router {
                     let next_hop = node as u32;
                     tree[adjacent] = Some(Route {
                         next_hop,
+                        link,
                         airtime_ns,
                     });
                     frontier.push(Reverse((airtime_ns, adjacent)));
