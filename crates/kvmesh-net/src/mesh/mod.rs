@@ -21,6 +21,7 @@ mod push;
 mod quota;
 mod record;
 mod record_set;
+mod relabeling;
 mod revocations;
 mod scheduler;
 mod seed_members;

@@ -109,7 +109,7 @@ impl RecordSet {
             .filter_map(|key| self.remove(key))
             .collect();
         if let Some(replaced) = removed.pop_if(|_| key.topic.retains_superseded()) {
-            removed = self.superseded.insert(replaced, record);
+            removed = self.retain_superseded(replaced, record);
         }
         self.records_by_key.insert(key, record.clone());
         self.records_by_id.insert(record.id, record.clone());
@@ -136,7 +136,7 @@ impl RecordSet {
         if !topic.retains_superseded() {
             return Err(InsertError::Outdated);
         }
-        let mut removed = self.superseded.insert(record.clone(), latest);
+        let mut removed = self.retain_superseded(record.clone(), latest);
         if removed.iter().any(|evicted| evicted.id == record.id) {
             return Err(InsertError::Outdated);
         }
@@ -144,6 +144,15 @@ impl RecordSet {
             self.apply_revocation(record, &mut removed);
         }
         Ok(removed)
+    }
+
+    /// Returns the evicted records.
+    fn retain_superseded(&mut self, record: Arc<Record>, latest: &Record) -> Vec<Arc<Record>> {
+        let evicted = self.superseded.insert(record, latest);
+        for record in &evicted {
+            self.removed_bytes += record.encoded.len() as u64;
+        }
+        evicted
     }
 
     /// Removes the records of the boxes that a revocation or an invitation closure excludes.

@@ -137,6 +137,7 @@ impl Mesh {
         };
         let disk = &*self.inner.platform.disk;
         let result = async {
+            self.save_received_certificate().await?;
             storage
                 .save(disk, records.clone(), &replaced_indices)
                 .await?;

@@ -20,6 +20,7 @@ use super::pull::{EXPEDITED_LIMIT, PullQueue};
 use super::push::BurstDetector;
 use super::record::{Content, Header, Record, RecordId, RecordKey, Topic};
 use super::record_set::{InsertError, RecordSet};
+use super::relabeling::{CertificateSource, compute_next_version};
 use super::revocations::COMPARISON_LIMIT;
 use super::{Credentials, MemberRecord, MeshChange, MeshConfig, MeshError, Urgency};
 use crate::rate_limiter::RateLimiter;
@@ -37,6 +38,7 @@ const MAX_REPUBLISH_COUNT: u32 = 3;
 
 pub struct State {
     pub credentials: Credentials,
+    pub certificate_source: CertificateSource,
     pub local_id: NodeId,
     pub records: RecordSet,
     pub link_table: LinkTable,
@@ -85,7 +87,9 @@ impl State {
         let local_id = credentials.key_pair.public_key();
         let is_join_pending =
             !config.join_addresses.is_empty() && records.members().keys().all(|id| *id == local_id);
+        let stored_record = records.get_membership_record(local_id).map(Arc::as_ref);
         Self {
+            certificate_source: CertificateSource::new(&credentials.certificate, stored_record),
             local_id,
             credentials,
             records,
@@ -138,8 +142,7 @@ impl State {
                 let previous = stored
                     .as_ref()
                     .or(self.own_records.get(&key).map(|(own, _)| own));
-                let version =
-                    previous.map_or(1, |previous| previous.header.version.saturating_add(1));
+                let version = previous.map_or(1, |previous| compute_next_version(previous, &body));
                 let Credentials {
                     operator, key_pair, ..
                 } = &self.credentials;
@@ -206,9 +209,8 @@ impl State {
         {
             *republish_count += 1;
             let own = own.clone();
-            if let Err(error) =
-                self.publish(key.topic, key.slot, own.body.clone(), own.header.urgency)
-            {
+            let body = self.merge_own_record(&own, received);
+            if let Err(error) = self.publish(key.topic, key.slot, body, own.header.urgency) {
                 tracing::warn!(%error, ?key, "cannot publish a record again");
             }
         }

@@ -1,10 +1,13 @@
 //! Operator changes that are signed in different partitions, and merged afterwards.
 
-use kvmesh_net::mesh::{HISTORY_LENGTH, Mesh, MeshView, Operator, TemplateEdit, ViewScope};
-use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_net::mesh::{
+    Credentials, HISTORY_LENGTH, Mesh, MeshConfig, MeshView, Operator, TemplateEdit, ViewScope,
+};
+use kvmesh_sim::{LinkConfig, LinkFault, get_node_address, run_simulation};
 use proptest::prelude::*;
 
-use crate::cluster::{Cluster, sleep_seconds};
+use crate::cluster::{Cluster, create_key_pair, sleep_seconds};
 
 #[test]
 fn confirmed_expulsion_survives_an_earlier_unconfirmed_closure() {
@@ -161,6 +164,7 @@ fn publication_costs_the_same_with_1000_templates_and_a_new_box_gets_all_revisio
             publish_text(index, "aaaa ").await;
         }
         let large_library_costs = measure_edits("bbbb ").await;
+        println!("[packets, flash bytes]: {small_library_costs:?}, {large_library_costs:?}");
         for (small_cost, large_cost) in small_library_costs.into_iter().zip(large_library_costs) {
             assert!(
                 large_cost < small_cost * 3 / 2,
@@ -177,6 +181,59 @@ fn publication_costs_the_same_with_1000_templates_and_a_new_box_gets_all_revisio
                 &format!("template-{index}"),
                 b"aaaa aaaa"
             ));
+        }
+    });
+}
+
+/// Restarts box 1 with the credentials on its disk. A new `model_index` changes its record.
+async fn restart_from_disk(cluster: &mut Cluster, model_index: u8) {
+    let platform = cluster.network.start_node(1);
+    let config = MeshConfig {
+        credentials: Credentials::load(&*platform.disk).await.unwrap().unwrap(),
+        join_addresses: vec![get_node_address(0)],
+        fingerprint: Fingerprint([model_index; 32]),
+    };
+    cluster.meshes[1] = Mesh::start(&platform, config).await.unwrap();
+    sleep_seconds(300).await;
+}
+
+#[test]
+fn old_disk_does_not_undo_a_relabeling_and_can_be_relabeled() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        let (disk, invitation) = (cluster.network.get_disk(1), cluster.invitation.clone());
+        let save_label = async |label| {
+            let credentials = Credentials::enrol(&invitation, create_key_pair(1), label);
+            credentials.save(&disk).await.unwrap();
+        };
+        save_label("flat 1").await;
+        sleep_seconds(20).await;
+        let old_files = disk.copy_files("");
+        for (is_reverted, new_label, model_index, expected_label) in [
+            (false, Some("2A"), 0, "2A"),
+            (true, None, 1, "2A"),
+            (false, None, 2, "2A"),
+            (false, Some("3A"), 2, "3A"),
+            (true, Some("4A"), 0, "4A"),
+            (true, None, 0, "4A"),
+        ] {
+            if is_reverted {
+                disk.delete_files("");
+                for (path, content) in &old_files {
+                    disk.set_file(path, content.clone());
+                }
+            }
+            if let Some(label) = new_label {
+                save_label(label).await;
+            }
+            restart_from_disk(&mut cluster, model_index).await;
+            for mesh in &cluster.meshes {
+                let member = mesh.get_member(&cluster.get_id(1)).unwrap();
+                assert_eq!(
+                    (&*member.label, member.fingerprint.0[0]),
+                    (expected_label, model_index)
+                );
+            }
         }
     });
 }

@@ -8,6 +8,7 @@ use super::status::list_identity_rows;
 use crate::client::ClientOptions;
 use crate::data_directory::DirectoryLock;
 use crate::label::create_sort_key;
+use crate::operator::check_image_files;
 use crate::status::local::{LocalStatus, NeighborStatus};
 use crate::status::{Problem, ProblemKind};
 use crate::terminal::{Output, Rows, format_bytes, run_with_progress};
@@ -17,7 +18,7 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
         Rows::default(),
         json!({"neighbors": [], "flash_free_bytes": null}),
     );
-    let problems = match diagnose_stopped_box(options)? {
+    let mut problems = match diagnose_stopped_box(options)? {
         Some(problem) => vec![problem],
         None => {
             let client = options.connect()?;
@@ -45,6 +46,12 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
             status.problems
         }
     };
+    if options.url.is_none()
+        && let Err(error) = check_image_files(&options.config_options.load_config()?.data_directory)
+    {
+        let summary = format!("The box cannot use the invitation in its data directory: {error:#}");
+        problems.push(Problem::new(ProblemKind::NotEnrolled, summary));
+    }
     for problem in &problems {
         rows.push("Problem", &problem.message);
     }

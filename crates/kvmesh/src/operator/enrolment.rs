@@ -136,7 +136,7 @@ pub async fn enrol_from_image(data_directory: &Path) -> anyhow::Result<()> {
             );
             Some(credentials.label().to_owned())
         }
-        None if label_path.exists() => Some(read_text_file(&label_path, MAX_LABEL_FILE_BYTES)?),
+        None if label_path.exists() => Some(read_label_file(&label_path)?),
         None => {
             tracing::warn!(
                 "{} does not exist, so the box is named after its ID",
@@ -148,6 +148,30 @@ pub async fn enrol_from_image(data_directory: &Path) -> anyhow::Result<()> {
     let credentials = enrol_box(data_directory, &file, label).await?;
     tracing::info!("enrolled as {:?}", credentials.label());
     delete_invitation(&invitation_path)
+}
+
+/// Fails if the invitation or the label file in `data_directory` prevents [`enrol_from_image`].
+pub fn check_image_files(data_directory: &Path) -> anyhow::Result<()> {
+    let invitation_path = data_directory.join(IMAGE_INVITATION_FILE_NAME);
+    let label_path = data_directory.join(IMAGE_LABEL_FILE_NAME);
+    if invitation_path.exists() {
+        InvitationFile::load(&invitation_path)?;
+        if label_path.exists() {
+            read_label_file(&label_path)?;
+        }
+    }
+    Ok(())
+}
+
+fn read_label_file(path: &Path) -> anyhow::Result<String> {
+    let text = read_text_file(path, MAX_LABEL_FILE_BYTES)?;
+    let label = parse_label(&text).with_context(|| {
+        format!(
+            "{} must have one line with the flat's label",
+            path.display()
+        )
+    })?;
+    Ok(label.to_owned())
 }
 
 async fn enrol_box(

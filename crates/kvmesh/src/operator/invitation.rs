@@ -201,6 +201,11 @@ fn close_invitation(
             .map(|line| Ok(find_member(view, line)?.id))
             .collect::<anyhow::Result<BTreeSet<_>>>()?;
         ensure!(
+            !listed_ids.is_empty() || options.allow_empty,
+            "nothing was changed: {} lists no box; write one label or ID per line, or pass --allow-empty to expel every box of this invitation",
+            path.display()
+        );
+        ensure!(
             !view.is_invitation_closed(&id) || kept_ids.is_subset(&listed_ids),
             "the invitation is already closed, so its list is fixed; run `kvmesh revoke` for each box"
         );
@@ -238,7 +243,7 @@ fn close_invitation(
     confirmation.require_answer(&format!(
         "Admit these boxes ({box_count}) and no others, permanently?"
     ))?;
-    // A second closure with another list would replace the first at random.
+    // Another closure may exclude boxes that the question listed as staying.
     ensure!(
         view.is_invitation_closed(&id) || !session.fetch_members()?.is_invitation_closed(&id),
         "nothing was changed: another command has closed the invitation {id:?}; check `kvmesh members`"

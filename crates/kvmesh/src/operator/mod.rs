@@ -22,7 +22,7 @@ use clap::Subcommand;
 
 use crate::terminal::Output;
 use crate::viewer::ViewerOptions;
-pub use enrolment::{enrol_from_image, load_join_addresses};
+pub use enrolment::{check_image_files, enrol_from_image, load_join_addresses};
 pub use key_file::KeyOptions;
 pub use key_file::write_key_file;
 pub use publication::publish_template;

@@ -236,3 +236,46 @@ fn show_at_a_staged_version_reports_the_staging() {
         ("fifth text\n".to_owned(), String::new())
     );
 }
+
+#[test]
+fn empty_keep_file_is_refused_by_name() {
+    let test_box = TestBox::start_member("1A", None);
+    let members = test_box.run_json_command(&["members"]);
+    let invitation = members[0]["invitation"].as_str().unwrap();
+    let (path, key_option) = (
+        test_box.write_file("keep.txt", " \n"),
+        test_box.write_operator_key(),
+    );
+    let close = [
+        "invite",
+        "--close",
+        invitation,
+        "--keep",
+        &path,
+        "--yes",
+        &key_option,
+    ];
+    test_box.assert_failure(&close, "keep.txt lists no box");
+}
+
+#[test]
+fn doctor_names_the_label_file_that_prevented_the_enrolment() {
+    for label in ["", "1A\n1B\n"] {
+        let test_box = TestBox::start_with(|test_box| {
+            std::fs::create_dir_all(&test_box.config.data_directory).unwrap();
+            let path = test_box.config.data_directory.join("invitation");
+            test_box.run_json_command(&[
+                "invite",
+                path.to_str().unwrap(),
+                &test_box.write_operator_key(),
+            ]);
+            test_box.write_file("data/label", label);
+        });
+        let output = test_box.run_command(&["doctor"]);
+        let stdout = String::from_utf8_lossy(&output.stdout);
+        assert!(
+            !output.status.success() && stdout.contains("data/label must have one line"),
+            "{stdout}"
+        );
+    }
+}
