@@ -127,6 +127,19 @@ fn apply_action(
     if latest_version == 0 {
         check_new_name(session, name)?;
     }
+    // A repetition keeps its version. If the first attempt is lost, a gap would block `rollback`.
+    let is_repetition = journal.load_unconfirmed_edit(name).is_some_and(|attempt| {
+        attempt.version == latest_version
+            && latest_version > view.history.latest_version
+            && attempt.command == action.get_command_name()
+            && match &edit {
+                TemplateEdit::Publish(text) => attempt.text.as_ref() == Some(text),
+                TemplateEdit::Remove => attempt.text.is_none(),
+                // The journal does not have the text that the attempt left in effect.
+                TemplateEdit::Stage(_) => false,
+            }
+    });
+    let latest_version = latest_version - u64::from(is_repetition);
     if latest_version > view.history.version {
         eprintln!(
             "warning: the box lacks version {latest_version} of {name:?}. This edit supersedes it; \
@@ -238,30 +251,24 @@ fn submit_edit(
     change: &SignedChange,
 ) -> anyhow::Result<()> {
     let (journal, name) = (&session.journal, &view.name);
-    let command = action.get_copying_command();
-    if let Some(command) = command {
-        let edit = UnconfirmedEdit {
-            command: command.to_owned(),
-            version: change.version,
-            base_version: Some(view.history.version),
-            text: match edit {
-                TemplateEdit::Publish(text) | TemplateEdit::Stage(text) => Some(text),
-                TemplateEdit::Remove => None,
-            },
-        };
-        let result = journal.save_unconfirmed_edit(name, Some(edit));
-        // Without the entry, repeating any other command can at worst fail.
-        if matches!(action, Action::Rollback(None)) {
-            result.context(
-                "nothing was changed; keep the key in a writable directory, or pass --to",
-            )?;
-        }
+    let edit = UnconfirmedEdit {
+        command: action.get_command_name().to_owned(),
+        version: change.version,
+        base_version: Some(view.history.version),
+        text: match edit {
+            TemplateEdit::Publish(text) | TemplateEdit::Stage(text) => Some(text),
+            TemplateEdit::Remove => None,
+        },
+    };
+    let result = journal.save_unconfirmed_edit(name, Some(edit));
+    // Without the entry, repeating any other command can at worst fail.
+    if matches!(action, Action::Rollback(None)) {
+        result
+            .context("nothing was changed; keep the key in a writable directory, or pass --to")?;
     }
     warn_if_unsaved(journal.save_signed_version(name, change.version));
     session.submit_change(change, Some(view.get_version()))?;
-    if command.is_some() {
-        warn_if_unsaved(journal.save_unconfirmed_edit(name, None));
-    }
+    warn_if_unsaved(journal.save_unconfirmed_edit(name, None));
     Ok(())
 }
 

@@ -19,21 +19,22 @@ pub enum Action {
 }
 
 impl Action {
-    /// Returns the command's name in the journal, if it takes a text from the box. Through an
-    /// outdated box, such an edit would undo later ones.
-    pub fn get_copying_command(&self) -> Option<&'static str> {
+    /// Returns the command's name in the journal.
+    pub fn get_command_name(&self) -> &'static str {
         match self {
-            Self::Publish(_) | Self::Remove => None,
-            Self::Stage(_) => Some("stage"),
-            Self::Activate => Some("activate"),
-            Self::Rollback(None) => Some("rollback"),
-            Self::Rollback(Some(_)) => Some("rollback --to"),
-            Self::Republish => Some("republish"),
+            Self::Publish(_) => "publish",
+            Self::Stage(_) => "stage",
+            Self::Activate => "activate",
+            Self::Rollback(None) => "rollback",
+            Self::Rollback(Some(_)) => "rollback --to",
+            Self::Remove => "remove",
+            Self::Republish => "republish",
         }
     }
 
+    /// Whether the edit takes a text from the box. Through an outdated box, it would undo later ones.
     pub fn copies_text(&self) -> bool {
-        self.get_copying_command().is_some()
+        !matches!(self, Self::Publish(_) | Self::Remove)
     }
 
     /// Whether the edit would change neither the texts nor the boxes that vouch for them, and would
@@ -60,7 +61,7 @@ impl Action {
     ) -> anyhow::Result<TemplateEdit> {
         let (name, version) = (&view.name, view.history.version);
         let repeated_edit = unconfirmed_edit.filter(|edit| {
-            Some(&*edit.command) == self.get_copying_command() && edit.version >= latest_version
+            edit.command == self.get_command_name() && edit.version >= latest_version
         });
         // The box need not have the edit that this one repeats, which may be lost.
         let required_version =

@@ -309,3 +309,24 @@ fn repeating_an_unconfirmed_rollback_does_not_undo_it() {
         ["good", "bad", "good", "good", "bad"]
     );
 }
+
+#[test]
+fn repeating_a_lost_publication_leaves_no_gap_in_the_history() {
+    let (mut first_box, mut second_box, key_option) = start_pair_with_history();
+    let path = first_box.write_file("house.txt", "unconfirmed text");
+    let publish = ["template", "publish", &path, "--yes", &key_option];
+    second_box.run_without_directory("records", |second_box| {
+        first_box.abort_command(&publish, SAVE_MESSAGE);
+        second_box.stop_process(Signal::KILL);
+    });
+    drop_records(&mut first_box, "unconfirmed");
+    second_box.start_process();
+
+    let result = first_box.run_json_command(&publish);
+    assert_eq!(
+        (&result["version"], &result["is_changed"]),
+        (&json!(3), &json!(true))
+    );
+    first_box.run_json_command(&["template", "rollback", "house", "--yes", &key_option]);
+    assert_eq!(get_text(&first_box), "bad");
+}
