@@ -87,3 +87,19 @@ def test_keep_alive_lines_are_accepted(tmp_path: Path) -> None:
     with run_box(tmp_path / "data", "lab.stand_in.prefill_tokens_per_s = 1.0") as url:
         first_line = next(create_client(url).chat("stand-in", create_messages("Hello"), stream=True))
     assert (first_line.message.content, first_line.done) == ("", False)
+
+
+def test_model_metadata_describes_the_file(model_url: str) -> None:
+    client = create_client(model_url)
+    model = client.show("assistant")
+    assert model.details and (model.details.parameter_size, model.details.quantization_level) == ("134.52M", "Q8_0")
+    assert client.list().models[0].details == model.details
+    assert model.modelfile and model.parameters and "<|im_start|>" in (model.template or "")
+
+
+def test_generate_continues_from_its_context(model_url: str) -> None:
+    client = create_client(model_url)
+    *_, first = client.generate("assistant", "My dog is called Biscuit.", stream=True, options={"num_predict": 12})
+    second = client.generate("assistant", "What is my dog called?", context=first.context, options={"num_predict": 24})
+    assert "Biscuit" in (second.response or "")
+    assert second.load_duration and second.prompt_eval_duration and second.eval_duration

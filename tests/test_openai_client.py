@@ -248,3 +248,38 @@ def test_answer_ends_at_its_first_call_without_parallel_calls(echo_url: str) -> 
         model="echo", messages=create_messages(TOOL_CALL_OUTPUT * 2), tools=TOOLS, parallel_tool_calls=False
     )
     assert len(completion.choices[0].message.tool_calls or []) == 1
+
+
+def test_system_text_with_crlf_reuses_the_state_of_its_lf_form(model_url: str) -> None:
+    text = "".join(f"Room {index} closes at ten.\n" for index in range(40))
+    for system_text in [text, "\ufeff" + text.replace("\n", "\r\n")]:
+        completion = create_client(model_url).chat.completions.create(
+            model="assistant",
+            messages=[{"role": "system", "content": system_text}, {"role": "user", "content": "Hello"}],
+            max_tokens=0,
+        )
+    assert completion.usage and completion.usage.prompt_tokens_details
+    assert (completion.usage.prompt_tokens_details.cached_tokens or 0) >= 256
+
+
+@pytest.mark.parametrize(
+    "field_schema",
+    [
+        {"type": "array", "items": {"type": "string"}, "uniqueItems": True},
+        {"type": "string", "format": "entity_id"},
+        {"type": "object", "propertyNames": {"enum": ["a"]}},
+        {"type": "string", "pattern": r"^(?!^[-+.]*$)[+-]?0*\d*\.?\d*$"},
+        {"type": "string", "pattern": r"^\w+\b$"},
+        {"type": "string", "pattern": "^a$|^b$"},
+        {"type": "integer", "minimum": -(2**63), "maximum": 2**63 - 1},
+    ],
+)
+def test_schemas_of_pydantic_and_home_assistant_are_accepted(model_url: str, field_schema: Any) -> None:
+    schema: Any = {"type": "object", "properties": {"value": field_schema}, "required": ["value"]}
+    completion = create_client(model_url).chat.completions.create(
+        model="assistant",
+        messages=[{"role": "user", "content": "Give an example."}],
+        response_format={"type": "json_schema", "json_schema": {"name": "example", "schema": schema}},
+        max_tokens=12,
+    )
+    assert (completion.choices[0].message.content or "").startswith('{"value": ')

@@ -1,5 +1,6 @@
 //! The engine: one sequence of tokens and their state.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ pub struct Model {
 #[derive(Clone, Debug)]
 pub struct ModelInfo {
     pub name: String,
+    pub metadata: ModelMetadata,
     pub fingerprint: Fingerprint,
     pub context_tokens: usize,
     pub state_reuse: StateReuse,
@@ -34,6 +36,15 @@ pub struct ModelInfo {
     pub prefill_step_tokens: usize,
     /// Measured when the model was loaded. The node refines it.
     pub prefill_tokens_per_s: f64,
+}
+
+/// Describes a model to clients. An unknown text is empty.
+#[derive(Clone, Debug, Default)]
+pub struct ModelMetadata {
+    pub parameter_count: u64,
+    pub quantization: String,
+    pub license: String,
+    pub chat_template: String,
 }
 
 /// Where a prefill can resume with bit-identical results.
@@ -75,9 +86,14 @@ pub struct Sampling {
     pub top_k: Option<u32>,
     pub top_p: Option<f32>,
     pub min_p: Option<f32>,
+    pub typical_p: Option<f32>,
+    /// The penalties count this many of the answer's last tokens.
+    pub repeat_last_n: Option<u32>,
     pub repeat_penalty: Option<f32>,
     pub frequency_penalty: Option<f32>,
     pub presence_penalty: Option<f32>,
+    /// Added to the logits.
+    pub logit_bias: BTreeMap<Token, f32>,
     pub seed: u64,
     pub format: OutputFormat,
     /// The answer may call these: within text, or instead of JSON.
@@ -89,14 +105,20 @@ pub struct Sampling {
 impl Sampling {
     /// Fails with [`EngineError::InvalidRequest`] if a parameter is outside its range.
     pub fn validate(&self) -> Result<(), EngineError> {
-        for (name, value, range) in [
+        let biases = self
+            .logit_bias
+            .values()
+            .map(|bias| ("logit_bias", Some(*bias), -100.0..=100.0));
+        let parameters = [
             ("temperature", Some(self.temperature), 0.0..=100.0),
             ("top_p", self.top_p, 0.0..=1.0),
             ("min_p", self.min_p, 0.0..=1.0),
+            ("typical_p", self.typical_p, 0.0..=1.0),
             ("repeat_penalty", self.repeat_penalty, 0.01..=100.0),
             ("frequency_penalty", self.frequency_penalty, -2.0..=2.0),
             ("presence_penalty", self.presence_penalty, -2.0..=2.0),
-        ] {
+        ];
+        for (name, value, range) in parameters.into_iter().chain(biases) {
             if let Some(value) = value.filter(|value| !range.contains(value)) {
                 let (min, max) = range.into_inner();
                 return Err(EngineError::InvalidRequest(format!(

@@ -8,8 +8,8 @@ pub mod stand_in;
 mod throttle;
 
 pub use engine::{
-    Engine, EngineError, GeneratedToken, Model, ModelInfo, OutputFormat, Sampling, StateReuse,
-    ToolSchema,
+    Engine, EngineError, GeneratedToken, Model, ModelInfo, ModelMetadata, OutputFormat, Sampling,
+    StateReuse, ToolSchema,
 };
 pub use profile::{EngineProfile, ProfileError};
 pub use prompt::{

@@ -50,7 +50,7 @@ impl GrammarCompiler {
         let trie = factory.tok_env().tok_trie();
         matcher.consume_tokens(&trie.greedy_tokenize(answer_prefix.as_bytes())).map_err(|_| {
             InvalidRequest(
-                "the final assistant message is not a prefix of an answer in the requested format or of a tool call".into(),
+                r#"the final assistant message must start the requested JSON or a call of an offered tool, with the separators ", " and ": " and no other whitespace"#.into(),
             )
         })?;
         Ok(Some(matcher))
@@ -159,5 +159,8 @@ fn create_parser_factory(weights: &Weights) -> Result<ParserFactory, EngineError
 }
 
 pub fn reject_schema(reason: impl std::fmt::Display) -> EngineError {
+    // Further lines quote the generated grammar.
+    let reason = reason.to_string();
+    let reason = reason.lines().next().unwrap_or_default();
     InvalidRequest(format!("unsupported JSON schema: {reason}"))
 }

@@ -158,6 +158,7 @@ fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Sess
             .unwrap_or_default()
             .to_string_lossy()
             .into_owned(),
+        metadata: session.weights().read_metadata(),
         fingerprint: Fingerprint(hasher.finalize().into()),
         context_tokens,
         state_reuse: report.state_reuse,

@@ -1,9 +1,10 @@
 //! Token selection, optionally constrained by a grammar.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kvmesh_core::Token;
-use kvmesh_engine::EngineError::{self, Internal};
+use kvmesh_engine::EngineError::{self, Internal, InvalidRequest};
 use kvmesh_engine::Sampling;
 use llguidance::Matcher;
 
@@ -13,6 +14,7 @@ use crate::grammar::reject_schema;
 pub struct Sampler {
     weights: Arc<Weights>,
     chain: SamplerChain,
+    logit_bias: BTreeMap<Token, f32>,
     grammar: Option<Matcher>,
 }
 
@@ -23,10 +25,17 @@ impl Sampler {
         grammar: Option<Matcher>,
     ) -> Result<Self, EngineError> {
         sampling.validate()?;
-        let chain = SamplerChain::new(sampling, weights.vocabulary_size());
+        let vocabulary_size = weights.vocabulary_size();
+        if let Some((token, _)) = sampling.logit_bias.range(vocabulary_size as Token..).next() {
+            return Err(InvalidRequest(format!(
+                "logit_bias has the token {token}, but the vocabulary has {vocabulary_size} tokens"
+            )));
+        }
+        let chain = SamplerChain::new(sampling, vocabulary_size);
         Ok(Self {
             weights,
             chain,
+            logit_bias: sampling.logit_bias.clone(),
             grammar,
         })
     }
@@ -53,9 +62,11 @@ impl Sampler {
             mask.as_ref().is_none_or(|mask| mask.is_allowed(token))
                 || can_end && self.weights.is_end_of_answer(token)
         });
+        let add_bias =
+            |(token, logit)| (token, logit + self.logit_bias.get(&token).unwrap_or(&0.0));
         let token = self
             .chain
-            .select_token(candidates)
+            .select_token(candidates.map(add_bias))
             .ok_or_else(|| Internal("no token can be sampled".into()))?;
         if self.weights.is_end_of_answer(token) {
             return Ok(None);

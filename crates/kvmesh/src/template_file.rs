@@ -10,13 +10,18 @@ use crate::data_directory::Endpoint;
 use crate::operator::SECRET_HEADERS;
 use crate::text_file::read_text_file;
 
+/// Removes a byte order mark, and converts line endings to LF.
+pub fn normalize_text(text: &str) -> String {
+    text.trim_start_matches('\u{feff}')
+        .replace("\r\n", "\n")
+        .replace('\r', "\n")
+}
+
 /// Reads a template, which is the same with any line ending and with final whitespace, which
 /// Home Assistant strips from its prompt.
 pub fn read_template_file(path: &Path) -> anyhow::Result<String> {
     // CRLF and UTF-16 can each double the size.
-    let text = read_text_file(path, 4 * MAX_TEMPLATE_BYTES as u64)?
-        .replace("\r\n", "\n")
-        .replace('\r', "\n");
+    let text = normalize_text(&read_text_file(path, 4 * MAX_TEMPLATE_BYTES as u64)?);
     ensure!(
         !text.trim().is_empty(),
         "{} contains no text",

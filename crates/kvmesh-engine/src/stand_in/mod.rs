@@ -132,6 +132,7 @@ pub fn load_model(config: StandInConfig) -> Model {
     Model {
         info: ModelInfo {
             name: MODEL_NAME.to_owned(),
+            metadata: crate::ModelMetadata::default(),
             fingerprint,
             context_tokens: CONTEXT_TOKENS,
             state_reuse,

@@ -4,8 +4,8 @@ use kvmesh_core::Token;
 use kvmesh_engine::Sampling;
 use llama_cpp_sys_2 as sys;
 
-/// Penalties count this many of the answer's last tokens, as in llama.cpp and Ollama.
-const PENALTY_WINDOW_TOKENS: i32 = 64;
+/// As in llama.cpp and Ollama.
+const DEFAULT_REPEAT_LAST_N: u32 = 64;
 
 pub struct SamplerChain {
     chain: *mut sys::llama_sampler,
@@ -25,7 +25,7 @@ impl SamplerChain {
             let add_sampler = |sampler| sys::llama_sampler_chain_add(chain, sampler);
             add_sampler(sys::llama_sampler_init_penalties(
                 vocabulary_size as i32,
-                PENALTY_WINDOW_TOKENS,
+                sampling.repeat_last_n.unwrap_or(DEFAULT_REPEAT_LAST_N) as i32,
                 sampling.repeat_penalty.unwrap_or(1.0),
                 sampling.frequency_penalty.unwrap_or(0.0),
                 sampling.presence_penalty.unwrap_or(0.0),
@@ -36,6 +36,10 @@ impl SamplerChain {
             } else {
                 let top_k = sampling.top_k.unwrap_or(0).min(vocabulary_size as u32);
                 add_sampler(sys::llama_sampler_init_top_k(top_k as i32));
+                add_sampler(sys::llama_sampler_init_typical(
+                    sampling.typical_p.unwrap_or(1.0),
+                    1,
+                ));
                 add_sampler(sys::llama_sampler_init_top_p(
                     sampling.top_p.unwrap_or(1.0),
                     1,

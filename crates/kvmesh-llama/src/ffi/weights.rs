@@ -6,6 +6,7 @@ use std::path::Path;
 use std::ptr::NonNull;
 
 use kvmesh_core::Token;
+use kvmesh_engine::ModelMetadata;
 use llama_cpp_sys_2 as sys;
 
 use super::{copy_string, describe_cpu_features, take_logged_error};
@@ -101,6 +102,28 @@ impl Weights {
                 self.model.as_ptr(),
                 std::ptr::null(),
             ))
+        }
+    }
+
+    pub fn read_metadata(&self) -> ModelMetadata {
+        let model = self.model.as_ptr();
+        let mut license = [0; 256];
+        // SAFETY: the model is valid. llama.cpp truncates a value to the buffer, and terminates
+        // every string with NUL.
+        unsafe {
+            sys::llama_model_meta_val_str(
+                model,
+                c"general.license".as_ptr(),
+                license.as_mut_ptr(),
+                license.len(),
+            );
+            ModelMetadata {
+                parameter_count: sys::llama_model_n_params(model),
+                quantization: copy_string(sys::llama_ftype_name(sys::llama_model_ftype(model)))
+                    .unwrap_or_default(),
+                license: copy_string(license.as_ptr()).unwrap_or_default(),
+                chat_template: self.get_chat_template().unwrap_or_default(),
+            }
         }
     }
 

@@ -29,7 +29,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
-        let bytes = tokio::time::timeout(BODY_TIMEOUT, read_body(request))
+        let mut bytes = tokio::time::timeout(BODY_TIMEOUT, read_body(request))
             .await
             .map_err(|_| {
                 ApiError::new(
@@ -43,6 +43,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
             MAX_VALUE_COUNT,
             "JSON values",
         )?;
+        replace_lone_surrogates(&mut bytes);
         // `curl -d @FILE` sends the byte order mark that some editors write.
         let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
         let value: Value = serde_json::from_slice(json).map_err(|error| {
@@ -61,6 +62,27 @@ pub fn parse_object<T: DeserializeOwned>(value: &Value) -> Result<T, ApiError> {
     }
     serde_path_to_error::deserialize(value)
         .map_err(|error| ApiError::bad_request(format!("invalid request: {error}")))
+}
+
+/// JavaScript can truncate a string inside a surrogate pair. serde_json refuses the remaining
+/// escape, so it becomes U+FFFD.
+fn replace_lone_surrogates(json: &mut [u8]) {
+    let parse_escape = |json: &[u8], index: usize| {
+        let digits = json.get(index..index + 6)?.strip_prefix(br"\u")?;
+        u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    let mut index = 0;
+    while index < json.len() {
+        index += match (parse_escape(json, index), parse_escape(json, index + 6)) {
+            (Some(0xd800..=0xdbff), Some(0xdc00..=0xdfff)) => 12,
+            (Some(0xd800..=0xdfff), _) => {
+                json[index..index + 6].copy_from_slice(br"\ufffd");
+                6
+            }
+            _ if json[index] == b'\\' => 2,
+            _ => 1,
+        };
+    }
 }
 
 async fn read_body(request: Request) -> Result<Vec<u8>, ApiError> {

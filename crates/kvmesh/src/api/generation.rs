@@ -11,6 +11,7 @@ use super::sampling::SamplingOptions;
 use super::tools::{ToolChoice, list_callable_tools};
 use super::{ApiError, Server};
 use crate::answer::{Answer, ToolCallParser};
+use crate::template_file::normalize_text;
 
 const SHARED_PREFIX_HEADER: &str = "Kvmesh-Shared-Prefix-Bytes";
 
@@ -95,7 +96,10 @@ impl Server {
         } = generation;
         let mut shared_prefix_bytes = parse_shared_prefix(headers, &prompt)?;
         let mut budget = SchemaBudget::default();
-        let mut sampling = options.to_sampling(self.default_temperature)?;
+        let mut sampling = options.to_sampling(
+            self.default_temperature,
+            self.node.model_info().context_tokens,
+        )?;
         sampling.format = match format {
             _ if tool_choice != ToolChoice::Auto => OutputFormat::ToolCalls,
             OutputFormat::JsonSchema(schema) => {
@@ -105,6 +109,7 @@ impl Server {
         };
         match &mut prompt {
             Prompt::Chat { messages, tools } => {
+                shared_prefix_bytes = normalize_system_text(messages, shared_prefix_bytes);
                 if let Some(text) = &model.template_text {
                     let inserted_bytes = insert_template(messages, text);
                     if shared_prefix_bytes > 0 {
@@ -123,7 +128,7 @@ impl Server {
             Prompt::Raw(_) => {}
         }
         let parser = ToolCallParser::from_sampling(&sampling);
-        let max_tokens = options.get_max_tokens()?;
+        let max_tokens = options.get_max_tokens();
         let stop_sequences = options.into_stop_sequences()?;
         let completion = self.node.submit(CompletionRequest {
             prompt,
@@ -171,6 +176,20 @@ fn parse_shared_prefix(headers: &HeaderMap, prompt: &Prompt) -> Result<usize, Ap
     Ok(prefix_bytes)
 }
 
+/// Lets the bytes of a template's file match the template. Returns the new length of the first
+/// `prefix_bytes` bytes.
+fn normalize_system_text(messages: &mut [Message], prefix_bytes: usize) -> usize {
+    let Some(message) = messages
+        .first_mut()
+        .filter(|message| message.role == Role::System)
+    else {
+        return 0;
+    };
+    let prefix_bytes = normalize_text(&message.content[..prefix_bytes]).len();
+    message.content = normalize_text(&message.content);
+    prefix_bytes
+}
+
 /// Puts `text` at the start of the system message, and returns the number of inserted bytes.
 fn insert_template(messages: &mut Vec<Message>, text: &str) -> usize {
     match messages.first_mut() {
@@ -187,5 +206,20 @@ fn insert_template(messages: &mut Vec<Message>, text: &str) -> usize {
             messages.insert(0, Message::new(Role::System, text));
             text.len()
         }
+    }
+}
+
+#[test]
+fn normalization_never_extends_the_shared_prefix() {
+    for (public_text, private_text) in [("\u{feff}a\r\nb\r\n", "secret"), ("a\rb\r", "\nsecret")] {
+        let mut messages = [Message::new(
+            Role::System,
+            format!("{public_text}{private_text}"),
+        )];
+        let prefix_bytes = normalize_system_text(&mut messages, public_text.len());
+        assert_eq!(
+            messages[0].content.split_at(prefix_bytes),
+            ("a\nb\n", "secret")
+        );
     }
 }

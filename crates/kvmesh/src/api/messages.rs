@@ -1,5 +1,7 @@
 //! The chat messages of a request, in the shapes of both APIs.
 
+use std::collections::BTreeSet;
+
 use kvmesh_engine::{Message, Role};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -19,7 +21,7 @@ pub struct RequestMessage {
     tool_calls: Option<Vec<RequestToolCall>>,
     tool_call_id: Option<String>,
     tool_name: Option<String>,
-    /// In a tool result, OpenAI's older name of `tool_name`.
+    /// The participant. In a tool result, OpenAI's older name of `tool_name`.
     name: Option<String>,
 }
 
@@ -75,7 +77,14 @@ pub fn convert_messages(messages: Vec<RequestMessage>) -> Result<Vec<Message>, A
         MAX_VALUE_COUNT,
         "JSON values",
     )?;
-    let messages = messages.into_iter().map(convert_message);
+    let user_names: BTreeSet<_> = (messages.iter())
+        .filter(|message| matches!(message.role, RequestRole::User))
+        .filter_map(|message| message.name.as_ref())
+        .collect();
+    let has_several_users = user_names.len() > 1;
+    let messages = messages
+        .into_iter()
+        .map(|message| convert_message(message, has_several_users));
     let messages = order_tool_results(messages.collect::<Result<_, _>>()?)?;
     if messages
         .last()
@@ -97,7 +106,10 @@ pub fn reject_images(images: Option<&[IgnoredAny]>) -> Result<(), ApiError> {
     }
 }
 
-fn convert_message(message: RequestMessage) -> Result<LabeledMessage, ApiError> {
+fn convert_message(
+    message: RequestMessage,
+    has_several_users: bool,
+) -> Result<LabeledMessage, ApiError> {
     reject_images(message.images.as_deref())?;
     let role = match message.role {
         RequestRole::System | RequestRole::Developer => Role::System,
@@ -113,6 +125,11 @@ fn convert_message(message: RequestMessage) -> Result<LabeledMessage, ApiError> 
             .map(get_part_text)
             .collect::<Result<Vec<_>, _>>()?
             .join("\n"),
+    };
+    let content = match &message.name {
+        // Chat templates render only the role, which would merge the users.
+        Some(name) if has_several_users && role == Role::User => format!("{name}: {content}"),
+        _ => content,
     };
     let convert_call = |RequestToolCall { id, function }| {
         let label = CallLabel {

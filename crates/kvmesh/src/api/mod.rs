@@ -20,6 +20,7 @@ mod schema_size;
 mod streaming;
 mod tool_results;
 mod tools;
+mod unsupported;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

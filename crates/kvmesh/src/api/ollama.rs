@@ -1,6 +1,7 @@
 //! Ollama's API: chat, generate, and the model queries that its clients make.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -8,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use kvmesh_core::digest::Digest;
-use kvmesh_engine::{OutputFormat, Prompt, ToolCall};
+use kvmesh_engine::{ModelMetadata, OutputFormat, Prompt, ToolCall};
 use kvmesh_node::FinishReason;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -21,6 +22,7 @@ use super::messages::{RequestMessage, convert_messages, reject_images};
 use super::sampling::SamplingOptions;
 use super::streaming::{StreamFormat, encode_json_line, stream_answer};
 use super::tools::ToolChoice;
+use super::unsupported::{OLLAMA_FIELDS, SHOW_FIELDS, reject_fields, reject_generation_fields};
 use super::{ApiError, Server};
 use crate::answer::{AnswerEvent, AnswerSummary};
 
@@ -50,8 +52,6 @@ struct GenerateFields {
     system: Option<String>,
     raw: Option<bool>,
     images: Option<Vec<IgnoredAny>>,
-    suffix: Option<String>,
-    template: Option<String>,
     context: Option<Vec<Integer>>,
 }
 
@@ -90,7 +90,7 @@ async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
             "size_vram": 0,
             "context_length": info.context_tokens,
             "digest": Digest::compute(&[&info.fingerprint.0, text.as_bytes()].concat()),
-            "details": create_model_details(),
+            "details": create_model_details(&info.metadata),
         })
     };
     Json(
@@ -100,19 +100,23 @@ async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
 
 async fn show_model(
     State(server): State<Arc<Server>>,
-    JsonBody(fields): JsonBody<ModelFields>,
+    JsonBody(body): JsonBody<Value>,
 ) -> Result<Json<Value>, ApiError> {
+    reject_fields(&body, SHOW_FIELDS)?;
+    let fields: ModelFields = parse_object(&body)?;
+    drop(body);
     let model = server
         .find_model(fields.model.or(fields.name).as_deref())
         .await?;
     let info = server.node.model_info();
     Ok(Json(json!({
-        "modelfile": "",
-        "parameters": "",
-        "template": "",
+        "license": info.metadata.license,
+        "modelfile": format!("FROM {}\n", info.name),
+        "parameters": format!("num_ctx {}\ntemperature {}", info.context_tokens, server.default_temperature),
+        "template": info.metadata.chat_template,
         "system": model.template_text.unwrap_or_default(),
         "modified_at": server.start_time.to_string(),
-        "details": create_model_details(),
+        "details": create_model_details(&info.metadata),
         "capabilities": ["completion", "tools"],
         "model_info": {
             "general.architecture": "kvmesh",
@@ -133,8 +137,19 @@ async fn pull_model(
     Ok(Json(json!({"status": "success"})))
 }
 
-fn create_model_details() -> Value {
-    json!({"parent_model": "", "format": "gguf", "family": "kvmesh", "families": ["kvmesh"], "parameter_size": "", "quantization_level": ""})
+fn create_model_details(metadata: &ModelMetadata) -> Value {
+    let parameter_size = match metadata.parameter_count as f64 {
+        count @ 1e9.. => format!("{:.1}B", count / 1e9),
+        count => format!("{:.2}M", count / 1e6),
+    };
+    json!({
+        "parent_model": "",
+        "format": "gguf",
+        "family": "kvmesh",
+        "families": ["kvmesh"],
+        "parameter_size": parameter_size,
+        "quantization_level": if metadata.quantization.is_empty() { "unknown" } else { &metadata.quantization },
+    })
 }
 
 async fn answer_chat(
@@ -156,15 +171,6 @@ async fn answer_generate(
 ) -> Result<Response, ApiError> {
     let fields: GenerateFields = parse_object(&body)?;
     reject_images(fields.images.as_deref())?;
-    if [fields.suffix, fields.template]
-        .iter()
-        .flatten()
-        .any(|text| !text.is_empty())
-    {
-        return Err(ApiError::bad_request(
-            "suffix and template are not supported; use raw",
-        ));
-    }
     let text = fields.prompt.filter(|text| !text.is_empty());
     let system = fields.system.filter(|text| !text.is_empty());
     let context: Vec<_> = fields
@@ -215,6 +221,8 @@ async fn answer_prompt(
     prompt: Option<Prompt>,
     endpoint: Endpoint,
 ) -> Result<Response, ApiError> {
+    let start_time = Instant::now();
+    reject_generation_fields(&body, OLLAMA_FIELDS, &server.node.model_info().metadata)?;
     let fields: CommonFields = parse_object(&body)?;
     drop(body);
     let model = server.find_model(fields.model.as_deref()).await?;
@@ -222,6 +230,7 @@ async fn answer_prompt(
         model_name: model.name.clone(),
         endpoint,
         answer_text: String::new(),
+        load_duration: start_time.elapsed(),
     };
     let Some(prompt) = prompt else {
         let mut object = renderer.create_object("", &[]);
@@ -267,6 +276,8 @@ struct Renderer {
     model_name: String,
     endpoint: Endpoint,
     answer_text: String,
+    /// The time to resolve the model's name, which may wait for the mesh.
+    load_duration: Duration,
 }
 
 impl Renderer {
@@ -277,7 +288,7 @@ impl Renderer {
                 .push(std::mem::take(&mut self.answer_text));
             object["context"] = conversation.to_context().into();
         }
-        add_summary(object, summary)
+        add_summary(object, summary, self.load_duration)
     }
 
     fn create_object(&self, text: &str, tool_calls: &[ToolCall]) -> Value {
@@ -325,7 +336,8 @@ impl StreamFormat for Renderer {
     }
 }
 
-fn add_summary(mut object: Value, summary: &AnswerSummary) -> Value {
+fn add_summary(mut object: Value, summary: &AnswerSummary, load_duration: Duration) -> Value {
+    let load_ns = load_duration.as_nanos() as u64;
     let prefill_ns = summary.prefill_duration.as_nanos() as u64;
     let decode_ns = summary.decode_duration.as_nanos() as u64;
     object["done"] = true.into();
@@ -333,8 +345,8 @@ fn add_summary(mut object: Value, summary: &AnswerSummary) -> Value {
         FinishReason::Stop => "stop".into(),
         FinishReason::Length => "length".into(),
     };
-    object["total_duration"] = (prefill_ns + decode_ns).into();
-    object["load_duration"] = 0.into();
+    object["total_duration"] = (load_ns + prefill_ns + decode_ns).into();
+    object["load_duration"] = load_ns.into();
     object["prompt_eval_count"] = summary.sources.count_prompt_tokens().into();
     object["prompt_eval_duration"] = prefill_ns.into();
     object["eval_count"] = summary.completion_tokens.into();

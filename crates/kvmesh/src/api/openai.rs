@@ -13,11 +13,12 @@ use kvmesh_node::FinishReason;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::body::{Integer, JsonBody, StringList, parse_object};
+use super::body::{JsonBody, StringList, parse_object};
 use super::generation::{Generation, NamedModel};
 use super::messages::{RequestMessage, convert_messages};
 use super::streaming::{StreamFormat, encode_json_line, stream_answer};
 use super::tools::ToolChoice;
+use super::unsupported::{OPENAI_FIELDS, reject_generation_fields};
 use super::{ApiError, Server};
 use crate::answer::{AnswerEvent, AnswerSummary, CompleteAnswer};
 
@@ -27,7 +28,6 @@ struct CommonFields {
     stream: Option<bool>,
     stream_options: Option<StreamOptions>,
     response_format: Option<ResponseFormat>,
-    n: Option<Integer>,
     parallel_tool_calls: Option<bool>,
 }
 
@@ -40,8 +40,11 @@ struct StreamOptions {
 #[serde(tag = "type", rename_all = "snake_case")]
 enum ResponseFormat {
     Text,
-    JsonObject,
-    JsonSchema { json_schema: NamedSchema },
+    /// llama-server accepts a schema here too.
+    JsonObject(NamedSchema),
+    JsonSchema {
+        json_schema: NamedSchema,
+    },
 }
 
 #[derive(Deserialize)]
@@ -60,8 +63,6 @@ struct ChatFields {
 #[derive(Deserialize)]
 struct CompletionFields {
     prompt: StringList,
-    suffix: Option<String>,
-    echo: Option<bool>,
 }
 
 pub fn create_router() -> Router<Arc<Server>> {
@@ -136,9 +137,6 @@ async fn create_completion(
     JsonBody(body): JsonBody<Value>,
 ) -> Result<Response, ApiError> {
     let fields: CompletionFields = parse_object(&body)?;
-    if fields.echo == Some(true) || fields.suffix.is_some_and(|suffix| !suffix.is_empty()) {
-        return Err(ApiError::bad_request("echo and suffix are not supported"));
-    }
     let [text] = <[String; 1]>::try_from(fields.prompt.into_vec()).map_err(|texts| {
         ApiError::bad_request(format!(
             "prompt has {} strings, but must have 1",
@@ -155,18 +153,15 @@ async fn answer_prompt(
     prompt: Prompt,
     tool_choice: ToolChoice,
 ) -> Result<Response, ApiError> {
+    reject_generation_fields(&body, OPENAI_FIELDS, &server.node.model_info().metadata)?;
     let fields: CommonFields = parse_object(&body)?;
     let options = parse_object(&body)?;
     drop(body);
-    if let Some(Integer(choice_count)) = fields.n.filter(|count| count.0 != 1) {
-        return Err(ApiError::bad_request(format!(
-            "n is {choice_count}, but only 1 is supported"
-        )));
-    }
     let format = match fields.response_format {
         None | Some(ResponseFormat::Text) => OutputFormat::Text,
-        Some(ResponseFormat::JsonObject) => OutputFormat::Json,
-        Some(ResponseFormat::JsonSchema { json_schema }) => json_schema
+        Some(
+            ResponseFormat::JsonObject(json_schema) | ResponseFormat::JsonSchema { json_schema },
+        ) => json_schema
             .schema
             .map_or(OutputFormat::Json, OutputFormat::JsonSchema),
     };

@@ -1,5 +1,8 @@
 //! The options of a request that control sampling and the end of the answer.
 
+use std::collections::BTreeMap;
+
+use kvmesh_core::Token;
 use kvmesh_engine::Sampling;
 use serde::Deserialize;
 
@@ -16,28 +19,44 @@ pub struct SamplingOptions {
     top_k: Option<Integer>,
     top_p: Option<f32>,
     min_p: Option<f32>,
+    typical_p: Option<f32>,
+    repeat_last_n: Option<Integer>,
     repeat_penalty: Option<f32>,
     frequency_penalty: Option<f32>,
     presence_penalty: Option<f32>,
+    logit_bias: Option<BTreeMap<Token, f32>>,
     seed: Option<Integer>,
     stop: Option<StringList>,
     max_completion_tokens: Option<Integer>,
     max_tokens: Option<Integer>,
     num_predict: Option<Integer>,
+    n_predict: Option<Integer>,
 }
 
 impl SamplingOptions {
-    pub fn to_sampling(&self, default_temperature: f32) -> Result<Sampling, ApiError> {
+    pub fn to_sampling(
+        &self,
+        default_temperature: f32,
+        context_tokens: usize,
+    ) -> Result<Sampling, ApiError> {
         let sampling = Sampling {
             temperature: self.temperature.unwrap_or(default_temperature),
             top_k: (self.top_k.and_then(|count| u32::try_from(count.0).ok()))
                 .filter(|count| *count > 0),
             top_p: self.top_p,
             min_p: self.min_p,
+            typical_p: self.typical_p,
+            // -1 is the whole context. The sampler allocates the window, so it must be bounded.
+            repeat_last_n: self.repeat_last_n.map(|count| {
+                u32::try_from(count.0)
+                    .unwrap_or(u32::MAX)
+                    .min(context_tokens as u32)
+            }),
             // 0 disables the penalty.
             repeat_penalty: self.repeat_penalty.filter(|penalty| *penalty != 0.0),
             frequency_penalty: self.frequency_penalty,
             presence_penalty: self.presence_penalty,
+            logit_bias: self.logit_bias.clone().unwrap_or_default(),
             // -1 requests a random seed in Ollama's API.
             seed: self
                 .seed
@@ -49,21 +68,12 @@ impl SamplingOptions {
         Ok(sampling)
     }
 
-    pub fn get_max_tokens(&self) -> Result<Option<usize>, ApiError> {
-        let count = match (
-            self.max_completion_tokens.or(self.max_tokens),
-            self.num_predict,
-        ) {
-            (Some(Integer(count @ ..=0)), _) => {
-                return Err(ApiError::bad_request(format!(
-                    "max_tokens is {count}, but must be at least 1"
-                )));
-            }
-            // A `num_predict` below 1 means no limit.
-            (Some(Integer(count)), _) | (None, Some(Integer(count @ 1..))) => count,
-            _ => return Ok(None),
-        };
-        Ok(Some(u32::try_from(count).unwrap_or(u32::MAX) as usize))
+    /// A negative count means no limit.
+    pub fn get_max_tokens(&self) -> Option<usize> {
+        let count = (self.max_completion_tokens.or(self.max_tokens))
+            .or(self.num_predict)
+            .or(self.n_predict)?;
+        usize::try_from(count.0).ok()
     }
 
     pub fn into_stop_sequences(self) -> Result<Vec<String>, ApiError> {

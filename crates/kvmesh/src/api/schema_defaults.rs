@@ -75,6 +75,7 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
     {
         fields.entry("type").or_insert(json!(type_name));
     }
+    fields.retain(|keyword, value| is_compilable(keyword, value));
     if let Some(names) = allowed_names
         && let Value::Object(properties) = fields.entry("properties").or_insert(json!({}))
     {
@@ -84,6 +85,23 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
         fields.insert("additionalProperties".into(), false.into());
     }
     fields.into()
+}
+
+/// The grammar compiler skips the keywords that it lacks, but fails on these values of others.
+fn is_compilable(keyword: &str, value: &Value) -> bool {
+    match (keyword, value.as_f64()) {
+        ("pattern", _) => !value.as_str().is_some_and(has_lookaround),
+        ("minimum" | "exclusiveMinimum", Some(bound)) => bound > i64::MIN as f64,
+        ("maximum" | "exclusiveMaximum", Some(bound)) => bound < i64::MAX as f64,
+        _ => true,
+    }
+}
+
+fn has_lookaround(pattern: &str) -> bool {
+    let pattern = pattern.replace(r"\\", "_").replace(r"\(", "_");
+    ["(?=", "(?!", "(?<=", "(?<!", r"\b", r"\B"]
+        .iter()
+        .any(|syntax| pattern.contains(syntax))
 }
 
 /// Returns `None` if `schema` declares no properties, or has its own rule for undeclared ones.
@@ -201,8 +219,10 @@ mod tests {
     }
 
     #[test]
-    fn open_objects_are_unchanged() {
+    fn open_objects_and_compilable_constraints_are_unchanged() {
         for schema in [
+            json!({"type": "string", "pattern": r"\\b\(?="}),
+            json!({"minimum": -5, "maximum": 1e18}),
             json!({"type": "object"}),
             json!({"type": "object", "properties": {"a": {}}, "additionalProperties": true}),
             json!({"type": "object", "properties": {"a": {}}, "minProperties": 2}),

@@ -293,3 +293,47 @@ fn shared_prefix_counts_from_the_clients_text_behind_a_template() {
     });
     assert_eq!(shared_end, expected_end);
 }
+
+#[test]
+fn zero_max_tokens_caches_the_prompt_and_generates_nothing() {
+    let test_box = TestBox::start_default();
+    for (path, pointer) in [
+        (CHAT_PATH, "/usage/completion_tokens"),
+        ("/api/chat", "/eval_count"),
+    ] {
+        let text = create_text(path, 600);
+        let mut request = create_chat_request(&text, "Hello");
+        request["max_tokens"] = 0.into();
+        request["options"] = json!({"num_predict": 0});
+        request["stream"] = false.into();
+        let response = test_box.post_json(path, &request).parse_json();
+        assert_eq!(response.pointer(pointer), Some(&json!(0)), "{response}");
+        test_box.check_answer("This replaces the engine's state.", "Hello", false);
+        assert!(test_box.check_answer(&text, "Hello", false).local_tokens >= 600);
+    }
+}
+
+#[test]
+fn lone_surrogate_is_a_replacement_character() {
+    let test_box = TestBox::start_default();
+    for (json_text, expected_text) in [
+        (r"a\ud83c", "a\u{fffd}"),
+        (
+            r"\uDF19\ud83c\ud83c\udf19\ud83c\n",
+            "\u{fffd}\u{fffd}🌙\u{fffd}\n",
+        ),
+        (r"\\ud83c", r"\ud83c"),
+    ] {
+        let body = create_chat_request("", "TEXT")
+            .to_string()
+            .replace("TEXT", json_text);
+        let response = test_box
+            .send_request("POST", CHAT_PATH, &[], body)
+            .parse_json();
+        assert_eq!(
+            response["choices"][0]["message"]["content"],
+            test_box.compute_expected_answer("", expected_text),
+            "{json_text}"
+        );
+    }
+}

@@ -108,7 +108,6 @@ fn invalid_fields_are_named() {
             json!(1.5),
             "max_tokens: expected an integer",
         ),
-        (CHAT_PATH, "max_tokens", json!(0), "max_tokens is 0"),
         (CHAT_PATH, "temperature", json!(-1), "temperature is -1"),
         (CHAT_PATH, "temperature", json!(1e300), "temperature is inf"),
         (CHAT_PATH, "top_p", json!("high"), "top_p: invalid type"),
@@ -118,7 +117,7 @@ fn invalid_fields_are_named() {
             json!({"repeat_penalty": 0.001}),
             "repeat_penalty is 0.001",
         ),
-        (CHAT_PATH, "n", json!(2), "n is 2"),
+        (CHAT_PATH, "n", json!(2), "n is not supported"),
         (CHAT_PATH, "stop", json!(vec!["x"; 33]), "stop is limited"),
         (
             CHAT_PATH,

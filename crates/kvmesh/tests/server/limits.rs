@@ -1,6 +1,6 @@
 //! Input at each limit of docs/limits.md is accepted, and input just past it is refused.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
@@ -94,6 +94,19 @@ fn request_field_limits() {
             json!([{"role": "assistant", "tool_calls": [create_call(100), create_call(count - 100)]}, {"role": "tool"}]),
         )
     });
+    check_limit(512, "513 entries", |count| {
+        send_field(
+            "tools",
+            vec![json!({"function": {"name": "a"}}); count].into(),
+        )
+    });
+    check_limit(1024, "1025 tool calls", |count| {
+        let calls = vec![json!({"function": {"name": "a"}}); count];
+        send_field(
+            "messages",
+            json!([{"role": "assistant", "tool_calls": calls}, {"role": "tool"}]),
+        )
+    });
 
     // The stand-in refuses every schema, but only after the limits.
     let send_schema = |schema: Value| {
@@ -172,21 +185,52 @@ fn request_header_limits() {
 }
 
 #[test]
-fn connection_past_the_limit_waits_for_a_free_slot() {
+fn connection_past_the_limit_waits_while_all_are_busy() {
     let test_box = TestBox::start_default();
-    let open_connection = || send_raw_request(&test_box, "GET /healthz HTTP/1.1\r\n\r\n");
-    let mut connections: Vec<_> = (0..256)
-        .map(|_| open_connection())
-        .inspect(|stream| assert_eq!(read_status(stream), Ok(())))
-        .collect();
-    let waiting_connection = open_connection();
+    let start_request = |_| {
+        let header = "POST /api/show HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
+        let mut stream = send_raw_request(&test_box, header);
+        stream
+            .read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()])
+            .unwrap();
+        stream
+    };
+    let mut connections: Vec<_> = (0..256).map(start_request).collect();
+    let waiting_connection = send_raw_request(&test_box, "GET /healthz HTTP/1.1\r\n\r\n");
     waiting_connection
         .set_read_timeout(Some(Duration::from_millis(500)))
         .unwrap();
     assert_eq!(read_status(&waiting_connection), Err("WouldBlock".into()));
-    connections.pop();
+    let finish_request = |mut stream: TcpStream| {
+        stream.write_all(b"{}").unwrap();
+        assert_eq!(read_status(&stream), Ok(()));
+    };
+    finish_request(connections.pop().unwrap());
     waiting_connection.set_read_timeout(None).unwrap();
     assert_eq!(read_status(&waiting_connection), Ok(()));
+    connections.into_iter().for_each(finish_request);
+}
+
+#[test]
+fn connection_past_the_limit_replaces_the_least_recently_used() {
+    let test_box = TestBox::start_default();
+    let check_health = |mut stream: &TcpStream| {
+        stream.write_all(b"GET /healthz HTTP/1.1\r\n\r\n").unwrap();
+        assert_eq!(read_status(stream), Ok(()));
+        BufReader::new(stream).skip_until(b'}').unwrap();
+    };
+    let open_connection = || send_raw_request(&test_box, "");
+    let mut connections: Vec<_> = (0..256)
+        .map(|_| open_connection())
+        .inspect(check_health)
+        .collect();
+    check_health(&connections[0]);
+    check_health(&open_connection());
+    assert_eq!(connections[1].read(&mut [0]).unwrap(), 0);
+    // If the idle timeout had freed the slot, it would close the others too within this time.
+    std::thread::sleep(Duration::from_secs(1));
+    check_health(&connections[0]);
+    check_health(&connections[255]);
 }
 
 #[test]
