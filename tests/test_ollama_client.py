@@ -103,3 +103,10 @@ def test_generate_continues_from_its_context(model_url: str) -> None:
     second = client.generate("assistant", "What is my dog called?", context=first.context, options={"num_predict": 24})
     assert "Biscuit" in (second.response or "")
     assert second.load_duration and second.prompt_eval_duration and second.eval_duration
+
+
+def test_order_of_properties_does_not_depend_on_the_previous_request(model_url: str) -> None:
+    for names in [["is_dark", "room"], ["is_dark", "room"], ["room", "is_dark"]]:
+        schema = SCHEMA | {"properties": {name: SCHEMA["properties"][name] for name in names}}
+        response = create_client(model_url).generate("assistant", "Describe the hall.", format=schema)
+        assert list(json.loads(response.response or "")) == names

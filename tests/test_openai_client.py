@@ -227,7 +227,9 @@ def test_invalid_parameters_fail_only_a_strict_tool(model_url: str) -> None:
         completion = create_client(model_url).chat.completions.create(
             model="assistant",
             messages=[{"role": "user", "content": "Hello"}, {"role": "assistant", "content": "Hello! How can I"}],
-            tools=[{"type": "function", "function": {"name": 'a"\\\n語', "parameters": parameters, "strict": is_strict}}],
+            tools=[
+                {"type": "function", "function": {"name": 'a"\\\n語', "parameters": parameters, "strict": is_strict}}
+            ],
             max_tokens=40,
         )
         return completion.choices[0].finish_reason

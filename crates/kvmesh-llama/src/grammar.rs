@@ -16,6 +16,8 @@ pub struct GrammarCompiler {
     weights: Arc<Weights>,
     /// Holds a trie of the vocabulary, so it is built on first use.
     factory: Option<ParserFactory>,
+    /// In its initial state. A client repeats its tools, and compiling them delays the first token.
+    last_grammar: Option<(String, Matcher)>,
 }
 
 impl GrammarCompiler {
@@ -23,6 +25,7 @@ impl GrammarCompiler {
         Self {
             weights,
             factory: None,
+            last_grammar: None,
         }
     }
 
@@ -41,12 +44,23 @@ impl GrammarCompiler {
             Some(factory) => factory,
             empty => empty.insert(create_parser_factory(&self.weights)?),
         };
-        let mut matcher = match create_matcher(factory, format, tools) {
-            Err(_) if !tools.is_empty() => {
-                create_matcher(factory, format, &relax_unsupported_tools(factory, tools)?)
-            }
-            result => result,
-        }?;
+        // Unlike `Value`'s equality, the text includes the order of properties.
+        let key = format!("{format:?} {tools:?}");
+        let initial_matcher = match self
+            .last_grammar
+            .take()
+            .filter(|(last_key, _)| *last_key == key)
+        {
+            Some((_, matcher)) => matcher,
+            None => match create_matcher(factory, format, tools) {
+                Err(_) if !tools.is_empty() => {
+                    create_matcher(factory, format, &relax_unsupported_tools(factory, tools)?)
+                }
+                result => result,
+            }?,
+        };
+        let mut matcher = initial_matcher.deep_clone();
+        self.last_grammar = Some((key, initial_matcher));
         let trie = factory.tok_env().tok_trie();
         matcher.consume_tokens(&trie.greedy_tokenize(answer_prefix.as_bytes())).map_err(|_| {
             InvalidRequest(

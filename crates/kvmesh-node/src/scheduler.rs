@@ -37,7 +37,7 @@ struct QueueState {
 }
 
 enum Work {
-    Prompt(PromptJob),
+    Prompt(Box<PromptJob>),
     Background(BackgroundJob, CancellationToken),
 }
 
@@ -123,7 +123,7 @@ impl WorkQueue {
         let mut state = self.state.lock();
         state.running_job = None;
         if let Some(job) = state.prompts.pop_front() {
-            return Some(Work::Prompt(job));
+            return Some(Work::Prompt(Box::new(job)));
         }
         let job = state.background_jobs.pop_front()?;
         let interrupt = CancellationToken::new();
@@ -137,7 +137,7 @@ pub async fn run_scheduler(shared: Arc<Shared>, mut context: Context) {
         let has_failed = match shared.work.pop_work() {
             Some(Work::Prompt(job)) => {
                 let _deferral = shared.store.defer_verification();
-                !answer_prompt(&shared, &mut context, job).await
+                !answer_prompt(&shared, &mut context, *job).await
             }
             Some(Work::Background(job, interrupt)) => {
                 match run_background_job(&shared, &mut context, &job, &interrupt).await {

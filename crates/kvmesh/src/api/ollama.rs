@@ -110,7 +110,7 @@ async fn show_model(
         .await?;
     let info = server.node.model_info();
     Ok(Json(json!({
-        "license": info.metadata.license,
+        "license": replace_empty_with_unknown(&info.metadata.license),
         "modelfile": format!("FROM {}\n", info.name),
         "parameters": format!("num_ctx {}\ntemperature {}", info.context_tokens, server.default_temperature),
         "template": info.metadata.chat_template,
@@ -148,8 +148,12 @@ fn create_model_details(metadata: &ModelMetadata) -> Value {
         "family": "kvmesh",
         "families": ["kvmesh"],
         "parameter_size": parameter_size,
-        "quantization_level": if metadata.quantization.is_empty() { "unknown" } else { &metadata.quantization },
+        "quantization_level": replace_empty_with_unknown(&metadata.quantization),
     })
+}
+
+fn replace_empty_with_unknown(text: &str) -> &str {
+    if text.is_empty() { "unknown" } else { text }
 }
 
 async fn answer_chat(
