@@ -1,5 +1,6 @@
 //! Mutually authenticated, encrypted datagrams (Noise) and streams (QUIC) on one UDP socket.
 
+mod chacha_poly;
 mod congestion;
 mod datagrams;
 mod endpoint;

@@ -10,6 +10,7 @@ use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 
+use super::chacha_poly::ChaChaPoly;
 use super::x25519::X25519KeyPair;
 
 const PROTOCOL_NAME: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
@@ -73,7 +74,7 @@ impl NoiseIdentity {
     }
 }
 
-/// The default hash and cipher, with aws-lc's X25519 and the platform's randomness.
+/// The default hash, with aws-lc's X25519 and cipher, and the platform's randomness.
 struct SeededResolver {
     seed: [u8; 32],
 }
@@ -101,6 +102,7 @@ impl CryptoResolver for SeededResolver {
     }
 
     fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
-        DefaultResolver.resolve_cipher(choice)
+        (*choice == CipherChoice::ChaChaPoly)
+            .then(|| Box::<ChaChaPoly>::default() as Box<dyn Cipher>)
     }
 }
