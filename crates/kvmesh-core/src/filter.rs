@@ -70,11 +70,9 @@ impl BloomFilter {
     }
 
     /// Has false positives, and no false negatives.
-    #[inline]
     pub fn contains(&self, key: impl Into<FilterKey>) -> bool {
-        let indexes = key.into().iter_indexes(self.bit_count());
-        // An early exit would be a mispredicted branch, and would serialize the cache misses.
-        !self.0.is_empty() && indexes.fold(true, |is_set, index| is_set & self.get_bit(index))
+        let mut indexes = key.into().iter_indexes(self.bit_count());
+        !self.0.is_empty() && indexes.all(|index| self.get_bit(index))
     }
 
     pub fn byte_count(&self) -> usize {
