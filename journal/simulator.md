@@ -1,6 +1,7 @@
 # The link model, the simulator's speed, and random faults
 
-All timings are from a shared 32 vCPU AMD EPYC VM at a load average of 50 to 100, mostly from single runs.
+All timings are from a shared 32 vCPU AMD EPYC VM at a load average of 50 to 100, mostly from single runs,
+unless a section says otherwise.
 
 ## Equal turns
 
@@ -36,6 +37,61 @@ I expected the link model to be the cost. It is 5 to 10 % of the profile.
 
 What remains is flat: no function has 5 %, and the time follows the packet count. The way to a faster
 simulation is a quieter protocol.
+
+## Speed, second attempt
+
+Every experiment waits for the simulator. The goals were one minute for `peak` and three for `published`
+and `default-cache`, in under 4 GB. The memory goal is met; **the three time goals are missed**.
+
+All figures are CPU time for seed 1 of `building` with the stand-in, at a load average of 15 to 50. The
+load changes a run's time by 10 % or more, so the `peak` pairs ran side by side. The other rows are single
+runs at different times.
+
+| Workload | 0.4.0 | 0.4.0's node on the new simulator | Peak RSS |
+| --- | --- | --- | --- |
+| `peak`, three pairs | 161, 175, 180 s | 131, 144, 139 s | 1.20 to 1.35 GB |
+| `default-cache` | 370 s (elapsed) | 293 s; 316 s at a higher load | 3.5 to 2.2 GB |
+| `published` | 866 s | 767 s | 2.5 to 2.9 GB |
+
+`prompts.jsonl` is byte-identical to 0.4.0's for all three. These runs precede the change of cipher below,
+and the first `peak` and `default-cache` runs also that of the delay estimate. `published` was dominated by
+the node, which tokenized every template and rebuilt its trust table on each publication. With the node of
+1d895f4, which does neither, it takes 377 s and 2.8 GB; `default-cache` takes 344 s and 2.9 GB, and `peak`
+159 s and 1.5 GB.
+
+Each change's gain is the time of its own code in `perf` samples of `peak`:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Memoized X25519: both sides compute the same secret, and static keys recur | 10.8 s | 6.5 s |
+| A signature enters the memo when it is made | 1.8 s | 0.3 s |
+| aws-lc's ChaCha20-Poly1305 for datagrams (the figures include QUIC's) | 12.3 s | 7.6 s |
+| A record segment is scanned for compaction only after enough bytes were removed | 2.9 s | 0.5 s |
+| The delay estimate reads the clock once | 4.0 s | 2.2 s |
+| No scan for idle sessions before one can have expired | 2.1 s | 0.8 s |
+| Routes name their link | 5.8 s | 5.4 s |
+| Cached sort keys for peers; a sorted vector for summary deltas | 0.7; 0.4 s | 0.5; 0.2 s |
+| The checker looks for lost keys only in summaries that lost a bit | 0.7 s | 0.3 s |
+| mimalloc, with its huge pages | | Not isolated. The first pair gained 19 s beyond the rows above |
+| Traces share one copy of each summary; disks pool a block's payload | | `default-cache`: 3.5 to 3.0, then 2.2 GB |
+
+The memo is a direct-mapped table of exact results, enabled only by the simulated network. A forged
+signature is still verified, and fails. mimalloc is the probable cause of the higher RSS of `peak` and
+`published`. Huge pages alone, with glibc's allocator, took `peak` from 157 to 142 s in one comparison.
+
+| Rejected | Result |
+| --- | --- |
+| Bloom filter lookups without an early exit, to overlap cache misses | Slower: 5.4 to 6.8 s. Added in 3995a7f and reverted |
+| Profile-guided optimization with `target-cpu=native` | 9 and 14 % faster, but needs two more builds of over 2 minutes each |
+| One timer for a whole prefill instead of one per step | Not built: the engine's prefill is 1 to 2 %, and the order of simultaneous events would change |
+| Nodes on several threads | Not built: a node can run 1 ms ahead, and `peak` has under one packet per ms |
+| The mesh cache as the default | It saves 30 to 40 s, but its restart changes results |
+
+I expected signatures, prefill and the checker to matter. In `default-cache` they take 10, 6 and 3 s of
+293. The largest shares are the node's: summary exchange (15 %), ranking the cache on every save (8 to
+10 %), compressing a text for every chunk (8 %), and hashing all members to rank them (4 to 8 %). Removing
+all of those would still not reach the goals. `peak` sends 4.7 million packets at about 30 µs each, all
+work included; a minute allows 13 µs.
 
 ## What random faults found
 
