@@ -227,6 +227,9 @@ The limit stays. In seed 5, 8 of the 11 KB are one day's step in the advertiseme
 a withdrawn advertisement leaves an empty record that only its signer reuses, so the records went from 38 to 55, of which about 15 were empty.
 With 100 nodes they went from 69 to 95, of which 23 were empty, and made 3.4 of the 5 KB. That ends only at 32 records per member.
 
+The audit's `two_users` check ended with the rule that a marked text waits for its second user. `private_state` still requires
+every shared block to be of a marked or published text.
+
 ## Can the checker fail?
 
 A build that ignored slice digests and shared 16 tokens too many gave 13 wrong answers in 349, and 10 bad

@@ -79,10 +79,13 @@ now a box that drops revocations.
 
 Wrong state is one constant byte. Inverting a byte would restore a block that is forged twice, and two colluders would disagree after an import.
 The node comes from its own random stream, so each seed keeps its other events. On 0.4.0's node, 32 of seeds 0 to 99 have a wrong answer on
-an honest node, and no other check fails. Four small cases are saved: an origin, a holder, a revoked publisher and two colluders.
+an honest node, and no other check fails. Six small cases that fail there are saved, with dishonest origins, holders, publishers and colluders.
+With attestation, seeds 0 to 399 pass. The exemption covers 12 % of their answers.
 
 One dishonest node cannot show that a revoked signer still counts, because the other signer is honest. `--collusion` adds a second one, and
-checks a node's answers once it has the revocation. That exempts most answers, so it is not the default.
+checks a node's answers once it has the revocation. That exempts most answers, so it is not the default. Its first 200 seeds with 5 nodes pass,
+and only 3 of them report the planted bug. My first saved case missed it too, probably because idle boxes recompute the text and block the
+colluders before the revocation matters. `busy-box-holds-state-of-a-revoked-signer` keeps the victim busy, and reports it.
 
 The dishonest node sends only what the honest code would: it never offers a certificate that it would itself refuse. The stand-in also changes wrong state
 when it imports it, so an honest box that signed imported state would not reproduce the wrong digests, as a real engine would.
