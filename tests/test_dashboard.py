@@ -89,6 +89,21 @@ def test_resident_signs_in_and_sees_where_the_state_came_from(mesh_directory: Pa
     expect(page.get_by_role("alert")).to_contain_text("kvmesh dashboard")
 
 
+def test_resident_sees_all_that_leaves_the_box(mesh_directory: Path, page: Page) -> None:
+    url = json.loads((mesh_directory / "box0/endpoint.json").read_text())["url"]
+    marked_text = " ".join([MARKUP_LABEL, *(f"recipe{index}" for index in range(300))])
+    messages = [{"role": "system", "content": f"{marked_text} doorcode"}, {"role": "user", "content": "Hello"}]
+    headers = {"Authorization": f"Bearer {API_KEY}", "Kvmesh-Shared-Prefix-Bytes": str(len(marked_text))}
+    assert page.request.post(f"{url}/v1/chat/completions", headers=headers, data={"messages": messages}).ok
+    page.goto(url)
+    page.get_by_label("API key").fill(API_KEY)
+    page.get_by_role("button", name="Sign in").click()
+    expect(page.locator("#marked-texts")).to_contain_text("recipe250")
+    expect(page.locator("#marked-texts")).not_to_contain_text("doorcode")
+    expect(page.locator("#disclosures")).to_contain_text("number of prompts")
+    expect(page.locator("img")).to_have_count(0)
+
+
 def test_usage_in_the_building_view_needs_the_operator_key(mesh_directory: Path, page: Page) -> None:
     run_command(mesh_directory, "ask", "--data-directory=box1", "Hello")
     page.goto(run_command(mesh_directory, "dashboard"))

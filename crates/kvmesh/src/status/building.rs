@@ -121,12 +121,10 @@ impl BuildingStatus {
         let local_result = results.entry(mesh.local_id()).or_default();
         local_result.is_current = true;
         local_result.report = Some((reporter.create_report(), tokio::time::Instant::now()));
-        if grant.is_none() {
-            let reports = results
-                .values_mut()
-                .filter_map(|result| result.report.as_mut());
-            reports.for_each(|(report, _)| report.redact_usage());
-        }
+        let reports = results
+            .values_mut()
+            .filter_map(|result| result.report.as_mut());
+        reports.for_each(|(report, _)| report.redact_usage(grant.is_some()));
 
         let members = mesh.get_members();
         let mut boxes = describe_boxes(mesh, &members, results);

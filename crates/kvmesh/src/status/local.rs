@@ -1,6 +1,7 @@
 //! This box in detail, for its resident.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_engine::StateReuse;
@@ -27,6 +28,9 @@ pub struct LocalStatus {
     pub neighbors: Vec<NeighborStatus>,
     /// The names of the texts that the resident shares.
     pub shared_texts: Vec<String>,
+    /// Every text that this box marked, by a header or by registration, and still serves.
+    #[serde(default)]
+    pub marked_texts: Vec<Arc<str>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,6 +97,11 @@ impl LocalStatus {
                 round_trip_time_s: neighbor.path.round_trip_time.as_secs_f64(),
             })
         });
+        let marked_texts = if report.is_sharing {
+            node.list_marked_texts()
+        } else {
+            Vec::new()
+        };
         Self {
             membership: node.mesh().map(|mesh| Membership {
                 id: mesh.local_id(),
@@ -111,6 +120,7 @@ impl LocalStatus {
             report,
             node: node.get_status(),
             shared_texts,
+            marked_texts,
         }
     }
 }

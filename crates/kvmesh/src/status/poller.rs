@@ -243,9 +243,7 @@ pub async fn answer_status_requests(mesh: Mesh, reporter: Reporter, ledger: Arc<
             };
         let mut report = reporter.create_report();
         report.failed_save_count += u64::from(is_authorized.is_err());
-        if !is_authorized.unwrap_or(false) {
-            report.redact_usage();
-        }
+        report.redact_usage(is_authorized.unwrap_or(false));
         responder.respond(&encode_versioned(REPORT_VERSION, &report));
     }
 }

@@ -30,7 +30,7 @@ pub struct BoxReport {
     pub neighbor_count: usize,
     pub reachable_neighbor_count: usize,
     pub templates: Vec<TemplateReport>,
-    /// It reveals when a household uses its box, so only the operator and the box's own clients get it.
+    /// It reveals when a household uses its box, so `redact_usage` restricts it.
     pub usage: Option<Usage>,
 }
 
@@ -40,9 +40,12 @@ impl BoxReport {
             .is_some_and(|bytes| bytes < MIN_FLASH_FREE_BYTES)
     }
 
-    /// Keeps the problems, and removes every figure that a prompt changes. Free flash, for one,
-    /// would reveal the time and the length of each private prompt.
-    pub fn redact_usage(&mut self) {
+    /// Unless the box shares and the viewer `has_grant`, removes every figure that a prompt changes,
+    /// and keeps the problems. Free flash, for one, reveals each private prompt's time and length.
+    pub fn redact_usage(&mut self, has_grant: bool) {
+        if self.is_sharing && has_grant {
+            return;
+        }
         self.usage = None;
         self.flash_free_bytes = self.is_low_on_flash().then_some(0);
         self.failed_save_count = self.failed_save_count.min(1);

@@ -19,7 +19,10 @@ use crate::harness::{TestBox, create_credentials, create_operator, wait_until};
 
 /// Returns the box "1A", and the member "1B" with its runtime.
 fn start_box_and_member() -> (TestBox, Mesh, Runtime) {
-    let test_box = TestBox::start_member("1A", None);
+    start_member_beside(TestBox::start_member("1A", None))
+}
+
+fn start_member_beside(test_box: TestBox) -> (TestBox, Mesh, Runtime) {
     let runtime = Runtime::new().unwrap();
     let mesh = runtime.block_on(async {
         let platform = create_platform(OsConfig {
@@ -84,31 +87,54 @@ struct WireReport {
 
 type WireUsage = (u64, [Option<f32>; 2], f64, [u64; 4]);
 
+fn sign_grant(viewer: NodeId, serial_number: i64) -> Option<(i64, Signature)> {
+    let message = (viewer, serial_number);
+    let signature = create_operator()
+        .key_pair()
+        .sign("building view polling 2", &message);
+    Some((serial_number, signature))
+}
+
+fn request_usage(
+    mesh: &Mesh,
+    runtime: &Runtime,
+    grant: Option<(i64, Signature)>,
+) -> Option<WireUsage> {
+    let request = encode_versioned(2, &grant);
+    let response = mesh.transport().call(
+        get_box_id(),
+        Service::Status,
+        &request,
+        30,
+        Duration::from_secs(45),
+    );
+    let report: WireReport = decode_versioned(1, &runtime.block_on(response).unwrap()).unwrap();
+    assert_eq!(report.flash_free_bytes > Some(0), report.usage.is_some());
+    report.usage
+}
+
+#[test]
+fn no_usage_leaves_a_box_with_sharing_off() {
+    let (test_box, mesh, runtime) = start_member_beside(TestBox::start_with(|test_box| {
+        test_box.enrol_box("1A", None);
+        test_box.config.mesh.sharing = false;
+    }));
+    assert_eq!(
+        request_usage(&mesh, &runtime, sign_grant(mesh.local_id(), 1)),
+        None
+    );
+
+    // The operator can also view the building through this box.
+    let view = test_box.run_json_command(&["status", "--building", &test_box.write_operator_key()]);
+    assert_eq!(view["includes_usage"], true);
+    assert_eq!(view["totals"]["usage_box_count"], 0);
+    assert!(test_box.get_json("/status")["report"]["usage"].is_object());
+}
+
 #[test]
 fn usage_and_free_flash_need_an_unexpired_grant_for_the_requester() {
     let (mut test_box, mesh, runtime) = start_box_and_member();
-    let sign_grant = |viewer: NodeId, serial_number: i64| {
-        let message = (viewer, serial_number);
-        Some((
-            serial_number,
-            create_operator()
-                .key_pair()
-                .sign("building view polling 2", &message),
-        ))
-    };
-    let is_usage_released = |grant: Option<(i64, Signature)>| {
-        let request = encode_versioned(2, &grant);
-        let response = mesh.transport().call(
-            get_box_id(),
-            Service::Status,
-            &request,
-            30,
-            Duration::from_secs(45),
-        );
-        let report: WireReport = decode_versioned(1, &runtime.block_on(response).unwrap()).unwrap();
-        assert_eq!(report.flash_free_bytes > Some(0), report.usage.is_some());
-        report.usage.is_some()
-    };
+    let is_usage_released = |grant| request_usage(&mesh, &runtime, grant).is_some();
     assert!(!is_usage_released(None));
     assert!(!is_usage_released(sign_grant(get_box_id(), 1)));
     assert!(is_usage_released(sign_grant(mesh.local_id(), 1)));

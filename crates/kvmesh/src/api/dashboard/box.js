@@ -11,11 +11,31 @@ let answerController = null;
 
 function describeSharing({ membership, report, node }) {
   if (!membership) return "Nothing. This box is not enrolled in a building.";
-  if (!report.is_sharing) return "Nothing. Sharing is turned off.";
-  return (
-    `The state of the templates below, and of texts that your applications mark as shareable: ${formatBytes(node.shared_bytes)}. ` +
-    `Everything else (${formatBytes(node.private_bytes)}) is private and never leaves this box.`
-  );
+  if (!report.is_sharing) return "Sharing is turned off: none of your texts, state or usage leaves this box. It still sends the following.";
+  return `This box sends the following. Your other text and its state (${formatBytes(node.private_bytes)}) never leave it.`;
+}
+
+// Must cover `BoxReport`, and "What others learn" in docs/threat-model.md.
+function listDisclosures({ membership, report, node }) {
+  if (!membership) return [];
+  const memberDisclosures = [
+    ["Membership: its label, network address, public key and invitation", "Every box"],
+    ["Health: version, model, uptime, cache limit, whether it shares, neighbor count, cached published templates, and whether its card is full or a save or audit has failed", "Any box that asks"],
+    ["Copies of the member list and of the operator's records", "Every box"],
+  ];
+  if (!report.is_sharing) return memberDisclosures;
+  return [
+    ...memberDisclosures,
+    ["Texts that you or your applications marked as shareable, from their first use", "Every box"],
+    [`Which templates it holds, and their state (${formatBytes(node.shared_bytes)})`, "Any box that asks"],
+    ["Which template a prompt uses, and when", "Boxes that supply, verify or count that template"],
+    ["Signatures on template state that it computed, and evidence of wrong state", "Every box"],
+    ["Usage: number of prompts, waits, time saved, cache size, free flash, and data sent and fetched", "The operator, through the box that shows the building view"],
+  ];
+}
+
+function createMarkedTextElement(text) {
+  return createElement("div", "answer", createElement("strong", "", "Marked as shareable on this box"), createElement("p", "answer-text marked-text", text));
 }
 
 export async function refreshBox() {
@@ -31,6 +51,8 @@ export async function refreshBox() {
     ["Sent to neighbors", formatBytes(node.uploaded_bytes)],
   ]);
   getElement("sharing").textContent = describeSharing(status);
+  renderTable("disclosures", ["What leaves this box", "Who receives it"], listDisclosures(status));
+  renderChildren("marked-texts", status.marked_texts.map(createMarkedTextElement));
   renderTable("box-templates", ["Template", "Shared by", "Cached here"], [
     ...node.published_templates.map((template) => [
       formatTemplateName(template),
