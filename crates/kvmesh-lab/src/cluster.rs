@@ -26,7 +26,11 @@ pub const QUEUE_CAPACITY: usize = 256;
 /// The subdirectories of a data directory that survive a `wipe`.
 pub const IDENTITY_DIRECTORIES: [&str; 2] = ["identity", "records"];
 /// The subdirectories that a `wipe` empties.
-pub const CACHE_DIRECTORIES: [&str; 2] = [kvmesh_store::BLOCK_DIRECTORY, "state"];
+pub const CACHE_DIRECTORIES: [&str; 3] = [
+    kvmesh_store::BLOCK_DIRECTORY,
+    kvmesh_node::TEMPLATE_DIRECTORY,
+    "state",
+];
 
 /// Identities and addresses derive from these settings alone, so that processes can continue on the
 /// data directories of a simulated history.

@@ -112,8 +112,8 @@ impl Shared {
         }
     }
 
-    /// Returns when this box has signed `template`, or has no budget for that.
-    pub async fn compute_attestation(&self, purpose: Purpose, template: Arc<Template>) {
+    /// Returns when this box has computed and signed `template`, or has skipped the job.
+    pub async fn run_job(&self, purpose: Purpose, template: Arc<Template>) {
         let completion = CancellationToken::new();
         self.work.push_background_job(BackgroundJob {
             completion: Some(completion.clone().drop_guard()),
@@ -196,7 +196,8 @@ pub async fn run_background_job(
     shared.status.lock().background_compute_s += duration_s;
     shared.record_event(Event::BackgroundCompute { duration_s });
     if context.tokens().len() < layout.tokens().len() {
-        return Ok(false);
+        // A copy is planned and charged again, because its state is probably lost.
+        return Ok(job.purpose == Purpose::Replica);
     }
 
     let Some(digests) = audit_cached_blocks(shared, context, layout, interrupt).await? else {

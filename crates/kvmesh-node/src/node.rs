@@ -95,6 +95,8 @@ impl Node {
             padding_bytes_per_token: info.padding_bytes_per_token,
         };
         let store = Store::open(platform, store_config).await;
+        let earlier_salt = PrivateSalt(key_pair.derive_secret("kvmesh private block salt 1"));
+        let salt = store.load_private_salt(earlier_salt).await;
         let peers = match mesh.clone().filter(|_| policy.uses_peers) {
             Some(mesh) => {
                 let neighbors = Neighbors::start(platform, &mesh, neighbors).await;
@@ -117,7 +119,7 @@ impl Node {
         let shared = Arc::new(Shared {
             platform: platform.clone(),
             policy,
-            key_space: create_key_space(&info, &key_pair, policy),
+            key_space: create_key_space(&info, salt, policy),
             key_pair,
             model_info: info,
             tokenizer,
@@ -283,7 +285,7 @@ impl Node {
     }
 }
 
-fn create_key_space(info: &ModelInfo, key_pair: &KeyPair, policy: Policy) -> KeySpace {
+fn create_key_space(info: &ModelInfo, salt: PrivateSalt, policy: Policy) -> KeySpace {
     let engine_alignment = match info.state_reuse {
         StateReuse::AnyPosition => 1,
         StateReuse::Aligned { tokens, .. } => tokens,
@@ -291,7 +293,7 @@ fn create_key_space(info: &ModelInfo, key_pair: &KeyPair, policy: Policy) -> Key
     };
     KeySpace {
         fingerprint: info.fingerprint,
-        salt: PrivateSalt(key_pair.derive_secret("kvmesh private block salt 1")),
+        salt,
         alignment_tokens: engine_alignment.max(if policy.uses_partial_blocks {
             1
         } else {

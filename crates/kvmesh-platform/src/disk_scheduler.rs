@@ -148,6 +148,10 @@ impl<T> Drop for OperationInFlight<'_, T> {
 
 #[async_trait]
 impl Disk for DiskScheduler {
+    async fn prepare_erasure(&self, path: &str) -> io::Result<crate::disk::Erasure> {
+        self.device.prepare_erasure(path).await
+    }
+
     async fn read(&self, path: &str) -> io::Result<Bytes> {
         self.read_with_priority(path, ReadPriority::Background)
             .await

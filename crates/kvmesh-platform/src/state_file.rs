@@ -53,14 +53,21 @@ pub struct StateFile<'path> {
 
 impl StateFile<'_> {
     pub async fn load<T: DeserializeOwned>(&self, disk: &dyn Disk) -> Option<T> {
-        for _ in 0..self.max_read_count {
+        self.try_load(disk).await.ok()?
+    }
+
+    /// Fails if the file may exist but is unreadable.
+    pub async fn try_load<T: DeserializeOwned>(&self, disk: &dyn Disk) -> io::Result<Option<T>> {
+        let mut read_count = 0;
+        loop {
+            read_count += 1;
             match disk.read(self.path).await {
-                Ok(bytes) => return self.header_order.decode_file(&bytes),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => break,
+                Ok(bytes) => return Ok(self.header_order.decode_file(&bytes)),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+                Err(error) if read_count >= self.max_read_count => return Err(error),
                 Err(_) => {}
             }
         }
-        None
     }
 
     /// Encodes `value` before it returns, so that the caller can release its locks before it awaits.

@@ -25,6 +25,8 @@ pub enum FormatError {
     InvalidName(String),
     #[error("the file does not start with a complete block header")]
     InvalidPrefix,
+    #[error("the file is damaged, or was encrypted with another key")]
+    Undecryptable,
     #[error("format version mismatch: expected {FORMAT_VERSION}, actual {0}")]
     UnsupportedVersion(u16),
     #[error(transparent)]

@@ -2,6 +2,7 @@
 //!
 //! The store decides nothing about value. Its owner removes blocks to make room.
 
+mod cipher;
 pub mod format;
 mod index;
 mod recovery;
@@ -12,6 +13,7 @@ mod verification;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::key::BlockId;
 
+pub use cipher::{Cipher, ENCRYPTED_MAGIC, KEY_DIRECTORY};
 pub use format::{BLOCK_DIRECTORY, verify_block_file};
 pub use store::Store;
 

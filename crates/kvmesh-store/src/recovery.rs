@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use kvmesh_core::key::BlockKey;
+use kvmesh_core::key::{BlockKey, Scope};
 use kvmesh_core::trace::Event;
 use kvmesh_platform::{Disk, FileEntry, TEMPORARY_SUFFIX};
 use tokio::time::sleep;
@@ -40,6 +40,10 @@ pub(crate) async fn start_recovery(store: &Arc<Shared>) {
             index.insert(block);
             kept_ids.push(block.id);
         }
+    }
+    if kept_ids.iter().any(|id| id.scope == Scope::Private) {
+        // After an error, each read of a private block tries again.
+        let _ = store.get_cipher().await;
     }
     store.verifier.enqueue_blocks(kept_ids);
     (store.platform).spawn(finish_recovery(store.clone(), stale_paths));

@@ -3,15 +3,18 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_core::key::{BlockId, BlockKey};
+use kvmesh_core::key::{BlockId, BlockKey, PrivateSalt, Scope};
 use kvmesh_core::trace::Event;
 use kvmesh_platform::{Deferral, Disk, LockMap, Platform, ReadPriority, commit_file};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedMutexGuard, mpsc, oneshot};
+use rand::RngExt;
+use tokio::sync::{Notify, OnceCell, OwnedMutexGuard, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use crate::cipher::{Cipher, ENCRYPTED_MAGIC, OVERHEAD_BYTES};
 use crate::format::{FileName, FormatError, decode_block_file, encode_block_file};
 use crate::index::{Entry, Index};
 use crate::suspension::{RetryQueue, retry_suspended_blocks};
@@ -45,6 +48,7 @@ pub(crate) struct Shared {
     pub index: Mutex<Index>,
     /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
     file_locks: LockMap<BlockKey>,
+    cipher: OnceCell<Cipher>,
     pub verifier: Verifier,
     pub retry_queue: RetryQueue,
     /// Cancelled once recovery has finished.
@@ -62,6 +66,7 @@ impl Store {
             config,
             index: Mutex::default(),
             file_locks: Default::default(),
+            cipher: OnceCell::new(),
             verifier: Verifier::default(),
             retry_queue: RetryQueue::default(),
             recovery_finished: CancellationToken::new(),
@@ -70,6 +75,28 @@ impl Store {
         recovery::start_recovery(&shared).await;
         platform.spawn(retry_suspended_blocks(shared.clone()));
         Self(shared)
+    }
+
+    /// The salt of private keys, which a reset destroys with the cipher's key. A store that had private
+    /// blocks before that key keeps `earlier_salt`. Without a usable disk, the salt lasts for this run.
+    pub async fn load_private_salt(&self, earlier_salt: PrivateSalt) -> PrivateSalt {
+        match self.0.get_cipher().await {
+            Ok(cipher) => cipher.get_salt().unwrap_or(earlier_salt),
+            Err(_) => PrivateSalt(self.0.platform.fork_rng().random()),
+        }
+    }
+
+    /// Returns the parts of a file that is as private as a private block.
+    pub async fn encrypt(&self, plaintext: &[u8]) -> io::Result<Vec<Bytes>> {
+        Ok(self
+            .0
+            .get_cipher()
+            .await?
+            .encrypt(&self.0.platform, plaintext))
+    }
+
+    pub async fn decrypt(&self, content: &[u8]) -> Option<Vec<u8>> {
+        self.0.get_cipher().await.ok()?.decrypt(content)
     }
 
     /// Returns `None` for a suspended block.
@@ -96,7 +123,9 @@ impl Store {
     /// What `save` would charge for `block`.
     pub fn compute_size_bytes(&self, block: &VerifiedBlock) -> u64 {
         let file_bytes: usize = encode_block_file(block).iter().map(|part| part.len()).sum();
-        self.0.add_padding(file_bytes as u64, block.id())
+        let overhead_bytes = OVERHEAD_BYTES * usize::from(block.id().scope == Scope::Private);
+        self.0
+            .add_padding((file_bytes + overhead_bytes) as u64, block.id())
     }
 
     /// Reads with the priority of an upload.
@@ -160,6 +189,43 @@ impl Store {
 }
 
 impl Shared {
+    fn may_have_private_blocks(&self) -> bool {
+        let index = self.index.lock();
+        !index.is_complete
+            || index
+                .list_blocks()
+                .iter()
+                .any(|block| block.id.scope == Scope::Private)
+    }
+
+    pub async fn get_cipher(&self) -> io::Result<&Cipher> {
+        let load = || Cipher::load_or_create(&self.platform, self.may_have_private_blocks());
+        self.cipher.get_or_try_init(load).await
+    }
+
+    async fn write_file(&self, block: &VerifiedBlock) -> io::Result<()> {
+        let mut parts = encode_block_file(block);
+        if block.id().scope == Scope::Private {
+            parts = self
+                .get_cipher()
+                .await?
+                .encrypt(&self.platform, &parts.concat());
+        }
+        commit_file(&*self.platform.disk, &self.get_path(*block.id()), parts).await
+    }
+
+    /// Replaces the plaintext file of a private block, and then overwrites the sectors of that file.
+    async fn encrypt_file(self: Arc<Self>, block: VerifiedBlock) -> io::Result<()> {
+        let _guard = self.lock_file(&block.id().key).await;
+        let erasure = self
+            .platform
+            .disk
+            .prepare_erasure(&self.get_path(*block.id()))
+            .await?;
+        self.write_file(&block).await?;
+        erasure.await
+    }
+
     pub fn get_entry(&self, key: &BlockKey) -> Option<Entry> {
         self.index.lock().get(key)
     }
@@ -205,7 +271,7 @@ impl Shared {
         let added_bytes = size_bytes.saturating_sub(previous_bytes);
         self.reserve_bytes(added_bytes)?;
         let path = self.get_path(id);
-        let result = commit_file(&*self.platform.disk, &path, encode_block_file(block)).await;
+        let result = self.write_file(block).await;
         if result.is_err() {
             // The rename may have succeeded, and no budget accounts for that file. But the file of
             // a suspended or unlisted block was reported as saved.
@@ -255,13 +321,32 @@ impl Shared {
     }
 
     pub async fn read_file(
-        &self,
+        self: &Arc<Self>,
         entry: &Entry,
         priority: ReadPriority,
     ) -> Result<VerifiedBlock, ReadError> {
         let (id, disk) = (entry.block.id, &self.platform.disk);
         let content = (disk.read_with_priority(&self.get_path(id), priority)).await?;
-        Ok(decode_block_file(content, &self.config.fingerprint, &id)?)
+        if content.starts_with(&ENCRYPTED_MAGIC) {
+            let plaintext = self.get_cipher().await?.decrypt(&content);
+            let plaintext = plaintext.ok_or(FormatError::Undecryptable)?;
+            return Ok(decode_block_file(
+                plaintext.into(),
+                &self.config.fingerprint,
+                &id,
+            )?);
+        }
+        let block = decode_block_file(content, &self.config.fingerprint, &id)?;
+        if id.scope == Scope::Private {
+            let encryption = (self.clone().encrypt_file(block.clone()))
+                .unwrap_or_else(|error| tracing::warn!(%error, "cannot encrypt a private block"));
+            let completion = self.run_to_completion(encryption);
+            // Keeps the verification after a start from holding all such blocks in memory.
+            if priority != ReadPriority::Prompt {
+                completion.await?;
+            }
+        }
+        Ok(block)
     }
 
     fn suspend_entry(&self, entry: &Entry, error: &ReadError) {

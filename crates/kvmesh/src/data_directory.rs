@@ -1,13 +1,17 @@
 //! The lock on a data directory, and the file through which local commands find its server.
 
 use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use kvmesh_core::key::Scope;
+use kvmesh_platform::os::overwrite_file;
+use kvmesh_store::ENCRYPTED_MAGIC;
+use kvmesh_store::format::FileName;
 use serde::{Deserialize, Serialize};
 
 use crate::text_file::read_text_file;
@@ -108,16 +112,36 @@ impl Endpoint {
     }
 }
 
-/// Durably deletes the subdirectories `names`. The caller holds the [`DirectoryLock`].
+/// Durably overwrites and deletes the subdirectories `names`. The caller holds the [`DirectoryLock`].
 pub(crate) fn erase_directories(data_directory: &Path, names: &[&str]) -> anyhow::Result<()> {
     for name in names {
         let path = data_directory.join(name);
-        match std::fs::remove_dir_all(&path) {
+        match overwrite_files(&path).and_then(|()| std::fs::remove_dir_all(&path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             result => result.with_context(|| format!("cannot delete {}", path.display()))?,
         }
     }
     Ok(File::open(data_directory)?.sync_all()?)
+}
+
+/// Skips shared blocks and encrypted files, which can be gigabytes.
+fn overwrite_files(directory: &Path) -> std::io::Result<()> {
+    for entry in std::fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = FileName::parse(&entry.file_name().to_string_lossy());
+        if !entry.file_type()?.is_file() || name.is_some_and(|name| name.id.scope == Scope::Shared)
+        {
+            continue;
+        }
+        let mut magic = Vec::new();
+        File::open(entry.path())?
+            .take(ENCRYPTED_MAGIC.len() as u64)
+            .read_to_end(&mut magic)?;
+        if magic != ENCRYPTED_MAGIC {
+            overwrite_file(OpenOptions::new().write(true).open(entry.path())?)?;
+        }
+    }
+    Ok(())
 }
 
 /// Makes the path to `directory` durable. An ancestor that cannot be opened was not written either.

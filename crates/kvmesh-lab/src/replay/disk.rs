@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use kvmesh_platform::Disk;
 use kvmesh_store::format::FileName;
-use kvmesh_store::{BLOCK_DIRECTORY, verify_block_file};
+use kvmesh_store::{BLOCK_DIRECTORY, Cipher, verify_block_file};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -81,9 +81,13 @@ async fn list_block_names(disk: &dyn Disk) -> Result<Vec<String>> {
 async fn read_block(disk: &dyn Disk, name: String) -> Result<Option<(BlockFile, Bytes)>> {
     match disk.read(&format!("{BLOCK_DIRECTORY}/{name}")).await {
         Ok(content) => {
-            let verified_id = verify_block_file(&name, content.clone())
-                .ok()
-                .map(|block| block.header().id);
+            let plaintext = Cipher::load(disk)
+                .await?
+                .and_then(|cipher| cipher.decrypt(&content));
+            let verified_id =
+                verify_block_file(&name, plaintext.map_or(content.clone(), Bytes::from))
+                    .ok()
+                    .map(|block| block.header().id);
             Ok(Some((BlockFile { name, verified_id }, content)))
         }
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),

@@ -182,8 +182,9 @@ impl Library {
     pub async fn run_storage(&self, disk: &dyn Disk) {
         for file in disk.list(TEMPLATE_DIRECTORY).await.unwrap_or_default() {
             let path = format!("{TEMPLATE_DIRECTORY}/{}", file.name);
-            match (file.name.parse(), open_file(&path).load(disk).await) {
-                (Ok(id), Some(stored)) => self.merge_stored_entry(id, stored),
+            match (file.name.parse(), open_file(&path).try_load(disk).await) {
+                (Ok(id), Ok(Some(stored))) => self.merge_stored_entry(id, stored),
+                (Ok(_), Err(error)) => tracing::warn!("cannot read {path}: {error}"),
                 _ => drop(disk.remove(&path).await),
             }
         }

@@ -14,6 +14,7 @@ use kvmesh_core::template::{TemplateText, TemplateVersion};
 pub use library::Library;
 pub use published::{PublishedText, PublishedTexts};
 
+use crate::background::Purpose;
 use crate::shared::Shared;
 
 /// A published or marked template, on the current text of its base.
@@ -168,6 +169,8 @@ impl Shared {
         self.library.withdraw_text(template.version.id, text);
         let shared = self.clone();
         self.platform.spawn(async move {
+            // Waits for the queued prompts, which would cache the blocks again.
+            shared.run_job(Purpose::Attestation, template.clone()).await;
             shared.cache.wait_for_offered_blocks().await;
             for id in template.layout.list_marked_blocks() {
                 if shared.library.list_certificates(&id).is_empty() {

@@ -52,9 +52,7 @@ impl Shared {
         self.certifications
             .spawn(&self.platform, version, async move {
                 if shared.get_signed_certificate(version).is_none() {
-                    shared
-                        .compute_attestation(Purpose::Attestation, template.clone())
-                        .await;
+                    shared.run_job(Purpose::Attestation, template.clone()).await;
                 }
                 shared.collect_attestations(&template).await;
                 shared.update_advertisement(version);
@@ -149,9 +147,7 @@ impl Shared {
                 let is_admitted = requester == shared.local_id()
                     || token_count.is_none_or(|count| shared.admit_member_job(requester, count));
                 if let Some(template) = template.filter(|_| is_admitted) {
-                    shared
-                        .compute_attestation(Purpose::Verification, template)
-                        .await;
+                    shared.run_job(Purpose::Verification, template).await;
                     shared.update_advertisement(version);
                 }
             })

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::add_path;
+use crate::disk::Erasure;
 use crate::{Disk, FileEntry};
 
 /// Above the largest block file (64 MiB of state), so that a stray file cannot exhaust memory.
@@ -86,6 +87,21 @@ impl Disk for OsDisk {
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
         self.run_blocking(directory, list_files).await
     }
+
+    async fn prepare_erasure(&self, path: &str) -> io::Result<Erasure> {
+        let file = self
+            .run_blocking(path, |path| OpenOptions::new().write(true).open(path))
+            .await?;
+        Ok(Box::pin(async {
+            tokio::task::spawn_blocking(|| overwrite_file(file)).await?
+        }))
+    }
+}
+
+/// Durably replaces the content of `file`, which is open at its start, with zeros.
+pub fn overwrite_file(mut file: File) -> io::Result<()> {
+    io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+    file.sync_all()
 }
 
 fn read_file(path: &Path) -> io::Result<Bytes> {

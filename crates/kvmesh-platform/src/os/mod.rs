@@ -16,7 +16,7 @@ use rand::rngs::{StdRng, SysRng};
 use tokio::runtime::Handle;
 
 use crate::{DiskScheduler, Platform, Spawner};
-pub use disk::OsDisk;
+pub use disk::{OsDisk, overwrite_file};
 use socket::OsSocket;
 use trace_file::TraceFile;
 pub use trace_file::TraceRecord;

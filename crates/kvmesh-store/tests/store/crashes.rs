@@ -59,9 +59,13 @@ async fn run_power_cut_trial(seed: u64) -> usize {
         .map(|id| id.key)
         .collect();
     assert!(saved_keys.is_subset(&announced_keys), "seed {seed}");
-    for path in host.disk.list_paths("") {
+    for path in host.disk.list_paths("blocks/") {
         let name = &path[BLOCK_DIRECTORY.len() + 1..];
-        let block = verify_block_file(name, host.disk.get_file(&path).unwrap());
+        let mut content = host.disk.get_file(&path).unwrap();
+        if name.contains("-private-") {
+            content = store.decrypt(&content).await.unwrap().into();
+        }
+        let block = verify_block_file(name, content);
         assert!(
             announced_keys.contains(&block.unwrap().id().key),
             "seed {seed}"

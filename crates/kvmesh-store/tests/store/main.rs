@@ -121,7 +121,7 @@ impl Host {
     }
 
     fn count_file_bytes(&self) -> u64 {
-        let paths = self.disk.list_paths("");
+        let paths = self.disk.list_paths("blocks/");
         paths
             .iter()
             .map(|path| self.disk.get_file(path).unwrap().len() as u64)

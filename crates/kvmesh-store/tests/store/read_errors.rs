@@ -49,7 +49,7 @@ fn persistent_read_error_removes_a_block_after_an_hour() {
         let host = Host::new(1);
         let store = open_store_with_read_error(&host).await;
         sleep(60 * MINUTE).await;
-        assert_eq!(host.disk.list_paths("").len(), 1);
+        assert_eq!(host.disk.list_paths("blocks/").len(), 1);
         sleep(10 * MINUTE).await;
         assert_eq!((store.get_used_bytes(), host.count_file_bytes()), (0, 0));
     });
@@ -108,7 +108,7 @@ fn failed_save_keeps_the_file_of_a_suspended_or_unlisted_block() {
             });
             assert!(store.save(&block).await.is_err());
             sleep(MINUTE).await;
-            assert_eq!(host.disk.list_paths(""), [get_path(&block)]);
+            assert_eq!(host.disk.list_paths("blocks/"), [get_path(&block)]);
         });
     }
 }

@@ -45,7 +45,7 @@ fn incomplete_writes_and_other_models_blocks_are_deleted() {
             .await;
         assert_eq!(store.list_blocks(), []);
         store.wait_until_verified().await;
-        assert_eq!(host.disk.list_paths(""), ["blocks/notes.txt"]);
+        assert_eq!(host.disk.list_paths("blocks/"), ["blocks/notes.txt"]);
     });
 }
 
@@ -77,7 +77,7 @@ fn recovery_keeps_a_block_that_was_dropped_and_saved_again() {
     run_simulation(async {
         let host = Host::new(1);
         let blocks = host.save_blocks(20).await;
-        let budget_bytes = host.count_file_bytes() / 20;
+        let budget_bytes = host.disk.get_file(&get_path(&blocks[19])).unwrap().len() as u64;
 
         let store = host
             .open_store(StoreConfig {
@@ -88,7 +88,7 @@ fn recovery_keeps_a_block_that_was_dropped_and_saved_again() {
         store.remove(&blocks[0].id().key).await;
         store.save(&blocks[19]).await.unwrap();
         store.wait_until_verified().await;
-        assert_eq!(host.disk.list_paths(""), [get_path(&blocks[19])]);
+        assert_eq!(host.disk.list_paths("blocks/"), [get_path(&blocks[19])]);
     });
 }
 

@@ -9,7 +9,8 @@ use crate::shared_texts::RESIDENT_DIRECTORY;
 use crate::terminal::{Confirmation, Output, run_with_progress};
 
 /// Shared blocks and statistics are included, because they reveal which templates were used.
-const ERASED_DIRECTORIES: [&str; 4] = [
+const ERASED_DIRECTORIES: [&str; 5] = [
+    kvmesh_store::KEY_DIRECTORY,
     kvmesh_store::BLOCK_DIRECTORY,
     kvmesh_node::TEMPLATE_DIRECTORY,
     STATE_DIRECTORY,

@@ -182,13 +182,17 @@ async fn enrol_box(
     let key_pair = KeyPair::from_seed(rand::random());
     let label = label.unwrap_or_else(|| format!("box-{:?}", key_pair.public_key()));
     let label = parse_label(&label)?;
-    // After an earlier enrolment, the new key cannot find the old private blocks,
-    // and whoever had a leaked operator key could have vouched for wrong shared ones.
+    // Whoever had a leaked operator key could have enrolled the signers of wrong state.
     // The saved neighbors are those of the old key.
     if data_directory.join(IDENTITY_DIRECTORY).exists() {
         erase_directories(
             data_directory,
-            &[kvmesh_store::BLOCK_DIRECTORY, STATE_DIRECTORY],
+            &[
+                kvmesh_store::KEY_DIRECTORY,
+                kvmesh_store::BLOCK_DIRECTORY,
+                kvmesh_node::TEMPLATE_DIRECTORY,
+                STATE_DIRECTORY,
+            ],
         )?;
     }
     let disk = &OsDisk::new(data_directory);

@@ -4,6 +4,7 @@ mod access;
 mod apis;
 mod bad_input;
 mod building_view;
+mod card;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
