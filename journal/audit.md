@@ -226,6 +226,7 @@ Outdated records have the bound that compaction implies, on every day. Only a hi
 The limit stays. In seed 5, 8 of the 11 KB are one day's step in the advertisements, the size of one stampede's text. The rest is steady:
 a withdrawn advertisement leaves an empty record that only its signer reuses, so the records went from 38 to 55, of which about 15 were empty.
 With 100 nodes they went from 69 to 95, of which 23 were empty, and made 3.4 of the 5 KB. That ends only at 32 records per member.
+With attestation, seed 1 passes with 40 and 100 nodes, but on 147 and 218 KB, so the same limit allows more bytes. Seed 5 was not repeated.
 
 The audit's `two_users` check ended with the rule that a marked text waits for its second user. `private_state` still requires
 every shared block to be of a marked or published text.
