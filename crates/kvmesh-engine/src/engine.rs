@@ -11,7 +11,7 @@ use kvmesh_core::block::VerifiedSlice;
 use kvmesh_core::digest::Fingerprint;
 use tokio_util::sync::CancellationToken;
 
-use crate::Tokenizer;
+use crate::{Snapshot, Tokenizer};
 
 /// A loaded model.
 pub struct Model {
@@ -34,6 +34,8 @@ pub struct ModelInfo {
     pub padding_bytes_per_token: usize,
     /// The smallest prefill batch that runs at full speed. A power of two, at most 256.
     pub prefill_step_tokens: usize,
+    /// The tokens that all snapshots together may hold. 0 if the engine cannot suspend.
+    pub max_snapshot_tokens: usize,
     /// Measured when the model was loaded. The node refines it.
     pub prefill_tokens_per_s: f64,
 }
@@ -179,6 +181,14 @@ pub trait Engine: Send {
 
     /// Returns the state of each range. Equal tokens give equal bytes, however the state arose.
     async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError>;
+
+    /// Copies the state from position `start` on, and takes the sampler with its pending token.
+    /// `start` is a slice boundary within the prefilled tokens. Logits are not kept, so this must
+    /// not be called between a prompt's last prefill and its first token.
+    async fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError>;
+
+    /// Continues a suspended sequence. The engine holds exactly the tokens before `snapshot`.
+    async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError>;
 
     /// Prepares sampling. The next call is `prefill` of at least the prompt's last token.
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError>;

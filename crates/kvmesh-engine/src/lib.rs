@@ -4,6 +4,7 @@ mod engine;
 mod profile;
 mod prompt;
 mod reference;
+mod snapshot;
 pub mod stand_in;
 mod throttle;
 
@@ -16,4 +17,5 @@ pub use prompt::{
     EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer, ToolCall, split_answer_prefix,
 };
 pub use reference::{ReferenceError, generate_uncached};
+pub use snapshot::Snapshot;
 pub use throttle::throttle_model;

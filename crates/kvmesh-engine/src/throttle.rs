@@ -10,7 +10,9 @@ use kvmesh_core::block::VerifiedSlice;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Engine, EngineError, EngineProfile, GeneratedToken, Model, Sampling, StateReuse};
+use crate::{
+    Engine, EngineError, EngineProfile, GeneratedToken, Model, Sampling, Snapshot, StateReuse,
+};
 
 /// The largest timer delay that the next step makes up for. A longer one is a pause of the
 /// process, during which a real engine would not have computed either.
@@ -139,6 +141,14 @@ impl Engine for ThrottledEngine {
         let states = self.inner.export(token_ranges).await?;
         self.pacer.finish_step(start_time, duration).await;
         Ok(states)
+    }
+
+    async fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError> {
+        self.inner.suspend(start).await
+    }
+
+    async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
+        self.inner.resume(snapshot).await
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {

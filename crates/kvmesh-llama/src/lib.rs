@@ -161,6 +161,10 @@ fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Sess
         metadata: session.weights().read_metadata(),
         fingerprint: Fingerprint(hasher.finalize().into()),
         context_tokens,
+        max_snapshot_tokens: match report.state_reuse {
+            StateReuse::Unsupported { .. } => 0,
+            _ => session.count_max_snapshot_tokens(),
+        },
         state_reuse: report.state_reuse,
         state_bytes_per_token: session.count_state_bytes_per_token(),
         padding_bytes_per_token: 0,

@@ -1,5 +1,7 @@
 //! The synchronous engine: one sequence, its state and its sampler.
 
+mod snapshot;
+
 use std::ops::Range;
 use std::sync::Arc;
 

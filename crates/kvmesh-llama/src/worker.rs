@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use kvmesh_core::Token;
 use kvmesh_core::block::VerifiedSlice;
-use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling};
+use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, Snapshot};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -122,6 +122,14 @@ impl Engine for LlamaEngine {
                 .collect()
         })
         .await
+    }
+
+    async fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError> {
+        self.run_job(move |session| session.suspend(start)).await
+    }
+
+    async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
+        self.run_job(|session| session.resume(snapshot)).await
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {

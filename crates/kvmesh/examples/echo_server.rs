@@ -18,7 +18,7 @@ use kvmesh_core::identity::KeyPair;
 use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{
     EncodedPrompt, Engine, EngineError, GeneratedToken, Model, Prompt, PromptError, Sampling,
-    Tokenizer,
+    Snapshot, Tokenizer,
 };
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Node, NodeConfig, Policy};
@@ -82,6 +82,14 @@ impl Engine for EchoEngine {
         Err(EngineError::Internal("the echo model has no state".into()))
     }
 
+    async fn suspend(&mut self, _: usize) -> Result<Snapshot, EngineError> {
+        Err(EngineError::Internal("the echo model has no state".into()))
+    }
+
+    async fn resume(&mut self, _: Snapshot) -> Result<(), EngineError> {
+        Err(EngineError::Internal("the echo model has no state".into()))
+    }
+
     async fn set_sampling(&mut self, _: &Sampling) -> Result<(), EngineError> {
         Ok(())
     }
@@ -104,6 +112,7 @@ fn create_model() -> Model {
         ..
     } = stand_in::load_model(StandInConfig::default().without_delay());
     info.name = "echo".into();
+    info.max_snapshot_tokens = 0;
     info.state_reuse = kvmesh_engine::StateReuse::Unsupported {
         reason: "the echo model has no state".into(),
     };

@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::throttle::{Pace, throttle_engine};
 use crate::{
     Engine, EngineError, EngineProfile, GeneratedToken, Model, ModelInfo, OutputFormat, Sampling,
-    StateReuse,
+    Snapshot, StateReuse,
 };
 use hash::{expand_seed, hash_bytes, mix};
 use tokenizer::WordTokenizer;
@@ -37,6 +37,8 @@ pub const ANSWER_TOKENS: usize = 512;
 
 const SEED_BYTES: usize = 8;
 pub(crate) const PREFILL_STEP_TOKENS: usize = 8;
+/// As for SmolLM2-135M.
+const MAX_SNAPSHOT_TOKENS: usize = 4096;
 const WORD_LETTERS: usize = 5;
 /// The rate reported without a compute delay. It is finite, so that planners can divide by it.
 const UNDELAYED_TOKENS_PER_S: f64 = 1e6;
@@ -139,6 +141,7 @@ pub fn load_model(config: StandInConfig) -> Model {
             state_bytes_per_token,
             padding_bytes_per_token: state_bytes_per_token - config.get_exported_bytes_per_token(),
             prefill_step_tokens: profile.prefill_step_tokens,
+            max_snapshot_tokens: MAX_SNAPSHOT_TOKENS,
             prefill_tokens_per_s: (config.prefill_tokens_per_s).unwrap_or(UNDELAYED_TOKENS_PER_S),
         },
         tokenizer: Arc::new(tokenizer),
@@ -277,6 +280,22 @@ impl Engine for StandInEngine {
             ))),
         };
         token_ranges.into_iter().map(export_range).collect()
+    }
+
+    async fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError> {
+        let content = (self.seeds.clone(), std::mem::take(&mut self.answer));
+        Ok(Snapshot::new(start..self.seeds.len(), content))
+    }
+
+    async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
+        let seeds: Vec<u64>;
+        (seeds, self.answer) = snapshot.into_content(self.seeds.len())?;
+        let (prefix, suffix) = seeds.split_at(self.seeds.len());
+        // As in a real model, other state before the snapshot changes the rest of the answer.
+        let difference = prefix.last().map_or(0, |seed| seed ^ self.get_last_seed());
+        self.seeds
+            .extend(suffix.iter().map(|seed| seed ^ difference));
+        Ok(())
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {

@@ -11,7 +11,7 @@ use kvmesh_core::Token;
 use kvmesh_core::block::{VerifiedBlock, VerifiedSlice};
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::Scope;
-use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling};
+use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, Snapshot};
 use kvmesh_sim::SimDisk;
 use kvmesh_store::format::encode_block_file;
 use kvmesh_store::{BLOCK_DIRECTORY, verify_block_file};
@@ -106,6 +106,14 @@ impl Engine for FalsifyingEngine {
             }
         }
         Ok(states)
+    }
+
+    async fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError> {
+        self.inner.suspend(start).await
+    }
+
+    async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
+        self.inner.resume(snapshot).await
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {

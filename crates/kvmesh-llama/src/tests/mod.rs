@@ -6,6 +6,7 @@ mod invariance;
 mod prompts;
 mod sampling;
 mod special_tokens;
+mod suspension;
 mod worker;
 
 use std::path::{Path, PathBuf};

@@ -15,7 +15,8 @@ use kvmesh_core::layout::{Boundaries, KeySpace, Layout};
 use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
 use kvmesh_engine::{
-    Engine, EngineError, GeneratedToken, Message, Prompt, Role, Sampling, generate_uncached,
+    Engine, EngineError, GeneratedToken, Message, Prompt, Role, Sampling, Snapshot,
+    generate_uncached,
 };
 use kvmesh_net::mesh::{Credentials, MemberTopic, Mesh, MeshConfig, Operator, Urgency};
 use kvmesh_net::neighbors::NeighborConfig;
@@ -337,6 +338,14 @@ impl Engine for FaultyEngine {
             .into_iter()
             .map(self.corrupt_slice.unwrap_or(std::convert::identity))
             .collect())
+    }
+
+    async fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError> {
+        self.engine.suspend(start).await
+    }
+
+    async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
+        self.engine.resume(snapshot).await
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
