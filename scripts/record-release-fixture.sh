@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Records the files that a release writes, and its output on them, for the compatibility test.
-# Usage: scripts/record-release-fixture.sh BINARY. Run it once per release. Needs jq.
+# Usage: scripts/record-release-fixture.sh BINARY MODEL_FILE. Run it once per release. Needs jq.
 set -euo pipefail
 binary=$(realpath "$1")
+model_path=$(realpath "$2")
 fixture_directory=$(dirname "$0")/../crates/kvmesh/tests/compatibility/$("$binary" --version | cut -d' ' -f2)
 mkdir "$fixture_directory"
 cd "$fixture_directory"
@@ -130,6 +131,28 @@ ask_questions run_on "First question"
 sleep 30
 stop_boxes
 rm -r revoked revoked.toml
+
+# Only the blocks of the real model are kept. A token takes 23 KB, so the texts are short.
+real_model_directory=$(mktemp -d)
+pushd "$real_model_directory" >/dev/null
+write_config office 127.86.0.1
+sed --in-place --expression '/^state_format/d' \
+    --expression '/^\[lab/,$d' --expression '/^\[model/a path = "model.gguf"' office.toml
+ln --symbolic "$model_path" model.gguf
+"$binary" init
+"$binary" invite invitation --join-address 127.86.0.1:21436
+run_on office join invitation --label office
+start_boxes office
+printf "The door is red." >house.txt
+run_on office template publish house.txt --yes
+run_on office ask --max-tokens 1 "Hello" \
+    --system "The door is red. The cat is called Oscar, and he sleeps all day on the sofa in the kitchen."
+wait_until has_json '.node | .shared_block_count > 0 and .private_block_count > 0' office status
+stop_boxes
+popd >/dev/null
+mkdir real-model
+mv "$real_model_directory/office/blocks" real-model
+rm -r "$real_model_directory"
 
 # The recorded commands run on a copy, so that the fixture does not contain their blocks.
 snapshot_directory=$(mktemp -d)

@@ -62,7 +62,13 @@ impl StateFile<'_> {
         loop {
             read_count += 1;
             match disk.read(self.path).await {
-                Ok(bytes) => return Ok(self.header_order.decode_file(&bytes)),
+                Ok(bytes) => {
+                    let value = self.header_order.decode_file(&bytes);
+                    if value.is_none() {
+                        tracing::warn!("ignoring {}, which is damaged or newer", self.path);
+                    }
+                    return Ok(value);
+                }
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
                 Err(error) if read_count >= self.max_read_count => return Err(error),
                 Err(_) => {}

@@ -12,7 +12,7 @@ use kvmesh_platform::{Disk, commit_file};
 use super::administration::REPLICA_COUNT;
 use super::record::{Record, Topic};
 use super::record_set::RecordSet;
-use super::storage::FORMAT_HEADER;
+use super::storage::{FORMAT_HEADER, warn_if_damaged};
 
 const SEED_MEMBERS_PATH: &str = "identity/seed-members";
 
@@ -25,7 +25,9 @@ impl SeedMembers {
     pub async fn load(disk: &dyn Disk, operator: &PublicKey) -> Self {
         let content = disk.read(SEED_MEMBERS_PATH).await.unwrap_or_default();
         let encoded = content.strip_prefix(FORMAT_HEADER).unwrap_or_default();
-        Self(Record::verify_all(operator, encoded).flatten().collect())
+        let records: Vec<_> = Record::verify_all(operator, encoded).flatten().collect();
+        warn_if_damaged(SEED_MEMBERS_PATH, &content, &records);
+        Self(records)
     }
 
     /// Returns the next value, if one of these records is outdated or more are available.

@@ -35,6 +35,17 @@ fn format_path(segment_index: u64) -> String {
     format!("{DIRECTORY}/{segment_index:010}")
 }
 
+/// Logs a warning if `content` has bytes beyond its header and `intact_records`.
+pub(super) fn warn_if_damaged(path: &str, content: &[u8], intact_records: &[Arc<Record>]) {
+    let intact_bytes: usize = intact_records
+        .iter()
+        .map(|record| record.encoded.len())
+        .sum();
+    if FORMAT_HEADER.len() + intact_bytes < content.len() {
+        tracing::warn!(path, "skipping damaged records");
+    }
+}
+
 impl Storage {
     /// Returns the intact records in key order. Peers replace the damaged ones.
     pub async fn load(
@@ -59,6 +70,7 @@ impl Storage {
                 continue;
             };
             let intact: Vec<_> = Record::verify_all(operator, encoded).flatten().collect();
+            warn_if_damaged(&path, &content, &intact);
             let ids = intact.iter().map(|record| record.id).collect();
             storage.segments.insert(
                 index,

@@ -214,6 +214,10 @@ fn delete_invitation(path: &Path) -> anyhow::Result<()> {
 
 /// The addresses of the invitation that enrolled this box. A box that has joined needs none.
 pub async fn load_join_addresses(disk: &dyn Disk) -> Vec<SocketAddr> {
-    let content = disk.read(JOIN_ADDRESSES_PATH).await.unwrap_or_default();
-    serde_json::from_slice(&content).unwrap_or_default()
+    let Ok(content) = disk.read(JOIN_ADDRESSES_PATH).await else {
+        return Vec::new();
+    };
+    serde_json::from_slice(&content)
+        .inspect_err(|error| tracing::warn!("ignoring {JOIN_ADDRESSES_PATH}: {error}"))
+        .unwrap_or_default()
 }

@@ -108,11 +108,14 @@ impl Journal {
     }
 
     fn load_file<T: DeserializeOwned>(&self, extension: &str) -> Option<T> {
-        let text = read_text_file(
-            &self.key_path.with_added_extension(extension),
-            MAX_FILE_BYTES,
-        );
-        serde_json::from_str(&text.ok()?).ok()
+        let path = self.key_path.with_added_extension(extension);
+        if !path.exists() {
+            return None;
+        }
+        read_text_file(&path, MAX_FILE_BYTES)
+            .and_then(|text| Ok(serde_json::from_str(&text)?))
+            .inspect_err(|error| eprintln!("warning: ignoring {}: {error:#}", path.display()))
+            .ok()
     }
 
     fn update_file<T: Serialize + DeserializeOwned + Default>(

@@ -3,6 +3,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod real_model;
 
 use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
@@ -10,11 +11,18 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use kvmesh::config::Config;
+use kvmesh::data_directory::Endpoint;
+use kvmesh_core::block::VerifiedBlock;
+use kvmesh_store::verify_block_file;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use common::{wait_for_server, wait_until};
+
+const BOX_NAMES: [&str; 3] = ["standalone", "office", "flat"];
 
 /// A line of `commands.jsonl`: what the release itself printed for its files.
 #[derive(Deserialize)]
@@ -53,6 +61,10 @@ impl Building {
         self.directory.path().join(name)
     }
 
+    fn get_log_path(&self, box_name: &str) -> PathBuf {
+        self.get_path(&format!("{box_name}.log"))
+    }
+
     fn create_command(&self, box_name: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_kvmesh"));
         command
@@ -71,10 +83,19 @@ impl Building {
         config.lab.relay_port = Some(self.mesh_port);
         fs::write(config_path, config.to_toml().unwrap()).unwrap();
         let mut command = self.create_command(box_name);
+        command.stderr(fs::File::create(self.get_log_path(box_name)).unwrap());
         let server = command.args(["serve", "--log-level", "warn"]).spawn();
         self.servers.push(server.unwrap());
         let data_directory = self.get_path(box_name);
         wait_for_server(self.servers.last_mut().unwrap(), &data_directory);
+    }
+
+    fn assert_no_warning(&self, box_name: &str) {
+        assert_eq!(
+            fs::read_to_string(self.get_log_path(box_name)).unwrap(),
+            "",
+            "log of {box_name}"
+        );
     }
 
     fn kill_boxes(&mut self) {
@@ -90,6 +111,7 @@ impl Building {
         let output = command.arg("--json").output().unwrap();
         let error = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success(), "{command:?}: {error}");
+        assert!(!error.contains("warning: ignoring"), "{command:?}: {error}");
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
@@ -134,52 +156,138 @@ fn contains_value(actual: &Value, expected: &Value) -> bool {
 #[test]
 fn data_directories_keep_identity_records_and_blocks() {
     for fixture_directory in list_fixture_directories() {
-        let mut building = Building::copy_fixture(&fixture_directory);
-        let lines = fs::read_to_string(building.get_path("commands.jsonl")).unwrap();
-        let commands: Vec<RecordedCommand> = (lines.lines())
-            .map(|line| serde_json::from_str(line).unwrap())
-            .collect();
-        for box_name in ["standalone", "office", "flat"] {
-            building.start_box(box_name);
-            for command in commands.iter().filter(|other| other.box_name == box_name) {
-                let actual = building.run_command(box_name, &command.arguments);
-                assert!(
-                    contains_value(&actual, &command.output),
-                    "{}, {box_name}: expected {}, actual {actual}",
-                    fixture_directory.display(),
-                    command.output
-                );
-            }
-            building.kill_boxes();
-        }
-        // The block of the resident's registered text is shared, so its hit proves the registration.
-        let cached_answers = (commands.iter())
-            .filter(|command| command.output["kvmesh"]["local_tokens"].as_u64() >= Some(300));
-        assert_eq!(cached_answers.count(), 5);
+        check_recorded_commands(&fixture_directory);
     }
+}
+
+fn check_recorded_commands(fixture_directory: &Path) {
+    let mut building = Building::copy_fixture(fixture_directory);
+    let lines = fs::read_to_string(building.get_path("commands.jsonl")).unwrap();
+    let commands: Vec<RecordedCommand> = (lines.lines())
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect();
+    for box_name in BOX_NAMES {
+        building.start_box(box_name);
+        for command in commands.iter().filter(|other| other.box_name == box_name) {
+            let actual = building.run_command(box_name, &command.arguments);
+            assert!(
+                contains_value(&actual, &command.output),
+                "{}, {box_name}: expected {}, actual {actual}",
+                fixture_directory.display(),
+                command.output
+            );
+        }
+        building.kill_boxes();
+        building.assert_no_warning(box_name);
+    }
+    // The block of the resident's registered text is shared, so its hit proves the registration.
+    let cached_answers = (commands.iter())
+        .filter(|command| command.output["kvmesh"]["local_tokens"].as_u64() >= Some(300));
+    assert_eq!(cached_answers.count(), 5);
 }
 
 #[test]
 fn operator_key_and_invitation_keep_working() {
     for fixture_directory in list_fixture_directories() {
-        let mut building = Building::copy_fixture(&fixture_directory);
-        building.start_box("office");
-        building.start_box("flat");
-        building.run_command("standalone", &["join", "open-invitation", "--label", "new"]);
-        building.start_box("standalone");
-        wait_until("the new box is listed", || {
-            (building.list_labels("office") == ["flat", "new", "office"]).then_some(())
-        });
-
-        // Version 2 is staged, and these releases stored no index that says so.
-        let template =
-            building.run_command("office", &["template", "show", "laundry", "--at", "1"]);
-        assert!(template["text"].as_str().unwrap().starts_with("washer1 "));
-        building.run_command("office", &["template", "rollback", "garden", "--yes"]);
-        let expected_template = json!({"name": "garden", "version": 3});
-        wait_until("the template is restored", || {
-            let templates = building.run_command("flat", &["template", "list"]);
-            contains_value(&templates[0], &expected_template).then_some(())
-        });
+        check_operator_files(&fixture_directory);
     }
+}
+
+fn check_operator_files(fixture_directory: &Path) {
+    let mut building = Building::copy_fixture(fixture_directory);
+    building.start_box("office");
+    building.start_box("flat");
+    building.run_command("office", &["invite", "--list"]);
+    building.run_command(
+        "standalone",
+        &[
+            "join",
+            "closed-invitation",
+            "--label=late",
+            "--data-directory=late",
+        ],
+    );
+    building.run_command("standalone", &["join", "open-invitation", "--label", "new"]);
+    building.start_box("standalone");
+    wait_until("the new box is listed", || {
+        (building.list_labels("office") == ["flat", "new", "office"]).then_some(())
+    });
+
+    // Version 2 is staged, and these releases stored no index that says so.
+    let template = building.run_command("office", &["template", "show", "laundry", "--at", "1"]);
+    assert!(template["text"].as_str().unwrap().starts_with("washer1 "));
+    building.run_command("office", &["template", "rollback", "garden", "--yes"]);
+    let expected_template = json!({"name": "garden", "version": 3});
+    wait_until("the template is restored", || {
+        let templates = building.run_command("flat", &["template", "list"]);
+        contains_value(&templates[0], &expected_template).then_some(())
+    });
+}
+
+#[test]
+fn every_file_loads_without_a_warning() {
+    for fixture_directory in list_fixture_directories() {
+        check_loading(&fixture_directory);
+    }
+}
+
+/// Covers the files that no recorded command needs, such as soft state and redundant records.
+fn check_loading(fixture_directory: &Path) {
+    for path in list_files(fixture_directory) {
+        if path.extension() == Some("block".as_ref()) {
+            read_block(&path);
+        }
+    }
+    let mut building = Building::copy_fixture(fixture_directory);
+    for box_name in BOX_NAMES {
+        Endpoint::load(&building.get_path(box_name)).unwrap();
+        building.start_box(box_name);
+        building.run_command(box_name, &["status"]);
+        building.kill_boxes();
+        building.assert_no_warning(box_name);
+    }
+}
+
+fn read_block(path: &Path) -> VerifiedBlock {
+    let name = path.file_name().unwrap().to_str().unwrap();
+    verify_block_file(name, fs::read(path).unwrap().into()).unwrap()
+}
+
+fn list_files(path: &Path) -> Vec<PathBuf> {
+    if path.is_file() {
+        return vec![path.to_owned()];
+    }
+    (fs::read_dir(path).unwrap())
+        .flat_map(|entry| list_files(&entry.unwrap().path()))
+        .collect()
+}
+
+/// Proves that the other tests would notice a file that today's binary can no longer read.
+#[test]
+fn random_bytes_in_any_one_file_fail_the_checks() {
+    let copy = Building::copy_fixture(&list_fixture_directories().into_iter().max().unwrap());
+    let directory = copy.directory.path();
+    let run_checks = || {
+        check_loading(directory);
+        check_operator_files(directory);
+        check_recorded_commands(directory);
+    };
+    run_checks();
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut undetected_paths = list_files(directory);
+    // A lock file has no content.
+    undetected_paths.retain(|path| !path.ends_with("kvmesh.lock"));
+    undetected_paths.sort();
+    undetected_paths.retain(|path| {
+        let content = fs::read(path).unwrap();
+        fs::write(
+            path,
+            Vec::from_iter(content.iter().map(|_| rng.random::<u8>())),
+        )
+        .unwrap();
+        let is_undetected = std::panic::catch_unwind(run_checks).is_ok();
+        fs::write(path, content).unwrap();
+        is_undetected
+    });
+    assert_eq!(undetected_paths, Vec::<PathBuf>::new());
 }
