@@ -94,6 +94,24 @@ pub struct Endpoint {
     pub pid: u32,
     /// Proves that a client can read the data directory. It changes at every start.
     pub owner_token: String,
+    /// As it was when the server started.
+    pub model_file: Option<ModelFile>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ModelFile {
+    pub path: String,
+    pub size_bytes: u64,
+}
+
+impl ModelFile {
+    /// Returns `None` if `path` is inaccessible or is not UTF-8.
+    pub(crate) fn inspect_path(path: &Path) -> Option<Self> {
+        Some(Self {
+            path: std::path::absolute(path).ok()?.to_str()?.to_owned(),
+            size_bytes: path.metadata().ok()?.len(),
+        })
+    }
 }
 
 impl Endpoint {

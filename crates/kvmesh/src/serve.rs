@@ -23,7 +23,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::api;
 use crate::cli::ConfigOptions;
 use crate::config::{Config, parse_join_address};
-use crate::data_directory::{DirectoryLock, Endpoint};
+use crate::data_directory::{DirectoryLock, Endpoint, ModelFile};
 use crate::http_server::serve_connections;
 use crate::model::load_model;
 use crate::operator::{enrol_from_image, load_join_addresses};
@@ -121,7 +121,7 @@ pub async fn run_server(
     is_loading.store(false, Ordering::SeqCst);
     let (node, platform) = start_node(&config, model, customization).await?;
 
-    let endpoint = create_endpoint(listener.local_addr()?);
+    let endpoint = create_endpoint(&config, listener.local_addr()?);
     let router = api::create_router(
         node.clone(),
         platform,
@@ -255,7 +255,7 @@ async fn bind_http_listener(config: &Config) -> anyhow::Result<TcpListener> {
         .with_context(|| format!("cannot listen on http.listen_address {address} (if another program uses it, pass --http-address)"))
 }
 
-fn create_endpoint(mut address: SocketAddr) -> Endpoint {
+fn create_endpoint(config: &Config, mut address: SocketAddr) -> Endpoint {
     match address.ip() {
         IpAddr::V4(ip) if ip.is_unspecified() => address.set_ip(Ipv4Addr::LOCALHOST.into()),
         IpAddr::V6(ip) if ip.is_unspecified() => address.set_ip(Ipv6Addr::LOCALHOST.into()),
@@ -265,6 +265,7 @@ fn create_endpoint(mut address: SocketAddr) -> Endpoint {
         url: format!("http://{address}"),
         address,
         pid: std::process::id(),
+        model_file: (config.model.path.as_deref()).and_then(ModelFile::inspect_path),
         owner_token: hex::encode(rand::random::<[u8; 32]>()),
     }
 }

@@ -1,13 +1,15 @@
 //! `kvmesh doctor`.
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use serde_json::json;
 
 use super::status::list_identity_rows;
 use crate::client::ClientOptions;
-use crate::data_directory::DirectoryLock;
+use crate::data_directory::{DirectoryLock, Endpoint, ModelFile};
 use crate::label::create_sort_key;
+use crate::model::load_model;
 use crate::operator::check_image_files;
 use crate::status::local::{LocalStatus, NeighborStatus};
 use crate::status::{Problem, ProblemKind};
@@ -52,6 +54,11 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
         let summary = format!("The box cannot use the invitation in its data directory: {error:#}");
         problems.push(Problem::new(ProblemKind::NotEnrolled, summary));
     }
+    if options.url.is_none() {
+        problems.extend(check_model_file(
+            &options.config_options.load_config()?.data_directory,
+        ));
+    }
     for problem in &problems {
         rows.push("Problem", &problem.message);
     }
@@ -63,6 +70,19 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
     rows.push("Result", result);
     output.print_result(json, &rows.format_text())?;
     Ok(exit_code)
+}
+
+/// A running box has its model in memory, so it does not notice damage to the file.
+fn check_model_file(data_directory: &Path) -> Option<Problem> {
+    let loaded_file = Endpoint::load(data_directory).ok()?.model_file?;
+    let is_changed =
+        ModelFile::inspect_path(loaded_file.path.as_ref()).as_ref() != Some(&loaded_file);
+    let ModelFile { path, size_bytes } = loaded_file;
+    let summary = format!(
+        "The model file {path} is missing or no longer has the {size_bytes} bytes that the box loaded"
+    );
+    (is_changed && DirectoryLock::is_held(data_directory))
+        .then(|| Problem::new(ProblemKind::ModelFileChanged, summary))
 }
 
 /// Returns why the box on this machine is not running, as far as its configuration shows it.
@@ -77,8 +97,12 @@ fn diagnose_stopped_box(options: &ClientOptions) -> anyhow::Result<Option<Proble
     let mut summary = format!("No box is running in {}", config.data_directory.display());
     if let Err(error) = config.validate() {
         summary += &format!(", and {error}");
-    } else if let Some(path) = config.model.path.filter(|path| !path.is_file()) {
+    } else if let Some(path) = config.model.path.as_ref().filter(|path| !path.is_file()) {
         summary += &format!(", and model.path {} is not a file", path.display());
+    } else if let Err(error) =
+        run_with_progress("Loading the model", || load_model(&config).map(drop))
+    {
+        summary += &format!(": {error:#}");
     }
     Ok(Some(Problem::new(ProblemKind::NotRunning, summary)))
 }

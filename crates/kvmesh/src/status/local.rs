@@ -86,6 +86,13 @@ impl LocalStatus {
             join_addresses,
             is_refused,
         ));
+        if problems
+            .iter()
+            .any(|problem| problem.code == ProblemKind::NotAdmitted)
+        {
+            // The neighbors refuse this box, so the network is not the cause.
+            problems.retain(|problem| problem.code != ProblemKind::UnreachableNeighbors);
+        }
         problems.sort_by_key(|problem| problem.code);
         let neighbors = neighbors.into_iter().filter_map(|neighbor| {
             let member = find_member(neighbor.id)?;

@@ -10,6 +10,7 @@ mod commands;
 mod common;
 mod concurrent_edits;
 mod conversations;
+mod doctor;
 mod harness;
 mod known_faults;
 mod limits;
