@@ -1,5 +1,6 @@
 //! Rebuilds the index after a restart, and deletes the files that it lacks.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use kvmesh_platform::{Disk, FileEntry, TEMPORARY_SUFFIX};
 use tokio::time::sleep;
 
 use crate::StoredBlock;
-use crate::format::{BLOCK_DIRECTORY, FileName};
+use crate::format::{BLOCK_DIRECTORY, FileName, MAGIC};
 use crate::store::Shared;
 
 /// Leaves a failing disk time to recover.
@@ -120,10 +121,26 @@ async fn remove_stale_files(store: &Arc<Shared>, paths: Vec<String>) {
 /// Removes `path` unless it is the file of an indexed block, as it is after a new save.
 pub(crate) async fn remove_stale_file(store: Arc<Shared>, path: String) {
     let name = path[BLOCK_DIRECTORY.len() + 1..].trim_end_matches(TEMPORARY_SUFFIX);
-    let key = FileName::parse(name).map_or_else(BlockKey::default, |name| name.id.key);
+    let id = FileName::parse(name).map(|name| name.id);
+    let key = id.map_or_else(BlockKey::default, |id| id.key);
     let _guard = store.lock_file(&key).await;
     let entry = store.get_entry(&key);
     if entry.is_none_or(|entry| store.get_path(entry.block.id) != path) {
+        // Recovery encrypts the private files that it keeps.
+        if id.is_some_and(|id| id.scope == Scope::Private)
+            && !store.recovery_finished.is_cancelled()
+            && let Err(error) = overwrite_plaintext(&*store.platform.disk, &path).await
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "cannot overwrite a private block file");
+        }
         store.remove_file(&path).await;
     }
+}
+
+async fn overwrite_plaintext(disk: &dyn Disk, path: &str) -> io::Result<()> {
+    if disk.read(path).await?.starts_with(&MAGIC) {
+        disk.prepare_erasure(path).await?.await?;
+    }
+    Ok(())
 }

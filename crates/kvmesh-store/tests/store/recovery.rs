@@ -1,6 +1,6 @@
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_sim::run_simulation;
-use kvmesh_store::{StoreConfig, StoreError};
+use kvmesh_store::{Store, StoreConfig, StoreError};
 
 use crate::{CONFIG, Host, create_block, get_path, list_announced_blocks};
 
@@ -124,4 +124,46 @@ fn an_unusable_disk_is_an_empty_store() {
         ));
         assert_eq!(store.get_used_bytes(), 0);
     });
+}
+
+/// A hard link keeps the sectors of each deleted file readable.
+#[tokio::test]
+async fn discarded_plaintext_private_files_are_overwritten() {
+    use kvmesh_platform::os::{OsConfig, create_platform};
+    use std::fs;
+
+    let (directory, block) = (tempfile::TempDir::new().unwrap(), create_block(1));
+    let root = directory.path();
+    let content = kvmesh_store::format::encode_block_file(&block).concat();
+    let other_model_path =
+        kvmesh_store::format::FileName::new(&Fingerprint([9; 32]), *block.id()).to_path();
+    let paths = [
+        get_path(&block),
+        format!("{}.tmp", get_path(&block)),
+        other_model_path,
+    ];
+    fs::create_dir(root.join("blocks")).unwrap();
+    for (index, path) in paths.iter().enumerate() {
+        fs::write(root.join(path), &content).unwrap();
+        fs::hard_link(root.join(path), root.join(index.to_string())).unwrap();
+    }
+    let platform = create_platform(OsConfig {
+        data_directory: root.to_owned(),
+        listen_address: (std::net::Ipv4Addr::LOCALHOST, 0).into(),
+        relay_port: None,
+        trace_file: None,
+    });
+    let config = StoreConfig {
+        budget_bytes: 0,
+        ..CONFIG
+    };
+    Store::open(&platform.unwrap(), config)
+        .await
+        .wait_until_verified()
+        .await;
+    for (index, path) in paths.iter().enumerate() {
+        assert!(!root.join(path).exists(), "{path}");
+        let sectors = fs::read(root.join(index.to_string())).unwrap();
+        assert!(sectors == vec![0; content.len()], "{path}");
+    }
 }
