@@ -1,0 +1,52 @@
+"""Variants of the peak that create many mesh-wide records. They are not reference workloads."""
+
+from collections.abc import Iterator
+
+from workload.generator import PEAK_PROMPTS_PER_HOUR, Workload
+from workload.records import Record
+
+
+def iter_measured_prompts(workload: Workload) -> Iterator[tuple[float, Record]]:
+    """Yields each measured prompt after the start time of its conversation, which fixes its instructions."""
+    conversation_starts_s: dict[str, float] = {}
+    for event in workload.events:
+        start_s = event["at_s"]
+        if "conversation" in event:
+            start_s = conversation_starts_s.setdefault(event["conversation"], start_s)
+        if event["type"] == "prompt" and start_s >= 0:
+            yield start_s, event
+
+
+def build_publication_burst(seed: int, topology: str) -> Workload:
+    """The operator publishes 60 of the templates, 2 s apart, during the peak."""
+    workload = Workload("publication-burst", seed, topology)
+    workload.add_traffic(PEAK_PROMPTS_PER_HOUR)
+    for index, instructions in enumerate(workload.rng.sample(workload.templates, 60)):
+        workload.add_publish(120 + 2 * index, instructions[-1], instructions)
+    return workload
+
+
+def build_repeated_edits(seed: int, topology: str) -> Workload:
+    """The operator edits the house instructions ten times in an hour of peak traffic."""
+    first_edit_s, edit_interval_s = 120, 360
+    workload = Workload("repeated-edits", seed, topology, duration_s=3600)
+    workload.add_traffic(PEAK_PROMPTS_PER_HOUR)
+    for start_s, prompt in iter_measured_prompts(workload):
+        if start_s >= first_edit_s and prompt["instructions"][:1] == ["house"]:
+            edit_index = int((start_s - first_edit_s) // edit_interval_s)
+            prompt["instructions"] = [f"house-edit-{edit_index}", *prompt["instructions"][1:]]
+    for edit_index in range(10):
+        text_id = workload.add_text(f"house-edit-{edit_index}", 1240, base="house", base_tokens=300)
+        workload.add_publish(first_edit_s + edit_interval_s * edit_index, "house", [text_id])
+    return workload
+
+
+def build_minute_suffix(seed: int, topology: str) -> Workload:
+    """Each marked prompt ends with the current minute, so its text is rarely used twice."""
+    workload = Workload("minute-suffix", seed, topology)
+    workload.add_traffic(PEAK_PROMPTS_PER_HOUR)
+    suffixes = [workload.add_text(f"minute-{minute}", 8) for minute in range(workload.duration_s // 60 + 1)]
+    for start_s, prompt in iter_measured_prompts(workload):
+        if prompt["instructions"] not in ([], ["house"]):
+            prompt["instructions"] = [*prompt["instructions"], suffixes[int(start_s // 60)]]
+    return workload
