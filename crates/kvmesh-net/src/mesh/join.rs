@@ -243,7 +243,7 @@ impl Mesh {
     }
 
     /// Exchanges a few membership records with `peer`, which also measures the round trip.
-    async fn request_join(&self, peer: NodeId, policy: RetryPolicy) -> Option<()> {
+    pub(super) async fn request_join(&self, peer: NodeId, policy: RetryPolicy) -> Option<()> {
         let get_own_record = || {
             let state = self.lock_state();
             let record = state.records.get_membership_record(state.local_id)?;
@@ -267,6 +267,7 @@ impl Mesh {
 }
 
 /// A usable address changes on the reports of two peers, so that one cannot make a box unreachable.
+/// A box that reaches only one peer is unreachable already, and finds no second one without it.
 fn select_ip(state: &mut State, listed_ip: IpAddr, peer: NodeId, observed_ip: IpAddr) -> IpAddr {
     let get_rank = |ip: IpAddr| (!ip.is_unspecified(), !ip.is_loopback());
     let earlier_report = state.unconfirmed_address.take();
@@ -275,6 +276,7 @@ fn select_ip(state: &mut State, listed_ip: IpAddr, peer: NodeId, observed_ip: Ip
     }
     if get_rank(observed_ip) > get_rank(listed_ip)
         || state.records.members().len() <= 2
+        || state.peer_search.has_only_one_peer
         || earlier_report.is_some_and(|(other, ip)| other != peer && ip == observed_ip)
     {
         return observed_ip;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use rand::RngExt;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -37,6 +37,14 @@ const SENDER_LIMIT: BudgetLimit = BudgetLimit {
     burst: 3.0,
     refill_per_s: 1.0 / 30.0,
 };
+/// After its survey, a box without two respondents asks one member in this many rounds.
+const ROUNDS_PER_LATE_REQUEST: u32 = 2;
+/// A search that lasts this long may be stuck on outdated addresses. See journal/renumbering.md.
+const ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(5);
+/// The same for a box that lacks only a sync, which is also slow after every large power cut.
+const UNSYNCED_ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(30);
+/// The interval is half the duration of the search, up to this.
+const MAX_ADDRESS_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What a box has found since its start, or since the last loss of its links.
 pub struct PeerSearch {
@@ -48,6 +56,10 @@ pub struct PeerSearch {
     sync_time: Option<Instant>,
     /// The box at a join address, and the time of the first response or of the last join.
     join_peer: Option<(NodeId, Instant)>,
+    /// Members with a new address, at which the search has not asked them.
+    moved_members: BTreeSet<NodeId>,
+    /// Whether the search is stuck with a single respondent.
+    pub has_only_one_peer: bool,
     is_restarted: bool,
     link_loss_wakeup: Arc<Notify>,
 }
@@ -59,6 +71,8 @@ impl PeerSearch {
             survey_deadline: Instant::now() + SURVEY_DURATION,
             sync_time: Some(Instant::now() + CATCH_UP_TIMEOUT),
             join_peer: None,
+            moved_members: BTreeSet::new(),
+            has_only_one_peer: false,
             is_restarted: false,
             link_loss_wakeup: Arc::default(),
         }
@@ -67,6 +81,16 @@ impl PeerSearch {
     pub fn add_respondent(&mut self, peer: NodeId) {
         if self.respondents.len() < WITNESS_COUNT {
             self.respondents.insert(peer);
+        }
+        if self.respondents.len() == WITNESS_COUNT {
+            self.has_only_one_peer = false;
+            self.moved_members.clear();
+        }
+    }
+
+    pub fn record_new_address(&mut self, member: NodeId) {
+        if self.respondents.len() < WITNESS_COUNT {
+            self.moved_members.insert(member);
         }
     }
 
@@ -115,6 +139,14 @@ struct RoundPlan {
 }
 
 impl State {
+    /// A random choice, so that not all boxes ask the same ones.
+    fn take_moved_members(&mut self) -> Vec<NodeId> {
+        let members = &mut self.peer_search.moved_members;
+        let selection = members.iter().copied().sample(&mut self.rng, WITNESS_COUNT);
+        members.retain(|id| !selection.contains(id));
+        selection
+    }
+
     /// Returns `None` once two peers, or all, have responded and one has synced.
     fn plan_search_round(&mut self) -> Option<RoundPlan> {
         let (search, now) = (&self.peer_search, Instant::now());
@@ -167,12 +199,27 @@ impl Mesh {
         sleep_until(earliest_time).await;
     }
 
+    /// Learns this box's address from the respondents, gives them its membership record, and gets
+    /// a few others. Unlike a sync or a push, that needs no witness.
+    fn exchange_addresses(&self) {
+        let search = &mut self.lock_state().peer_search;
+        search.has_only_one_peer = search.respondents.len() == 1;
+        for &peer in &search.respondents {
+            let mesh = self.clone();
+            self.inner.platform.spawn(async move {
+                mesh.request_join(peer, RetryPolicy::NORMAL).await;
+            });
+        }
+    }
+
     async fn run_peer_search(&self) {
         let mut survey = Survey::new(self, NEARBY_LINK_COUNT);
         let mut sender_limiter = RateLimiter::new(SENDER_LIMIT);
         let mut has_warned = false;
         let mut poll_time = self.lock_state().clearance.start_time;
-        loop {
+        let mut exchange_time = Instant::now();
+        let start_time = Instant::now();
+        for round_index in 0_u32.. {
             let Some(plan) = self.lock_state().plan_search_round() else {
                 return;
             };
@@ -193,6 +240,26 @@ impl Mesh {
                 }
                 let neighbors = self.lock_state().link_table.get_nearby_peers();
                 peers.extend(survey.select_window(neighbors));
+            } else if plan.needs_respondents && round_index.is_multiple_of(ROUNDS_PER_LATE_REQUEST)
+            {
+                // The only member that kept its address may start last.
+                let window_size = std::mem::replace(&mut survey.window_size, 1);
+                peers.extend(survey.select_window(Vec::new()));
+                survey.window_size = window_size;
+            }
+            peers.extend(self.lock_state().take_moved_members());
+            let exchange_delay = if plan.needs_respondents {
+                ADDRESS_EXCHANGE_DELAY
+            } else {
+                UNSYNCED_ADDRESS_EXCHANGE_DELAY
+            };
+            if start_time.elapsed() >= exchange_delay
+                && self.lock_state().peer_search.has_respondent()
+                && Instant::now() >= exchange_time
+            {
+                self.exchange_addresses();
+                exchange_time =
+                    Instant::now() + MAX_ADDRESS_EXCHANGE_INTERVAL.min(start_time.elapsed() / 2);
             }
 
             // Members that this box hears are reachable even if it does not list them.

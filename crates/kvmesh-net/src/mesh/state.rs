@@ -251,6 +251,10 @@ impl State {
                 if removed_records.is_empty() {
                     self.last_growth_time = Some(now);
                 }
+                let has_other_address = |removed: &Arc<Record>| matches!(&removed.content, Content::Membership(old) if old.address != member.address);
+                if member.id != self.local_id && removed_records.iter().any(has_other_address) {
+                    self.record_new_address(member.id);
+                }
                 self.unlisted_peers.remove(&member.id);
                 self.schedule_link_selection();
                 self.notify_subscribers(MeshChange::Member(member.id));
@@ -269,6 +273,14 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// Requests to the old address of `member` may have failed, and must not wait for their retry.
+    fn record_new_address(&mut self, member: NodeId) {
+        self.peer_search.record_new_address(member);
+        if (self.link_table.links.get(&member)).is_some_and(|link| !link.is_up()) {
+            self.schedule_sync(&member);
+        }
     }
 
     fn remove_peer(&mut self, peer: NodeId) {

@@ -9,6 +9,7 @@ mod lossy_join;
 mod lost_records;
 mod merging;
 mod partitions;
+mod renumbering;
 mod revocation_priority;
 mod scale;
 mod traffic;
