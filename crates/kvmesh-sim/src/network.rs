@@ -279,6 +279,13 @@ impl SimNetwork {
         self.state.lock().packet_filter = Some(Box::new(filter));
     }
 
+    /// Drops IP packets above `mtu_bytes` without an error, as a bridge does. Replaces the filter.
+    pub fn set_path_mtu(&self, mtu_bytes: usize) {
+        self.set_packet_filter(move |packet| {
+            packet.payload.len() + crate::link::HEADER_BYTES <= mtu_bytes
+        });
+    }
+
     /// Returns the traffic since the last `take_counters`, without any effect on the simulation.
     pub fn get_counters(&self) -> Counters {
         self.state.lock().model.get_counters()

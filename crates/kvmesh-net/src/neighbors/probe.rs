@@ -14,7 +14,7 @@ use super::Shared;
 use super::messages::{Message, encode};
 use super::pacing::Pacer;
 use super::table::{Measurement, TRAIN_LENGTH};
-use crate::transport::Service;
+use crate::transport::{MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Service};
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
 /// While no other box probes, a first attempt times out after this many loss timeouts.
@@ -23,6 +23,11 @@ const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_LOST_PROBES: usize = 3;
 const MAX_PROBE_SAMPLES: usize = 2;
 const MAX_TRAIN_SAMPLES: usize = 6;
+/// The headers and the channel access of one frame take about as long as this much payload.
+const FRAME_OVERHEAD_BYTES: usize = 200;
+/// A single probe is as small as a handshake, but a [`Measurement`] is that of full-size datagrams.
+const FULL_SIZE_FACTOR: f64 = (MAX_DATAGRAM_BYTES + FRAME_OVERHEAD_BYTES) as f64
+    / (SAFE_DATAGRAM_BYTES + FRAME_OVERHEAD_BYTES) as f64;
 
 /// The bounds with which a measurement takes one sample, or at least two.
 pub const ANY_SAMPLE: u32 = u32::MAX;
@@ -100,7 +105,10 @@ impl Prober {
                 continue;
             }
             self.pacer.wait_intervals(f64::from(train_length)).await;
-            let size_bytes = transport.get_packet_capacity(&peer);
+            let (size_bytes, time_factor) = match train_length {
+                1 => (transport.get_packet_capacity(&peer), FULL_SIZE_FACTOR),
+                _ => (MAX_DATAGRAM_BYTES, 1.0),
+            };
             let timeout = self.compute_timeout(&peer, lost_count);
             let Some(sample_us) = self
                 .time_train(peer, train_length, size_bytes, timeout)
@@ -109,7 +117,7 @@ impl Prober {
                 lost_count += 1;
                 continue;
             };
-            samples_us.push(sample_us);
+            samples_us.push((f64::from(sample_us) * time_factor) as u32);
             samples_us.sort_unstable();
             let is_within_bound = samples_us[0] <= bound_us;
             match samples_us[..] {

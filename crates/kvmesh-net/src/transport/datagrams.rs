@@ -9,6 +9,7 @@ use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::{Platform, Spawner};
 use parking_lot::Mutex;
 use rand::RngExt;
+use tokio::sync::mpsc;
 
 use super::congestion::CongestionControl;
 use super::limits::PeerLimiter;
@@ -79,19 +80,34 @@ impl DatagramLayer {
         socket: Arc<PacketSocket>,
         directory: Arc<dyn PeerDirectory>,
         limiter: Arc<PeerLimiter>,
-    ) -> Self {
+    ) -> Arc<Self> {
         let mut rng = platform.fork_rng();
-        Self {
+        let (probe_sender, mut probes) = mpsc::unbounded_channel();
+        let layer = Arc::new(Self {
             local_id: key_pair.public_key(),
             spawner: platform.spawner.clone(),
             directory: directory.clone(),
             limiter,
             next_request_id: Mutex::new(rng.random()),
-            sessions: Mutex::new(SessionTable::new(key_pair, socket, directory, rng)),
+            sessions: Mutex::new(SessionTable::new(
+                key_pair,
+                socket,
+                directory,
+                probe_sender,
+                rng,
+            )),
             congestion_control: CongestionControl::default(),
             queues: ServiceQueues::new(QUEUE_CAPACITY),
             requests: PendingRequests::default(),
-        }
+        });
+        let task_layer = layer.clone();
+        platform.spawn(async move {
+            while let Some((peer, echo_time)) = probes.recv().await {
+                tokio::time::sleep_until(echo_time).await;
+                task_layer.sessions.lock().request_echo(peer);
+            }
+        });
+        layer
     }
 
     pub fn send(self: &Arc<Self>, peer: NodeId, service: Service, payload: &[u8]) {
@@ -186,6 +202,10 @@ impl DatagramLayer {
             let mut sessions = self.sessions.lock();
             match kind {
                 PacketKind::Data => sessions.receive_data(source, body),
+                PacketKind::Probe => sessions.receive_probe(source, body),
+                PacketKind::FirstFragment | PacketKind::SecondFragment => {
+                    sessions.receive_fragment(kind, source, body)
+                }
                 PacketKind::Initiation => sessions.receive_initiation(source, body),
                 PacketKind::HandshakeResponse => sessions.receive_handshake_response(source, body),
                 PacketKind::UnknownSession => sessions.receive_unknown_session(body),
@@ -205,6 +225,11 @@ impl DatagramLayer {
         }
         if let Some(message) = received.plaintext
             && self.admit_message(peer, &message)
+            && (self
+                .sessions
+                .lock()
+                .handle_path_message(peer, source, &message))
+            .is_none()
         {
             self.dispatch_message(peer, message);
         }

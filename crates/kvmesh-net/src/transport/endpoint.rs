@@ -12,7 +12,7 @@ use bytes::Bytes;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::{LockMap, Platform};
 use parking_lot::Mutex;
-use quinn::{Connection, Incoming};
+use quinn::{Connection, Incoming, Side};
 use rand::RngExt;
 use tokio::sync::mpsc;
 
@@ -76,7 +76,8 @@ impl QuicEndpoint {
         directory: Arc<dyn PeerDirectory>,
         stream_sink: Arc<StreamSink>,
     ) -> Arc<Self> {
-        let mut server_transport_config = create_transport_config(class);
+        let is_ipv6 = socket.socket.local_address().is_ipv6();
+        let mut server_transport_config = create_transport_config(class, Side::Server, is_ipv6);
         server_transport_config.receive_window(REQUEST_WINDOW_BYTES.into());
         let mut server_config = quinn::ServerConfig::with_crypto(tls.server.clone());
         server_config
@@ -85,7 +86,11 @@ impl QuicEndpoint {
             .incoming_buffer_size(16 << 10);
         server_config.validation_token.sent(0);
         let mut client_config = quinn::ClientConfig::new(tls.client.clone());
-        client_config.transport_config(Arc::new(create_transport_config(class)));
+        client_config.transport_config(Arc::new(create_transport_config(
+            class,
+            Side::Client,
+            is_ipv6,
+        )));
 
         let kind = match class {
             TrafficClass::Control => PacketKind::ControlQuic,

@@ -45,6 +45,7 @@ pub use packet::{ServiceTraffic, Traffic, TrafficClass, TrafficCounters, classif
 pub use repetition::RepetitionGuard;
 use repetition::RepetitionTable;
 pub use retry::{CallProgress, CallResponse, RetryStep};
+pub use sessions::SAFE_DATAGRAM_BYTES;
 pub use stream::{Stream, StreamReader, StreamWriter};
 
 pub const MAX_CREDENTIAL_BYTES: usize = 400;
@@ -203,13 +204,13 @@ impl Transport {
                 socket.clone(),
                 platform.fork_rng(),
             )),
-            datagrams: Arc::new(DatagramLayer::new(
+            datagrams: DatagramLayer::new(
                 platform,
                 key_pair,
                 socket.clone(),
                 directory.clone(),
                 limiter,
-            )),
+            ),
             socket,
             directory,
             control_endpoint,
@@ -338,10 +339,10 @@ impl Transport {
         self.datagrams.sessions.lock().has_session(peer)
     }
 
-    /// The largest request that reaches `peer` in the next packet, which may be a handshake.
+    /// The largest request that crosses any path in the next packet to `peer`, which may be a handshake.
     pub fn get_packet_capacity(&self, peer: &NodeId) -> usize {
         if self.has_session(peer) {
-            return MAX_DATAGRAM_BYTES;
+            return SAFE_DATAGRAM_BYTES;
         }
         sessions::compute_handshake_capacity(&self.directory.get_credential())
             .saturating_sub(datagrams::REQUEST_HEADER_BYTES)

@@ -24,11 +24,14 @@ pub(super) enum PacketKind {
     IdentifyRequest = 0x16,
     IdentifyResponse = 0x17,
     Repeated = 0x18,
+    Probe = 0x19,
+    FirstFragment = 0x1a,
+    SecondFragment = 0x1b,
 }
 
 impl PacketKind {
     pub fn parse(payload: &[u8]) -> Option<Self> {
-        const KINDS: [PacketKind; 9] = [
+        const KINDS: [PacketKind; 12] = [
             PacketKind::BlockQuic,
             PacketKind::ControlQuic,
             PacketKind::Data,
@@ -38,6 +41,9 @@ impl PacketKind {
             PacketKind::IdentifyRequest,
             PacketKind::IdentifyResponse,
             PacketKind::Repeated,
+            PacketKind::Probe,
+            PacketKind::FirstFragment,
+            PacketKind::SecondFragment,
         ];
         let first_byte = *payload.first()?;
         KINDS.into_iter().find(|kind| *kind as u8 == first_byte)

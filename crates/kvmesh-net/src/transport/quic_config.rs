@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use aws_lc_rs::hmac;
 use kvmesh_core::identity::KeyPair;
-use kvmesh_platform::MAX_UDP_PAYLOAD_BYTES;
+use kvmesh_platform::{MAX_UDP_PAYLOAD_BYTES, SAFE_UDP_PAYLOAD_BYTES};
 use quinn::congestion::{Controller, ControllerFactory};
-use quinn::{AckFrequencyConfig, EndpointConfig, TransportConfig};
+use quinn::{AckFrequencyConfig, EndpointConfig, MtuDiscoveryConfig, Side, TransportConfig};
 use quinn_proto::{HashedConnectionIdGenerator, RttEstimator};
 
 use super::TrafficClass;
@@ -16,6 +16,9 @@ use super::pool::CONNECTION_IDLE_TIMEOUT;
 
 /// The packet kind takes one byte.
 const MTU: u16 = MAX_UDP_PAYLOAD_BYTES as u16 - 1;
+const INITIAL_MTU: u16 = SAFE_UDP_PAYLOAD_BYTES as u16 - 1;
+/// Relative to an IPv4 header.
+const IPV6_EXTRA_HEADER_BYTES: u16 = 20;
 /// Three such windows fit a link's queue of 64 frames.
 const BLOCK_WINDOW_BYTES: u64 = 21 * MTU as u64;
 /// A full window crosses an idle building in about 0.35 s. Beyond this, it only fills a slow link's queue.
@@ -45,16 +48,33 @@ pub(super) fn create_endpoint_config(key_pair: &KeyPair, rng_seed: [u8; 32]) -> 
     config
 }
 
-pub(super) fn create_transport_config(class: TrafficClass) -> TransportConfig {
+/// Probes only Ethernet's MTU, because a search would double the packets of a new connection.
+fn create_mtu_discovery_config(is_ipv6: bool) -> MtuDiscoveryConfig {
+    let upper_bound = MTU - u16::from(is_ipv6) * IPV6_EXTRA_HEADER_BYTES;
+    let mut config = MtuDiscoveryConfig::default();
+    config
+        .upper_bound(upper_bound)
+        .minimum_change(upper_bound - INITIAL_MTU)
+        // Bursts of radio loss also look like a black hole.
+        .black_hole_cooldown(Duration::ZERO);
+    config
+}
+
+pub(super) fn create_transport_config(
+    class: TrafficClass,
+    side: Side,
+    is_ipv6: bool,
+) -> TransportConfig {
     let idle_timeout =
         (CONNECTION_IDLE_TIMEOUT.try_into()).expect("the timeout is within QUIC's limit");
+    let sends_only_requests = (class, side) == (TrafficClass::Block, Side::Client);
     let mut config = TransportConfig::default();
     config
         .max_idle_timeout(Some(idle_timeout))
         .keep_alive_interval(None)
-        .mtu_discovery_config(None)
-        .initial_mtu(MTU)
-        .min_mtu(MTU)
+        .mtu_discovery_config((!sends_only_requests).then(|| create_mtu_discovery_config(is_ipv6)))
+        .initial_mtu(INITIAL_MTU)
+        .min_mtu(INITIAL_MTU)
         .initial_rtt(Duration::from_millis(50))
         .max_concurrent_bidi_streams(MAX_STREAMS_PER_CONNECTION.into())
         .max_concurrent_uni_streams(MAX_STREAMS_PER_CONNECTION.into())

@@ -111,6 +111,11 @@ impl AsyncUdpSocket for QuicSocket {
         Poll::Ready(Ok(1))
     }
 
+    /// Otherwise quinn discovers no MTU. A probe that IP fragmentation delivers is merely less efficient.
+    fn may_fragment(&self) -> bool {
+        false
+    }
+
     fn local_addr(&self) -> io::Result<SocketAddr> {
         Ok(self.socket.socket.local_address())
     }

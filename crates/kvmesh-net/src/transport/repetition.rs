@@ -79,7 +79,12 @@ impl RepetitionTable {
 fn is_repeatable(kind: PacketKind) -> bool {
     matches!(
         kind,
-        PacketKind::Data | PacketKind::Initiation | PacketKind::HandshakeResponse
+        PacketKind::Data
+            | PacketKind::Probe
+            | PacketKind::FirstFragment
+            | PacketKind::SecondFragment
+            | PacketKind::Initiation
+            | PacketKind::HandshakeResponse
     )
 }
 

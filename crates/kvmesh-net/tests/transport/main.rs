@@ -3,6 +3,7 @@
 mod congestion;
 mod datagrams;
 mod limits;
+mod path_mtu;
 mod pauses;
 mod repetition;
 mod streams;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::{NodeId, PublicKey};
-use kvmesh_platform::MAX_UDP_PAYLOAD_BYTES;
+use kvmesh_platform::{MAX_UDP_PAYLOAD_BYTES, SAFE_UDP_PAYLOAD_BYTES};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use snow::HandshakeState;
@@ -24,8 +24,8 @@ const MAX_SESSIONS_PER_PEER: usize = MAX_HANDSHAKES_PER_PEER;
 /// Older handshakes are dropped with the next one, so that a dead peer takes little memory.
 const HANDSHAKE_LIFETIME: Duration = Duration::from_secs(30);
 const ATTEMPTS_WITHOUT_CREDENTIAL: usize = 2;
-/// An upper bound on a handshake packet, less its credential and its message.
-const MAX_HANDSHAKE_HEADER_BYTES: usize = 1 + 4 + 32 + HANDSHAKE_OVERHEAD_BYTES + 24;
+/// An upper bound on a repeated handshake packet, less its credential and its message.
+const MAX_HANDSHAKE_HEADER_BYTES: usize = 3 + 4 + 32 + HANDSHAKE_OVERHEAD_BYTES + 24;
 
 /// The encrypted payload of either handshake message.
 #[derive(Serialize, Deserialize)]
@@ -53,7 +53,7 @@ pub(super) struct IncomingHandshake {
 
 /// The largest message that a handshake packet can carry beside `credential`.
 pub fn compute_handshake_capacity(credential: &[u8]) -> usize {
-    (MAX_UDP_PAYLOAD_BYTES - MAX_HANDSHAKE_HEADER_BYTES).saturating_sub(credential.len())
+    (SAFE_UDP_PAYLOAD_BYTES - MAX_HANDSHAKE_HEADER_BYTES).saturating_sub(credential.len())
 }
 
 impl SessionTable {

@@ -4,6 +4,7 @@
 //! unreachable peer costs at most one packet per message.
 
 mod handshake;
+mod path_mtu;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -17,6 +18,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 use snow::StatelessTransportState;
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::limits::create_packet_limiter;
@@ -27,6 +29,8 @@ use super::{PeerDirectory, Service};
 use crate::rate_limiter::NestedRateLimiter;
 pub(super) use handshake::compute_handshake_capacity;
 use handshake::{IncomingHandshake, OutgoingHandshake};
+pub use path_mtu::SAFE_DATAGRAM_BYTES;
+use path_mtu::{FragmentQueue, MAX_SAFE_BODY_BYTES, PathState, accepts_fragments, create_epoch};
 
 /// A message waits for a handshake in progress that is younger than this.
 const HANDSHAKE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -35,7 +39,7 @@ const HANDSHAKE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// message needs one delivery instead of three.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Fits in an initiation beside any credential.
-const MAX_SHORT_MESSAGE_BYTES: usize = 800;
+const MAX_SHORT_MESSAGE_BYTES: usize = 720;
 /// How long a message stays queued for a handshake, or stored for a resend.
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_QUEUED_MESSAGES_PER_PEER: usize = 32;
@@ -80,6 +84,7 @@ struct Peer {
     outgoing_handshakes: Vec<OutgoingHandshake>,
     incoming_handshake: Option<IncomingHandshake>,
     queue: VecDeque<(Instant, Message)>,
+    path_state: PathState,
 }
 
 impl Peer {
@@ -113,6 +118,7 @@ pub(super) struct SessionTable {
     identity: NoiseIdentity,
     socket: Arc<PacketSocket>,
     directory: Arc<dyn PeerDirectory>,
+    probe_sender: mpsc::UnboundedSender<(NodeId, Instant)>,
     rng: StdRng,
     start_time: Instant,
     /// Only members, and peers that this box addressed, have an entry.
@@ -120,6 +126,7 @@ pub(super) struct SessionTable {
     /// Covers sessions and outgoing handshakes.
     session_owners: BTreeMap<SessionId, NodeId>,
     sent_messages: VecDeque<SentMessage>,
+    fragments: FragmentQueue,
     /// For initiations from the listed address of their ID, which other senders cannot exhaust
     /// without forging addresses.
     listed_limiter: NestedRateLimiter<SocketAddr>,
@@ -132,17 +139,20 @@ impl SessionTable {
         key_pair: &KeyPair,
         socket: Arc<PacketSocket>,
         directory: Arc<dyn PeerDirectory>,
+        probe_sender: mpsc::UnboundedSender<(NodeId, Instant)>,
         rng: StdRng,
     ) -> Self {
         Self {
             identity: NoiseIdentity::new(key_pair),
             socket,
             directory,
+            probe_sender,
             rng,
             start_time: Instant::now(),
             peers: BTreeMap::new(),
             session_owners: BTreeMap::new(),
             sent_messages: VecDeque::new(),
+            fragments: FragmentQueue::new(),
             listed_limiter: create_packet_limiter(),
             unlisted_limiter: create_packet_limiter(),
             unknown_session_limiter: create_packet_limiter(),
@@ -223,7 +233,7 @@ impl SessionTable {
             self.remove_idle_peers();
         }
         let mut create_peer = || Peer {
-            local_epoch: self.rng.random(),
+            local_epoch: create_epoch(self.rng.random()),
             ..Peer::default()
         };
         self.peers
@@ -264,7 +274,12 @@ impl SessionTable {
             &message.sequence.to_le_bytes(),
             &buffer[..length],
         ];
-        self.socket.send_packet(address, PacketKind::Data, &parts);
+        let (session_id, body) = (session.id, parts.concat());
+        if body.len() > MAX_SAFE_BODY_BYTES && accepts_fragments(session.remote_epoch) {
+            self.send_large_body(peer, address, body);
+        } else {
+            self.socket.send_packet(address, PacketKind::Data, &[&body]);
+        }
         self.socket.count_datagram(message.service);
 
         while self.sent_messages.len() >= MAX_RESENDABLE_MESSAGES
@@ -275,7 +290,6 @@ impl SessionTable {
         {
             self.sent_messages.pop_front();
         }
-        let session_id = session.id;
         self.sent_messages.push_back(SentMessage {
             sent_at: now,
             peer,
