@@ -15,7 +15,8 @@ use crate::rate_limiter::RateLimiter;
 
 /// This long after its first sync, the links of a box have brought it what the mesh holds.
 const CONVERGENCE_PERIOD: Duration = Duration::from_secs(60);
-/// How long after the start of a check requests wait for it, unless a template is being downloaded.
+/// How long after the start of a check requests wait for it, unless it is downloading, has a
+/// coordinator, or is slowed by congestion.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -53,6 +54,8 @@ pub struct Freshness {
     running_check: Option<CheckTimes>,
     /// The peers from which the running check is downloading.
     pub download_count: usize,
+    /// Whether a peer has accepted the delegation of the running check.
+    pub has_coordinator: bool,
     delegation_limiter: RateLimiter<NodeId>,
 }
 
@@ -66,6 +69,7 @@ impl Freshness {
             heartbeat_time: None,
             running_check: None,
             download_count: 0,
+            has_coordinator: false,
             delegation_limiter: RateLimiter::new(DELEGATION_LIMIT),
         }
     }
@@ -91,7 +95,7 @@ impl Freshness {
     }
 
     fn finish_check(&mut self, check: CheckTimes, result: CheckResult) {
-        self.running_check = None;
+        (self.running_check, self.has_coordinator) = (None, false);
         if self.was_paused_since(check.start_time) {
             return;
         }
@@ -137,10 +141,13 @@ impl Mesh {
         if is_isolated && !self.has_heard_member_since(required_time) {
             return false;
         }
+        let is_congested = self.transport().was_recently_congested();
         let state = &mut *self.lock_state();
         let check = self.start_template_check(state, required_time);
         check.start_time.max(required_time).elapsed() < REQUEST_TIMEOUT
             || state.freshness.download_count > 0
+            || state.freshness.has_coordinator
+            || is_congested
     }
 
     pub(super) fn has_heard_member_since(&self, time: Instant) -> bool {

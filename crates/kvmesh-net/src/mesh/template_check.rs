@@ -15,19 +15,22 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Mesh;
 use super::freshness::{CheckResult, CheckTimes, POLL_INTERVAL, REQUEST_TIMEOUT};
 use super::protocol::{
     ListResponse, Request, RetryPolicy, TemplateQuery, TemplateResponse, decode_message,
     encode_message,
 };
 use super::record::RecordId;
+use super::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
 use crate::transport::Service;
 
 /// Half are neighbors, which are cheap, and half random members, which rarely share their outage.
 const SAMPLE_SIZE: usize = 8;
 /// With two, no single box can withhold a template.
 const COORDINATOR_COUNT: usize = 2;
+/// In a large mesh, only this many of the lowest IDs can be coordinators. Congested relays look like
+/// dead coordinators, and the queries of all their replacements would keep the relays congested.
+const MAX_CANDIDATE_COUNT: usize = 5;
 /// The concurrent queries after the sample. Each one that leaves the window widens it by one.
 const MIN_WINDOW_SIZE: usize = 3;
 const MAX_WINDOW_SIZE: usize = 32;
@@ -106,6 +109,10 @@ impl TemplateCheck<'_> {
         ids.filter(|id| *id != self.mesh.local_id()).collect()
     }
 
+    fn is_large_mesh(&self) -> bool {
+        self.mesh.get_members().len() >= MIN_CONGESTING_MEMBER_COUNT
+    }
+
     /// Returns `None` while the check must continue.
     fn evaluate_reports(&self) -> Option<CheckResult> {
         let CheckTimes {
@@ -151,7 +158,8 @@ impl TemplateCheck<'_> {
     /// Returns the peers to query now: the sample, then members in ID order until the coordinators
     /// are found, and then those repeatedly.
     fn select_peers(&self) -> Vec<NodeId> {
-        let (members, peers, now) = (self.list_other_members(), self.peers.lock(), Instant::now());
+        let (mut members, peers, now) =
+            (self.list_other_members(), self.peers.lock(), Instant::now());
         if peers.is_empty() {
             return self.select_sample(&members);
         }
@@ -160,6 +168,12 @@ impl TemplateCheck<'_> {
             .count();
         if pending_count > 0 && peers.len() <= SAMPLE_SIZE {
             return Vec::new();
+        }
+        let is_excluded = self.is_large_mesh()
+            && members.partition_point(|id| *id < self.mesh.local_id()) >= MAX_CANDIDATE_COUNT
+            && self.mesh.has_heard_member_since(self.times.required_time);
+        if is_excluded {
+            members.truncate(MAX_CANDIDATE_COUNT);
         }
         let (mut coordinators, mut unqueried_peers) = (Vec::new(), Vec::new());
         for id in members {
@@ -174,7 +188,7 @@ impl TemplateCheck<'_> {
         }
         let growth = (peers.len() - pending_count).saturating_sub(SAMPLE_SIZE);
         let window_size = MAX_WINDOW_SIZE.min(MIN_WINDOW_SIZE + growth);
-        if coordinators.len() < COORDINATOR_COUNT
+        if (coordinators.len() < COORDINATOR_COUNT && !is_excluded)
             || !unqueried_peers.is_empty()
             || pending_count > 0
         {
@@ -205,6 +219,7 @@ impl TemplateCheck<'_> {
         let is_delegation = progress.repeat_time.take().is_some();
         async move {
             let report = self.fetch_templates(peer, is_delegation).await;
+            self.mesh.lock_state().freshness.has_coordinator |= is_delegation && report.is_some();
             let delay = self.compute_repeat_interval() * u32::from(is_delegation);
             self.peers.lock().entry(peer).and_modify(|progress| {
                 progress.report = Some(report.unwrap_or_default());
@@ -220,11 +235,15 @@ impl TemplateCheck<'_> {
         loop {
             let Some(response) = self.send_query(peer, is_delegation).await else {
                 // A box before 0.5.0 completes the handshake, but answers only a full sync.
-                if mesh.transport().has_session(&peer) {
-                    mesh.sync_with_peer(peer, RetryPolicy::PROBE.with_urgency(true))
-                        .await;
-                }
-                return None;
+                mesh.transport().has_session(&peer).then_some(())?;
+                (mesh
+                    .sync_with_peer(peer, RetryPolicy::PROBE.with_urgency(true))
+                    .await)?;
+                // In a large mesh, no candidate may be upgraded yet, so the sample must suffice.
+                return Some(PeerReport {
+                    is_current: self.is_large_mesh(),
+                    ..PeerReport::default()
+                });
             };
             if let Some(page) = response.page {
                 download.get_or_insert_with(|| DownloadGuard::new(mesh));

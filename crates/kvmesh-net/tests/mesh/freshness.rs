@@ -7,6 +7,7 @@ use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
+use crate::scale::set_nearest_peers;
 
 /// Every box has the text "old" on flash, and has run for `running_time_s`.
 async fn start_cluster(seed: u64, box_count: usize, running_time_s: u64) -> Cluster {
@@ -157,5 +158,54 @@ fn running_box_neither_waits_nor_sends() {
         assert_eq!(start_time.elapsed(), Duration::ZERO);
         sleep_seconds(1).await;
         assert_eq!(cluster.network.take_counters().count_packets(), 0);
+    });
+}
+
+fn measure_outage(running_count: usize, request_count: usize) {
+    const BOX_COUNT: usize = 600;
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::building(BOX_COUNT), BOX_COUNT).await;
+        set_nearest_peers(&cluster);
+        sleep_seconds(120).await;
+        let restarted_indices = running_count..BOX_COUNT;
+        // With no running box, only the first 20 get the text.
+        (running_count.max(20)..BOX_COUNT).for_each(|index| cluster.network.kill_node(index));
+        (cluster.publish_template(0, &create_new_text()).await).unwrap();
+        for index in restarted_indices.clone() {
+            cluster.start_box(index).await;
+        }
+        set_nearest_peers(&cluster);
+        cluster.network.take_counters();
+        let start_time = Instant::now();
+        let requests = (0..request_count).map(async |request_index| {
+            let offset = request_index * restarted_indices.len() / request_count;
+            let mesh = &cluster.meshes[running_count + offset];
+            mesh.wait_for_first_sync().await;
+            (
+                start_time.elapsed(),
+                has_template_text(mesh, &create_new_text()),
+            )
+        });
+        let (mut results, ()) = tokio::join!(join_all(requests), sleep_seconds(61));
+        results.sort();
+        println!(
+            "running_count {running_count}, request_count {request_count}: {} stale, median {:?}, maximum {:?}, {} packets",
+            results.iter().filter(|(_, has_text)| !has_text).count(),
+            results.get(request_count / 2).map(|(wait, _)| wait),
+            results.last().map(|(wait, _)| wait),
+            cluster.network.take_counters().count_packets()
+        );
+    });
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn measure_waits_after_an_outage_of_a_building() {
+    std::thread::scope(|scope| {
+        for (running_count, request_count) in
+            [(480, 60), (160, 60), (0, 0), (0, 60), (0, 200), (0, 600)]
+        {
+            scope.spawn(move || measure_outage(running_count, request_count));
+        }
     });
 }
