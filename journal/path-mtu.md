@@ -31,7 +31,8 @@ The second row was an accident: quinn discovers nothing unless the socket's `may
 A probe is an ordinary datagram, padded to the largest size, so it costs one small acknowledgement. A path with a small
 MTU pays 0.2 s and a round trip once a minute. Ordinary loss of a probe can cause a minute of needless fragments.
 A join of 100 simulated boxes went from 13,649 to 14,675 packets, and a 7 KB record from 1,566 to 1,738 (one seed).
-Both figures include the longer digest comparison of the same release.
+The later figures also include the longer digest comparison of the same release.
+On one seed of `peak-building`, the history took 2 % more control packets, and the p99 TTFT was 13.46 s before and after.
 
 Boxes of 0.4.0 drop the new packet kinds and reject a longer handshake. So half of the handshake's random epoch is now
 a fixed tag, and only peers with that tag get probes.

@@ -23,7 +23,7 @@ a box keeps asking one member every 3 s, because the fixed box may start last an
 
 ## Measurements
 
-Time from the fixed box's start until every box lists every new address. Simulator, three seeds each. On 0.4.0, the cases of 3 and 8 boxes had not ended after 600 s.
+Time from the fixed box's start until every box lists every new address. Simulator, three seeds each. Before the change, the cases of 3 and 8 boxes had not ended after 600 s.
 
 | Boxes | The fixed box | It starts with the others | It starts 5 minutes later |
 | --- | --- | --- | --- |
