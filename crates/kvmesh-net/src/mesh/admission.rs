@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::{NodeId, PublicKey};
 
-use super::MemberTopic;
 use super::record::{Content, MAX_MEMBER_COUNT, Record, RecordId, Topic};
 use super::record_set::RecordSet;
 use crate::rate_limiter::NestedRateLimiter;
@@ -48,9 +47,7 @@ impl Admission {
             return true;
         }
         let stored = records.get_by_key(&key);
-        if key.topic == Topic::Member(MemberTopic::DigestList)
-            || stored.is_some_and(|stored| !record.is_newer_than(stored))
-        {
+        if stored.is_some_and(|stored| !record.is_newer_than(stored)) {
             return true;
         }
         if let Content::Membership(member) = &record.content

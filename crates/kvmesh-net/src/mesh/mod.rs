@@ -94,7 +94,7 @@ pub struct PublishedTemplate {
     pub text: Option<Arc<str>>,
     /// An edit that boxes compute before it takes effect.
     pub staged_text: Option<Arc<str>>,
-    /// The boxes whose digest lists vouch for this template's state.
+    /// The boxes that may sign this template's state as its origin.
     pub trusted_boxes: Vec<NodeId>,
 }
 
@@ -110,7 +110,8 @@ pub struct TemplateRevision {
 /// The kinds of record that any member may sign. Each has a limit of slots per member and of size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberTopic {
-    /// Payload digests of a published template. 1,024 slots of 9 KB, from trusted boxes only.
+    /// Signed and read only by releases before 0.5.0. A box stores the same ones as they do, from
+    /// trusted boxes only, because every sync in a mixed mesh would otherwise list the difference.
     DigestList,
     /// A marked template that several boxes have used. 32 slots of 64 KB, 128 KB in all.
     TemplateAdvertisement,

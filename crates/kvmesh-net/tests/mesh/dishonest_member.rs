@@ -205,8 +205,19 @@ fn unread_block_streams_take_little_memory() {
 
 #[test]
 fn rewrites_spread_at_a_low_rate_and_the_last_one_arrives() {
+    check_rewrite_rate(MemberTopic::TemplateAdvertisement);
+}
+
+#[test]
+fn digest_lists_of_a_trusted_box_have_the_same_rewrite_limit() {
+    check_rewrite_rate(MemberTopic::DigestList);
+}
+
+fn check_rewrite_rate(topic: MemberTopic) {
     run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
-        let topic = MemberTopic::TemplateAdvertisement;
+        if topic == MemberTopic::DigestList {
+            cluster.publish_template(DISHONEST, "text").await.unwrap();
+        }
         let disk = cluster.network.get_disk(VICTIM);
         let mut changes = cluster.meshes[VICTIM].subscribe();
         let mut body = Bytes::new();

@@ -341,7 +341,7 @@ fn list_warnings(mesh: &Mesh, members: &[Arc<Member>]) -> Vec<String> {
         .filter(|id| !mesh.is_invitation_closed(id))
         .map(|id| format!("Anyone with the invitation {id:?} can still enrol a box. When all have joined, run `kvmesh invite --close {id:?}`."))
         .collect();
-    // A digest list holds only for the fingerprint of the box that signed it.
+    // An attestation holds only for the fingerprint of the box that signed it.
     let mut names_by_count = BTreeMap::<_, Vec<_>>::new();
     for template in mesh.get_published_templates() {
         let trusted_members = template
