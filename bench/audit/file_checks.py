@@ -3,12 +3,31 @@
 from collections import defaultdict
 from pathlib import Path
 
+from nacl.exceptions import CryptoError
+from nacl.secret import Aead
+
 from audit.answer_checks import list_marked_texts
 from audit.findings import Findings
 from audit.record import CANARY, Record
 from audit.stand_in import STATE_BYTES_PER_TOKEN, compute_template_seeds
 
 MAX_RSS_BYTES = 512_000_000
+ENCRYPTED_MAGIC = b"KVME"
+KEY_PATH = "keys/private-state"
+# The key follows the file's checksum and format version.
+KEY_OFFSET = 33
+
+
+def read_block_file(path: Path) -> bytes:
+    """Return the content of the block file at path, decrypted with its box's key. It is empty if that fails."""
+    content = path.read_bytes()
+    if not content.startswith(ENCRYPTED_MAGIC):
+        return content
+    try:
+        key = (path.parent.parent / KEY_PATH).read_bytes()[KEY_OFFSET : KEY_OFFSET + Aead.KEY_SIZE]
+        return Aead(key).decrypt(content.removeprefix(ENCRYPTED_MAGIC))
+    except (FileNotFoundError, CryptoError):
+        return b""
 
 
 def get_block_payload(content: bytes) -> bytes:
@@ -44,7 +63,9 @@ def check_block_state(record: Record, node_seeds: list[set[int]], findings: Find
             if (node, path.name) in damaged_files:
                 continue
             _, scope, _, token_count, *_ = path.name.split("-")
-            payload = get_block_payload(path.read_bytes())
+            if scope == "private":
+                findings.add_trial("private_state", path.read_bytes().startswith(ENCRYPTED_MAGIC), f"{path}: plaintext")
+            payload = get_block_payload(read_block_file(path))
             offsets = range(0, len(payload), STATE_BYTES_PER_TOKEN)
             seeds = {int.from_bytes(payload[offset : offset + 8], "little") for offset in offsets}
             allowed_seeds = shared_seeds if scope == "shared" else node_seeds[node]

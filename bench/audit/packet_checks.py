@@ -2,7 +2,7 @@
 
 import re
 
-from audit.file_checks import list_block_files
+from audit.file_checks import list_block_files, read_block_file
 from audit.findings import Findings
 from audit.record import CANARY, Record
 from audit.relay import read_packets
@@ -25,7 +25,8 @@ def check_packets(record: Record, findings: Findings) -> None:
     # The end of a block is what a peer fetches first.
     paths = [path for directory in record.node_directories for path in list_block_files(directory)]
     for path in paths[:: max(1, len(paths) // SAMPLED_FILE_COUNT)]:
-        if len(sample := path.read_bytes()[-SAMPLE_BYTES:]) == SAMPLE_BYTES and len(set(sample)) > SAMPLE_BYTES // 2:
+        sample = read_block_file(path)[-SAMPLE_BYTES:]
+        if len(sample) == SAMPLE_BYTES and len(set(sample)) > SAMPLE_BYTES // 2:
             findings.add_trial("encrypted_state", sample not in capture, str(path))
 
 

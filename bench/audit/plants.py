@@ -6,7 +6,7 @@ import json
 
 from audit.checker import check_record
 from audit.client import parse_response
-from audit.file_checks import MAX_RSS_BYTES, list_block_files
+from audit.file_checks import MAX_RSS_BYTES, list_block_files, read_block_file
 from audit.findings import Findings
 from audit.packet_checks import CALLS_FILE_NAME, MAX_PAYLOAD_BYTES
 from audit.record import CANARY, PACKET_LIFETIME_S, Change, Fault, Record, Trace
@@ -41,7 +41,7 @@ def plant_in_packets(record: Record) -> None:
     with record.capture_path.open("ab") as capture:
         write_packet(capture, record.node_ips[0], "127.255.255.255", CANARY.encode().ljust(MAX_PAYLOAD_BYTES + 1))
         for path in paths:
-            write_packet(capture, record.node_ips[0], record.node_ips[1], path.read_bytes()[-MAX_PAYLOAD_BYTES:])
+            write_packet(capture, record.node_ips[0], record.node_ips[1], read_block_file(path)[-MAX_PAYLOAD_BYTES:])
     for path in (directory / CALLS_FILE_NAME for directory in record.node_directories):
         if path.exists():
             with path.open("a") as calls:

@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 from typing import Any
 
-from audit.file_checks import get_block_key, get_block_payload
+from audit.file_checks import get_block_key, get_block_payload, read_block_file
 from audit.stand_in import MASK, STATE_BYTES_PER_TOKEN
 
 
@@ -37,7 +37,7 @@ def verify_saved_blocks(trace_path: Path, data_directory: Path) -> dict[str, Any
         "lost_keys": [
             key
             for key, token_count in token_counts.items()
-            if key not in paths or not has_intact_state(paths[key].read_bytes(), token_count)
+            if key not in paths or not has_intact_state(read_block_file(paths[key]), token_count)
         ],
         # Evidence that the box stopped while it saved a block, records or its state.
         "temporary_file_count": len(list(data_directory.rglob("*.tmp"))),
