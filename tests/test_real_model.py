@@ -9,7 +9,17 @@ from typing import Any
 
 import pytest
 from conftest import BINARY_DIRECTORY
-from harness.lab_mesh import MODEL_PATH, Answer, Node, read_peak_rss_mb, run_mesh, send_chat, wait_until
+from harness.lab_mesh import (
+    MODEL_PATH,
+    Answer,
+    Node,
+    parse_metrics,
+    read_peak_rss_mb,
+    read_url,
+    run_mesh,
+    send_chat,
+    wait_until,
+)
 
 NODE_COUNT = 3
 PROMPT_COUNT = 50
@@ -74,6 +84,17 @@ def get_token_counts(answers: dict[int, Answer], source: str) -> list[int]:
     return [answers[index].usage_chunk["kvmesh"][f"{source}_tokens"] for index in sorted(answers)]
 
 
+def wait_until_verifiers_are_idle(nodes: list[Node]) -> None:
+    """Return once no box has computed in the background for CATALOG_DELAY_S."""
+    previous_total_s, change_time = -1.0, time.monotonic()
+    while time.monotonic() - change_time < CATALOG_DELAY_S:
+        metrics = [parse_metrics(read_url(f"{node.url}/metrics") or "") for node in nodes]
+        total_s = sum(values["background_compute_seconds_total"] for values in metrics)
+        if total_s != previous_total_s:
+            previous_total_s, change_time = total_s, time.monotonic()
+        time.sleep(1)
+
+
 @pytest.fixture(scope="module")
 def nodes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Node]]:
     assert MODEL_PATH.exists(), "run scripts/get-model.sh first"
@@ -86,7 +107,6 @@ def nodes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Node]]:
 
 def test_answers_are_identical_across_cold_warm_fetched_and_restarted(nodes: list[Node]) -> None:
     cold = send_all_prompts(nodes, 0)
-    catalog_deadline = time.monotonic() + CATALOG_DELAY_S
     expected_texts = get_texts(cold)
     assert len(set(expected_texts.values())) > PROMPT_COUNT / 2
     assert max(get_token_counts(cold, "local")) <= COMMON_PREFIX_TOKENS
@@ -96,11 +116,13 @@ def test_answers_are_identical_across_cold_warm_fetched_and_restarted(nodes: lis
     assert get_texts(warm) == expected_texts
     assert min(get_token_counts(warm, "local")) > 30
 
-    time.sleep(max(0, catalog_deadline - time.monotonic()))
-    fetched = send_all_prompts(nodes, 1)
-    assert get_texts(fetched) == expected_texts
+    wait_until_verifiers_are_idle(nodes)
+    # One of the two other boxes is a text's verifier and has its own copy. The other must fetch.
+    second, third = (send_all_prompts(nodes, node_offset) for node_offset in (1, 2))
+    assert get_texts(second) == get_texts(third) == expected_texts
     # A box computes while it fetches, so on a busy machine it may finish a short prefix first.
-    fetched_counts = get_token_counts(fetched, "fetched")
+    count_pairs = zip(get_token_counts(second, "fetched"), get_token_counts(third, "fetched"), strict=True)
+    fetched_counts = [max(pair) for pair in count_pairs]
     print(f"fetched tokens per prompt: {fetched_counts}")
     assert sum(count > 0 for count in fetched_counts) >= 0.8 * PROMPT_COUNT
     assert max(fetched_counts) > 256

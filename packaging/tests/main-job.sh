@@ -49,24 +49,37 @@ has_neighbor() {
     "$1" status --json | jq --exit-status 'any(.neighbors[]; .is_reachable)'
 }
 
-# Usage: check_fetch HOLDER REQUESTER NOUN. Sets `expected_answer`.
-check_fetch() {
-    local text computed fetched
-    print_text "$3" "$sentence_count" >"$3.txt"
-    text=$(<"$3.txt")
-    for box in "$1" "$2"; do
-        wait_until has_neighbor "$box"
-        "$box" template share "$3.txt" --yes >/dev/null 2>&1
-    done
-    computed=$(ask_box "$1" "$text")
-    assert_json "$1 computes" "$computed" '.answer != "" and .kvmesh.fetched_tokens == 0'
-    expected_answer=$(jq .answer <<<"$computed")
-    sleep $catalog_delay_s
-    fetched=$(ask_box "$2" "$text")
-    assert_json "$2 fetches" "$fetched" ".answer == $expected_answer and .kvmesh.fetched_tokens > 0"
+# Usage: ask_shared_text BOX NOUN
+ask_shared_text() {
+    print_text "$2" "$sentence_count" >"$2.txt"
+    wait_until has_neighbor "$1"
+    "$1" template share "$2.txt" --yes >/dev/null 2>&1
+    ask_box "$1" "$(<"$2.txt")"
 }
 
-# Usage: check_cache_hit BOX NOUN, after check_fetch with that NOUN.
+# Usage: check_computation BOX NOUN. Sets `expected_answer`.
+check_computation() {
+    local computed
+    computed=$(ask_shared_text "$1" "$2")
+    assert_json "$1 computes" "$computed" '.answer != "" and .kvmesh.fetched_tokens == 0'
+    expected_answer=$(jq .answer <<<"$computed")
+}
+
+# Usage: check_fetch BOX NOUN, after check_computation. BOX must be too slow to compute its own copy first.
+check_fetch() {
+    sleep $catalog_delay_s
+    assert_json "$1 fetches" "$(ask_shared_text "$1" "$2")" ".answer == $expected_answer and .kvmesh.fetched_tokens > 0"
+}
+
+# Usage: check_verification ORIGIN VERIFIER NOUN. In a mesh of two, each box computes the other's texts while idle.
+check_verification() {
+    check_computation "$1" "$3"
+    sleep $catalog_delay_s
+    assert_json "$2 has computed in advance" "$(ask_shared_text "$2" "$3")" \
+        ".answer == $expected_answer and .kvmesh.local_tokens > $sentence_tokens"
+}
+
+# Usage: check_cache_hit BOX NOUN, after check_computation with that NOUN.
 check_cache_hit() {
     assert_json "$1 has the state" "$(ask_box "$1" "$(<"$2.txt")")" \
         ".answer == $expected_answer and .kvmesh.local_tokens > ($sentence_tokens - 1) * $sentence_count"

@@ -69,8 +69,8 @@ check_mesh() {
     printf '[model]\nthread_count = 2\n' >peer.toml
     peer_box join invitation --label office --keep-invitation
     start_peer model.gguf
-    check_fetch peer_box packaged_box Hall
-    check_fetch packaged_box peer_box Shed
+    check_verification peer_box packaged_box Hall
+    check_verification packaged_box peer_box Shed
 
     local box_id
     box_id=$(get_box_id)
@@ -112,7 +112,7 @@ check_upgrade() {
     sed -i 's/^name = .*/name = "edited"/' /etc/kvmesh/kvmesh.toml
     kvmesh join invitation --label 5D --keep-invitation
     systemctl start kvmesh
-    check_fetch packaged_box peer_box Yard
+    check_verification packaged_box peer_box Yard
     local box_id
     box_id=$(get_box_id)
 
@@ -121,7 +121,7 @@ check_upgrade() {
     assert_equal "the identity after an upgrade" "$box_id" "$(get_box_id)"
     kvmesh status | grep edited || fail_test "the upgrade lost the configuration"
     check_cache_hit packaged_box Yard
-    check_fetch peer_box packaged_box Lift
+    check_verification peer_box packaged_box Lift
 }
 
 check_real_model_memory() {
@@ -137,10 +137,10 @@ check_real_model_memory() {
     assert_equal "restarts" 0 "$(get_unit_property NRestarts)"
 }
 
-check_real_model_fetch() {
+check_real_model_mesh() {
     sentence_count=10
     start_peer real-model.gguf
-    check_fetch peer_box packaged_box Pool
+    check_verification peer_box packaged_box Pool
 }
 
 "$1"

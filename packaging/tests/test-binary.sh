@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs two boxes of an installed program outside the checkout: one computes a prompt with a real
-# model, the other fetches its state, and both answer identically, also after a restart.
+# Runs three boxes of an installed program outside the checkout: one computes a prompt with a real
+# model, one verifies its state and one fetches it. All answer identically, also after a restart.
 # Usage: packaging/tests/test-binary.sh MODEL COMMAND... (absolute paths). Needs jq.
 set -euo pipefail
 # shellcheck source=packaging/tests/main-job.sh
@@ -11,11 +11,13 @@ HOME=$(mktemp -d)
 cd "$HOME"
 trap 'stop_boxes; rm -rf "$HOME"' EXIT
 printf '[model]\nthread_count = 1\n' >kvmesh.toml
+printf '[model]\nthread_count = 1\n[lab]\nthrottle_tokens_per_s = 8.0\n' >slow.toml
 export KVMESH_CONFIG=$HOME/kvmesh.toml
 process_ids=()
 
 first_box() { KVMESH_DATA_DIRECTORY=first_box "${program[@]}" "$@"; }
 second_box() { KVMESH_DATA_DIRECTORY=second_box "${program[@]}" "$@"; }
+third_box() { KVMESH_DATA_DIRECTORY=third_box "${program[@]}" "$@"; }
 
 start_box() {
     "${program[@]}" serve --data-directory "$1" --model "$model_path" --log-level warn \
@@ -32,10 +34,16 @@ stop_boxes() {
 first_box init >/dev/null
 first_box invite invitation --join-address "$(print_address 1)" >/dev/null
 first_box join invitation --label 1A --keep-invitation
-second_box join invitation --label 1B
+second_box join invitation --label 1B --keep-invitation
+third_box join invitation --label 1C
 start_box first_box "$(print_address 1)"
 start_box second_box "$(print_address 2)"
-check_fetch first_box second_box Room
+check_computation first_box Room
+# It joins now, so the second box is the verifier.
+KVMESH_CONFIG=slow.toml start_box third_box "$(print_address 3)"
+check_fetch third_box Room
+second_box template share Room.txt --yes >/dev/null
+check_cache_hit second_box Room
 stop_boxes
 start_box first_box "$(print_address 1)"
 wait_until first_box status

@@ -35,4 +35,4 @@ run_stage prepare_image 512
 run_stage check_first_boot 512
 run_stage check_mesh 1024
 run_stage check_real_model_memory 512
-run_stage check_real_model_fetch 1024
+run_stage check_real_model_mesh 1024

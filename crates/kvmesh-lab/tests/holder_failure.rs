@@ -1,4 +1,4 @@
-//! A holder that fails during a transfer delays a prompt by at most 0.5 s against computing locally.
+//! Holders that fail during a transfer delay a prompt by at most 0.5 s against computing locally.
 
 use std::time::Duration;
 
@@ -11,14 +11,19 @@ use kvmesh_lab::workload::{Scenario, Topology, generate_text};
 use kvmesh_sim::{DiskFaults, LinkFault, SimNetwork, run_simulation};
 use tokio::time::{Instant, sleep};
 
-const HOLDER: usize = 0;
-const REQUESTER: usize = 1;
+const ORIGIN: usize = 0;
 
-type ApplyFault = fn(&SimNetwork);
+struct Roles {
+    /// The origin and its verifier. Both fail, so that the requester has no other source.
+    holders: [usize; 2],
+    requester: usize,
+}
 
-fn degrade_holder(network: &SimNetwork, mbps: f64, loss: f64, corruption: f64) {
+type ApplyFault = fn(&SimNetwork, &Roles);
+
+fn degrade_holders(network: &SimNetwork, roles: &Roles, mbps: f64, loss: f64, corruption: f64) {
     network.apply_fault(&LinkFault::Degrade {
-        nodes: vec![HOLDER],
+        nodes: roles.holders.into(),
         mbps,
         loss,
         corruption,
@@ -26,33 +31,40 @@ fn degrade_holder(network: &SimNetwork, mbps: f64, loss: f64, corruption: f64) {
 }
 
 const FAULTS: [(&str, ApplyFault); 10] = [
-    ("kill", |network| network.kill_node(HOLDER)),
-    ("power-off", |network| network.power_off_node(HOLDER)),
-    ("pause", |network| network.pause_node(HOLDER)),
-    ("partition", |network| {
-        network.apply_fault(&LinkFault::Partition(vec![HOLDER]))
+    ("kill", |network, roles| {
+        (roles.holders.iter()).for_each(|node| network.kill_node(*node))
     }),
-    ("lost responses", |network| {
-        network.apply_fault(&LinkFault::OneWayPartition(vec![HOLDER]))
+    ("power-off", |network, roles| {
+        (roles.holders.iter()).for_each(|node| network.power_off_node(*node))
     }),
-    ("lost requests", |network| {
-        network.apply_fault(&LinkFault::OneWayPartition(vec![REQUESTER]))
+    ("pause", |network, roles| {
+        (roles.holders.iter()).for_each(|node| network.pause_node(*node))
     }),
-    ("slow link", |network| {
-        degrade_holder(network, 0.05, 0.0, 0.0)
+    ("partition", |network, roles| {
+        network.apply_fault(&LinkFault::Partition(roles.holders.into()))
     }),
-    ("lossy link", |network| {
-        degrade_holder(network, 5.0, 0.6, 0.0)
+    ("lost responses", |network, roles| {
+        network.apply_fault(&LinkFault::OneWayPartition(roles.holders.into()))
     }),
-    ("corruption", |network| {
-        degrade_holder(network, 5.0, 0.0, 1.0)
+    ("lost requests", |network, roles| {
+        network.apply_fault(&LinkFault::OneWayPartition(vec![roles.requester]))
     }),
-    ("stalled flash", |network| {
-        let latency = Duration::from_secs(100);
-        network.get_disk(HOLDER).set_faults(DiskFaults {
-            latency,
-            ..DiskFaults::default()
-        });
+    ("slow link", |network, roles| {
+        degrade_holders(network, roles, 0.05, 0.0, 0.0)
+    }),
+    ("lossy link", |network, roles| {
+        degrade_holders(network, roles, 5.0, 0.6, 0.0)
+    }),
+    ("corruption", |network, roles| {
+        degrade_holders(network, roles, 5.0, 0.0, 1.0)
+    }),
+    ("stalled flash", |network, roles| {
+        for node in roles.holders {
+            network.get_disk(node).set_faults(DiskFaults {
+                latency: Duration::from_secs(100),
+                ..DiskFaults::default()
+            });
+        }
     }),
 ];
 
@@ -62,7 +74,7 @@ struct Trial {
     has_abandoned_fetch: bool,
 }
 
-/// The holder computes a template, and fails `fault_delay` after the requester's prompt for it.
+/// The holders compute a template, and fail `fault_delay` after the requester's prompt for it.
 fn run_trial(
     policy: LabPolicy,
     template_tokens: usize,
@@ -91,15 +103,23 @@ fn run_trial(
     };
     run_simulation(async {
         let cluster = SimulatedCluster::start(&settings, true).await.unwrap();
-        cluster.send_prompt(HOLDER, &request).await.unwrap();
-        sleep(Duration::from_secs(40)).await;
+        cluster.send_prompt(ORIGIN, &request).await.unwrap();
+        sleep(Duration::from_secs(80)).await;
+        let is_verifier = (cluster.take_trace_events(1).unwrap().iter())
+            .any(|(_, event)| matches!(event, Event::BackgroundCompute { .. }));
+        let (verifier, requester) = if is_verifier { (1, 2) } else { (2, 1) };
+        let roles = Roles {
+            holders: [ORIGIN, verifier],
+            requester,
+        };
         let start_time = Instant::now();
-        let (answer, ()) = futures::join!(cluster.send_prompt(REQUESTER, &request), async {
+        let (answer, ()) = futures::join!(cluster.send_prompt(requester, &request), async {
             sleep(fault_delay).await;
-            apply_fault(cluster.network());
+            apply_fault(cluster.network(), &roles);
         });
         let answer = answer.unwrap();
-        let events = cluster.take_trace_events(REQUESTER).unwrap();
+        assert_eq!(answer.sources.local_tokens, 0);
+        let events = cluster.take_trace_events(requester).unwrap();
         Trial {
             ttft_s: (answer.first_token_time - start_time).as_secs_f64(),
             answer,
@@ -118,17 +138,23 @@ fn failing_holder_delays_a_prompt_by_at_most_half_a_second() {
             LabPolicy::LocalOnly,
             template_tokens,
             Duration::ZERO,
-            |_| {},
+            |_, _| {},
         );
         assert_eq!(local.answer.sources.fetched_tokens, 0);
-        let fetch_s = run_trial(LabPolicy::Default, template_tokens, Duration::ZERO, |_| {}).ttft_s;
+        let fetch_s = run_trial(
+            LabPolicy::NoReplication,
+            template_tokens,
+            Duration::ZERO,
+            |_, _| {},
+        )
+        .ttft_s;
         assert!(fetch_s < local.ttft_s);
         // Fault times are dense during the handshake, and then cover the whole transfer.
         for share in (0..12).map(|step| (f64::from(step) / 12.0).powi(2)) {
             let fault_delay = Duration::from_secs_f64(share * fetch_s);
             for (name, apply_fault) in FAULTS {
                 let trial = run_trial(
-                    LabPolicy::Default,
+                    LabPolicy::NoReplication,
                     template_tokens,
                     fault_delay,
                     apply_fault,

@@ -4,18 +4,21 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use kvmesh_core::trace::Event;
 use tokio::time::{Instant, sleep};
 
 use super::outcome::to_exit_code;
 use super::signals::StopSignals;
 use super::up::{MeshOptions, start_mesh};
-use crate::cluster::{Answer, ChatRequest, Cluster};
+use crate::cluster::{Answer, ChatRequest, Cluster, ModelVariant};
 
+/// The last box joins late, because a running box would compute its own copy while idle.
 const NODE_COUNT: usize = 3;
 /// The instructions have about 1,000 tokens.
 const RULE_COUNT: usize = 60;
 /// New blocks appear in neighbors' catalogs within this time.
 const CATALOG_DELAY: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub async fn run_demo(options: MeshOptions) -> Result<ExitCode> {
     StopSignals::new()?
@@ -25,7 +28,7 @@ pub async fn run_demo(options: MeshOptions) -> Result<ExitCode> {
 
 async fn compare_sources(options: &MeshOptions) -> Result<ExitCode> {
     println!(
-        "Starting {NODE_COUNT} boxes, each a process, on emulated {} Mbps links.",
+        "Starting boxes 0 and 1, each a process, on emulated {} Mbps links.",
         options.link_mbps
     );
     if options.model.is_none() {
@@ -34,31 +37,52 @@ async fn compare_sources(options: &MeshOptions) -> Result<ExitCode> {
         );
     }
     let directory = tempfile::Builder::new().prefix("kvmesh-demo-").tempdir()?;
-    let (cluster, _port) = start_mesh(options, NODE_COUNT, directory.path()).await?;
+    let (cluster, _port) =
+        start_mesh(options, NODE_COUNT, NODE_COUNT - 1, directory.path()).await?;
     let request = create_request();
 
     println!("\n1. Box 0 has never seen the instructions, and computes their state.");
     let computed = send_and_print(&cluster, 0, &request).await?;
     println!(
-        "\nWaiting {} s, within which the neighbors learn of box 0's new blocks.",
+        "\nWaiting {} s. Fetched state needs the signatures of two boxes that each computed it,\n\
+         so box 1 gets the text and computes it too, as the verifier.",
         CATALOG_DELAY.as_secs()
     );
     sleep(CATALOG_DELAY).await;
-    println!("\n2. Box 1 has never seen them either, and fetches state from box 0.");
-    let fetched = send_and_print(&cluster, 1, &request).await?;
-    println!("\n3. Box 1 now has the state itself.");
-    let local = send_and_print(&cluster, 1, &request).await?;
+    println!(
+        "\n2. Box 2 joins. It is asked before it has computed a copy while idle, so it fetches state."
+    );
+    cluster.start_node(2, ModelVariant::default()).await?;
+    wait_for_summary(&cluster, 2).await?;
+    let fetched = send_and_print(&cluster, 2, &request).await?;
+    println!("\n3. Box 2 now has the state in its cache.");
+    let cached = send_and_print(&cluster, 2, &request).await?;
+    println!("\n4. Box 1 is asked for the first time, and uses what it computed while idle.");
+    let precomputed = send_and_print(&cluster, 1, &request).await?;
 
-    if computed.text != fetched.text || computed.text != local.text {
+    if [&fetched, &cached, &precomputed]
+        .iter()
+        .any(|answer| answer.text != computed.text)
+    {
         println!("\nThe answers differ: promise 1 was violated.");
         return Ok(to_exit_code(false));
     }
-    println!("\nThe three answers are identical.");
+    println!("\nThe four answers are identical.");
     ensure!(
         fetched.sources.fetched_tokens > 0,
-        "box 1 fetched nothing: the policy does not fetch, or computing is faster (see --prefill-tokens-per-s)"
+        "box 2 fetched nothing: the policy does not fetch, or computing is faster (see --prefill-tokens-per-s)"
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// Waits, for at most [`CATALOG_DELAY`], until `node` has the summary of a neighbor's blocks.
+async fn wait_for_summary(cluster: &dyn Cluster, node: usize) -> Result<()> {
+    let deadline = Instant::now() + CATALOG_DELAY;
+    let is_summary = |(_, event): &(Instant, Event)| matches!(event, Event::SummaryUpdated { .. });
+    while Instant::now() < deadline && !cluster.take_trace_events(node)?.iter().any(is_summary) {
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 fn create_request() -> ChatRequest {

@@ -77,9 +77,10 @@ pub async fn run_mesh(options: UpOptions) -> Result<ExitCode> {
             .prefix("nodes-")
             .tempdir_in(&output_directory)?
             .keep();
+        let node_count = options.node_count.into();
         let (cluster, _port) =
-            start_mesh(&options.mesh_options, options.node_count.into(), &directory).await?;
-        let nodes = (0..options.node_count.into()).map(|node| cluster.describe_node(node));
+            start_mesh(&options.mesh_options, node_count, node_count, &directory).await?;
+        let nodes = (0..node_count).map(|node| cluster.describe_node(node));
         let description = json!({
             "nodes": nodes.collect::<Result<Vec<_>>>()?,
             "operator_key": cluster.write_operator_key()?,
@@ -103,10 +104,12 @@ pub async fn run_mesh(options: UpOptions) -> Result<ExitCode> {
         .unwrap_or(Ok(ExitCode::SUCCESS))
 }
 
-/// Enrols and starts `node_count` nodes on lossless direct links, and waits until they are neighbors.
+/// Enrols `node_count` nodes on lossless direct links, starts the first `started_count`, and waits
+/// until those are neighbors.
 pub async fn start_mesh(
     options: &MeshOptions,
     node_count: usize,
+    started_count: usize,
     directory: &Path,
 ) -> Result<(ProcessCluster, PortReservation)> {
     let scenario = Scenario {
@@ -143,10 +146,12 @@ pub async fn start_mesh(
     cluster.enrol_nodes().await?;
     // The others join through node 0.
     cluster.start_node(0, ModelVariant::default()).await?;
-    try_join_all((1..node_count).map(|node| cluster.start_node(node, ModelVariant::default())))
+    try_join_all((1..started_count).map(|node| cluster.start_node(node, ModelVariant::default())))
         .await?;
     if settings.node_policy.uses_peers {
-        cluster.wait_until_nodes_have_neighbors().await?;
+        cluster
+            .wait_until_nodes_have_neighbors(started_count)
+            .await?;
     }
     wait_until_mesh_is_idle(&cluster).await;
     cluster.end_history();

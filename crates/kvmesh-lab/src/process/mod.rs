@@ -127,15 +127,16 @@ impl ProcessCluster {
         Ok(())
     }
 
-    pub async fn wait_until_nodes_have_neighbors(&self) -> Result<()> {
+    /// Expects that exactly the first `node_count` nodes are running.
+    pub async fn wait_until_nodes_have_neighbors(&self, node_count: usize) -> Result<()> {
         let expected_count = match self.settings.policy {
             LabPolicy::Central => 0,
             _ => MIN_NEIGHBOR_COUNT
                 .min(self.settings.neighbor_count)
-                .min(self.nodes.len() - 1),
+                .min(node_count - 1),
         };
         let start_time = Instant::now();
-        for (node, process) in self.nodes.iter().enumerate() {
+        for (node, process) in self.nodes[..node_count].iter().enumerate() {
             while client::count_reachable_neighbors(&self.client, &process.get_url()).await?
                 < expected_count
             {

@@ -104,7 +104,7 @@ fn nodes_end_when_the_lab_is_killed() {
 }
 
 #[test]
-fn demo_shows_one_answer_from_three_sources() {
+fn demo_shows_one_answer_computed_fetched_and_cached() {
     let mut command = create_lab_command("demo");
     let output = command
         .args(["--prefill-tokens-per-s", "100"])
@@ -112,6 +112,22 @@ fn demo_shows_one_answer_from_three_sources() {
         .unwrap();
     assert_exit_code(&output, 0);
     let text = String::from_utf8(output.stdout).unwrap();
-    assert_eq!(text.matches("Time to first token").count(), 3, "{text}");
-    assert!(text.contains("The three answers are identical."), "{text}");
+    let list_counts = |source: &str| -> Vec<usize> {
+        let lines = text
+            .lines()
+            .filter(|line| line.contains("Time to first token"));
+        let prefixes = lines.map(|line| line.split_once(source).unwrap().0);
+        prefixes
+            .map(|prefix| prefix.split_whitespace().last().unwrap().parse().unwrap())
+            .collect()
+    };
+    assert!(
+        matches!(list_counts("computed")[..], [(900..), _, 0..100, 0..100]),
+        "{text}"
+    );
+    assert!(
+        matches!(list_counts("fetched")[..], [0, (1..), 0, 0]),
+        "{text}"
+    );
+    assert!(text.contains("The four answers are identical."), "{text}");
 }

@@ -158,9 +158,18 @@ fn building_view_lists_problems_first_and_hides_usage_from_residents() {
         ["1B", "1C"].map(|label| TestBox::start_member(label, Some(&first_box)));
     first_box.wait_for_members(3);
     second_box.check_answer("Be brief.", "Hello", false);
+    // 1B answers 1A only after it has compared its revocations with 1C.
+    let wait_for_view = |has_unreachable_box: bool| {
+        wait_until("the view shows which boxes answer", || {
+            Some(first_box.run_json_command(&["status", "--building"])).filter(|status| {
+                status["boxes"].to_string().contains("unreachable") == has_unreachable_box
+            })
+        })
+    };
+    wait_for_view(false);
     third_box.send_signal(Signal::STOP);
 
-    let status = first_box.run_json_command(&["status", "--building"]);
+    let status = wait_for_view(true);
     let boxes = status["boxes"].as_array().unwrap();
     assert_eq!(
         boxes

@@ -362,6 +362,37 @@ impl TestBox {
         })
     }
 
+    /// Waits until this box has stored the signature of the box `label` for `text_count` templates.
+    pub fn wait_for_attestations(&self, label: &str, text_count: usize) {
+        let signer = create_credentials(label).key_pair.public_key();
+        let directory = self
+            .config
+            .data_directory
+            .join(kvmesh_node::TEMPLATE_DIRECTORY);
+        wait_until("the verifier has signed", || {
+            let signed_count = std::fs::read_dir(&directory)
+                .ok()?
+                .filter_map(|entry| {
+                    Some(entry.ok()?.path()).filter(|path| path.extension().is_none())
+                })
+                .filter_map(|path| std::fs::read(path).ok())
+                .filter(|content| {
+                    content
+                        .windows(signer.0.len())
+                        .any(|bytes| bytes == signer.0)
+                })
+                .count();
+            (signed_count >= text_count).then_some(())
+        });
+    }
+
+    /// The box stays a member and a witness of the records, but no longer offers its blocks.
+    pub fn restart_without_peers(&mut self) {
+        self.stop_process(Signal::TERM);
+        self.config.lab.policy = Some(kvmesh_node::Policy::LOCAL_ONLY);
+        self.start_process();
+    }
+
     /// Whether this box has held a summary of the box `label` with all of `blocks`.
     pub fn has_seen_blocks(&self, label: &str, blocks: &[BlockId]) -> bool {
         let holder = create_credentials(label).key_pair.public_key();

@@ -2,6 +2,7 @@
 //! That caching leaves a real model's output unchanged is tested with the llama.cpp engine.
 
 use kvmesh_core::trace::Event;
+use kvmesh_node::Policy;
 use rustix::process::Signal;
 
 use crate::harness::{CHAT_PATH, TestBox, create_chat_request, create_text};
@@ -14,21 +15,27 @@ const PREFILL_TOKENS_PER_S: f64 = 200.0;
 fn start_member(label: &str, first_box: Option<&TestBox>, model_version: u32) -> TestBox {
     TestBox::start_with(|test_box| {
         test_box.enrol_box(label, first_box);
+        // A box that computed a copy in advance would fetch nothing.
+        test_box.config.lab.policy = Some(Policy::NO_REPLICATION);
         test_box.get_stand_in().model_version = Some(model_version);
         test_box.get_stand_in().prefill_tokens_per_s =
             first_box.map(|_| PREFILL_TOKENS_PER_S).or(Some(0.0));
     })
 }
 
-/// Returns a box that holds the state of `text`, and a box whose catalog says so.
-fn start_holder_and_requester(text: &str) -> (TestBox, TestBox) {
+/// Returns the only box that serves the state of `text`, a box whose catalog says so, and the verifier.
+fn start_holder_and_requester(text: &str) -> (TestBox, TestBox, TestBox) {
     let holder = start_member("holder", None, 0);
+    let mut verifier = start_member("verifier", Some(&holder), 0);
+    holder.wait_for_summary("verifier", &[]);
     holder.check_answer(text, "first", true);
+    holder.wait_for_attestations("verifier", 1);
+    verifier.restart_without_peers();
     let mut blocks = holder.wait_until_saved(FULL_BLOCK_TOKENS);
     blocks.retain(|id| id.token_count == 256);
     let requester = start_member("requester", Some(&holder), 0);
     requester.wait_for_summary("holder", &blocks);
-    (holder, requester)
+    (holder, requester, verifier)
 }
 
 #[test]
@@ -59,9 +66,9 @@ fn state_of_other_weights_or_tokenizer_under_the_same_name_is_not_reused() {
 #[test]
 fn state_of_a_member_with_other_weights_is_not_fetched() {
     let text = create_text("rule", TEXT_TOKENS);
-    let (holder, _requester) = start_holder_and_requester(&text);
+    let (holder, _requester, _verifier) = start_holder_and_requester(&text);
     let other_box = start_member("other", Some(&holder), 1);
-    other_box.wait_for_members(3);
+    other_box.wait_for_members(4);
     assert_eq!(
         other_box
             .check_answer(&text, "question", true)
@@ -130,7 +137,7 @@ fn shared_and_private_blocks_are_reused_after_a_kill() {
 #[test]
 fn separate_processes_derive_equal_keys_and_share_state() {
     let text = create_text("rule", TEXT_TOKENS);
-    let (_holder, requester) = start_holder_and_requester(&text);
+    let (_holder, requester, _verifier) = start_holder_and_requester(&text);
     let sources = requester.check_answer(&text, "second", true);
     assert!(sources.fetched_tokens >= 256, "{sources:?}");
 }
@@ -138,7 +145,7 @@ fn separate_processes_derive_equal_keys_and_share_state() {
 #[test]
 fn prompt_is_computed_when_the_holder_hangs() {
     let text = create_text("rule", TEXT_TOKENS);
-    let (holder, requester) = start_holder_and_requester(&text);
+    let (holder, requester, _verifier) = start_holder_and_requester(&text);
     holder.send_signal(Signal::STOP);
     assert_eq!(
         requester.check_answer(&text, "second", true).fetched_tokens,
@@ -155,7 +162,7 @@ fn prompt_is_computed_when_the_holder_hangs() {
 #[test]
 fn false_hit_does_not_reach_the_client() {
     let text = create_text("rule", TEXT_TOKENS);
-    let (mut holder, requester) = start_holder_and_requester(&text);
+    let (mut holder, requester, _verifier) = start_holder_and_requester(&text);
     holder.check_answer("unrelated", "question", false);
     holder
         .list_block_files()

@@ -3,6 +3,7 @@
 
 use std::net::Ipv4Addr;
 
+use kvmesh_core::attestation::rank_verifiers;
 use kvmesh_core::block::{BlockHeader, VerifiedBlock};
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::key::{BlockId, Scope};
@@ -94,13 +95,11 @@ fn wrong_state_of_a_published_template_changes_no_answer() {
     ]);
     wait_for_shared_blocks(&office, 1);
     let blocks = wait_for_shared_blocks(&dishonest, 1);
+    office.wait_for_attestations(DISHONEST_LABEL, 1);
+    dishonest.wait_for_attestations("office", 1);
     let start_requester = |label: &str| {
         // A box that computed the template in advance would fetch nothing.
-        let policy = Policy {
-            precomputes_published: false,
-            ..Policy::DEFAULT
-        };
-        let test_box = start_member(label, Some(&office), policy);
+        let test_box = start_member(label, Some(&office), Policy::NO_REPLICATION);
         for holder in ["office", DISHONEST_LABEL] {
             test_box.wait_for_summary(holder, &blocks);
         }
@@ -136,30 +135,29 @@ fn wrong_state_of_a_published_template_changes_no_answer() {
 }
 
 #[test]
-fn wrong_state_of_a_marked_template_is_confined_and_shown_to_the_operator() {
-    let [text, other_text] = ["rule", "other"].map(|topic| create_text(topic, TEXT_TOKENS));
-    // Without copies, the dishonest box stays the only holder.
-    let office = start_member("office", None, Policy::LOCAL_PRECOMPUTE);
+fn wrong_state_of_a_marked_template_changes_no_answer_and_is_shown_to_the_operator() {
+    let [attested_text, unattested_text] =
+        ["rule", "other"].map(|topic| create_text(topic, TEXT_TOKENS));
+    let mut office = start_member("office", None, Policy::DEFAULT);
     let mut dishonest = start_member(DISHONEST_LABEL, Some(&office), Policy::DEFAULT);
-    for text in [&text, &other_text] {
-        dishonest.check_answer(text, "first", true);
-    }
+    dishonest.wait_for_summary("office", &[]);
+    // One text's state is replaced after its verification, and the other's before it is signed.
+    dishonest.check_answer(&attested_text, "first", true);
+    dishonest.wait_for_attestations("office", 1);
+    dishonest.restart_without_peers();
+    dishonest.check_answer(&unattested_text, "first", true);
     let blocks = wait_for_shared_blocks(&dishonest, 2);
+    dishonest.config.lab.policy = Some(Policy::DEFAULT);
     replace_state(&mut dishonest);
-    let victim = start_member("victim", Some(&office), Policy::DEFAULT);
-    victim.wait_for_summary(DISHONEST_LABEL, &blocks);
-
-    // The stated limit of trust: a marked prompt uses a member's state before the audit.
-    let header = [("Kvmesh-Shared-Prefix-Bytes", &*text.len().to_string())];
-    let request = create_chat_request(&text, "question").to_string();
-    let response = victim
-        .send_request("POST", CHAT_PATH, &header, request)
-        .parse_json();
+    let path = dishonest.write_file("shared.txt", &unattested_text);
+    dishonest.run_json_command(&["template", "share", &path, "--yes"]);
+    let request = create_chat_request(&unattested_text, "question");
     assert_ne!(
-        response["choices"][0]["message"]["content"],
-        victim.compute_expected_answer(&text, "question")
+        dishonest.post_json(CHAT_PATH, &request).parse_json()["choices"][0]["message"]["content"]
+            .as_str()
+            .unwrap(),
+        dishonest.compute_expected_answer(&unattested_text, "question")
     );
-    victim.check_answer(&text, "question", false);
 
     let key_option = office.write_operator_key();
     let building = wait_until("the operator sees the evidence", || {
@@ -169,7 +167,7 @@ fn wrong_state_of_a_marked_template_is_confined_and_shown_to_the_operator() {
     let (accused, evidence) = (&building["boxes"][0], &building["boxes"][0]["evidence"][0]);
     assert_eq!(accused["label"], DISHONEST_LABEL);
     assert_eq!(accused["problems"][0]["code"], "wrong_state");
-    assert_eq!(evidence["accuser_label"], "victim");
+    assert_eq!(evidence["accuser_label"], "office");
     let header: BlockHeader = from_value(evidence["header"].clone()).unwrap();
     let header = header
         .clone()
@@ -182,34 +180,70 @@ fn wrong_state_of_a_marked_template_is_confined_and_shown_to_the_operator() {
     );
     assert_ne!(evidence["signed_digest"], evidence["recomputed_digest"]);
 
-    victim.check_answer(&text, "question", true);
-    assert_eq!(
-        victim
-            .check_answer(&other_text, "question", true)
-            .fetched_tokens,
-        0
-    );
+    // Leaves the dishonest box as the only holder.
+    office.restart_without_peers();
+    let victim = start_member("victim", Some(&office), Policy::NO_REPLICATION);
+    victim.wait_for_summary(DISHONEST_LABEL, &blocks);
+    let uploaded_bytes = get_counter(&dishonest, "uploaded_bytes");
+    for text in [&attested_text, &unattested_text] {
+        for is_marked in [true, false] {
+            assert_eq!(
+                victim
+                    .check_answer(text, "question", is_marked)
+                    .fetched_tokens,
+                0
+            );
+        }
+    }
+    assert!(get_counter(&dishonest, "uploaded_bytes") > uploaded_bytes);
+}
+
+/// Returns a text for which the last of `labels` ranks last as a verifier, and so is not asked.
+fn find_text_for_ranking(labels: [&str; 3]) -> String {
+    let ids = labels.map(|label| create_credentials(label).key_pair.public_key());
+    let mut texts = (0..).map(|index| create_text(&format!("later{index}x"), TEXT_TOKENS));
+    let has_ranking = |text: &String| {
+        let test_box = TestBox::start_default();
+        test_box.check_answer(text, "question", true);
+        let blocks = wait_for_shared_blocks(&test_box, 1);
+        let anchor = blocks
+            .iter()
+            .find(|id| id.index == 0)
+            .unwrap()
+            .key
+            .to_key_hash();
+        rank_verifiers(anchor, ids.into_iter()).last() == ids.last()
+    };
+    texts.find(has_ranking).unwrap()
 }
 
 #[test]
 fn member_that_marks_correct_guesses_observes_nothing() {
-    let [earlier_guess, later_guess, public_text] =
-        ["earlier", "later", "public"].map(|topic| create_text(topic, TEXT_TOKENS));
+    let [earlier_guess, public_text] =
+        ["earlier", "public"].map(|topic| create_text(topic, TEXT_TOKENS));
+    // A verifier computes and advertises a text whatever its own household asked.
+    let later_guess = find_text_for_ranking([DISHONEST_LABEL, "verifier", "victim"]);
     let guesser = start_member(DISHONEST_LABEL, None, Policy::DEFAULT);
-    let victim = start_member("victim", Some(&guesser), Policy::DEFAULT);
+    let verifier = start_member("verifier", Some(&guesser), Policy::DEFAULT);
+    guesser.wait_for_summary("verifier", &[]);
     for text in [&public_text, &earlier_guess] {
         guesser.check_answer(text, "guess", true);
     }
     let blocks = wait_for_shared_blocks(&guesser, 2);
+    guesser.wait_for_attestations("verifier", 2);
+    let victim = start_member("victim", Some(&guesser), Policy::NO_REPLICATION);
+    let victim_id = create_credentials("victim").key_pair.public_key();
     victim.wait_for_summary(DISHONEST_LABEL, &blocks);
     let list_requested_keys = || -> Vec<_> {
         let get_keys = |event| match event {
-            Event::LookupReceived { keys, .. } => keys,
+            Event::LookupReceived {
+                requester, keys, ..
+            } if requester == victim_id => keys,
             _ => Vec::new(),
         };
-        guesser
-            .read_events()
+        [&guesser, &verifier]
             .into_iter()
+            .flat_map(TestBox::read_events)
             .flat_map(get_keys)
             .collect()
     };
