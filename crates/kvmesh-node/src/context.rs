@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use kvmesh_core::Token;
 use kvmesh_core::attestation::Provenance;
-use kvmesh_core::block::{VerifiedBlock, VerifiedSlice, count_slices, get_slice_range};
+use kvmesh_core::block::{
+    SLICE_TOKENS, VerifiedBlock, VerifiedSlice, count_slices, get_slice_range,
+};
 use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Layout, count_common_tokens};
 use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, StateReuse};
@@ -89,7 +91,10 @@ impl Context {
         }
         (self.shared_token_count, self.is_background) = (shared_token_count, is_background);
         self.fetched_headers.clear();
-        if let Some((start, _)) = self.imports.first().filter(|_| is_background) {
+        // All chats begin with the same tokens, which would pass their signers on to every block.
+        if let Some((start, _)) = self.imports.first()
+            && (is_background || token_count < SLICE_TOKENS)
+        {
             token_count = token_count.min(*start);
         }
         self.truncate(shared.key_space.align_down(token_count))

@@ -140,11 +140,8 @@ impl Prefill<'_> {
     }
 
     /// A box signs the result of a background job, so that must be its own work.
-    fn may_import(&mut self, block: &VerifiedBlock) -> bool {
+    fn may_import(&self, block: &VerifiedBlock) -> bool {
         let provenance = block.provenance();
-        // Format version 1 stored fetched blocks with one signature, and built later ones on them.
-        self.has_import_failed |=
-            provenance.has_unrecorded_source && block.header().producer != self.shared.local_id();
         !self.has_import_failed && (provenance.is_local() || self.goal.is_some())
     }
 

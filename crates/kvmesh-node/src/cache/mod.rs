@@ -167,7 +167,7 @@ impl Shared {
     ) -> Option<VerifiedBlock> {
         let stored_block = self.store.read_with_priority(&id.key, priority).await;
         let block = stored_block.or_else(|| self.cache.memory.lock().get(&id.key))?;
-        if self.is_trusted(block.provenance()) {
+        if self.is_block_trusted(&block) {
             return Some(block);
         }
         // The first poll updates the index. The deletion queues behind the prompt that is reading.

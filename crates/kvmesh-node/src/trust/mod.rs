@@ -4,10 +4,11 @@ mod audit;
 mod certification;
 
 use kvmesh_core::attestation::{Certificate, Provenance, rank_verifiers, select_signers};
-use kvmesh_core::block::VerifiedHeader;
+use kvmesh_core::block::{VerifiedBlock, VerifiedHeader};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, KeyHash};
 use kvmesh_core::layout::Layout;
+use kvmesh_net::mesh::Mesh;
 
 pub use audit::{Blocklist, Evidence, audit_cached_blocks};
 
@@ -33,9 +34,25 @@ impl Shared {
     }
 
     /// Whether no signer that the state rests on was revoked, expelled or caught since.
+    ///
+    /// Releases that recorded no source accepted published state with a trusted box's signature
+    /// alone. It could reach any later block, because the engine keeps the tokens that consecutive
+    /// prompts have in common, and all chats begin with the same token.
     pub fn is_trusted(&self, provenance: &Provenance) -> bool {
         !self.blocklist.intersects(provenance)
             && provenance.signers.iter().all(|id| self.is_valid_signer(id))
+            && (!provenance.has_unrecorded_source
+                || self
+                    .mesh
+                    .as_ref()
+                    .is_none_or(Mesh::has_trusted_no_other_box))
+    }
+
+    /// Also rejects a block without recorded source from an earlier identity, whose mesh is unknown.
+    pub fn is_block_trusted(&self, block: &VerifiedBlock) -> bool {
+        let provenance = block.provenance();
+        self.is_trusted(provenance)
+            && (!provenance.has_unrecorded_source || block.header().producer == self.local_id())
     }
 
     /// The boxes that the operator trusts as origins of the text that `certificate` covers, or

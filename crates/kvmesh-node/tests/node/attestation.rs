@@ -108,6 +108,21 @@ fn revoking_one_of_two_signers_discards_their_state_and_its_descendants() {
 }
 
 #[test]
+fn unrelated_prompt_does_not_inherit_the_fetched_state_of_its_first_token() {
+    run_simulation(async {
+        let text = create_text("word", 600);
+        let (mesh, _, victim) = start_with_collusion(&text, create_settings()).await;
+        // The marked prompt is fetched from position 0 while it is queued.
+        let _completion = mesh.nodes[victim].submit(create_request(&create_text("long", 1200), 0));
+        let answer = mesh
+            .ask_unchecked(victim, create_marked_request(&text))
+            .await;
+        assert!(answer.sources.fetched_tokens >= 600, "{answer:?}");
+        mesh.ask(victim, create_request("private text", 0)).await;
+    });
+}
+
+#[test]
 fn audits_of_a_sample_catch_colluding_signers_for_good() {
     run_simulation(async {
         let text = create_text("word", 1200);
@@ -171,7 +186,7 @@ fn state_of_a_failed_answer_is_erased_and_audited() {
 }
 
 /// Rewrites the blocks of node `index` in format version 1, and restarts it without its certificates.
-async fn downgrade_files(mesh: &mut TestMesh, index: usize, is_wrong: bool) {
+pub async fn downgrade_files(mesh: &mut TestMesh, index: usize, is_wrong: bool) {
     let (store, disk) = (mesh.nodes[index].store(), mesh.network.get_disk(index));
     for stored in store.list_blocks() {
         let block = store.read(&stored.id.key).await.unwrap();

@@ -9,4 +9,5 @@ mod harness;
 mod large_cache;
 mod privacy;
 mod replication;
+mod upgrade;
 mod wrong_state;

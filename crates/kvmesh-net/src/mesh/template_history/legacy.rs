@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use super::{Revision, RevisionId};
-use crate::mesh::MeshView;
 use crate::mesh::record::{Content, Topic, derive_slot};
+use crate::mesh::{Mesh, MeshView};
 
 const SLOT_COUNT: u8 = 8;
 const MAX_INDEX_LENGTH: usize = 128;
@@ -72,6 +72,33 @@ impl LegacyHistory {
             unchanged_versions,
             latest_version,
         }
+    }
+}
+
+impl Mesh {
+    /// Whether the records prove that no template has ever trusted another box.
+    ///
+    /// An edit inherits the trusted boxes, revoked ones included, unless it follows a removal. So
+    /// every version that could be a removal must be stored, as a record or as a backup.
+    pub fn has_trusted_no_other_box(&self) -> bool {
+        let (local_id, records) = (self.local_id(), &self.lock_state().records);
+        let backups: BTreeSet<_> = (records.iter_topic(Topic::TemplateHistory))
+            .filter_map(|record| match &record.content {
+                Content::TemplateHistory(body) => Some((derive_slot(&body.name), body.version)),
+                _ => None,
+            })
+            .collect();
+        records.iter_topic(Topic::Template).all(|latest| {
+            let is_stored = |version| {
+                backups.contains(&(latest.header.key.slot, version))
+                    || (records.iter_versions(latest))
+                        .any(|record| record.header.version == version)
+            };
+            let mut templates =
+                (records.iter_versions(latest)).filter_map(|record| record.decode_template());
+            templates.all(|template| template.trusted_boxes == [local_id])
+                && (2..latest.header.version).all(is_stored)
+        })
     }
 }
 
