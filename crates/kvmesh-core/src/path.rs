@@ -8,6 +8,11 @@ pub const LANDMARK_COUNT: usize = 8;
 /// Block bytes that a transfer moves in the airtime of one full-size datagram, after headers,
 /// ACKs and typical loss.
 const GOODPUT_BYTES_PER_DATAGRAM: f64 = 1330.0;
+/// A path that delivers datagrams at longer intervals is saturated, and a transfer over it makes
+/// catalogs late. See journal/slow-transfers.md.
+pub const MAX_DATAGRAM_TIME: Duration = Duration::from_millis(75);
+/// The same for the short path to a neighbor. See journal/slow-mesh.md.
+pub const MAX_NEIGHBOR_DATAGRAM_TIME: Duration = Duration::from_millis(30);
 const DISTANCE_UNIT: Duration = Duration::from_micros(250);
 /// Bounds an encoded distance to 2 bytes.
 const MAX_DISTANCE_UNITS: u16 = (1 << 14) - 1;

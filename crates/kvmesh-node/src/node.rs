@@ -127,6 +127,7 @@ impl Node {
             cache,
             work: WorkQueue::new(queue_capacity),
             fetch_turn: tokio::sync::Mutex::default(),
+            import_meter: Mutex::default(),
             mesh,
             peers,
             locator,

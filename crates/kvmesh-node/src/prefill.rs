@@ -168,12 +168,14 @@ impl Prefill<'_> {
         provenance: &Provenance,
     ) -> Result<usize, EngineError> {
         let (tokens, position) = (self.layout.tokens(), self.get_position());
+        let started_at = tokio::time::Instant::now();
         if let Err(error) = self.context.import(tokens, slices, provenance).await {
             tracing::warn!("cannot import state at token {position}; recomputing: {error}");
             (self.has_import_failed, self.sources) = (true, TokenSources::default());
             self.context.erase_state().await?;
             return Ok(0);
         }
+        (self.shared.import_meter.lock()).record_import(slices, started_at.elapsed());
         Ok(self.truncate_to_import_limit().await? - position)
     }
 

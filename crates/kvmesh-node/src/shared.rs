@@ -22,7 +22,7 @@ use crate::scheduler::WorkQueue;
 use crate::summaries::Summaries;
 use crate::task_set::TaskSet;
 use crate::templates::{Library, PublishedTexts};
-use crate::transfer::FetchTurn;
+use crate::transfer::{FetchTurn, ImportMeter};
 use crate::trust::Blocklist;
 use crate::{HolderLocator, NodeStatus, Policy};
 
@@ -44,6 +44,7 @@ pub struct Shared {
     pub cache: Cache,
     pub work: WorkQueue,
     pub fetch_turn: FetchTurn,
+    pub import_meter: Mutex<ImportMeter>,
     pub mesh: Option<Mesh>,
     pub peers: Option<Peers>,
     pub locator: Option<Arc<dyn HolderLocator>>,

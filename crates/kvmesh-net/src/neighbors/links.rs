@@ -124,6 +124,7 @@ impl Shared {
         if self.config.fixed_neighbors.is_none() && state.saved.table.neighbors.remove(peer) {
             state.unreachable.remove(peer);
             state.retry_history.remove_peer(peer);
+            state.goodput_history.remove_peer(peer);
             state.neighbor_distances.remove(peer);
             state.distance_recipients.remove(peer);
             state.send_change(NeighborChange::Removed(*peer));

@@ -14,6 +14,7 @@
 mod announcer;
 mod discovery;
 mod fallback;
+mod goodput;
 mod landmarks;
 mod links;
 mod members;
@@ -165,7 +166,16 @@ impl Neighbors {
 
     /// The estimate for any peer that this box has measured.
     pub fn get_path(&self, peer: &NodeId) -> Option<PathEstimate> {
-        self.0.get_measurement(peer).map(Measurement::to_path)
+        self.0.state.lock().estimate_path(peer)
+    }
+
+    /// Reports the highest goodput that `peer` sustained during a fetch.
+    pub fn report_transfer(&self, peer: &NodeId, bytes_per_s: f64) {
+        let mut state = self.0.state.lock();
+        if state.is_neighbor(peer) {
+            let probed_path = state.saved.table.peers[peer].measurement.to_path();
+            (state.goodput_history).record_transfer(*peer, bytes_per_s, probed_path.bytes_per_s);
+        }
     }
 
     pub fn get_position(&self) -> Position {
@@ -261,12 +271,18 @@ impl Shared {
     fn list_neighbors(&self) -> Vec<Neighbor> {
         let state = self.state.lock();
         let table = &state.saved.table;
-        let describe_neighbor = |id: &NodeId| Neighbor {
-            id: *id,
-            path: table.peers[id].measurement.to_path(),
-            is_reachable: !state.unreachable.contains_key(id),
+        let describe_neighbor = |id: &NodeId| {
+            Some(Neighbor {
+                id: *id,
+                path: state.estimate_path(id)?,
+                is_reachable: !state.unreachable.contains_key(id),
+            })
         };
-        let mut neighbors: Vec<_> = table.neighbors.iter().map(describe_neighbor).collect();
+        let mut neighbors: Vec<_> = table
+            .neighbors
+            .iter()
+            .filter_map(describe_neighbor)
+            .collect();
         neighbors.sort_by(|left, right| right.path.bytes_per_s.total_cmp(&left.path.bytes_per_s));
         neighbors
     }

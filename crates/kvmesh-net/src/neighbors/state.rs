@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
+use kvmesh_core::path::PathEstimate;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::NeighborChange;
+use super::goodput::GoodputHistory;
 use super::landmarks::Distances;
 use super::pacing::ReceivedProbes;
 use super::retry::RetryHistory;
@@ -30,6 +32,7 @@ pub struct State {
     /// Neighbors that timed out, and since when.
     pub unreachable: BTreeMap<NodeId, Instant>,
     pub retry_history: RetryHistory,
+    pub goodput_history: GoodputHistory,
     /// A neighbor recovered, so the other unreachable ones may have too.
     pub has_recovery: bool,
     /// Peers whose answer to a proposal is outstanding. They may already act as neighbors.
@@ -48,6 +51,14 @@ pub struct State {
 impl State {
     pub fn is_neighbor(&self, id: &NodeId) -> bool {
         self.saved.table.neighbors.contains(id)
+    }
+
+    pub fn estimate_path(&self, id: &NodeId) -> Option<PathEstimate> {
+        let mut path = self.saved.table.peers.get(id)?.measurement.to_path();
+        if self.is_neighbor(id) {
+            path.bytes_per_s = self.goodput_history.estimate_rate(id, path.bytes_per_s);
+        }
+        Some(path)
     }
 
     pub fn send_change(&mut self, change: NeighborChange) {

@@ -31,6 +31,14 @@ impl Advertisements {
             .map(|((signer, _), advertisement)| (*signer, advertisement.clone()))
     }
 
+    /// The mean length of the templates, without their published prefixes.
+    pub fn compute_mean_token_count(&self) -> Option<f64> {
+        let token_counts = (self.by_template.values())
+            .map(|(_, template)| f64::from(template.token_count - template.published_token_count));
+        (!self.by_template.is_empty())
+            .then(|| token_counts.sum::<f64>() / self.by_template.len() as f64)
+    }
+
     pub fn list_key_hashes(&self, signer: &NodeId) -> BTreeSet<KeyHash> {
         (self.by_template.values())
             .filter(|((owner, _), advertisement)| {

@@ -45,6 +45,8 @@ pub struct Download<'a> {
     stream: Stream,
     /// The last one that the holder sent.
     pub certificate: Option<Arc<Certificate>>,
+    /// Of all slices so far.
+    pub received_bytes: usize,
 }
 
 impl<'a> Download<'a> {
@@ -85,6 +87,7 @@ impl<'a> Download<'a> {
             shared,
             stream,
             certificate: None,
+            received_bytes: 0,
         })
     }
 
@@ -130,6 +133,7 @@ impl<'a> Download<'a> {
         if padding_bytes > 0 {
             self.read_frame(padding_bytes).await?;
         }
+        self.received_bytes += bytes.len() + padding_bytes;
         self.shared.status.lock().fetched_bytes += (bytes.len() + padding_bytes) as u64;
         Ok(header.verify_slice(slice_index, bytes)?)
     }

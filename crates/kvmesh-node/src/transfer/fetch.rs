@@ -1,11 +1,12 @@
 //! Runs the lookups and transfers of one prompt, as its plan decides.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::Token;
 use kvmesh_core::block::get_slice_range;
+use kvmesh_core::fetch::{CostModel, Plan, Transfer};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Layout, count_common_tokens};
@@ -15,15 +16,13 @@ use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::download::{Download, DownloadError};
-use super::plan::{MIN_SAVING_S, Plan, Transfer};
-use super::{AcceptedHeader, Inbox};
+use super::meters::RateMeter;
+use super::{AcceptedHeader, Inbox, STALL_TIMEOUT};
 use crate::shared::{Peers, Shared};
 use crate::{FetchMode, Node};
 
-/// A transfer's rate is measured over this time.
-const RATE_WINDOW: Duration = Duration::from_millis(1500);
-/// While the engine computes blocks that no holder supplies, the lookup is repeated this often.
-const RETRY_INTERVAL: Duration = Duration::from_secs(4);
+/// After the second failure in a row. It doubles with each further one, so that queues drain.
+const FIRST_BACKOFF: Duration = STALL_TIMEOUT.saturating_mul(4);
 
 /// Held by the one prompt that may fetch before the engine takes it up, and then until its first
 /// round ends, so that a later prompt takes no airtime from it. Has the shared tokens of the last
@@ -43,7 +42,21 @@ pub struct Fetch {
 struct Session<'a> {
     fetch: &'a Fetch,
     peers: &'a Peers,
-    plan: Plan<'a>,
+    plan: Plan,
+    /// The highest bytes per second from each holder. Its transfers to one prompt meet the same
+    /// contention, so they count as one sample.
+    peak_rates: BTreeMap<NodeId, f64>,
+}
+
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        if kvmesh_core::fetch::xenv("X_L", 1.0) == 0.0 {
+            return;
+        }
+        for (holder, bytes_per_s) in &self.peak_rates {
+            self.peers.neighbors.report_transfer(holder, *bytes_per_s);
+        }
+    }
 }
 
 impl Fetch {
@@ -62,11 +75,18 @@ impl Fetch {
     async fn run_rounds(&self, peers: &Peers) {
         let inbox = &self.inbox;
         let mut turn = self.wait_for_turn().await;
+        let is_overlapped = self.shared.policy.fetch_mode != FetchMode::Sequential;
         let mut session = Session {
             fetch: self,
             peers,
-            plan: Plan::new(&self.shared, &self.layout, inbox, self.submitted_at),
+            plan: Plan::new(
+                self.measure_costs(),
+                self.layout.list_shared_blocks(),
+                is_overlapped,
+            ),
+            peak_rates: BTreeMap::new(),
         };
+        session.read_summaries();
         session.apply_locator().await;
         if !session.plan.is_overlapped {
             return session.run_transfers().await;
@@ -75,7 +95,7 @@ impl Fetch {
             session.run_round().await;
             if !inbox.is_started() {
                 inbox.wait_until_started().await;
-                session.plan.read_summaries();
+                session.read_summaries();
                 session.run_round().await;
             }
         };
@@ -89,10 +109,41 @@ impl Fetch {
         drop(turn);
 
         // Another box may be computing the same blocks, and a holder that was slow or busy may recover.
-        while session.plan.count_remaining_s() >= 2.0 * RETRY_INTERVAL.as_secs_f64() {
-            sleep(RETRY_INTERVAL).await;
-            session.plan.read_summaries();
+        while let Some(delay) = session.update_plan().compute_round_delay() {
+            sleep(delay.max(STALL_TIMEOUT)).await;
+            session.read_summaries();
             session.run_round().await;
+        }
+    }
+
+    fn measure_costs(&self) -> CostModel {
+        let shared = &self.shared;
+        let (prefill_rate, neighbors) = (
+            shared.get_prefill_tokens_per_s(),
+            shared.list_neighbor_rates(),
+        );
+        let mean_token_count = shared
+            .demand
+            .advertisements
+            .lock()
+            .compute_mean_token_count();
+        let boundaries = self.layout.boundaries();
+        let own_token_count = boundaries.count_shared_tokens()
+            - if boundaries.is_marked() {
+                boundaries.published
+            } else {
+                0
+            };
+        CostModel {
+            bytes_per_token: shared.model_info.state_bytes_per_token as f64,
+            prefill_rate,
+            // A pause of the process during one import must not end all fetching.
+            import_s_per_token: (shared.import_meter.lock().get_s_per_token())
+                .min(0.5 / prefill_rate),
+            typical_rate: neighbors
+                .get(neighbors.len() / 2)
+                .map_or(prefill_rate, |(_, rate)| *rate),
+            typical_token_count: mean_token_count.unwrap_or(own_token_count as f64),
         }
     }
 
@@ -115,11 +166,55 @@ impl Fetch {
 }
 
 impl Session<'_> {
+    fn read_summaries(&mut self) {
+        let shared = &self.fetch.shared;
+        self.plan.start_round(
+            self.fetch.measure_costs(),
+            &shared.list_neighbor_rates(),
+            |id| shared.find_holders(id.key.to_key_hash()),
+        );
+    }
+
+    fn update_progress(&mut self) {
+        let Fetch {
+            inbox,
+            submitted_at,
+            ..
+        } = self.fetch;
+        self.plan.update_progress(
+            submitted_at.elapsed().as_secs_f64(),
+            inbox.count_buffered_tokens(),
+            |token_range| inbox.is_needed(token_range),
+        );
+    }
+
+    /// An earlier prompt may have cached a block, and a read may have found one damaged.
+    fn update_plan(&mut self) -> &mut Plan {
+        let Fetch { shared, layout, .. } = self.fetch;
+        self.plan.update_cache(|id| {
+            let cached_id = shared.find_cached_block(layout, id.token_range().start);
+            cached_id.map_or(0, |id| id.token_range().end)
+        });
+        (self.plan).retain_holders(|holder| !shared.blocklist.contains_box(holder));
+        self.update_progress();
+        &mut self.plan
+    }
+
+    fn start_transfer(&mut self) -> Option<Transfer> {
+        // A transfer would stall, and delay the summaries. The next round tries again.
+        let is_congested = self.plan.is_overlapped && self.peers.mesh.transport().is_congested();
+        let is_disabled = self.fetch.shared.policy.fetch_mode == FetchMode::Disabled;
+        if is_disabled || is_congested || self.fetch.inbox.is_full() {
+            return None;
+        }
+        self.update_plan().start_transfer()
+    }
+
     /// Fetches from neighbors, and then from the distant holders that a rendezvous box names.
     async fn run_round(&mut self) {
         self.run_transfers().await;
         if let Some(version) = self.fetch.version
-            && self.plan.count_remaining_s() >= MIN_SAVING_S
+            && self.update_plan().is_worth_lookup()
             && !self.fetch.inbox.is_full()
         {
             self.ask_rendezvous(version).await;
@@ -132,7 +227,7 @@ impl Session<'_> {
         let Some(locator) = &shared.locator else {
             return;
         };
-        let ids = self.plan.list_needed_blocks();
+        let ids = self.update_plan().list_needed_blocks();
         if ids.is_empty() {
             return;
         }
@@ -167,9 +262,10 @@ impl Session<'_> {
             ..
         } = *self.fetch;
         for rendezvous in shared.select_rendezvous_boxes(version.anchor) {
+            let contact = Some(rendezvous).filter(|id| *id != shared.local_id());
             let keys = self
-                .plan
-                .claim_lookup(rendezvous, layout.boundaries().published);
+                .update_plan()
+                .claim_lookup(contact, layout.boundaries().published);
             if keys.is_empty() {
                 return;
             }
@@ -193,7 +289,7 @@ impl Session<'_> {
     }
 
     async fn run_transfers(&mut self) {
-        while let Some(transfer) = self.plan.start_transfer() {
+        while let Some(transfer) = self.start_transfer() {
             let mut block_id = transfer.blocks[0].0;
             let failure_count = self.plan.count_failures();
             let has_failed = match self.run_transfer(&transfer, &mut block_id).await {
@@ -210,7 +306,7 @@ impl Session<'_> {
             }
             // One stall is usually radio loss. More mean full queues, which each attempt adds to.
             if let Some(exponent) = self.plan.count_failures().checked_sub(2) {
-                sleep(RETRY_INTERVAL * (1 << exponent.min(4))).await;
+                sleep(FIRST_BACKOFF * (1 << exponent.min(4))).await;
             }
         }
     }
@@ -288,18 +384,24 @@ impl Session<'_> {
             });
             let mut slices = Vec::new();
             for slice_index in slice_indexes.clone().rev() {
-                if get_slice_range(id, slice_index).end <= self.fetch.inbox.get_front()
+                if get_slice_range(id, slice_index).end <= self.fetch.inbox.get_position()
                     || self.fetch.inbox.is_full()
                 {
                     return Ok(());
                 }
                 let read = download.read_slice(&header, slice_index);
-                let Ok(slice) = timeout(self.plan.compute_slice_timeout(), read).await else {
-                    self.plan.give_up_holder(holder);
+                // A dead holder must stall first, because that is reported as a timeout.
+                let slice_timeout = self.plan.compute_slice_timeout().max(2 * STALL_TIMEOUT);
+                let Ok(slice) = timeout(slice_timeout, read).await else {
+                    self.plan.exclude_holder(holder);
                     return Ok(());
                 };
                 let slice = slice?;
-                let rate = meter.record_tokens(slice.token_range().len());
+                meter.record_total(download.received_bytes);
+                if let Some(bytes_per_s) = meter.compute_steady_rate() {
+                    let peak_rate = self.peak_rates.entry(holder).or_default();
+                    *peak_rate = peak_rate.max(bytes_per_s);
+                }
                 slices.push(slice);
                 // A sequential fetch uses whole blocks only.
                 if self.plan.is_overlapped || slice_index == slice_indexes.start {
@@ -307,31 +409,17 @@ impl Session<'_> {
                         self.fetch.inbox.insert_slice(slice, &accepted);
                     }
                 }
-                if rate.is_some_and(|rate| !self.plan.record_rate(holder, id, rate)) {
-                    return Ok(());
+                if let Some(bytes_per_s) = meter.compute_recent_rate() {
+                    self.update_progress();
+                    if !self
+                        .plan
+                        .record_rate(holder, id, shared.convert_to_tokens(bytes_per_s))
+                    {
+                        return Ok(());
+                    }
                 }
             }
         }
         Ok(())
-    }
-}
-
-/// Arrival times with the total of the tokens received until then, oldest first.
-struct RateMeter(VecDeque<(Instant, usize)>);
-
-impl RateMeter {
-    fn new() -> Self {
-        Self(VecDeque::from([(Instant::now(), 0)]))
-    }
-
-    /// Returns the tokens per second over the last [`RATE_WINDOW`] or more, once that has passed.
-    fn record_tokens(&mut self, token_count: usize) -> Option<f64> {
-        let total = self.0.back()?.1 + token_count;
-        self.0.push_back((Instant::now(), total));
-        while self.0[1].0.elapsed() >= RATE_WINDOW {
-            self.0.pop_front();
-        }
-        let (elapsed, earlier_total) = (self.0[0].0.elapsed(), self.0[0].1);
-        (elapsed >= RATE_WINDOW).then(|| (total - earlier_total) as f64 / elapsed.as_secs_f64())
     }
 }

@@ -37,6 +37,20 @@ struct State {
     step_interrupt: CancellationToken,
 }
 
+impl State {
+    fn contains_slice(&self, token_range: &Range<usize>) -> bool {
+        (self.slices.get(&token_range.start))
+            .is_some_and(|(slice, _)| slice.token_range().end >= token_range.end)
+    }
+
+    fn contains_step(&self) -> bool {
+        let Range { start, end } = self.step;
+        (start - start % SLICE_TOKENS..end)
+            .step_by(SLICE_TOKENS)
+            .all(|start| self.contains_slice(&(start..end.min(start + SLICE_TOKENS))))
+    }
+}
+
 impl Inbox {
     /// No slice arrives once `closed` is cancelled.
     pub fn new(closed: CancellationToken) -> Self {
@@ -106,27 +120,35 @@ impl Inbox {
         (state.step, state.step_interrupt) = (step, interrupt.clone());
     }
 
-    /// The first token that the engine neither has nor is computing.
-    pub fn get_front(&self) -> usize {
-        self.state.lock().step.end
+    /// The engine has all tokens before this position.
+    pub fn get_position(&self) -> usize {
+        let state = self.state.lock();
+        if kvmesh_core::fetch::xenv("X_M", 1.0) > 0.0 {
+            state.step.start
+        } else {
+            state.step.end
+        }
     }
 
-    /// Whether the slice with `token_range` would still save the engine any work.
+    /// Whether the slice with `token_range` has tokens that are neither here nor being computed.
     pub fn is_needed(&self, token_range: &Range<usize>) -> bool {
         let state = self.state.lock();
-        token_range.end > state.step.end
-            && state
-                .slices
-                .get(&token_range.start)
-                .is_none_or(|(slice, _)| slice.token_range().end < token_range.end)
+        token_range.end > state.step.end && !state.contains_slice(token_range)
+    }
+
+    pub fn count_buffered_tokens(&self) -> usize {
+        let state = self.state.lock();
+        (state.slices.range(state.step.end..))
+            .map(|(_, (slice, _))| slice.token_range().len())
+            .sum()
     }
 
     pub fn insert_slice(&self, slice: VerifiedSlice, header: &Arc<AcceptedHeader>) {
         let range = slice.token_range();
-        if !self.is_needed(&range) {
+        let mut state = self.state.lock();
+        if range.end <= state.step.start || state.contains_slice(&range) {
             return;
         }
-        let mut state = self.state.lock();
         if state
             .headers
             .last()
@@ -135,10 +157,10 @@ impl Inbox {
             state.headers.push(header.clone());
         }
         state.received_bytes += slice.bytes().len();
-        if range.start <= state.step.start {
+        state.slices.insert(range.start, (slice, header.clone()));
+        if state.contains_step() {
             state.step_interrupt.cancel();
         }
-        state.slices.insert(range.start, (slice, header.clone()));
     }
 
     /// Removes the contiguous slices from the one that contains `position` to a multiple of

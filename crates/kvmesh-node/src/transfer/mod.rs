@@ -3,7 +3,7 @@
 mod download;
 mod fetch;
 mod inbox;
-mod plan;
+mod meters;
 mod upload;
 
 use std::time::Duration;
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use download::{download_headers, download_whole_blocks};
 pub use fetch::{Fetch, FetchTurn};
 pub use inbox::{AcceptedHeader, Inbox};
+pub use meters::ImportMeter;
 pub use upload::run_upload_server;
 
 /// A transfer without progress for this long is abandoned.

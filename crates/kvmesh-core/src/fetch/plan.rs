@@ -4,29 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use kvmesh_core::block::{SLICE_TOKENS, count_slices, get_slice_range};
-use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::{BlockId, BlockKey};
-use kvmesh_core::layout::Layout;
-use tokio::time::Instant;
-
-use super::{Inbox, STALL_TIMEOUT};
-use crate::FetchMode;
-use crate::shared::Shared;
+use super::{Contention, CostModel, Progress};
+use crate::block::{SLICE_TOKENS, count_slices, get_slice_range};
+use crate::identity::NodeId;
+use crate::key::{BLOCK_TOKENS, BlockId, BlockKey};
+use crate::path::{MAX_DATAGRAM_TIME, MAX_NEIGHBOR_DATAGRAM_TIME, compute_goodput};
 
 /// Promise 3. A rendezvous box counts, and so does a holder that refuses.
 const MAX_CONTACTS_PER_BLOCK: usize = 3;
 /// A holder this much slower than the best is as good: not worth a switch, and worth a try if the
 /// best is busy.
 const SIMILAR_RATE_FACTOR: f64 = 0.75;
-/// An overlapped fetch below this share of the prefill rate gains too little for its airtime.
-const MIN_RATE_FACTOR: f64 = 0.1;
-/// Transfers from neighbors at this rate keep a slow channel saturated for half a minute, and make
-/// catalogs late. See journal/slow-mesh.md for the cost.
-const MIN_NEIGHBOR_RATE_FACTOR: f64 = 0.25;
-/// A fetch must be expected to save at least this much, to pay for its handshake.
-pub const MIN_SAVING_S: f64 = 0.1;
-/// A holder is given up after this many transfers in a row without a slice.
+/// A holder is excluded after this many transfers in a row without a slice.
 const MAX_FAILURE_COUNT: u32 = 3;
 /// The expected rate of a holder falls by this factor with each failure.
 const FAILURE_RATE_FACTOR: f64 = 0.6;
@@ -35,29 +24,20 @@ const SWITCH_RATE_FACTOR: f64 = 0.6;
 /// Contention is more often near this box than near the holder, so the other holders are expected
 /// to get the same share of their rates, to this power.
 const SHARED_CONTENTION_EXPONENT: f64 = 0.6;
-/// A transfer below this share of its expected rate is contending with others.
-const CONTENDED_SHARE: f64 = 0.65;
-/// A contended or multi-hop transfer ends once the engine alone keeps the wait below this.
-const MAX_YIELDING_WAIT_S: f64 = 11.0;
-/// A neighbor that is slower than the engine is used only while this much is left to compute.
-const MIN_REMAINING_FOR_SLOW_LINK_S: f64 = 5.0;
 
 struct SharedBlock {
     id: BlockId,
     /// The cache covers the tokens before this position.
     cached_end: usize,
+    /// Ascending indexes.
+    needed_slices: Vec<usize>,
     holders: Vec<NodeId>,
     contacts: BTreeSet<NodeId>,
 }
 
 impl SharedBlock {
-    fn find_needed_slices(&self, inbox: &Inbox) -> Option<Range<usize>> {
-        let mut indexes = (0..count_slices(&self.id)).filter(|index| {
-            let token_range = get_slice_range(&self.id, *index);
-            token_range.end > self.cached_end && inbox.is_needed(&token_range)
-        });
-        let first = indexes.next()?;
-        Some(first..indexes.next_back().unwrap_or(first) + 1)
+    fn is_needed(&self) -> bool {
+        !self.needed_slices.is_empty()
     }
 
     fn may_contact(&self, peer: &NodeId) -> bool {
@@ -70,87 +50,106 @@ impl SharedBlock {
 }
 
 /// One request.
+#[derive(Debug)]
 pub struct Transfer {
     pub holder: NodeId,
+    /// Slice indexes, in the order of sending. A block may occur more than once.
     pub blocks: Vec<(BlockId, Range<usize>)>,
     pub has_alternative: bool,
 }
 
 /// All rates are in tokens per second.
-pub struct Plan<'a> {
-    shared: &'a Shared,
-    layout: &'a Layout,
-    inbox: &'a Inbox,
+pub struct Plan {
+    model: CostModel,
+    progress: Progress,
     /// In order of preference: from the back if the engine computes meanwhile.
     blocks: Vec<SharedBlock>,
     /// The rate on an idle mesh of each holder that is still worth asking.
     rates: BTreeMap<NodeId, f64>,
+    neighbors: BTreeSet<NodeId>,
     /// The last measured rate of a neighbor, relative to its rate on an idle mesh.
     airtime_share: f64,
     busy_holders: BTreeSet<NodeId>,
     failure_counts: BTreeMap<NodeId, u32>,
     pub is_overlapped: bool,
-    submitted_at: Instant,
 }
 
-impl<'a> Plan<'a> {
-    pub fn new(
-        shared: &'a Shared,
-        layout: &'a Layout,
-        inbox: &'a Inbox,
-        submitted_at: Instant,
-    ) -> Self {
+impl Plan {
+    /// `ids` are the prompt's shared blocks in ascending order.
+    pub fn new(model: CostModel, mut ids: Vec<BlockId>, is_overlapped: bool) -> Self {
         let create_block = |id: BlockId| SharedBlock {
             id,
             cached_end: 0,
+            needed_slices: Vec::new(),
             holders: Vec::new(),
             contacts: BTreeSet::new(),
         };
-        let mut blocks: Vec<_> = (layout.list_shared_blocks().into_iter())
-            .map(create_block)
-            .collect();
-        let is_overlapped = shared.policy.fetch_mode != FetchMode::Sequential;
         if is_overlapped {
-            blocks.reverse();
+            ids.reverse();
         }
-        let mut plan = Self {
-            shared,
-            layout,
-            inbox,
-            blocks,
+        Self {
+            model,
+            progress: Progress::default(),
+            blocks: ids.into_iter().map(create_block).collect(),
             rates: BTreeMap::new(),
+            neighbors: BTreeSet::new(),
             airtime_share: 1.0,
             busy_holders: BTreeSet::new(),
             failure_counts: BTreeMap::new(),
             is_overlapped,
-            submitted_at,
-        };
-        plan.read_summaries();
-        plan
-    }
-
-    /// An earlier prompt may have added a block, and a read may have found one damaged.
-    fn read_cache(&mut self) {
-        for block in &mut self.blocks {
-            let start = block.id.token_range().start;
-            let cached_id = self.shared.find_cached_block(self.layout, start);
-            block.cached_end = cached_id.map_or(0, |id| id.token_range().end);
         }
     }
 
-    /// Forgets all hints and measurements.
-    pub fn read_summaries(&mut self) {
+    /// Forgets all hints and measured rates. `find_holders` reads the summaries of `neighbors`.
+    pub fn start_round(
+        &mut self,
+        model: CostModel,
+        neighbors: &[(NodeId, f64)],
+        find_holders: impl Fn(&BlockId) -> Vec<NodeId>,
+    ) {
         for block in &mut self.blocks {
-            block.holders = self.shared.find_holders(block.id.key.to_key_hash());
+            block.holders = find_holders(&block.id);
         }
-        self.rates = self.shared.list_neighbor_rates().into_iter().collect();
+        self.model = model;
+        self.rates = neighbors.iter().copied().collect();
+        self.neighbors = self.rates.keys().copied().collect();
         self.airtime_share = 1.0;
     }
 
-    pub fn list_needed_blocks(&mut self) -> Vec<BlockId> {
-        self.read_cache();
-        (self.blocks.iter())
-            .filter(|block| block.find_needed_slices(self.inbox).is_some())
+    /// `find_cached_end` returns the position up to which the cache covers a block.
+    pub fn update_cache(&mut self, find_cached_end: impl Fn(&BlockId) -> usize) {
+        for block in &mut self.blocks {
+            block.cached_end = find_cached_end(&block.id);
+        }
+    }
+
+    /// `is_needed` tells whether the slice with a token range would still save the engine work.
+    pub fn update_progress(
+        &mut self,
+        waited_s: f64,
+        buffered_token_count: usize,
+        is_needed: impl Fn(&Range<usize>) -> bool,
+    ) {
+        let mut needed_token_count = 0;
+        for block in &mut self.blocks {
+            block.needed_slices.clear();
+            for index in 0..count_slices(&block.id) {
+                let token_range = get_slice_range(&block.id, index);
+                if token_range.end > block.cached_end && is_needed(&token_range) {
+                    block.needed_slices.push(index);
+                    needed_token_count += token_range.len();
+                }
+            }
+        }
+        self.progress = Progress {
+            waited_s,
+            needed_token_count,
+            buffered_token_count,
+        };
+    }
+
+    pub fn list_needed_blocks(&self) -> Vec<BlockId> {
+        (self.blocks.iter().filter(|block| block.is_needed()))
             .map(|block| block.id)
             .collect()
     }
@@ -166,48 +165,61 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// The time that the engine alone would need for the missing blocks.
-    pub fn count_remaining_s(&self) -> f64 {
-        let slice_count: usize = (self.blocks.iter())
-            .filter_map(|block| block.find_needed_slices(self.inbox))
-            .map(|slices| slices.len())
-            .sum();
-        (slice_count * SLICE_TOKENS) as f64 / self.shared.get_prefill_tokens_per_s()
+    pub fn retain_holders(&mut self, is_allowed: impl Fn(&NodeId) -> bool) {
+        self.rates.retain(|holder, _| is_allowed(holder));
+    }
+
+    /// Whether a named holder would be used, if it were as near as a typical neighbor.
+    pub fn is_worth_lookup(&self) -> bool {
+        let contention = Contention::Measured {
+            airtime_share: self.airtime_share,
+        };
+        (self.model).is_worth_airtime(&self.progress, self.model.typical_rate, contention)
+    }
+
+    /// The delay before the next round, or `None` if the engine will then be nearly finished. A box
+    /// that computes the same text completes a block in two such delays.
+    pub fn compute_round_delay(&self) -> Option<Duration> {
+        let token_count = (super::xenv("X_R", 0.5) * BLOCK_TOKENS as f64) as usize;
+        (self.progress.needed_token_count >= 2 * token_count)
+            .then(|| Duration::from_secs_f64(self.model.estimate_compute_s(token_count)))
     }
 
     /// Returns the needed blocks after `position` that can afford two contacts: `rendezvous`, which
-    /// this counts, and the holder that it names.
-    pub fn claim_lookup(&mut self, rendezvous: NodeId, position: usize) -> Vec<BlockKey> {
+    /// this counts, and the holder that it names. `None` stands for this box.
+    pub fn claim_lookup(&mut self, rendezvous: Option<NodeId>, position: usize) -> Vec<BlockKey> {
         let blocks = self.blocks.iter_mut().filter(|block| {
             block.id.token_range().end > position
-                && (block.contacts.contains(&rendezvous) || block.has_two_contacts_left())
-                && block.find_needed_slices(self.inbox).is_some()
+                && (rendezvous.is_some_and(|id| block.contacts.contains(&id))
+                    || block.has_two_contacts_left())
+                && block.is_needed()
         });
         let claim_block = |block: &mut SharedBlock| {
-            if rendezvous != self.shared.local_id() {
-                block.contacts.insert(rendezvous);
-            }
+            block.contacts.extend(rendezvous);
             block.id.key
         };
         blocks.map(claim_block).collect()
     }
 
-    /// Alone, a fetch must beat computing. Beside it, any rate helps.
-    fn get_min_rate(&self) -> f64 {
-        let factor = if self.is_overlapped {
-            MIN_RATE_FACTOR
-        } else {
-            1.0
-        };
-        factor * self.shared.get_prefill_tokens_per_s()
+    fn convert_to_rate(&self, datagram_time: Duration) -> f64 {
+        compute_goodput(datagram_time) / self.model.bytes_per_token
     }
 
-    /// A slice that takes longer arrives below the lowest useful rate. A dead holder stalls sooner.
+    /// Alone, a fetch must beat computing. Beside it, any rate helps.
+    fn get_min_rate(&self) -> f64 {
+        if self.is_overlapped {
+            self.convert_to_rate(MAX_DATAGRAM_TIME)
+        } else {
+            self.model.prefill_rate
+        }
+    }
+
+    /// A slice that takes longer arrives over a saturated path.
     pub fn compute_slice_timeout(&self) -> Duration {
         if !self.is_overlapped {
             return Duration::MAX;
         }
-        Duration::from_secs_f64(SLICE_TOKENS as f64 / self.get_min_rate()).max(2 * STALL_TIMEOUT)
+        Duration::from_secs_f64(SLICE_TOKENS as f64 / self.get_min_rate())
     }
 
     /// The usable holders of `block` with their rates, fastest first.
@@ -216,7 +228,6 @@ impl<'a> Plan<'a> {
         let mut holders: Vec<_> = (block.holders.iter())
             .filter(|holder| {
                 block.may_contact(holder)
-                    && !self.shared.blocklist.contains_box(holder)
                     && (self.failure_counts.get(holder))
                         .is_none_or(|count| *count < MAX_FAILURE_COUNT)
             })
@@ -228,71 +239,45 @@ impl<'a> Plan<'a> {
         holders
     }
 
-    /// A contended or multi-hop transfer delays the transfers around it by about as much as it
-    /// gains, so it is used only against a long wait.
-    fn is_worth_airtime(&self, holder: &NodeId, rate: f64) -> bool {
-        let prefill_rate = self.shared.get_prefill_tokens_per_s();
-        let remaining_s = self.count_remaining_s();
-        let is_cheap = self.airtime_share >= CONTENDED_SHARE
-            && (rate >= prefill_rate
-                || (self.is_neighbor(holder) && remaining_s >= MIN_REMAINING_FOR_SLOW_LINK_S));
-        let is_long_wait =
-            self.submitted_at.elapsed().as_secs_f64() + remaining_s > MAX_YIELDING_WAIT_S;
-        remaining_s * rate / (prefill_rate + rate) >= MIN_SAVING_S && (is_cheap || is_long_wait)
-    }
-
-    /// A transfer would stall, and delay the summaries. The next round tries again.
-    fn is_congested(&self) -> bool {
-        let peers = self.shared.peers.as_ref().filter(|_| self.is_overlapped);
-        peers.is_some_and(|peers| peers.mesh.transport().is_congested())
-    }
-
-    fn is_neighbor(&self, peer: &NodeId) -> bool {
-        (self.shared.peers.as_ref()).is_some_and(|peers| peers.neighbors.is_reachable(peer))
+    fn is_worth_airtime(&self, holder: &NodeId, idle_rate: f64) -> bool {
+        let is_worth =
+            |contention| (self.model).is_worth_airtime(&self.progress, idle_rate, contention);
+        // A distant path also crosses this box's neighborhood.
+        is_worth(Contention::Measured {
+            airtime_share: self.airtime_share,
+        }) && (self.neighbors.contains(holder) || is_worth(Contention::Unknown))
     }
 
     /// Chooses the next transfer, and counts its contact.
     pub fn start_transfer(&mut self) -> Option<Transfer> {
-        self.read_cache();
-        if self.shared.policy.fetch_mode == FetchMode::Disabled
-            || self.inbox.is_full()
-            || self.is_congested()
-        {
-            return None;
-        }
-        let needed_blocks = (self.blocks.iter()).filter_map(|block| {
-            Some((
-                block,
-                block.find_needed_slices(self.inbox)?,
-                self.rank_holders(block),
-            ))
-        });
+        let needed_blocks = (self.blocks.iter().filter(|block| block.is_needed()))
+            .map(|block| (block, self.rank_holders(block)));
         let options: Vec<_> = if self.is_overlapped {
             needed_blocks
-                .filter(|(.., holders)| !holders.is_empty())
+                .filter(|(_, holders)| !holders.is_empty())
                 .collect()
         } else {
             needed_blocks
-                .take_while(|(.., holders)| !holders.is_empty())
+                .take_while(|(_, holders)| !holders.is_empty())
                 .collect()
         };
         // A block with a fast holder goes first: the engine can compute the others meanwhile.
         let best_rate = options
             .iter()
-            .map(|(.., holders)| holders[0].1)
+            .map(|(_, holders)| holders[0].1)
             .fold(0.0, f64::max);
-        let first_index = options.iter().position(|(.., holders)| {
+        let first_index = options.iter().position(|(_, holders)| {
             !self.is_overlapped || holders[0].1 >= SIMILAR_RATE_FACTOR * best_rate
         })?;
-        let (first_block, _, first_holders) = &options[first_index];
+        let (first_block, first_holders) = &options[first_index];
         let (holder, rate) = first_holders[0];
         let is_good_holder = |holders: &[(NodeId, f64)]| {
             holders.iter().any(|(other, _)| *other == holder)
                 && rate >= SIMILAR_RATE_FACTOR * holders[0].1
         };
         let blocks: Vec<_> = (options[first_index..].iter())
-            .take_while(|(.., holders)| is_good_holder(holders))
-            .map(|(block, slices, _)| (block.id, slices.clone()))
+            .take_while(|(_, holders)| is_good_holder(holders))
+            .map(|(block, _)| *block)
             .collect();
         let has_alternative = !self.busy_holders.contains(&holder)
             && first_block.has_two_contacts_left()
@@ -301,6 +286,7 @@ impl<'a> Plan<'a> {
         if !self.is_worth_airtime(&holder, rate) {
             return None;
         }
+        let blocks = self.order_slices(&blocks, rate);
         for block in &mut self.blocks {
             if blocks.iter().any(|(id, _)| *id == block.id) {
                 block.contacts.insert(holder);
@@ -313,21 +299,50 @@ impl<'a> Plan<'a> {
         })
     }
 
+    /// The needed slices of `blocks`, with those that are to arrive during an import last.
+    fn order_slices(&self, blocks: &[&SharedBlock], rate: f64) -> Vec<(BlockId, Range<usize>)> {
+        let slice_count: usize = blocks.iter().map(|block| block.needed_slices.len()).sum();
+        let mut deferred_slice_count = if self.is_overlapped {
+            let rate = rate * self.airtime_share;
+            (self.model).count_deferred_tokens(&self.progress, slice_count * SLICE_TOKENS, rate)
+                / SLICE_TOKENS
+        } else {
+            0
+        };
+        let (mut ranges, mut deferred_ranges) = (Vec::new(), Vec::new());
+        for block in blocks {
+            for run in (block
+                .needed_slices
+                .chunk_by(|left, right| left + 1 == *right))
+            .rev()
+            {
+                let deferred_length = run.len().min(deferred_slice_count);
+                deferred_slice_count -= deferred_length;
+                let end = run[0] + run.len();
+                ranges.push((block.id, run[0]..end - deferred_length));
+                deferred_ranges.push((block.id, end - deferred_length..end));
+            }
+        }
+        ranges.append(&mut deferred_ranges);
+        ranges.retain(|(_, range)| !range.is_empty());
+        ranges
+    }
+
     /// Returns whether the transfer of block `id` from `holder` should continue.
     pub fn record_rate(&mut self, holder: NodeId, id: &BlockId, measured_rate: f64) -> bool {
         self.failure_counts.remove(&holder);
         let is_saturating = self.is_overlapped
-            && self.is_neighbor(&holder)
-            && measured_rate < MIN_NEIGHBOR_RATE_FACTOR * self.shared.get_prefill_tokens_per_s();
+            && self.neighbors.contains(&holder)
+            && measured_rate < self.convert_to_rate(MAX_NEIGHBOR_DATAGRAM_TIME);
         if measured_rate <= self.get_min_rate() || is_saturating {
-            self.give_up_holder(holder);
+            self.exclude_holder(holder);
             return false;
         }
         if !self.is_overlapped {
             return true;
         }
         // Only a neighbor's idle rate was measured. Other rates are guesses until now.
-        if !self.is_neighbor(&holder) {
+        if !self.neighbors.contains(&holder) {
             self.rates.insert(holder, measured_rate);
         }
         let idle_rate = self.rates[&holder];
@@ -354,7 +369,7 @@ impl<'a> Plan<'a> {
     }
 
     /// Excludes a holder that is too slow for the rest of this prompt.
-    pub fn give_up_holder(&mut self, holder: NodeId) {
+    pub fn exclude_holder(&mut self, holder: NodeId) {
         self.rates.remove(&holder);
         self.failure_counts.insert(holder, MAX_FAILURE_COUNT);
     }

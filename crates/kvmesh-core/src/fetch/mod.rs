@@ -1,0 +1,9 @@
+//! What a prompt fetches from whom, and what that is worth. See journal/fetch-cost-model.md.
+
+mod cost;
+mod plan;
+#[cfg(test)]
+mod tests;
+
+pub use cost::{Contention, CostModel, Progress, xenv};
+pub use plan::{Plan, Transfer};
