@@ -18,6 +18,11 @@ pub trait Socket: Send + Sync {
     /// Sends without blocking. A datagram that cannot be sent is lost, like any other.
     fn send(&self, destination: SocketAddr, payload: Bytes);
 
+    /// Like `send`, with a differentiated services code point, which simulated links ignore.
+    fn send_with_dscp(&self, destination: SocketAddr, payload: Bytes, _dscp: u8) {
+        self.send(destination, payload);
+    }
+
     /// Returns the next datagram and its source. Only one task polls a socket.
     fn poll_receive(&self, context: &mut Context<'_>) -> Poll<io::Result<(SocketAddr, Bytes)>>;
 }

@@ -57,6 +57,17 @@ pub enum TrafficClass {
     Block,
 }
 
+impl TrafficClass {
+    /// Wi-Fi queues AF41 in its video access category (RFC 8325), ahead of best effort.
+    fn get_dscp(self) -> u8 {
+        const AF41: u8 = 34;
+        match self {
+            Self::Control => AF41,
+            Self::Block => 0,
+        }
+    }
+}
+
 /// Classifies a UDP payload by its cleartext first byte.
 pub fn classify_packet(payload: &[u8]) -> TrafficClass {
     if payload.first() == Some(&(PacketKind::BlockQuic as u8)) {
@@ -163,7 +174,8 @@ impl PacketSocket {
             counters.sent_packets += 1;
             counters.sent_bytes += payload.len() as u64;
         }
-        self.socket.send(destination, payload);
+        let dscp = classify_packet(&payload).get_dscp();
+        self.socket.send_with_dscp(destination, payload, dscp);
     }
 
     pub fn count_datagram(&self, service: Option<Service>) {

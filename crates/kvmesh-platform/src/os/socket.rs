@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::ReadBuf;
 use tokio::net::UdpSocket;
@@ -18,6 +19,8 @@ pub(super) struct OsSocket {
     socket: UdpSocket,
     local_address: SocketAddr,
     relay_port: Option<u16>,
+    /// The value of the socket option. The lock is held until the datagram is sent.
+    dscp: Mutex<u8>,
 }
 
 impl OsSocket {
@@ -29,6 +32,7 @@ impl OsSocket {
             local_address: socket.local_addr()?,
             socket: UdpSocket::from_std(socket)?,
             relay_port,
+            dscp: Mutex::new(0),
         })
     }
 }
@@ -38,12 +42,24 @@ impl Socket for OsSocket {
         self.local_address
     }
 
-    fn send(&self, mut destination: SocketAddr, payload: Bytes) {
+    fn send(&self, destination: SocketAddr, payload: Bytes) {
+        self.send_with_dscp(destination, payload, 0);
+    }
+
+    fn send_with_dscp(&self, mut destination: SocketAddr, payload: Bytes, dscp: u8) {
         if let Some(relay_port) = self.relay_port {
             destination.set_port(relay_port);
         }
+        let (socket, mut current_dscp) = (SockRef::from(&self.socket), self.dscp.lock());
+        if std::mem::replace(&mut *current_dscp, dscp) != dscp {
+            // The low two bits are for ECN. An IPv6 socket uses the IPv4 option for IPv4 peers.
+            let _ = socket.set_tos_v4(u32::from(dscp) << 2);
+            if self.local_address.is_ipv6() {
+                let _ = socket.set_tclass_v6(u32::from(dscp) << 2);
+            }
+        }
         // tokio's `try_send_to` fails until the reactor has reported the socket writable.
-        let _ = SockRef::from(&self.socket).send_to(&payload, &destination.into());
+        let _ = socket.send_to(&payload, &destination.into());
     }
 
     fn poll_receive(&self, context: &mut Context<'_>) -> Poll<io::Result<(SocketAddr, Bytes)>> {
