@@ -2,10 +2,8 @@
 
 /// A request must be expected to save at least this much, to pay for its round trips.
 const MIN_SAVING_S: f64 = 0.1;
-
-pub fn xenv(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
+/// The probability that a transfer meets another one at the peak. See journal/tail-roofline.md.
+const CONTENTION_PROBABILITY: f64 = 0.4;
 
 /// Measurements of a box and its mesh. All rates are in tokens per second.
 #[derive(Clone, Copy, Debug)]
@@ -63,17 +61,11 @@ impl CostModel {
     }
 
     /// The wait at which a transfer's airtime is worth as much to its competitors as to its prompt.
+    /// A wait costs its square, so a second is worth more the longer the wait that it shortens.
     pub fn compute_yielding_wait_s(&self, idle_rate: f64, contention: Contention) -> f64 {
-        if xenv("X_OLD", 0.0) > 0.0 {
-            let is_cheap = match contention {
-                Contention::Measured { airtime_share } => airtime_share >= 0.65,
-                Contention::Unknown => idle_rate >= self.prefill_rate,
-            };
-            return if is_cheap { 0.0 } else { xenv("X_OLD", 0.0) };
-        }
         let competitor_count = match contention {
             Contention::Measured { airtime_share } => airtime_share.recip() - 1.0,
-            Contention::Unknown => xenv("X_P", 0.4),
+            Contention::Unknown => CONTENTION_PROBABILITY,
         };
         let competitor_rate = self.typical_rate / (1.0 + competitor_count.max(1.0));
         let total_rate = self.prefill_rate + competitor_rate;
@@ -83,7 +75,7 @@ impl CostModel {
         let delay_ratio = competitor_count.min(1.0)
             * (self.typical_rate / idle_rate)
             * (self.prefill_rate / total_rate);
-        xenv("X_K", 1.0) * competitor_wait_s * delay_ratio.powf(xenv("X_A", 1.0).recip())
+        competitor_wait_s * delay_ratio
     }
 
     /// How many of a request's `token_count` tokens to leave for the time in which the engine
@@ -94,7 +86,7 @@ impl CostModel {
         token_count: usize,
         rate: f64,
     ) -> usize {
-        let tokens_per_import = rate * self.import_s_per_token * xenv("X_D", 1.0);
+        let tokens_per_import = rate * self.import_s_per_token;
         let fetched_share = rate / (self.prefill_rate + rate);
         // deferred = tokens_per_import * (buffered + fetched_share * (needed - deferred))
         let deferred_count = tokens_per_import

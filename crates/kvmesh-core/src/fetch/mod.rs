@@ -5,5 +5,5 @@ mod plan;
 #[cfg(test)]
 mod tests;
 
-pub use cost::{Contention, CostModel, Progress, xenv};
+pub use cost::{Contention, CostModel, Progress};
 pub use plan::{Plan, Transfer};

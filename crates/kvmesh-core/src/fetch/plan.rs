@@ -180,7 +180,7 @@ impl Plan {
     /// The delay before the next round, or `None` if the engine will then be nearly finished. A box
     /// that computes the same text completes a block in two such delays.
     pub fn compute_round_delay(&self) -> Option<Duration> {
-        let token_count = (super::xenv("X_R", 0.5) * BLOCK_TOKENS as f64) as usize;
+        let token_count = BLOCK_TOKENS / 2;
         (self.progress.needed_token_count >= 2 * token_count)
             .then(|| Duration::from_secs_f64(self.model.estimate_compute_s(token_count)))
     }

@@ -65,3 +65,35 @@ impl GoodputHistory {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kvmesh_core::identity::PublicKey;
+
+    use super::*;
+
+    const PEER: NodeId = PublicKey([0; 32]);
+
+    #[test]
+    fn estimate_rises_with_one_transfer_and_falls_with_two() {
+        let mut history = GoodputHistory::default();
+        for (delivered_rate, expected_rate) in
+            [(3e5, 5e5), (3e5, 3e5), (9e5, 9e5), (2e5, 9e5), (4e5, 4e5)]
+        {
+            history.record_transfer(PEER, delivered_rate, 5e5);
+            assert_eq!(history.estimate_rate(&PEER, 5e5), expected_rate);
+        }
+    }
+
+    #[test]
+    fn refuted_probes_are_replaced_for_neighbors_without_a_transfer() {
+        for (probed_rate, expected_rate) in [(2e7, 1e6), (3e5, 1e6), (7e5, 7e5)] {
+            let mut history = GoodputHistory::default();
+            for index in 1..=3 {
+                assert_eq!(history.estimate_rate(&PEER, probed_rate), probed_rate);
+                history.record_transfer(PublicKey([index; 32]), 1e6, probed_rate);
+            }
+            assert_eq!(history.estimate_rate(&PEER, probed_rate), expected_rate);
+        }
+    }
+}

@@ -50,9 +50,6 @@ struct Session<'a> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        if kvmesh_core::fetch::xenv("X_L", 1.0) == 0.0 {
-            return;
-        }
         for (holder, bytes_per_s) in &self.peak_rates {
             self.peers.neighbors.report_transfer(holder, *bytes_per_s);
         }

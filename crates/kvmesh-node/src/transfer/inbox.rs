@@ -122,12 +122,7 @@ impl Inbox {
 
     /// The engine has all tokens before this position.
     pub fn get_position(&self) -> usize {
-        let state = self.state.lock();
-        if kvmesh_core::fetch::xenv("X_M", 1.0) > 0.0 {
-            state.step.start
-        } else {
-            state.step.end
-        }
+        self.state.lock().step.start
     }
 
     /// Whether the slice with `token_range` has tokens that are neither here nor being computed.

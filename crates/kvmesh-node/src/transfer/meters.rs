@@ -83,3 +83,30 @@ impl ImportMeter {
         self.duration_s / self.token_count.max(1.0)
     }
 }
+
+#[test]
+fn steady_rate_is_accurate_under_bursts_aggregation_delay_and_jitter() {
+    const SLICE_BYTES: usize = 45_000;
+    const BURST_BYTES: usize = 64 << 10;
+    const AGGREGATE_BYTES: usize = 30_000;
+    for expected_rate in [2.5e5, 1e6, 4e6] {
+        kvmesh_sim::run_simulation(async {
+            let (mut meter, start_time) = (RateMeter::new(), Instant::now());
+            let mut peak_rate = 0.0;
+            for slice_count in 1..=30 {
+                let total_bytes = slice_count * SLICE_BYTES;
+                let paced_bytes =
+                    (total_bytes.next_multiple_of(AGGREGATE_BYTES)).saturating_sub(BURST_BYTES);
+                let delay_s = 0.1 + 0.001 * (slice_count * 7 % 11) as f64;
+                let arrival_s = delay_s + paced_bytes as f64 / expected_rate;
+                tokio::time::sleep_until(start_time + Duration::from_secs_f64(arrival_s)).await;
+                meter.record_total(total_bytes);
+                peak_rate = meter.compute_steady_rate().unwrap_or(0.0).max(peak_rate);
+            }
+            assert!(
+                (peak_rate / expected_rate - 1.0).abs() < 0.25,
+                "peak_rate is {peak_rate}, expected_rate {expected_rate}"
+            );
+        });
+    }
+}

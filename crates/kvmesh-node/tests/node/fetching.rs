@@ -71,10 +71,9 @@ fn holder_that_dies_during_a_transfer_costs_no_time() {
     }
 }
 
-/// The engine computes state at 1.4 Mbps.
 #[test]
-fn neighbor_below_a_quarter_of_the_prefill_rate_is_given_up_and_costs_no_time() {
-    for (mbps, is_given_up) in [(0.25, true), (0.3, true), (0.6, false)] {
+fn neighbor_on_a_saturated_path_is_excluded_and_costs_no_time() {
+    for (mbps, is_excluded) in [(0.25, true), (0.3, true), (0.6, false)] {
         run_simulation(async {
             let text = create_text_with_verifier(2, 1200);
             let (mesh, computed_ttft_s) =
@@ -89,7 +88,7 @@ fn neighbor_below_a_quarter_of_the_prefill_rate_is_given_up_and_costs_no_time() 
             let fetched_tokens = mesh.nodes[1].get_status().fetched_bytes as usize / 4096;
             println!("at {mbps} Mbps, fetched_tokens is {fetched_tokens}: {answer:?}");
             assert!(fetched_tokens > 0);
-            assert_eq!(fetched_tokens <= 2 * SLICE_TOKENS, is_given_up);
+            assert_eq!(fetched_tokens <= 2 * SLICE_TOKENS, is_excluded);
             assert!(
                 answer.ttft_s <= computed_ttft_s,
                 "computed_ttft_s is {computed_ttft_s}"
@@ -214,4 +213,86 @@ fn queued_prompt_holds_a_bounded_amount_of_state_and_stops_when_cancelled() {
         sleep_seconds(150).await;
         assert_eq!((get_fetched_bytes() - cancelled_bytes) >> 20, 16);
     });
+}
+
+/// Different texts that box 2 verifies.
+fn iter_texts(token_count: usize) -> impl Iterator<Item = String> {
+    (0..)
+        .map(move |number| create_text(&format!("t{number}x"), token_count))
+        .filter(|text| rank_verifier_indexes(3, text)[0] == 2)
+}
+
+/// Restricts the links of box 1, which is the requester in these tests.
+fn set_requester_rate(mesh: &TestMesh, mbps: f64) {
+    mesh.network.apply_fault(&LinkFault::Degrade {
+        nodes: vec![1],
+        mbps,
+        loss: 0.0,
+        corruption: 0.0,
+    });
+}
+
+#[test]
+fn link_estimate_falls_and_rises_with_the_delivered_rate() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, create_settings(Policy::NO_REPLICATION)).await;
+        let mut texts = iter_texts(600);
+        for mbps in [2.0, 8.0] {
+            set_requester_rate(&mesh, mbps);
+            for text in texts.by_ref().take(3) {
+                mesh.ask(0, create_marked_request(&text)).await;
+                sleep_seconds(30).await;
+                mesh.ask(1, create_marked_request(&text)).await;
+            }
+            let neighbors = mesh.nodes[1].neighbors().unwrap().get_neighbors();
+            let estimated_mbps = neighbors[0].path.bytes_per_s * 8e-6;
+            assert!(
+                (estimated_mbps / mbps - 1.0).abs() < 0.25,
+                "estimated_mbps is {estimated_mbps} at {mbps} Mbps"
+            );
+        }
+    });
+}
+
+#[test]
+fn fast_engine_keeps_fetching_from_a_healthy_neighbor() {
+    run_simulation(async {
+        let text = create_text_with_verifier(2, 1800);
+        let mut settings = create_settings(Policy::NO_REPLICATION);
+        settings.engine.prefill_tokens_per_s = Some(200.0);
+        settings.engine.profile.state_bytes_per_token = 23_040;
+        settings.cache_budget_bytes = 1_000_000_000;
+        let (mesh, computed_ttft_s) = start_with_holder(3, settings, &text).await;
+        let answer = mesh.ask(1, create_marked_request(&text)).await;
+        // The link delivers 39 tokens/s, which is 16 % of the total.
+        assert!(
+            answer.ttft_s < 0.87 * computed_ttft_s,
+            "computed_ttft_s is {computed_ttft_s}: {answer:?}"
+        );
+    });
+}
+
+#[test]
+fn slow_import_overlaps_with_the_transfer() {
+    let measure_fetch = |import_s_per_token| {
+        run_simulation(async {
+            let mut settings = create_settings(Policy::NO_REPLICATION);
+            settings.engine.profile.import_s_per_token = import_s_per_token;
+            let mesh = TestMesh::start(3, settings).await;
+            let texts = iter_texts(2400);
+            let mut answers = Vec::new();
+            // The first fetch measures the import.
+            for text in texts.take(2) {
+                mesh.ask(0, create_marked_request(&text)).await;
+                sleep_seconds(90).await;
+                answers.push(mesh.ask(1, create_marked_request(&text)).await);
+            }
+            answers.pop().unwrap()
+        })
+    };
+    let (instant, slow) = (measure_fetch(0.0), measure_fetch(0.001));
+    let import_s = 0.001 * slow.sources.fetched_tokens as f64;
+    println!("{instant:?} {slow:?}");
+    assert!(slow.is_identical && import_s > 1.5);
+    assert!(slow.ttft_s < instant.ttft_s + import_s / 2.0);
 }

@@ -125,6 +125,8 @@ pub struct Settings {
     pub cache_budget_bytes: u64,
     pub neighbor_count: usize,
     pub is_compact: bool,
+    /// Its `is_compact` is ignored.
+    pub engine: StandInConfig,
     /// These boxes sign and serve slices that went through `corrupt_slice`.
     pub dishonest_indexes: Vec<usize>,
     pub corrupt_slice: fn(Bytes) -> Bytes,
@@ -139,6 +141,7 @@ impl Default for Settings {
             cache_budget_bytes: 48_000_000,
             neighbor_count: 24,
             is_compact: true,
+            engine: StandInConfig::default(),
             dishonest_indexes: Vec::new(),
 
             overflowing_index: None,
@@ -177,7 +180,7 @@ impl TestMesh {
         let key_pair = KeyPair::from_seed([index as u8; 32]);
         let mut model = load_model(StandInConfig {
             is_compact: self.settings.is_compact,
-            ..StandInConfig::default()
+            ..self.settings.engine
         });
         model.engine = Box::new(FaultyEngine {
             engine: model.engine,
