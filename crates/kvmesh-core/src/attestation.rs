@@ -40,11 +40,10 @@ pub struct Certificate {
 }
 
 impl From<(DigestList, Vec<Attestation>)> for Certificate {
-    fn from((digests, attestations): (DigestList, Vec<Attestation>)) -> Self {
+    fn from((digests, mut attestations): (DigestList, Vec<Attestation>)) -> Self {
         let mut certificate = Self::new(digests);
-        for attestation in attestations.iter().take(MAX_ATTESTATION_COUNT) {
-            certificate.add_attestation(attestation);
-        }
+        attestations.truncate(MAX_ATTESTATION_COUNT);
+        certificate.add_attestations(&attestations, &[]);
         certificate
     }
 }
@@ -76,10 +75,12 @@ impl Certificate {
     }
 
     pub fn sign(&mut self, key_pair: &KeyPair) {
-        self.insert_attestation(Attestation {
-            signer: key_pair.public_key(),
-            signature: key_pair.sign(SIGNATURE_CONTEXT, &self.digests),
-        });
+        let signer = key_pair.public_key();
+        let signature = key_pair.sign(SIGNATURE_CONTEXT, &self.digests);
+        self.attestations.retain(|entry| entry.signer != signer);
+        self.attestations
+            .insert(0, Attestation { signer, signature });
+        self.attestations.truncate(MAX_ATTESTATION_COUNT);
     }
 
     /// Whether the signer of `attestation` computed the same state.
@@ -89,18 +90,20 @@ impl Certificate {
             || (signer.verify(SIGNATURE_CONTEXT, &self.digests, signature)).is_ok()
     }
 
-    /// Ignores an attestation of other state.
-    pub fn add_attestation(&mut self, attestation: &Attestation) {
-        if self.is_confirmed_by(attestation) {
-            self.insert_attestation(*attestation);
+    /// Ignores attestations of other state. Any key can sign correct state, so a full certificate
+    /// keeps those of `preferred_signers`, in that order, and then its earlier ones.
+    pub fn add_attestations(&mut self, attestations: &[Attestation], preferred_signers: &[NodeId]) {
+        for attestation in attestations {
+            if self.get_attestation(&attestation.signer).is_none()
+                && self.is_confirmed_by(attestation)
+            {
+                self.attestations.push(*attestation);
+            }
         }
-    }
-
-    fn insert_attestation(&mut self, attestation: Attestation) {
-        if self.get_attestation(&attestation.signer).is_none() {
-            self.attestations.truncate(MAX_ATTESTATION_COUNT - 1);
-            self.attestations.insert(0, attestation);
-        }
+        self.attestations.sort_by_key(|entry| {
+            (preferred_signers.iter().position(|id| *id == entry.signer)).unwrap_or(usize::MAX)
+        });
+        self.attestations.truncate(MAX_ATTESTATION_COUNT);
     }
 }
 

@@ -298,9 +298,7 @@ async fn cache_prompt(
         let certificate = certificates
             .find(|certificate| certificate.digests().last().map(|(key, _)| key) == last_key);
         if let Some(certificate) = certificate.filter(|_| !shared.is_attested(template.version)) {
-            shared
-                .library
-                .insert_certificate(template.version, (**certificate).clone());
+            shared.store_certificate(template.version, (**certificate).clone());
         }
         shared.start_certification(template.clone());
     }

@@ -143,7 +143,7 @@ impl Shared {
         let mut certificate = Certificate::new(digests);
         certificate.sign(&self.key_pair);
         (self.library).insert_text(version.id, &template.text, false, self.get_uptime_s());
-        self.library.insert_certificate(version, certificate);
+        self.store_certificate(version, certificate);
         self.apply_advertised_attestations(version);
     }
 }

@@ -53,7 +53,8 @@ pub struct Shared {
     pub library: Library,
     pub blocklist: Blocklist,
     pub certifications: TaskSet<TemplateVersion>,
-    pub verifications: TaskSet<TemplateVersion>,
+    /// With the requester of each.
+    pub verifications: TaskSet<(TemplateVersion, NodeId)>,
     pub evidence_collections: TaskSet<NodeId>,
     pub demand: Demand,
     pub status: Mutex<NodeStatus>,

@@ -18,8 +18,8 @@ impl<Key> Default for TaskSet<Key> {
 }
 
 impl<Key: Copy + Ord + Send + 'static> TaskSet<Key> {
-    pub fn contains(&self, key: &Key) -> bool {
-        self.0.lock().contains(key)
+    pub fn list_keys(&self) -> Vec<Key> {
+        self.0.lock().iter().copied().collect()
     }
 
     /// Returns whether `task` was started.

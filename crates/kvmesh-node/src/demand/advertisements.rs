@@ -133,8 +133,7 @@ impl Shared {
         // Counting first saves ranking the verifiers in the usual case.
         let attestation_count = self.library.get_certificate(version)?.attestations().len();
         if attestation_count < ASKED_VERIFIER_COUNT + 1 || !self.is_attested(version) {
-            self.library
-                .add_attestations(version, &advertisement.attestations);
+            self.store_attestations(version, &advertisement.attestations);
         }
         Some(())
     }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::attestation::{Attestation, Certificate};
+use kvmesh_core::attestation::Certificate;
+use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
@@ -114,7 +115,12 @@ impl Library {
     }
 
     /// Keeps the earlier attestations of the same state. Does nothing without the template's text.
-    pub fn insert_certificate(&self, version: TemplateVersion, mut certificate: Certificate) {
+    pub fn insert_certificate(
+        &self,
+        version: TemplateVersion,
+        mut certificate: Certificate,
+        preferred_signers: &[NodeId],
+    ) {
         self.update_entry(version.id, |entry| {
             let Some(entry) = entry.as_mut().filter(|entry| entry.text.is_some()) else {
                 return false;
@@ -123,18 +129,11 @@ impl Library {
                 && earlier.digests() == certificate.digests()
             {
                 let added = std::mem::replace(&mut certificate, earlier.clone());
-                (added.attestations().iter()).for_each(|added| certificate.add_attestation(added));
+                certificate.add_attestations(added.attestations(), preferred_signers);
             }
             let earlier = entry.certificate.replace((version.anchor, certificate));
             earlier != entry.certificate
         });
-    }
-
-    pub fn add_attestations(&self, version: TemplateVersion, attestations: &[Attestation]) {
-        if let Some(mut certificate) = self.get_certificate(version) {
-            (attestations.iter()).for_each(|attestation| certificate.add_attestation(attestation));
-            self.insert_certificate(version, certificate);
-        }
     }
 
     /// The certificates that cover block `id`, with their anchors.

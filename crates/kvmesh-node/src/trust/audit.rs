@@ -7,8 +7,8 @@ use kvmesh_core::block::{BlockHeader, VerifiedHeader};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::Layout;
+use kvmesh_core::template::TemplateVersion;
 use kvmesh_engine::EngineError;
 use kvmesh_net::mesh::{MemberTopic, Urgency};
 use kvmesh_platform::{Disk, HeaderOrder, ReadPriority, StateFile};
@@ -136,7 +136,10 @@ impl Shared {
             id.key
         );
         self.status.lock().failed_audit_count += 1;
-        self.blocklist.0.lock().merge(sources);
+        // This box may have signed an earlier, correct block that the wrong one rests on.
+        let mut sources = sources.clone();
+        sources.signers.remove(&self.local_id());
+        self.blocklist.0.lock().merge(&sources);
         let shared = self.clone();
         (self.platform).spawn(async move { shared.save_node_state().await });
 
@@ -163,17 +166,19 @@ impl Shared {
     /// `peer` attested other state than this box computed for `certificate`. An attestation does not
     /// show its digests, so this gets the signed headers of `peer` as evidence.
     pub async fn collect_evidence(
-        self: Arc<Self>,
+        self: &Arc<Self>,
         peer: NodeId,
-        chain: Vec<BlockId>,
-        certificate: Certificate,
+        version: TemplateVersion,
+        certificate: &Certificate,
     ) {
-        if self.blocklist.contains_box(&peer) {
+        let text =
+            (self.library.get_text(&version.id)).filter(|_| !self.blocklist.contains_box(&peer));
+        let Some(template) = text.and_then(|text| self.resolve_template(text)) else {
             return;
-        }
+        };
         // An error spreads to all later blocks, and the front is evicted first.
-        let ids: Vec<_> = chain.into_iter().rev().collect();
-        for header in download_headers(&self, peer, &ids).await {
+        let ids: Vec<_> = template.chain.iter().rev().copied().collect();
+        for header in download_headers(self, peer, &ids).await {
             let expected_digest = (certificate.get_digest(&header.id))
                 .filter(|digest| *digest != header.compute_payload_digest());
             if let Some(expected_digest) = expected_digest.filter(|_| header.producer == peer) {

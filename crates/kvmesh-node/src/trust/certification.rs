@@ -18,6 +18,10 @@ const VERIFICATION_MARGIN: Duration = Duration::from_secs(10);
 const INITIAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// After a failure, prompts with the template cause no request to its verifiers for this long.
 const RETRY_DELAY: Duration = Duration::from_secs(120);
+/// Per peer, because a request with any invalid signature costs a tokenization and a connection.
+const EVIDENCE_INTERVAL: Duration = Duration::from_secs(5);
+/// A requester is charged only once its text has arrived, and could fill all tasks by withholding texts.
+const MAX_REQUESTER_VERIFICATION_COUNT: usize = 16;
 /// Per maintenance interval, so that a mesh without working verifiers stays quiet.
 const MAX_RETRIED_TEMPLATE_COUNT: usize = 4;
 
@@ -34,6 +38,40 @@ impl Shared {
     pub fn get_signed_certificate(&self, version: TemplateVersion) -> Option<Certificate> {
         (self.library.get_certificate(version))
             .filter(|certificate| certificate.get_attestation(&self.local_id()).is_some())
+    }
+
+    /// Merges `certificate` into the library's certificate of the template.
+    pub fn store_certificate(&self, version: TemplateVersion, certificate: Certificate) {
+        let signers = self.rank_signers(version, certificate.attestations());
+        self.library
+            .insert_certificate(version, certificate, &signers);
+    }
+
+    /// Adds those of `attestations` that match the library's certificate of the template.
+    pub fn store_attestations(&self, version: TemplateVersion, attestations: &[Attestation]) {
+        if let Some(mut certificate) = self.library.get_certificate(version)
+            && (attestations.iter())
+                .any(|entry| certificate.get_attestation(&entry.signer).is_none())
+        {
+            let signers = self.rank_signers(version, attestations);
+            certificate.add_attestations(attestations, &signers);
+            self.library
+                .insert_certificate(version, certificate, &signers);
+        }
+    }
+
+    /// The boxes whose attestations can count for the template, the most important first.
+    fn rank_signers(&self, version: TemplateVersion, added: &[Attestation]) -> Vec<NodeId> {
+        let mut signers = vec![self.local_id()];
+        for text in self.published.lock().find_by_anchor(version.anchor) {
+            signers.extend(&text.trusted_boxes);
+        }
+        signers.extend(self.select_verifiers(version.anchor));
+        let stored = self.library.get_certificate(version);
+        let attestations = stored.iter().flat_map(Certificate::attestations);
+        signers.extend(attestations.chain(added).map(|entry| entry.signer));
+        signers.retain(|id| self.is_valid_signer(id));
+        signers
     }
 
     pub fn is_origin(&self, template: &Template) -> bool {
@@ -100,17 +138,19 @@ impl Shared {
         peer: NodeId,
         attestations: &[Attestation],
     ) -> Option<()> {
-        // More signatures would only displace the ones that count.
+        // More signatures would only cost flash writes.
         if !self.is_attested(version) {
-            self.library.add_attestations(version, attestations);
+            self.store_attestations(version, attestations);
         }
         let certificate = self.get_signed_certificate(version)?;
         (attestations.iter())
             .find(|entry| entry.signer == peer && !certificate.is_confirmed_by(entry))?;
-        let template = self.resolve_template(self.library.get_text(&version.id)?)?;
-        let collection = (self.clone()).collect_evidence(peer, template.chain.clone(), certificate);
+        let shared = self.clone();
         self.evidence_collections
-            .spawn(&self.platform, peer, collection);
+            .spawn(&self.platform, peer, async move {
+                shared.collect_evidence(peer, version, &certificate).await;
+                sleep(EVIDENCE_INTERVAL).await;
+            });
         Some(())
     }
 
@@ -121,10 +161,13 @@ impl Shared {
         version: TemplateVersion,
         requester: NodeId,
     ) -> bool {
-        if self.verifications.contains(&version) {
+        let running = self.verifications.list_keys();
+        if running.iter().any(|(other, _)| *other == version) {
             return true;
         }
+        let requested_count = running.iter().filter(|(_, id)| *id == requester).count();
         let is_refused = !self.policy.attests
+            || requested_count >= MAX_REQUESTER_VERIFICATION_COUNT
             || self.get_signed_certificate(version).is_some()
             || self.library.is_withdrawn(&version.id)
             || !self.has_attestation_budget()
@@ -137,12 +180,12 @@ impl Shared {
         }
         let shared = self.clone();
         self.verifications
-            .spawn(&self.platform, version, async move {
+            .spawn(&self.platform, (version, requester), async move {
                 let template = shared.obtain_template(requester, version).await;
-                // The operator vouches for the cost of a published template.
+                // The operator vouches for the cost of a published template. A marked one costs its
+                // base too, which this box may have to compute for each suffix.
                 let token_count = template.as_ref().map_or(Some(0), |template| {
-                    let boundaries = template.layout.boundaries();
-                    (!template.is_published()).then(|| boundaries.marked - boundaries.published)
+                    (!template.is_published()).then(|| template.layout.tokens().len())
                 });
                 let is_admitted = requester == shared.local_id()
                     || token_count.is_none_or(|count| shared.admit_member_job(requester, count));

@@ -153,7 +153,7 @@ impl Default for Settings {
 pub struct TestMesh {
     pub network: SimNetwork,
     pub nodes: Vec<Node>,
-    settings: Settings,
+    pub settings: Settings,
 }
 
 pub fn create_operator() -> Operator {

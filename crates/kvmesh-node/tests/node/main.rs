@@ -1,6 +1,7 @@
 //! Whole nodes on the calibrated stand-in, in virtual time. Every answer is compared with one that
 //! was computed without a cache.
 
+mod altered_messages;
 mod attestation;
 mod caching;
 mod exhaustion;
