@@ -103,6 +103,15 @@ class Node:
     # None while the lab is the parent.
     process: subprocess.Popen[bytes] | None = None
 
+    def publish_template(self, output_directory: Path, name: str, text: str) -> None:
+        """output_directory is that of run_mesh."""
+        text_path = output_directory / f"{name}.txt"
+        text_path.write_text(text)
+        operator_key = json.loads((output_directory / "cluster.json").read_text())["operator_key"]
+        command = [self.command[0], "template", "publish", str(text_path), "--name", name, "--yes"]
+        command += ["--operator-key", operator_key, "--data-directory", str(self.data_directory)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
     def restart(self) -> None:
         os.kill(self.pid, signal.SIGTERM)
         if self.process:
@@ -114,10 +123,12 @@ class Node:
 
 
 @contextmanager
-def run_mesh(binary_directory: Path, output_directory: Path, *options: str) -> Iterator[list[Node]]:
-    """Run nodes with the real model. Replication is off, so that an unseen prefix stays unseen."""
+def run_mesh(
+    binary_directory: Path, output_directory: Path, *options: str, policy: str = "no-replication"
+) -> Iterator[list[Node]]:
+    """Run nodes with the real model. Replication is off by default, so that an unseen prefix stays unseen."""
     command = [str(binary_directory / "kvmesh-lab"), "up", "--output-directory", str(output_directory)]
-    command += ["--model", str(MODEL_PATH), "--policy", "no-replication", *options]
+    command += ["--model", str(MODEL_PATH), "--policy", policy, *options]
     cluster_path = output_directory / "cluster.json"
     with ExitStack() as exit_stack:
         lab = exit_stack.enter_context(run_process(command))

@@ -9,6 +9,7 @@ mod grammar;
 mod plain_text;
 mod probe;
 mod sampler;
+mod scorer;
 mod session;
 mod special_tokens;
 pub mod state_layout;
@@ -27,6 +28,7 @@ use kvmesh_engine::{EngineError, Model, ModelInfo, StateReuse};
 use serde::{Deserialize, Serialize};
 
 use crate::ffi::Weights;
+pub use crate::scorer::Scorer;
 use crate::session::Session;
 use crate::tokenizer::LlamaTokenizer;
 

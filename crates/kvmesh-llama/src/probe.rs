@@ -12,7 +12,7 @@ use kvmesh_engine::{EngineError, StateReuse};
 use tokio_util::sync::CancellationToken;
 
 use crate::session::{ALIGNED_BATCH_TOKENS, MAX_BATCH_TOKENS, Session};
-use crate::state_layout::{Slice, relocate_slice};
+use crate::state_layout::relocate_slice;
 
 const HEAD_TOKENS: usize = MAX_BATCH_TOKENS;
 /// llama.cpp selects other attention kernels from 512 positions on. The probe gets there cheaply,
@@ -138,17 +138,7 @@ fn run_prefills(
     for length in lengths {
         let start = session.token_count();
         if reimports_state && start > 0 {
-            let ranges = (0..start)
-                .step_by(SLICE_TOKENS)
-                .map(|first| first..start.min(first + SLICE_TOKENS));
-            let slices = ranges
-                .map(|range| {
-                    Ok(Slice {
-                        bytes: session.export(range.clone())?,
-                        range,
-                    })
-                })
-                .collect::<Result<Vec<_>, EngineError>>()?;
+            let slices = session.export_slices()?;
             session.truncate(0)?;
             session.import(&slices)?;
         }

@@ -249,6 +249,17 @@ impl Session {
         })
     }
 
+    /// Exports the whole sequence, split as in blocks.
+    pub fn export_slices(&mut self) -> Result<Vec<Slice>, EngineError> {
+        let end = self.token_count;
+        let export_slice = |start| {
+            let range = start..end.min(start + SLICE_TOKENS);
+            let bytes = self.export(range.clone())?;
+            Ok(Slice { range, bytes })
+        };
+        (0..end).step_by(SLICE_TOKENS).map(export_slice).collect()
+    }
+
     pub fn get_logits(&mut self) -> Result<&[f32], EngineError> {
         (self.context.get_logits())
             .ok_or_else(|| Internal("the last token was not prefilled, so it has no logits".into()))
@@ -267,10 +278,7 @@ impl Session {
             if self.token_count == self.capacity_tokens {
                 return Ok(None);
             }
-            if self.pads_batches() || self.batch_tokens == ALIGNED_BATCH_TOKENS {
-                self.inexact_start.get_or_insert(self.token_count);
-            }
-            self.append_tokens(&[token], 1, &CancellationToken::new())?;
+            self.append_generated_token(token)?;
         }
         let (Some(sampler), Some(logits)) = (&mut self.sampler, self.context.get_logits()) else {
             return Err(Internal(
@@ -282,6 +290,13 @@ impl Session {
             token,
             text: self.weights.get_answer_bytes(token).into(),
         }))
+    }
+
+    pub fn append_generated_token(&mut self, token: Token) -> Result<(), EngineError> {
+        if self.pads_batches() || self.batch_tokens == ALIGNED_BATCH_TOKENS {
+            self.inexact_start.get_or_insert(self.token_count);
+        }
+        self.append_tokens(&[token], 1, &CancellationToken::new())
     }
 
     fn get_layout(&self) -> Result<&StateLayout, EngineError> {
