@@ -8,7 +8,6 @@ text, and alternates between them case by case. Prints the median and the range 
 import argparse
 import json
 import os
-import re
 import socket
 import statistics
 import subprocess
@@ -34,7 +33,7 @@ from harness.lab_mesh import (
 from harness.real_model import COLD_QUESTION, create_request, create_system_text, pin_process
 
 CATALOG_DELAY_S = 30
-STATE_FORMATS = ["f16", "q8_0"]
+STATE_FORMATS = ["coded", "f16"]
 # A case's question is new to its server, so that only the system message can be cached.
 QUESTIONS = {
     "cold": COLD_QUESTION,
@@ -68,7 +67,7 @@ def run_llama_server(executable: str, core: int) -> Iterator[tuple[str, int]]:
 
 def set_state_format(node: Node, state_format: str) -> None:
     config_path = Path(node.command[-1])
-    config_path.write_text(re.sub(r'state_format = ".*"', f'state_format = "{state_format}"', config_path.read_text()))
+    config_path.write_text(config_path.read_text().replace("[model]", f'[model]\nstate_format = "{state_format}"'))
     node.restart()
 
 
@@ -77,8 +76,8 @@ def run_round(arguments: argparse.Namespace, seed: int, nodes: list[Node], sampl
     requests = {case: create_request(system_text, question) for case, question in QUESTIONS.items()}
     holders = dict(zip(STATE_FORMATS, nodes[:2], strict=True))
     requesters = dict(zip(STATE_FORMATS, nodes[2:], strict=True))
-    for node in holders["q8_0"], requesters["q8_0"]:
-        set_state_format(node, "q8_0")
+    for state_format, node in [*holders.items(), *requesters.items()]:
+        set_state_format(node, state_format)
     cold_texts: dict[str, str] = {}
 
     def measure_case(case: str, server: str, url: str, pid: int) -> Answer:

@@ -43,7 +43,6 @@ def interleave_rope_rows(weights: NDArray[np.float32], head_count: int) -> NDArr
 
 
 def add_hyperparameters(writer: gguf.GGUFWriter, config: dict[str, Any]) -> None:
-    writer.add_name(REPOSITORY_ID.split("/")[1])
     writer.add_file_type(gguf.LlamaFileType.MOSTLY_Q8_0)
     writer.add_context_length(config["max_position_embeddings"])
     writer.add_embedding_length(config["hidden_size"])
@@ -75,12 +74,13 @@ def add_tokenizer(writer: gguf.GGUFWriter, source_directory: Path) -> None:
     writer.add_chat_template(read_json(source_directory / "tokenizer_config.json")["chat_template"])
 
 
-def convert_model(output_path: Path, layer_count: int | None) -> None:
+def convert_model(repository_id: str, output_path: Path, layer_count: int | None) -> None:
     constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, MAX_TIMEOUT_S)
-    source_directory = Path(snapshot_download(REPOSITORY_ID, allow_patterns=["*.json", "model.safetensors"]))
+    source_directory = Path(snapshot_download(repository_id, allow_patterns=["*.json", "model.safetensors"]))
     config = read_json(source_directory / "config.json")
     config["num_hidden_layers"] = layer_count or config["num_hidden_layers"]
     writer = gguf.GGUFWriter(output_path, "llama")
+    writer.add_name(repository_id.split("/")[1])
     add_hyperparameters(writer, config)
     add_tokenizer(writer, source_directory)
     name_map = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config["num_hidden_layers"])
@@ -108,5 +108,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_path", type=Path)
     parser.add_argument("--layer-count", type=int, help="keep only the first layers, for tests on emulated CPUs")
+    parser.add_argument("--repository", default=REPOSITORY_ID, help="another size of SmolLM2 on Hugging Face")
     arguments = parser.parse_args()
-    convert_model(arguments.output_path, arguments.layer_count)
+    convert_model(arguments.repository, arguments.output_path, arguments.layer_count)

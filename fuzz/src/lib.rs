@@ -14,7 +14,7 @@ use rand::seq::IndexedMutRandom;
 use json_mutator::replace_json_value;
 use message_mutator::add_random_rules;
 pub use targets::mesh::list_intercepted_subjects;
-use targets::{answer, files, formats, llama, member, mesh, requests, storage};
+use targets::{answer, codec, files, formats, llama, member, mesh, requests, storage};
 
 type Mutator = fn(&[u8], &mut StdRng) -> Option<Vec<u8>>;
 
@@ -33,12 +33,14 @@ const fn define_target(name: &'static str, run: fn(&[u8]), mutate: Mutator) -> T
 pub const TARGETS: &[Target] = &[
     define_target("answer_text", answer::check_answer_text, replace_json_value),
     define_target("block_file", formats::check_block_file, replace_byte),
+    define_target("calibration", codec::check_calibration, replace_byte),
     define_target(
         "chat_messages",
         llama::check_chat_messages,
         replace_json_value,
     ),
     define_target("chat_template", llama::check_chat_template, replace_byte),
+    define_target("coded_state", codec::check_coded_state, replace_byte),
     define_target("configuration", files::check_configuration, replace_byte),
     define_target(
         "configuration_edits",

@@ -27,8 +27,12 @@ pub struct ModelInfo {
     pub fingerprint: Fingerprint,
     pub context_tokens: usize,
     pub state_reuse: StateReuse,
-    /// Includes `padding_bytes_per_token`.
+    /// A mean, because coded state varies with the text. Includes `padding_bytes_per_token`.
     pub state_bytes_per_token: usize,
+    /// The size without the codec, which bounds that of a plausible slice.
+    pub uncoded_state_bytes_per_token: usize,
+    /// Why a real model runs without the state codec.
+    pub uncoded_state_reason: Option<String>,
     /// Bytes that exported state lacks but is charged for on flash and on the air. The simulator
     /// uses it to run calibrated sizes with compact payloads. It is 0 everywhere else.
     pub padding_bytes_per_token: usize,

@@ -3,7 +3,9 @@
 //! All `unsafe` code is in [`ffi`]. A [`session::Session`] is the synchronous engine, and
 //! [`worker`] runs it on its own thread.
 
+pub mod calibration;
 pub mod chat_template;
+mod coded_state;
 mod ffi;
 mod grammar;
 mod plain_text;
@@ -42,8 +44,12 @@ pub const MAX_THREAD_COUNT: usize = 256;
 /// The data type of the keys and values. Boxes share state only if their formats are equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StateFormat {
-    /// With plain attention. Prefills about twice as fast as `Q8` on x86-64.
+    /// `F16` in the engine, rounded so that about an eighth of the bytes describe it exactly. It
+    /// falls back to `F16` if the model has no calibration, or fails the check at load time.
     #[default]
+    #[serde(rename = "coded")]
+    Coded,
+    /// With plain attention. Prefills about twice as fast as `Q8` on x86-64.
     #[serde(rename = "f16")]
     F16,
     /// With flash attention. Needs 53 % of the memory, flash and airtime of `F16`, and a head size
@@ -98,6 +104,9 @@ pub enum LoadError {
 /// Loads a model and checks where its state can be reused. Blocks for a few seconds.
 pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
     let (info, tokenizer, session) = load_session(config)?;
+    if let Some(reason) = &info.uncoded_state_reason {
+        tracing::info!("state is not coded: {reason}");
+    }
     match &info.state_reuse {
         StateReuse::AnyPosition | StateReuse::Aligned { tokens: 1, .. } => {}
         StateReuse::Aligned { tokens, reason } => {
@@ -134,13 +143,34 @@ fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Sess
         .min(weights.get_trained_context_tokens());
     let tokenizer = LlamaTokenizer::new(weights.clone(), context_tokens).map_err(reject_model)?;
     let capacity_tokens = context_tokens.max(probe::REQUIRED_CONTEXT_TOKENS);
-    let mut session = Session::new(
-        weights,
-        config.state_format,
-        capacity_tokens,
-        config.thread_count,
-    )?;
-    let report = probe::probe_session(&mut session)?;
+    let create_session = |state_format, codec| {
+        let mut session = Session::new(
+            weights.clone(),
+            state_format,
+            codec,
+            capacity_tokens,
+            config.thread_count,
+        )?;
+        probe::probe_session(&mut session).map(|report| (session, report))
+    };
+    let create_coded_session = || {
+        let (codec, calibration_digest) = calibration::load_codec(path, &file_digest)?;
+        let (session, mut report) = create_session(StateFormat::Coded, Some(codec))
+            .map_err(|error| format!("the codec failed its check: {error}"))?;
+        if let StateReuse::Unsupported { reason } = report.state_reuse {
+            return Err(format!("the codec failed its check: {reason}"));
+        }
+        report.digest = blake3::keyed_hash(calibration_digest.as_bytes(), report.digest.as_bytes());
+        Ok((session, report))
+    };
+    let mut fallback_reason = None;
+    let (session, report) = match config.state_format {
+        StateFormat::Coded => create_coded_session().or_else(|reason| {
+            fallback_reason = Some(reason);
+            create_session(StateFormat::F16, None)
+        })?,
+        state_format => create_session(state_format, None)?,
+    };
 
     // The file holds the weights, the tokenizer and the chat template.
     let mut hasher = blake3::Hasher::new_derive_key(FINGERPRINT_CONTEXT);
@@ -169,6 +199,11 @@ fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Sess
         },
         state_reuse: report.state_reuse,
         state_bytes_per_token: session.count_state_bytes_per_token(),
+        uncoded_state_bytes_per_token: session.count_cache_bytes_per_token(),
+        uncoded_state_reason: match config.state_format {
+            StateFormat::Coded => fallback_reason,
+            _ => Some("model.state_format is not set to \"coded\"".into()),
+        },
         padding_bytes_per_token: 0,
         prefill_step_tokens: session::ALIGNED_BATCH_TOKENS,
         prefill_tokens_per_s: report.prefill_tokens_per_s,

@@ -82,7 +82,7 @@ fn compare_schedules(session: &mut Session) -> Result<(StateReuse, blake3::Hash)
     let digest = run_tail(session, &REFERENCE)?;
     if run_schedule(session, &RAGGED)? == digest {
         let state_reuse = if session.pads_batches() {
-            let reason = "with f16 state, the next turn of a conversation computes the last answer's tokens again";
+            let reason = "with this state format, the next turn of a conversation computes the last answer's tokens again";
             StateReuse::Aligned {
                 tokens: 1,
                 reason: reason.into(),
@@ -118,6 +118,7 @@ fn run_tail(session: &mut Session, schedule: &Schedule) -> Result<blake3::Hash, 
     let mut hasher = blake3::Hasher::new();
     hasher.update(hash_logits(session)?.as_bytes());
     hasher.update(&session.export(0..HEAD_TOKENS)?);
+    hasher.update(&session.serialize_decoded_cache());
     let slice = session.export(HEAD_TOKENS - SLICE_TOKENS..HEAD_TOKENS)?;
     let starts = (HEAD_TOKENS..TAIL_START).step_by(SLICE_TOKENS);
     let copies: Vec<_> = starts

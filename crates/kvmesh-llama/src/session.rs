@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kvmesh_codec::Codec;
 use kvmesh_core::Token;
 use kvmesh_core::block::SLICE_TOKENS;
 use kvmesh_core::key::BLOCK_TOKENS;
@@ -14,6 +15,7 @@ use kvmesh_engine::{GeneratedToken, Sampling};
 use tokio_util::sync::CancellationToken;
 
 use crate::StateFormat;
+use crate::coded_state::{BatchEncoder, CodedState};
 use crate::ffi::{Context, DecodeOutcome, Weights};
 use crate::grammar::GrammarCompiler;
 use crate::sampler::Sampler;
@@ -44,6 +46,7 @@ pub struct Session {
     inexact_start: Option<usize>,
     /// `None` if the state cannot be split by position.
     layout: Option<StateLayout>,
+    coded_state: Option<CodedState>,
     grammar_compiler: GrammarCompiler,
     sampler: Option<Sampler>,
     /// Returned by `generate_token`, and not yet in the cache.
@@ -51,14 +54,16 @@ pub struct Session {
 }
 
 impl Session {
+    /// `codec` is present exactly if `state_format` is [`StateFormat::Coded`].
     pub fn new(
         weights: Arc<Weights>,
         state_format: StateFormat,
+        codec: Option<Codec>,
         capacity_tokens: usize,
         thread_count: usize,
     ) -> Result<Self, EngineError> {
         let is_padded =
-            state_format == StateFormat::F16 && weights.find_unsplittable_feature().is_none();
+            state_format != StateFormat::Q8 && weights.find_unsplittable_feature().is_none();
         let min_batch_tokens = if is_padded { MIN_F16_BATCH_TOKENS } else { 1 };
         let cell_count = capacity_tokens + min_batch_tokens - 1;
         let context = Context::new(
@@ -84,6 +89,10 @@ impl Session {
             token_count: 0,
             batch_tokens: MAX_BATCH_TOKENS,
             layout: None,
+            coded_state: codec.map(|codec| CodedState {
+                codec,
+                records: Vec::new(),
+            }),
             sampler: None,
             pending_token: None,
         })
@@ -106,7 +115,23 @@ impl Session {
         format!("{:?}, batches of {}", self.state_format, self.batch_tokens)
     }
 
+    /// A mean, if the state is coded.
     pub fn count_state_bytes_per_token(&self) -> usize {
+        match &self.coded_state {
+            Some(state) => state.codec.bytes_per_token(),
+            None => self.count_cache_bytes_per_token(),
+        }
+    }
+
+    /// Returns llama.cpp's cache if exported slices are no copy of it, and otherwise nothing.
+    pub fn serialize_decoded_cache(&mut self) -> Vec<u8> {
+        match self.coded_state {
+            Some(_) => self.context.serialize_range(0..self.token_count),
+            None => Vec::new(),
+        }
+    }
+
+    pub fn count_cache_bytes_per_token(&self) -> usize {
         self.layout
             .as_ref()
             .map_or(0, StateLayout::count_bytes_per_token)
@@ -135,6 +160,9 @@ impl Session {
             )));
         }
         self.token_count = self.token_count.min(token_count);
+        if let Some(state) = &mut self.coded_state {
+            state.records.truncate(token_count);
+        }
         self.inexact_start = self.inexact_start.filter(|&start| start < token_count);
         Ok(())
     }
@@ -171,6 +199,10 @@ impl Session {
             let batch;
             (batch, rest) = rest.split_at(rest.len().min(self.batch_tokens).min(limit));
             let is_last = rest.is_empty();
+            // Generated state is never reused, so it needs no rounding.
+            let mut encoder = (self.coded_state.as_ref())
+                .filter(|_| self.inexact_start.is_none())
+                .map(|state| BatchEncoder::new(state, batch.len(), self.context.pool()));
             if interrupt.is_cancelled()
                 || self
                     .context
@@ -179,6 +211,7 @@ impl Session {
                         self.token_count,
                         min_batch_tokens,
                         is_last,
+                        encoder.as_mut(),
                         interrupt,
                     )
                     .map_err(Internal)?
@@ -186,9 +219,19 @@ impl Session {
             {
                 break;
             }
+            if let Some(encoder) = encoder {
+                let records = encoder.encode_records(self.context.pool());
+                self.append_records(records.map_err(Internal)?);
+            }
             self.token_count += batch.len();
         }
         Ok(())
+    }
+
+    fn append_records(&mut self, records: Vec<Bytes>) {
+        if let Some(state) = &mut self.coded_state {
+            state.records.extend(records);
+        }
     }
 
     /// Appends contiguous `slices`. After an error, a prefix of them may have been appended.
@@ -212,10 +255,18 @@ impl Session {
         }
         self.check_exact(self.token_count)?;
         self.check_capacity(range.len())?;
-        let serialized = self
-            .get_layout()?
-            .convert_from_slices(slices)
-            .map_err(Internal)?;
+        let (records, serialized) = match &self.coded_state {
+            Some(state) => {
+                let rope = (self.context.get_rope())
+                    .ok_or_else(|| Internal("the model's RoPE variant is not supported".into()))?;
+                let (records, slices) = state
+                    .decode_slices(slices, rope, self.context.pool())
+                    .map_err(Internal)?;
+                (records, self.get_layout()?.convert_from_slices(&slices))
+            }
+            None => (Vec::new(), self.get_layout()?.convert_from_slices(slices)),
+        };
+        let serialized = serialized.map_err(Internal)?;
         // Flash attention skips unused cells. Plain attention multiplies them by 0, which would
         // carry a NaN into later prompts.
         if self.state_format == StateFormat::F16
@@ -228,6 +279,7 @@ impl Session {
         self.context
             .append_serialized(&serialized)
             .map_err(Internal)?;
+        self.append_records(records);
         self.token_count = range.end;
         Ok(())
     }
@@ -241,6 +293,9 @@ impl Session {
         }
         self.check_exact(range.end)?;
         self.get_layout()?;
+        if let Some(state) = &self.coded_state {
+            return Ok(state.export_slice(range));
+        }
         let serialized = self.context.serialize_range(range.clone());
         (self.get_layout()?.convert_to_slice(&serialized, &range)).ok_or_else(|| {
             Internal(format!(

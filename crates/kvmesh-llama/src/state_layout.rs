@@ -141,23 +141,30 @@ impl StateLayout {
                 slice.len()
             ));
         }
-        let (header, data) = slice.split_at(SLICE_HEADER_BYTES);
-        let expected_header = encode_slice_header(range);
-        if header != expected_header {
-            return Err(format!(
-                "slice {range:?}: expected header {expected_header:?}, actual {header:?}"
-            ));
-        }
-        Ok(data)
+        check_slice_header(slice, range)
     }
 }
 
-/// Returns the tensor data of `slice` under the header of another range of equal length.
-pub fn relocate_slice(slice: &[u8], range: Range<usize>) -> Slice {
-    let bytes = [&encode_slice_header(&range), &slice[SLICE_HEADER_BYTES..]]
-        .concat()
-        .into();
+/// Returns the data of `slice`, if its header is that of `range`.
+pub fn check_slice_header<'a>(slice: &'a [u8], range: &Range<usize>) -> Result<&'a [u8], String> {
+    let (header, data) = slice.split_at(SLICE_HEADER_BYTES.min(slice.len()));
+    let expected_header = encode_slice_header(range);
+    if header != expected_header {
+        return Err(format!(
+            "slice {range:?}: expected header {expected_header:?}, actual {header:?}"
+        ));
+    }
+    Ok(data)
+}
+
+pub fn create_slice(range: Range<usize>, data: &[u8]) -> Slice {
+    let bytes = [&encode_slice_header(&range), data].concat().into();
     Slice { range, bytes }
+}
+
+/// Returns the data of `slice` under the header of another range of equal length.
+pub fn relocate_slice(slice: &[u8], range: Range<usize>) -> Slice {
+    create_slice(range, &slice[SLICE_HEADER_BYTES..])
 }
 
 pub fn is_finite_f16_slice(slice: &[u8]) -> bool {

@@ -39,8 +39,8 @@ pub struct ModelConfig {
     pub context_tokens: usize,
     /// The default is the number of CPUs, at most 4.
     pub thread_count: Option<usize>,
-    /// `f16` computes faster; `q8_0` halves the size of the state.
-    pub state_format: StateFormat,
+    /// The default is `coded`, but `f16` on a box that was upgraded from 0.4.0 or earlier.
+    pub state_format: Option<StateFormat>,
     /// Applies to requests without a temperature. 0 is greedy decoding.
     pub default_temperature: f32,
 }
@@ -126,7 +126,7 @@ impl Default for ModelConfig {
             path: None,
             name: None,
             context_tokens: kvmesh_llama::DEFAULT_CONTEXT_TOKENS,
-            state_format: StateFormat::default(),
+            state_format: None,
             thread_count: None,
             default_temperature: 0.0,
         }

@@ -13,6 +13,7 @@ mod model;
 pub mod operator;
 mod serve;
 mod shared_texts;
+mod state_format;
 mod status;
 pub mod template_file;
 mod terminal;

@@ -16,7 +16,7 @@ pub fn load_model(config: &Config) -> anyhow::Result<Model> {
         (None, Some(model_path)) => kvmesh_llama::load_model(&LlamaConfig {
             model_path: model_path.clone(),
             context_tokens: config.model.context_tokens,
-            state_format: config.model.state_format,
+            state_format: config.model.state_format.unwrap_or_default(),
             thread_count: config
                 .model
                 .thread_count

@@ -27,6 +27,7 @@ use crate::data_directory::{DirectoryLock, Endpoint, ModelFile};
 use crate::http_server::serve_connections;
 use crate::model::load_model;
 use crate::operator::{enrol_from_image, load_join_addresses};
+use crate::state_format::load_default_state_format;
 use crate::terminal::Output;
 
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
@@ -113,6 +114,11 @@ pub async fn run_server(
         .mesh
         .join_addresses
         .extend(load_join_addresses(&disk).await);
+    let default_state_format = load_default_state_format(&config.data_directory).await;
+    config
+        .model
+        .state_format
+        .get_or_insert(default_state_format);
     tracing::info!("loading and checking the model");
     let model = load_model(&config)?;
     let listener = bind_http_listener(&config).await?;

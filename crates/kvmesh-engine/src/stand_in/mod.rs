@@ -139,6 +139,8 @@ pub fn load_model(config: StandInConfig) -> Model {
             context_tokens: CONTEXT_TOKENS,
             state_reuse,
             state_bytes_per_token,
+            uncoded_state_bytes_per_token: state_bytes_per_token,
+            uncoded_state_reason: None,
             padding_bytes_per_token: state_bytes_per_token - config.get_exported_bytes_per_token(),
             prefill_step_tokens: profile.prefill_step_tokens,
             max_snapshot_tokens: MAX_SNAPSHOT_TOKENS,

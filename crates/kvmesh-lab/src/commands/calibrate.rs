@@ -61,9 +61,9 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
     config.model.path = Some(options.model);
     config.model.thread_count = options.thread_count;
     let state_format = options.state_format.unwrap_or_default();
-    config.model.state_format = state_format;
+    config.model.state_format = Some(state_format);
     let mut subject = Measurement::new(&config)?;
-    config.model.state_format = StateFormat::F16;
+    config.model.state_format = Some(StateFormat::F16);
     let mut reference = Measurement::new(&config)?;
 
     let mut tokens = subject.model.tokenizer.encode_template(TEXT)?;

@@ -3,14 +3,17 @@
 use std::ffi::c_void;
 use std::ops::Range;
 use std::ptr::{NonNull, null_mut};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use kvmesh_core::Token;
 use llama_cpp_sys_2 as sys;
 use tokio_util::sync::CancellationToken;
 
-use super::{Weights, take_logged_error};
+use super::layer_hook::LayerHook;
+use super::{Rope, ThreadPool, Weights, take_logged_error};
 use crate::StateFormat;
+use crate::coded_state::BatchEncoder;
 
 const MAIN_SEQUENCE: i32 = 0;
 /// llama.cpp serializes whole sequences only, so a range is exported and imported through this one.
@@ -28,6 +31,9 @@ pub struct Context {
     weights: Arc<Weights>,
     max_batch_tokens: usize,
     has_logits: bool,
+    pool: ThreadPool,
+    /// llama.cpp holds a pointer to it, which moving a `Box` would invalidate. Never cloned.
+    hook: Rc<LayerHook>,
 }
 
 // SAFETY: a context has no thread affinity, and every call needs `&mut self` or only reads.
@@ -53,19 +59,39 @@ impl Context {
         parameters.no_perf = true;
         (parameters.flash_attn_type, parameters.type_k) = match state_format {
             StateFormat::Q8 => (sys::LLAMA_FLASH_ATTN_TYPE_ENABLED, sys::GGML_TYPE_Q8_0),
-            StateFormat::F16 => (sys::LLAMA_FLASH_ATTN_TYPE_DISABLED, sys::GGML_TYPE_F16),
+            StateFormat::Coded | StateFormat::F16 => {
+                (sys::LLAMA_FLASH_ATTN_TYPE_DISABLED, sys::GGML_TYPE_F16)
+            }
         };
         parameters.type_v = parameters.type_k;
+        let hook = Rc::<LayerHook>::default();
+        if state_format == StateFormat::Coded {
+            hook.install(&mut parameters);
+        }
         take_logged_error();
         // SAFETY: the model is valid, and `self.weights` keeps it so.
         let context = unsafe { sys::llama_init_from_model(weights.model.as_ptr(), parameters) };
         let context = NonNull::new(context).ok_or_else(take_logged_error)?;
+        let pool = ThreadPool::new(thread_count);
+        // SAFETY: both are valid, and `drop` frees the context before the pool.
+        unsafe { sys::llama_attach_threadpool(context.as_ptr(), pool.as_ptr(), pool.as_ptr()) };
         Ok(Self {
             context,
             weights,
             max_batch_tokens,
             has_logits: false,
+            pool,
+            hook,
         })
+    }
+
+    pub fn pool(&self) -> &ThreadPool {
+        &self.pool
+    }
+
+    /// Known after a `decode` with an encoder, if the codec supports the model's variant.
+    pub fn get_rope(&self) -> Option<Rope> {
+        self.hook.get_rope()
     }
 
     /// Appends `tokens` as one batch. `needs_logits` requests the logits of the last one.
@@ -78,6 +104,7 @@ impl Context {
         start_position: usize,
         min_batch_tokens: usize,
         needs_logits: bool,
+        encoder: Option<&mut BatchEncoder>,
         interrupt: &CancellationToken,
     ) -> Result<DecodeOutcome, String> {
         assert!(
@@ -104,12 +131,19 @@ impl Context {
         take_logged_error();
         // SAFETY: the batch's arrays outlive the call, which validates the tokens. The callback is
         // removed before the borrow of `interrupt` ends.
-        let status = unsafe {
+        let run_graph = || unsafe {
             let callback_data = std::ptr::from_ref(interrupt).cast_mut().cast();
             sys::llama_set_abort_callback(context, Some(is_interrupted), callback_data);
             let status = sys::llama_decode(context, batch);
             sys::llama_set_abort_callback(context, None, null_mut());
             status
+        };
+        let status = match encoder {
+            Some(encoder) => self.hook.run_with_function(
+                &mut |keys, values| encoder.round_layer(keys, values, &self.pool),
+                run_graph,
+            ),
+            None => run_graph(),
         };
         if token_ids.len() > tokens.len() && !self.remove_from(start_position + tokens.len()) {
             return Err("cannot remove the padding of a batch".into());

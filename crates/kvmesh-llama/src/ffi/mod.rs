@@ -1,7 +1,11 @@
 //! Safe wrappers of the llama.cpp C API. The `llama-cpp-2` crate lacks the abort callback.
 
+mod cache_kernels;
 mod context;
+mod graph;
+mod layer_hook;
 mod sampler_chain;
+mod thread_pool;
 mod weights;
 
 use std::cell::RefCell;
@@ -10,8 +14,10 @@ use std::sync::OnceLock;
 
 use llama_cpp_sys_2 as sys;
 
+pub use cache_kernels::{Rope, convert_to_f16};
 pub use context::{Context, DecodeOutcome, SCRATCH_SEQUENCE};
 pub use sampler_chain::SamplerChain;
+pub use thread_pool::ThreadPool;
 pub use weights::{SpecialToken, Weights};
 
 thread_local! {

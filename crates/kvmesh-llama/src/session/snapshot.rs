@@ -1,6 +1,7 @@
 //! Suspends a sequence as a copy of llama.cpp's own cells, because a prefill would not reproduce
 //! the state of generated tokens.
 
+use bytes::Bytes;
 use kvmesh_core::Token;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::EngineError::{self, Internal};
@@ -15,6 +16,8 @@ const MAX_SNAPSHOT_BYTES: usize = 90 << 20;
 struct SessionSnapshot {
     /// In llama.cpp's format, one block each, so that a resume frees them as it proceeds.
     chunks: Vec<Vec<u8>>,
+    /// Empty unless the state is coded.
+    records: Vec<Bytes>,
     inexact_start: Option<usize>,
     sampler: Option<Sampler>,
     pending_token: Option<Token>,
@@ -41,6 +44,8 @@ impl Session {
             .collect();
         let content = SessionSnapshot {
             chunks,
+            records: (self.coded_state.as_ref())
+                .map_or(Vec::new(), |state| state.records[start..].to_vec()),
             inexact_start: self.inexact_start,
             sampler: self.sampler.take(),
             pending_token: self.pending_token.take(),
@@ -55,6 +60,7 @@ impl Session {
         for chunk in content.chunks {
             self.context.append_serialized(&chunk).map_err(Internal)?;
         }
+        self.append_records(content.records);
         self.token_count = end;
         self.inexact_start = content.inexact_start;
         self.sampler = content.sampler;

@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
+use super::generated_calibration::CalibrationSpec;
 use super::generated_model::{MatrixType, ModelSpec};
 use super::{
     STATE_FORMATS, create_chat, get_real_model_path, load_test_model, load_with_settings,
@@ -81,6 +82,12 @@ fn check_random_splits(
     trial_count: usize,
 ) -> usize {
     let (info, _, mut producer) = load_with_settings(path, state_format, 1);
+    assert_eq!(
+        info.uncoded_state_reason.is_none(),
+        state_format == StateFormat::Coded,
+        "{:?}",
+        info.uncoded_state_reason
+    );
     let alignment = match info.state_reuse {
         StateReuse::AnyPosition => 1,
         StateReuse::Aligned { tokens, .. } => tokens,
@@ -148,6 +155,7 @@ fn check_random_splits(
 #[test]
 fn q8_weights_are_identical_at_any_split_and_thread_count() {
     let file = ModelSpec::default().write_file();
+    let _calibration = CalibrationSpec::default().write_file(file.path());
     for state_format in STATE_FORMATS {
         assert_eq!(check_random_splits(file.path(), state_format, 701, 4), 1);
     }
@@ -161,6 +169,12 @@ fn check_real_model(state_format: StateFormat) {
         check_random_splits(&get_real_model_path(), state_format, token_count, 1),
         1
     );
+}
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_model_with_coded_state_is_identical_at_any_split_and_thread_count() {
+    check_real_model(StateFormat::Coded);
 }
 
 #[test]
@@ -187,6 +201,8 @@ fn batch_dependent_model_is_identical_at_aligned_splits() {
         32
     );
     check_random_splits(file.path(), StateFormat::F16, 701, 4);
+    let _calibration = CalibrationSpec::default().write_file(file.path());
+    check_random_splits(file.path(), StateFormat::Coded, 701, 4);
 }
 
 #[tokio::test]
@@ -252,7 +268,14 @@ fn generated_q8_state_equals_prefilled_state() {
 
 #[test]
 fn interrupted_prefill_resumes_with_identical_logits() {
-    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
+    let file = ModelSpec::default().write_file();
+    let _calibration = CalibrationSpec::default().write_file(file.path());
+    for state_format in STATE_FORMATS {
+        check_interrupted_prefill(load_with_settings(file.path(), state_format, 1).2);
+    }
+}
+
+fn check_interrupted_prefill(mut session: Session) {
     let tokens = create_tokens(&session, 2000);
     prefill_tokens(&mut session, &tokens);
     let expected_logits = hash_continuation(&mut session);
@@ -320,7 +343,8 @@ fn import_rejects_wrong_headers_lengths_and_positions() {
 
 #[test]
 fn imported_nan_does_not_reach_the_next_prompt() {
-    for state_format in STATE_FORMATS {
+    // A coded slice cannot express a NaN.
+    for state_format in [StateFormat::F16, StateFormat::Q8] {
         let file = ModelSpec::default().write_file();
         let (_, _, mut session) = load_with_settings(file.path(), state_format, 1);
         let tokens = create_tokens(&session, 96);

@@ -1,6 +1,8 @@
 //! Tests on small generated models, and (ignored by default) on the real one.
 
+mod codec;
 mod extreme_input;
+mod generated_calibration;
 mod generated_model;
 mod invariance;
 mod prompts;
@@ -20,7 +22,7 @@ use crate::session::Session;
 use crate::tokenizer::LlamaTokenizer;
 use crate::{LlamaConfig, StateFormat, load_session};
 
-const STATE_FORMATS: [StateFormat; 2] = [StateFormat::F16, StateFormat::Q8];
+const STATE_FORMATS: [StateFormat; 3] = [StateFormat::Coded, StateFormat::F16, StateFormat::Q8];
 
 static CORES: Mutex<()> = Mutex::new(());
 

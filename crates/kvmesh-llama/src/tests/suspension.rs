@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
+use super::generated_calibration::CalibrationSpec;
 use super::generated_model::{MatrixType, ModelSpec};
 use super::{
     STATE_FORMATS, generate_text, get_real_model_path, load_test_model, load_with_settings,
@@ -163,6 +164,7 @@ fn random_suspensions_change_no_logit_or_token() {
             ..ModelSpec::default()
         }
         .write_file();
+        let _calibration = CalibrationSpec::default().write_file(file.path());
         for state_format in STATE_FORMATS {
             check_random_suspensions(file.path(), state_format, 6);
         }

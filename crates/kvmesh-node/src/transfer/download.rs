@@ -104,7 +104,7 @@ impl<'a> Download<'a> {
                 // A producer could otherwise sign a huge block to exhaust the requester's memory.
                 let max_slice_bytes = 2
                     * kvmesh_core::block::SLICE_TOKENS
-                    * self.shared.model_info.state_bytes_per_token;
+                    * self.shared.model_info.uncoded_state_bytes_per_token;
                 let is_plausible = header
                     .slices
                     .iter()

@@ -35,6 +35,9 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
                 "Prefill",
                 format!("{:.0} tokens/s", status.node.prefill_tokens_per_s),
             );
+            if status.state_bytes_per_token > 0 {
+                rows.push("State", describe_state_size(&status));
+            }
             if let Some(reason) = &status.reuse_limitation {
                 rows.push("Note", reason);
             }
@@ -45,6 +48,8 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
                 rows.push("Neighbor", describe_neighbor(neighbor));
             }
             json = json!({"neighbors": status.neighbors, "flash_free_bytes": status.report.flash_free_bytes});
+            json["state_bytes_per_token"] = json!(status.state_bytes_per_token);
+            json["uncoded_state_reason"] = json!(status.uncoded_state_reason);
             status.problems
         }
     };
@@ -105,6 +110,17 @@ fn diagnose_stopped_box(options: &ClientOptions) -> anyhow::Result<Option<Proble
         summary += &format!(": {error:#}");
     }
     Ok(Some(Problem::new(ProblemKind::NotRunning, summary)))
+}
+
+fn describe_state_size(status: &LocalStatus) -> String {
+    let size_bytes = status.state_bytes_per_token;
+    match &status.uncoded_state_reason {
+        None => format!("about {size_bytes} bytes per token"),
+        Some(reason) => format!(
+            "{size_bytes} bytes per token, because {reason}. Coded state needs about an eighth of \
+             f16's flash and fetch time; see real-model.md"
+        ),
+    }
 }
 
 fn describe_neighbor(neighbor: &NeighborStatus) -> String {

@@ -23,6 +23,10 @@ pub struct LocalStatus {
     pub problems: Vec<Problem>,
     /// Why the model's state is reused less than fully, if it is.
     pub reuse_limitation: Option<String>,
+    #[serde(default)]
+    pub state_bytes_per_token: usize,
+    /// Why a real model runs without the state codec, if it does.
+    pub uncoded_state_reason: Option<String>,
     pub report: BoxReport,
     pub node: NodeStatus,
     pub neighbors: Vec<NeighborStatus>,
@@ -117,6 +121,8 @@ impl LocalStatus {
                 member_count: members.len(),
             }),
             problems,
+            state_bytes_per_token: node.model_info().state_bytes_per_token,
+            uncoded_state_reason: node.model_info().uncoded_state_reason.clone(),
             reuse_limitation: match &node.model_info().state_reuse {
                 StateReuse::AnyPosition => None,
                 StateReuse::Aligned { reason, .. } | StateReuse::Unsupported { reason } => {
