@@ -71,7 +71,7 @@ fn mesh_scenario_exposes_every_protocol_and_state_file() {
         "transfer::Response",
         "rendezvous::Request",
         "rendezvous::Reply",
-        "texts::Request",
+        "texts::Message",
         "TemplateText",
         "Advertisement",
         "Evidence",

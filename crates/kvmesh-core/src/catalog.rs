@@ -225,6 +225,20 @@ impl Catalog {
             .collect()
     }
 
+    /// The index of the first of `neighbors` whose summary contains `key_hash`.
+    pub fn find_first_holder<'a>(
+        &self,
+        key_hash: KeyHash,
+        mut neighbors: impl Iterator<Item = &'a NodeId>,
+    ) -> Option<usize> {
+        let key = FilterKey::from(key_hash);
+        neighbors.position(|id| {
+            self.summaries
+                .get(id)
+                .is_some_and(|(_, filter)| filter.contains(key))
+        })
+    }
+
     /// Increases whenever a summary changes.
     pub fn change_count(&self) -> u64 {
         self.change_count

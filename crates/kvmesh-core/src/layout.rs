@@ -34,6 +34,11 @@ impl Boundaries {
         self.published.max(self.marked)
     }
 
+    /// The published tokens before a marked template. A published template has no base.
+    pub fn count_base_tokens(&self) -> usize {
+        if self.is_marked() { self.published } else { 0 }
+    }
+
     pub fn is_marked(&self) -> bool {
         self.marked > self.published
     }
@@ -137,9 +142,9 @@ impl Layout {
         (end > 0).then(|| self.derive_block(end).key.to_key_hash())
     }
 
-    /// The shared blocks that a box with the published template still needs, one per index.
-    pub fn list_marked_blocks(&self) -> Vec<BlockId> {
-        let published = self.boundaries.published;
+    /// The shared blocks that a box with the base still needs, one per index.
+    pub fn list_template_blocks(&self) -> Vec<BlockId> {
+        let published = self.boundaries.count_base_tokens();
         self.list_shared_blocks()
             .into_iter()
             .filter(|id| id.token_range().end > published)
@@ -211,7 +216,7 @@ mod tests {
             assert_eq!(left.key == right.key, left.scope == Scope::Shared);
         }
         let chain = derive_shared_chain(&Fingerprint([1; 32]), &left.tokens()[..520]);
-        assert_eq!(left.list_marked_blocks(), chain[1..]);
+        assert_eq!(left.list_template_blocks(), chain[1..]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ pub mod catalog;
 pub mod codec;
 pub mod decay;
 pub mod digest;
+pub mod eviction;
 pub mod fetch;
 pub mod filter;
 pub mod identity;

@@ -1,21 +1,20 @@
-//! Predicts what a copy of a block saves this box and its neighbors. See journal/placement.md.
+//! Predicts what a copy of a block saves this box and its neighbors. See journal/planner.md.
 
-/// Waits shorter than this are not in the tail, and cost little.
-const TOLERATED_WAIT_S: f64 = 7.0;
-/// Every wait that is spent fetching also takes airtime from the transfers nearby.
-const SHORT_WAIT_WEIGHT: f64 = 0.35;
-/// Small, because a percentile counts a long wait once. Larger weights spend the flash on a few
-/// long templates.
-const QUADRATIC_WEIGHT: f64 = 0.02;
-/// Transfers contend, and a neighbor is on average further from a third box than this box is.
+/// A holder is on average further from this box's neighbors than from this box.
 const NEIGHBOR_RATE_FACTOR: f64 = 0.85;
 /// Neighbors are modeled in groups of this many, by link rate.
 const GROUP_SIZE: usize = 8;
 
-/// Convex, so that one long wait outweighs several short ones.
+/// Convex, so that one long wait outweighs several short ones, and without a scale of its own.
 pub fn compute_wait_cost(wait_s: f64) -> f64 {
-    let excess_s = (wait_s - TOLERATED_WAIT_S).max(0.0);
-    SHORT_WAIT_WEIGHT * wait_s + excess_s + QUADRATIC_WEIGHT * excess_s * excess_s
+    wait_s.powi(3)
+}
+
+/// The shares of this box's prompts, and of each neighbor's, that use a template.
+#[derive(Clone, Copy, Debug)]
+pub struct TemplateDemand {
+    pub own_share: f64,
+    pub neighbor_share: f64,
 }
 
 /// Where one block of a template is available.
@@ -23,6 +22,8 @@ pub fn compute_wait_cost(wait_s: f64) -> f64 {
 pub struct BlockSupply {
     /// The tokens that a prompt needs from this block.
     pub token_count: usize,
+    /// More if the block begins with the end of a base.
+    pub stored_token_count: usize,
     pub is_local: bool,
     /// The fetch rate from the best neighbor that holds it, or 0.
     pub neighbor_tokens_per_s: f64,
@@ -60,8 +61,57 @@ impl Neighborhood {
         }
     }
 
-    /// The summed cost if this box and each neighbor use the template once.
-    pub fn estimate_cost(&self, blocks: &[BlockSupply]) -> f64 {
+    /// Returns the index of each local block with its value per stored token. The least valuable block
+    /// is removed first, and then the next. Blocks that are useful only together share their mean.
+    pub fn evaluate_local_blocks(
+        &self,
+        mut blocks: Vec<BlockSupply>,
+        demand: TemplateDemand,
+    ) -> Vec<(usize, f64)> {
+        let mut cost = self.estimate_cost(&blocks, demand);
+        // The indexes, the added cost and the tokens of each group.
+        let mut groups: Vec<(Vec<usize>, f64, f64)> = Vec::new();
+        // Waits are shortest with one run of blocks, so only its ends are tried.
+        while let Some(first) = blocks.iter().position(|block| block.is_local) {
+            let last = blocks
+                .iter()
+                .rposition(|block| block.is_local)
+                .unwrap_or(first);
+            let [front, back] = [first, last].map(|index| {
+                blocks[index].is_local = false;
+                let loss = (self.estimate_cost(&blocks, demand) - cost).max(0.0);
+                blocks[index].is_local = true;
+                (index, loss, blocks[index].stored_token_count as f64)
+            });
+            let (index, loss, token_count) = if front.1 / front.2 <= back.1 / back.2 {
+                front
+            } else {
+                back
+            };
+            (blocks[index].is_local, cost) = (false, cost + loss);
+            let mut group = (vec![index], loss, token_count);
+            while let Some(earlier) =
+                groups.pop_if(|earlier| earlier.1 / earlier.2 > group.1 / group.2)
+            {
+                group = (
+                    [earlier.0, group.0].concat(),
+                    earlier.1 + group.1,
+                    earlier.2 + group.2,
+                );
+            }
+            groups.push(group);
+        }
+        (groups.into_iter())
+            .flat_map(|(indexes, loss, token_count)| {
+                indexes
+                    .into_iter()
+                    .map(move |index| (index, loss / token_count))
+            })
+            .collect()
+    }
+
+    /// The expected cost if this box and each neighbor get one prompt.
+    fn estimate_cost(&self, blocks: &[BlockSupply], demand: TemplateDemand) -> f64 {
         let estimate_cost_at = |local_tokens_per_s: f64| {
             let get_rate = |block: &BlockSupply| {
                 let rate = (block.neighbor_tokens_per_s * NEIGHBOR_RATE_FACTOR)
@@ -78,7 +128,8 @@ impl Neighborhood {
             .groups
             .iter()
             .map(|(size, rate)| size * estimate_cost_at(*rate));
-        estimate_cost_at(f64::INFINITY) + neighbor_costs.sum::<f64>()
+        demand.own_share * estimate_cost_at(f64::INFINITY)
+            + demand.neighbor_share * neighbor_costs.sum::<f64>()
     }
 
     /// The time until computing from the front meets fetching from the back, plus the time for the
@@ -117,9 +168,15 @@ impl Neighborhood {
 mod tests {
     use super::*;
 
+    const DEMAND: TemplateDemand = TemplateDemand {
+        own_share: 1.0,
+        neighbor_share: 1.0,
+    };
+
     fn create_blocks(rates: &[f64]) -> Vec<BlockSupply> {
         let create_block = |rate: &f64| BlockSupply {
             token_count: 200,
+            stored_token_count: 200,
             is_local: false,
             neighbor_tokens_per_s: *rate,
         };
@@ -146,13 +203,24 @@ mod tests {
     }
 
     #[test]
+    fn neighbors_need_the_back_of_a_template_more_than_its_front() {
+        let mut blocks = create_blocks(&[0.0; 6]);
+        blocks.iter_mut().for_each(|block| block.is_local = true);
+        let values =
+            Neighborhood::new(43.0, &[100.0; 24], 0.0).evaluate_local_blocks(blocks, DEMAND);
+        assert!(values.is_sorted_by(|left, right| left.1 <= right.1));
+        assert_eq!((values.len(), values[0].0), (6, 0));
+        assert!(values[5].1 > 10.0 * values[0].1, "{values:?}");
+    }
+
+    #[test]
     fn first_copy_in_a_neighborhood_saves_more_than_the_second() {
         let neighborhood = Neighborhood::new(43.0, &[150.0; 24], 0.0);
         let estimate_saving = |rate: f64| {
             let mut blocks = create_blocks(&[rate; 5]);
-            let cost = neighborhood.estimate_cost(&blocks);
+            let cost = neighborhood.estimate_cost(&blocks, DEMAND);
             blocks.iter_mut().for_each(|block| block.is_local = true);
-            cost - neighborhood.estimate_cost(&blocks)
+            cost - neighborhood.estimate_cost(&blocks, DEMAND)
         };
         assert!(estimate_saving(0.0) > 10.0 * estimate_saving(150.0));
     }

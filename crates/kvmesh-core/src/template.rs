@@ -1,7 +1,5 @@
 //! Templates as the mesh knows them, and the choice of their rendezvous boxes.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use crate::attestation::Attestation;
@@ -30,6 +28,13 @@ pub struct TemplateText {
 }
 
 impl TemplateText {
+    pub fn from_name(published_name: String) -> Self {
+        Self {
+            base_name: Some(published_name),
+            suffix: String::new(),
+        }
+    }
+
     pub fn derive_id(&self, fingerprint: &Fingerprint) -> TemplateId {
         Digest::compute(&encode(&("kvmesh template 1", fingerprint, self)))
     }
@@ -67,11 +72,10 @@ pub struct Advertisement {
 impl Advertisement {
     /// Describes the template with `layout`, with one use and no signature.
     pub fn new(version: TemplateVersion, base: Option<KeyHash>, layout: &Layout) -> Self {
-        let (published_token_count, blocks) = if layout.boundaries().is_marked() {
-            (layout.boundaries().published, layout.list_marked_blocks())
-        } else {
-            (0, layout.list_shared_blocks())
-        };
+        let (published_token_count, blocks) = (
+            layout.boundaries().count_base_tokens(),
+            layout.list_template_blocks(),
+        );
         Self {
             version,
             base,
@@ -85,6 +89,10 @@ impl Advertisement {
         }
     }
 
+    pub fn is_marked(&self) -> bool {
+        self.base != Some(self.version.anchor)
+    }
+
     pub fn is_well_formed(&self) -> bool {
         let (start, end) = (
             self.published_token_count as usize,
@@ -96,12 +104,6 @@ impl Advertisement {
             && start < end
             && end <= MAX_TEMPLATE_BLOCKS * BLOCK_TOKENS
             && self.key_hashes.len() == end.div_ceil(BLOCK_TOKENS) - start / BLOCK_TOKENS
-    }
-
-    pub fn is_within(&self, blocks: &BTreeSet<KeyHash>) -> bool {
-        self.key_hashes
-            .iter()
-            .all(|key_hash| blocks.contains(key_hash))
     }
 
     /// Yields each block's hash, the tokens that a prompt needs from it, and the tokens it stores.

@@ -81,10 +81,7 @@ pub fn submit_prompt(
         shared: shared.clone(),
         layout,
         lookup_id,
-        version: template
-            .as_ref()
-            .filter(|template| !template.is_published())
-            .map(|template| template.version),
+        version: template.as_ref().map(|template| template.version),
         inbox: Arc::new(Inbox::new(inbox_closed.clone())),
         submitted_at,
     };
@@ -286,8 +283,7 @@ async fn cache_prompt(
     shared.cache.offer_blocks(Offer {
         blocks,
         is_background: false,
-        template_use: (template.filter(|template| !template.is_published()))
-            .map(|template| (template.version, job.lookup_id)),
+        template_use: template.map(|template| (template.version, job.lookup_id)),
     });
     if let Some(template) = template {
         let last_key = template.chain.last().map(|id| &id.key);

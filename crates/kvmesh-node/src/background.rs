@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::TokenSources;
-use crate::cache::{BACKGROUND_WRITE_LIMIT, Offer};
+use crate::cache::BACKGROUND_WRITE_LIMIT;
 use crate::context::Context;
 use crate::prefill::Prefill;
 use crate::shared::Shared;
@@ -21,19 +21,19 @@ use crate::templates::Template;
 use crate::transfer::AcceptedHeader;
 use crate::trust::audit_cached_blocks;
 
-/// In seconds of engine time: at most 9.1 % of any day, and one job more.
+/// In seconds of engine time: at most 9.5 % of any day, and one job more.
 const COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 1800.0,
-    refill_per_s: 0.07,
+    burst: 6000.0,
+    refill_per_s: 0.025,
 };
 /// Any member can declare a template trending, and must not thereby prevent attestations.
 const TRENDING_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 1500.0,
+    burst: 5700.0,
     ..COMPUTE_LIMIT
 };
 /// Copies stop earlier, so that attestations and urgent templates always find some budget left.
 const REPLICA_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 1200.0,
+    burst: 5400.0,
     ..COMPUTE_LIMIT
 };
 
@@ -84,13 +84,21 @@ impl Shared {
     /// Queues the published templates that this box should hold but does not. With
     /// `includes_unsigned`, also those that it holds without a certificate.
     pub fn queue_published_jobs(&self, includes_unsigned: bool) {
-        let pinned_blocks = self.list_precomputed_blocks();
-        let is_stored = |id: &BlockId| self.store.get(&id.key).is_some();
+        let pinned_blocks = self.update_pinned_blocks();
+        let is_missing =
+            |id: &BlockId| pinned_blocks.contains(&id.key.to_key_hash()) && !self.is_held(id);
         for text in self.get_published_texts() {
-            let is_missing =
-                (text.blocks.iter()).any(|id| !is_stored(id) && pinned_blocks.contains(id));
+            // A text that only extends a pinned one is left to the planner.
+            let is_missing = self.policy.precomputes_published
+                && text.blocks.iter().any(is_missing)
+                && (pinned_blocks.contains(&text.get_anchor())
+                    || self
+                        .published
+                        .lock()
+                        .find_base(text.text.strip_suffix(|_| true).unwrap_or(""))
+                        .is_none_or(|base| !base.blocks.iter().any(is_missing)));
             let may_be_unsigned =
-                includes_unsigned && self.policy.attests && is_stored(text.get_last_block());
+                includes_unsigned && self.policy.attests && self.is_held(text.get_last_block());
             if !is_missing && !may_be_unsigned {
                 continue;
             }
@@ -160,11 +168,7 @@ pub async fn run_background_job(
         job.template.as_ref().map(|template| template.version),
     );
     let is_allowed = match job.purpose {
-        // A neighbor may have saved a copy while the job was queued.
-        Purpose::Replica => {
-            shared.has_replica_budget()
-                && version.is_some_and(|version| shared.is_replica_useful(&version))
-        }
+        Purpose::Replica => shared.has_replica_budget(),
         Purpose::Trending => shared.has_compute_budget(TRENDING_COMPUTE_LIMIT),
         Purpose::Published | Purpose::Verification | Purpose::Attestation => {
             shared.has_attestation_budget()
@@ -211,11 +215,7 @@ pub async fn run_background_job(
     if is_withdrawn() || matches!(job.purpose, Purpose::Trending | Purpose::Verification) {
         context.discard_deferred_blocks();
     } else if !blocks.is_empty() {
-        shared.cache.offer_blocks(Offer {
-            blocks,
-            is_background: true,
-            template_use: None,
-        });
+        shared.cache.stage_blocks(blocks);
     }
     Ok(true)
 }

@@ -76,7 +76,13 @@ pub async fn run_maintenance(shared: Arc<Shared>) {
 
 /// Verifying a large cache takes many minutes, so the most valuable blocks go first.
 async fn supervise_verification(shared: Arc<Shared>) {
-    (shared.store).prioritize_verification(&shared.rank_stored_blocks());
+    let keys: Vec<_> = shared
+        .rank_blocks(&[])
+        .iter()
+        .rev()
+        .map(|block| block.id.key)
+        .collect();
+    shared.store.prioritize_verification(&keys);
     shared.store.wait_until_verified().await;
     shared.library.wait_until_loaded().await;
     // Verification may have found published blocks damaged.

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use crate::answer::submit_prompt;
 use crate::cache::{Cache, run_saver};
 use crate::context::Context;
-use crate::demand::{Demand, run_rendezvous_server, run_replication, run_text_server};
+use crate::demand::{Demand, run_planner, run_rendezvous_server, run_text_server};
 use crate::maintenance::{load_node_state, run_maintenance};
 use crate::mesh_records::follow_mesh_changes;
 use crate::scheduler::{WorkQueue, run_scheduler};
@@ -167,7 +167,9 @@ impl Node {
                 shared.clone(),
                 transport.receive_datagrams(Service::Texts),
             ));
-            platform.spawn(run_replication(shared.clone()));
+            if policy.replicates {
+                platform.spawn(run_planner(shared.clone()));
+            }
         }
         platform.spawn(run_saver(shared.clone(), offers));
         platform.spawn(run_scheduler(shared.clone(), Context::new(engine)));
@@ -258,10 +260,7 @@ impl Node {
             *bytes += block.size_bytes;
         }
         for published in shared.get_published_texts().iter() {
-            let saved_blocks = published
-                .blocks
-                .iter()
-                .filter(|id| shared.store.get(&id.key).is_some());
+            let saved_blocks = published.blocks.iter().filter(|id| shared.is_held(id));
             status.published_templates.push(TemplateStatus {
                 name: published.name.clone(),
                 version: published.version,
@@ -275,6 +274,7 @@ impl Node {
 
     /// Writes all state that is otherwise saved lazily, before an orderly stop.
     pub async fn flush(&self) {
+        self.0.save_staged_blocks().await;
         self.0.save_node_state().await;
         self.save_templates().await;
         if let Some(neighbors) = self.neighbors() {

@@ -54,11 +54,6 @@ impl WorkQueue {
         self.state.lock().prompts.len()
     }
 
-    pub fn has_background_job(&self) -> bool {
-        let state = self.state.lock();
-        !state.background_jobs.is_empty() || state.running_job.is_some()
-    }
-
     /// Whether a new prompt would wait for nothing but the interruption of a background job.
     pub fn has_only_background_job(&self) -> bool {
         let state = self.state.lock();

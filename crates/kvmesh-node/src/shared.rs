@@ -75,6 +75,12 @@ impl Shared {
         self.key_pair.public_key()
     }
 
+    pub fn count_members(&self) -> usize {
+        self.mesh
+            .as_ref()
+            .map_or(1, |mesh| mesh.get_members().len().max(1))
+    }
+
     pub fn get_prefill_tokens_per_s(&self) -> f64 {
         self.status.lock().prefill_tokens_per_s
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvmesh_core::key::BlockKey;
+use kvmesh_core::key::{BlockKey, KeyHash};
 use tokio::sync::mpsc;
 
 use crate::{StoreChange, StoredBlock};
@@ -34,6 +34,13 @@ pub(crate) struct Index {
 impl Index {
     pub fn get(&self, key: &BlockKey) -> Option<Entry> {
         self.entries.get(key).copied()
+    }
+
+    pub fn contains_hash(&self, key_hash: KeyHash) -> bool {
+        let mut lowest_key = BlockKey([0; 32]);
+        lowest_key.0[..key_hash.0.len()].copy_from_slice(&key_hash.0);
+        (self.entries.range(lowest_key..).next())
+            .is_some_and(|(key, _)| key.to_key_hash() == key_hash)
     }
 
     /// Whether the file of `entry` has been neither removed nor replaced.

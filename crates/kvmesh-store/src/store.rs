@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_core::key::{BlockId, BlockKey, PrivateSalt, Scope};
+use kvmesh_core::key::{BlockId, BlockKey, KeyHash, PrivateSalt, Scope};
 use kvmesh_core::trace::Event;
 use kvmesh_platform::{Deferral, Disk, LockMap, Platform, ReadPriority, commit_file};
 use parking_lot::Mutex;
@@ -102,6 +102,11 @@ impl Store {
     /// Returns `None` for a suspended block.
     pub fn get(&self, key: &BlockKey) -> Option<StoredBlock> {
         self.0.get_readable_entry(key).map(|entry| entry.block)
+    }
+
+    /// Includes suspended blocks.
+    pub fn contains_hash(&self, key_hash: KeyHash) -> bool {
+        self.0.index.lock().contains_hash(key_hash)
     }
 
     /// Includes suspended blocks, which use the budget and can be removed.

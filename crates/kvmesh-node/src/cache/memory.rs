@@ -1,20 +1,23 @@
-//! Blocks that are not on flash: conversation tails and speculative copies.
+//! Blocks that are not on flash: conversation tails, trending templates and staged copies.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_core::key::{BlockId, BlockKey};
+use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 
 use super::count_payload_bytes;
 
-/// 12 MB of stand-in state: a trending template and a fetched one, with their conversations.
-const CAPACITY_TOKENS: usize = 3072;
-/// The limit for a real model, whose state is larger: 1,456 tokens of SmolLM2-135M.
+/// What a box with 512 MB can spare beside the model and its context.
 pub const MEMORY_TIER_BYTES: usize = 32 << 20;
+/// Leaves room for conversations.
+const MAX_STAGED_BYTES: usize = MEMORY_TIER_BYTES / 8 * 7;
 
 pub struct MemoryTier {
     /// Oldest first.
     blocks: VecDeque<VerifiedBlock>,
+    /// The blocks that wait to be saved as a group, and are not evicted.
+    staged_keys: BTreeSet<BlockKey>,
+    is_group_full: bool,
     padding_bytes_per_token: usize,
 }
 
@@ -22,6 +25,8 @@ impl MemoryTier {
     pub fn new(padding_bytes_per_token: usize) -> Self {
         Self {
             blocks: VecDeque::new(),
+            staged_keys: BTreeSet::new(),
+            is_group_full: false,
             padding_bytes_per_token,
         }
     }
@@ -42,23 +47,69 @@ impl MemoryTier {
     }
 
     pub fn insert(&mut self, block: VerifiedBlock) {
-        self.remove(&block.id().key);
+        self.blocks.retain(|other| other.id() != block.id());
         self.blocks.push_back(block);
-        while self.is_over_capacity() {
-            self.blocks.pop_front();
+        while count_payload_bytes(&self.blocks, self.padding_bytes_per_token) > MEMORY_TIER_BYTES {
+            let index = self
+                .blocks
+                .iter()
+                .position(|block| !self.is_staged(block.id()));
+            self.blocks
+                .remove(index.expect("staged blocks fit the tier"));
         }
-    }
-
-    fn is_over_capacity(&self) -> bool {
-        let blocks = self.blocks.iter();
-        let token_counts = blocks
-            .clone()
-            .map(|block| usize::from(block.id().token_count));
-        token_counts.sum::<usize>() > CAPACITY_TOKENS
-            || count_payload_bytes(blocks, self.padding_bytes_per_token) > MEMORY_TIER_BYTES
     }
 
     pub fn remove(&mut self, key: &BlockKey) {
         self.blocks.retain(|block| block.id().key != *key);
+        self.staged_keys.remove(key);
+    }
+
+    pub fn is_staged(&self, id: &BlockId) -> bool {
+        self.staged_keys.contains(&id.key)
+    }
+
+    pub fn list_staged(&self) -> Vec<VerifiedBlock> {
+        self.blocks
+            .iter()
+            .filter(|block| self.is_staged(block.id()))
+            .cloned()
+            .collect()
+    }
+
+    pub fn list_staged_hashes(&self) -> BTreeSet<KeyHash> {
+        self.staged_keys.iter().map(BlockKey::to_key_hash).collect()
+    }
+
+    /// Returns whether `size_bytes` more fit the group, which otherwise counts as full.
+    pub fn request_staging(&mut self, size_bytes: usize) -> bool {
+        let staged_bytes = count_payload_bytes(&self.list_staged(), self.padding_bytes_per_token);
+        let fits = staged_bytes + size_bytes <= MAX_STAGED_BYTES;
+        self.is_group_full = !fits && staged_bytes > 0;
+        fits
+    }
+
+    pub fn is_group_full(&self) -> bool {
+        self.is_group_full && !self.staged_keys.is_empty()
+    }
+
+    /// Returns `false`, and stages nothing, if `blocks` do not fit the group.
+    pub fn stage_blocks(&mut self, blocks: &[VerifiedBlock]) -> bool {
+        let new_blocks = blocks.iter().filter(|block| !self.is_staged(block.id()));
+        let fits = self.request_staging(count_payload_bytes(
+            new_blocks,
+            self.padding_bytes_per_token,
+        ));
+        for block in blocks.iter().filter(|_| fits) {
+            self.staged_keys.insert(block.id().key);
+            self.insert(block.clone());
+        }
+        fits
+    }
+
+    pub fn unstage_blocks(&mut self, blocks: &[VerifiedBlock]) {
+        for block in blocks {
+            self.staged_keys.remove(&block.id().key);
+        }
+        self.is_group_full = false;
     }
 }

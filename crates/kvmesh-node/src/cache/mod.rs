@@ -3,6 +3,8 @@
 
 mod eviction;
 mod memory;
+mod pinning;
+mod saver;
 mod usage;
 pub mod valuation;
 
@@ -19,9 +21,10 @@ use kvmesh_core::trace::LookupId;
 use kvmesh_platform::ReadPriority;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 pub use memory::MEMORY_TIER_BYTES;
+pub use saver::run_saver;
 pub use usage::UsageTable;
 
 use crate::shared::Shared;
@@ -31,10 +34,10 @@ use memory::MemoryTier;
 const OFFER_QUEUE_CAPACITY: usize = 4;
 /// The state that may wait for flash, exceeded by at most one block. The rest stays in the engine.
 const MAX_OFFERED_BYTES: usize = 24 << 20;
-/// Background work writes at most 1 GB a day.
+/// Background work can fill the default cache at once, and then writes at most 0.8 GB a day.
 pub const BACKGROUND_WRITE_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 300e6,
-    refill_per_s: 700e6 / 86_400.0,
+    burst: 1200e6,
+    refill_per_s: 800e6 / 86_400.0,
 };
 
 /// The part of the cache that survives a restart.
@@ -58,8 +61,11 @@ pub struct Cache {
     padding_bytes_per_token: usize,
     pub memory: Mutex<MemoryTier>,
     pub history: Mutex<CacheHistory>,
-    /// The value per token of the block that would be evicted next, and when that was computed.
-    eviction_price: Mutex<Option<(f64, f64)>>,
+    pub pinned_blocks: Mutex<Arc<BTreeSet<KeyHash>>>,
+    pub staging_changed: Notify,
+    pub group_saved: Notify,
+    /// Held from an admission decision until its last write.
+    writer: tokio::sync::Mutex<()>,
     offers: mpsc::Sender<Offer>,
     /// The payload of the offers that the saver has not finished.
     offered_bytes: watch::Sender<usize>,
@@ -79,12 +85,27 @@ impl Cache {
                 padding_bytes_per_token,
                 memory: Mutex::new(MemoryTier::new(padding_bytes_per_token)),
                 history,
-                eviction_price: Mutex::default(),
+                pinned_blocks: Mutex::default(),
+                staging_changed: Notify::new(),
+                group_saved: Notify::new(),
+                writer: tokio::sync::Mutex::default(),
                 offers,
                 offered_bytes: watch::Sender::new(0),
             },
             receiver,
         )
+    }
+
+    /// Keeps copies for the next group, or offers them at once if they do not fit it.
+    pub fn stage_blocks(&self, blocks: Vec<VerifiedBlock>) {
+        if !self.memory.lock().stage_blocks(&blocks) {
+            self.offer_blocks(Offer {
+                blocks,
+                is_background: true,
+                template_use: None,
+            });
+        }
+        self.staging_changed.notify_one();
     }
 
     pub fn offer_blocks(&self, offer: Offer) {
@@ -147,12 +168,9 @@ impl Shared {
         })
     }
 
-    pub fn list_stored_key_hashes(&self) -> BTreeSet<KeyHash> {
-        self.store
-            .list_blocks()
-            .iter()
-            .map(|block| block.id.key.to_key_hash())
-            .collect()
+    /// Whether the block is on flash, or staged for it.
+    pub fn is_held(&self, id: &BlockId) -> bool {
+        self.store.get(&id.key).is_some() || self.cache.memory.lock().is_staged(id)
     }
 
     pub fn is_cached(&self, id: &BlockId) -> bool {
@@ -178,50 +196,5 @@ impl Shared {
     pub async fn remove_cached_block(&self, id: &BlockId) {
         self.cache.memory.lock().remove(&id.key);
         self.store.remove(&id.key).await;
-    }
-}
-
-/// Saves offered blocks, off the path of any prompt.
-pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
-    while let Some(mut offer) = offers.recv().await {
-        let payload_bytes =
-            count_payload_bytes(&offer.blocks, shared.cache.padding_bytes_per_token);
-        offer
-            .blocks
-            .retain(|block| shared.store.get(&block.id().key).is_none());
-        let plan = eviction::plan_admission(&shared, &offer.blocks);
-        let changed_keys = plan.evicted_keys.iter().chain(&plan.admitted_keys);
-        let mut holdings = shared.list_holdings(changed_keys);
-        for key in &plan.evicted_keys {
-            shared.store.remove(key).await;
-        }
-        for block in offer
-            .blocks
-            .iter()
-            .filter(|block| plan.admitted_keys.contains(&block.id().key))
-        {
-            if let Err(error) = shared.store.save(block).await {
-                tracing::warn!("cannot save block {:?}: {error}", block.id().key);
-                shared.status.lock().failed_save_count += 1;
-                continue;
-            }
-            shared.cache.memory.lock().remove(&block.id().key);
-            let size_bytes = shared.store.compute_size_bytes(block);
-            shared.status.lock().flash_written_bytes += size_bytes;
-            if offer.is_background {
-                let writes = &mut shared.cache.history.lock().background_writes;
-                writes.spend(
-                    BACKGROUND_WRITE_LIMIT,
-                    size_bytes as f64,
-                    shared.get_uptime_s(),
-                );
-            }
-        }
-        (shared.cache.offered_bytes).send_modify(|bytes| *bytes -= payload_bytes);
-        if let Some((version, lookup_id)) = offer.template_use {
-            holdings.retain(|holding| holding.template.version != version);
-            shared.report_use(version, lookup_id);
-        }
-        shared.report_changed_holdings(holdings);
     }
 }

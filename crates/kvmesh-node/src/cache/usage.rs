@@ -12,6 +12,8 @@ const HALF_LIFE_PROMPTS: f32 = 64.0;
 /// The entry of a block that is not stored is dropped below this count: after two half-lives if the
 /// block was used once.
 const MIN_USE_COUNT: f32 = 0.25;
+/// One use of a template shows little preference for it.
+const MIN_PREFERENCE: f64 = 0.1;
 /// Entries kept beyond those of stored blocks, so that an evicted block's next use is a repeat.
 const SPARE_ENTRY_COUNT: usize = 1024;
 
@@ -72,6 +74,14 @@ impl UsageTable {
         f64::from(count / (window + 2.0))
     }
 
+    /// The share of this box's next prompts that use a template's block, beyond any box's share.
+    pub fn estimate_preference(&self, key_hash: &KeyHash) -> f64 {
+        self.get(key_hash).map_or(0.0, |usage| {
+            self.estimate_share(&usage)
+                * f64::from(1.0 - usage.use_count.recip()).max(MIN_PREFERENCE)
+        })
+    }
+
     pub fn start_prompt(&mut self) {
         self.prompt_count += 1;
     }
@@ -112,12 +122,12 @@ impl UsageTable {
 
     /// Of the entries of blocks that are not stored, forgets the decayed ones, and the oldest if
     /// there are too many.
-    pub fn prune_entries(&mut self, stored_count: usize, is_stored: impl Fn(&KeyHash) -> bool) {
+    pub fn prune_entries(&mut self, is_stored: impl Fn(&KeyHash) -> bool) {
         let prompt_count = self.prompt_count;
         self.entries.retain(|key_hash, usage| {
             is_stored(key_hash) || usage.decay_count(prompt_count) >= MIN_USE_COUNT
         });
-        if self.entries.len() > stored_count + 2 * SPARE_ENTRY_COUNT {
+        if self.entries.len() > 2 * SPARE_ENTRY_COUNT {
             let mut spare: Vec<_> = (self
                 .entries
                 .iter()
@@ -171,7 +181,7 @@ fn decayed_entries_are_pruned_unless_their_block_is_stored() {
         ]
         .into(),
     };
-    table.prune_entries(1, |key_hash| key_hash.0[0] == 0);
+    table.prune_entries(|key_hash| key_hash.0[0] == 0);
     let remaining: Vec<_> = table.entries.keys().map(|key_hash| key_hash.0[0]).collect();
     assert_eq!(remaining, [0, 2]);
 }

@@ -1,119 +1,177 @@
 //! The value of a block: the wait cost that it saves per prompt and per token of flash, for this
-//! box and its neighbors. See journal/placement.md.
+//! box and its neighbors. See journal/planner.md.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, KeyHash};
-use kvmesh_core::placement::{BlockSupply, Neighborhood, compute_wait_cost};
+use kvmesh_core::placement::{BlockSupply, Neighborhood, TemplateDemand, compute_wait_cost};
 use kvmesh_core::template::Advertisement;
 
 use super::usage::BlockRole;
 use crate::FetchMode;
 use crate::shared::Shared;
 
-/// Published templates come first, up to this share of the budget.
-const PUBLISHED_BUDGET_SHARE: f64 = 0.5;
+/// Rendezvous boxes name only complete copies, and distant transfers contend the most.
+const DISTANT_RATE_FACTOR: f64 = 0.5;
+/// A template is known only once it was used, and its count is advertised in steps.
+const PRIOR_USE_COUNT: f64 = 1.0;
 /// Blocks that were used only once keep their value up to this share of the budget, newest first.
 const PROBATION_BUDGET_SHARE: f64 = 0.4;
-/// The assumed share of prompts that use an advertised template.
-const ADVERTISED_PROMPT_SHARE: f64 = 0.4;
 /// The probability that the latest conversation continues, relative to a repeat of its preamble.
 const FOLLOW_UP_FACTOR: f64 = 0.2;
-/// Added to the total demand, so that values rise as demand accumulates. Otherwise the first
-/// templates look popular, fill every box, and are replaced later at the cost of many deltas.
-const PRIOR_USES_PER_MEMBER: f64 = 2.0;
-/// A user's copy of a rare template is what rendezvous boxes name to the whole mesh.
-const SOLE_COPY_FACTOR: f64 = 4.0;
-/// No other box can supply a private preamble.
-const PREAMBLE_FACTOR: f64 = 4.0;
 
-/// A snapshot of what the value of a marked template's block depends on.
+/// A snapshot of what the value of a block depends on.
 pub struct Valuation<'a> {
     shared: &'a Shared,
-    neighbor_rates: BTreeMap<NodeId, f64>,
+    /// Fastest first.
+    neighbor_rates: Vec<(NodeId, f64)>,
     neighborhood: Neighborhood,
     total_use_count: f64,
+    pinned_blocks: Arc<BTreeSet<KeyHash>>,
+}
+
+/// What a copy of a template would add to this box's cache.
+#[derive(Clone, Copy, Default)]
+pub struct CopyGain {
+    /// The fall of the wait cost, less the price of the flash.
+    pub gain: f64,
+    /// The missing tokens, all of which are computed.
+    pub token_count: usize,
 }
 
 impl<'a> Valuation<'a> {
     pub fn new(shared: &'a Shared) -> Self {
-        let is_fetching = shared.policy.fetch_mode != FetchMode::Disabled;
-        let neighbor_rates = if is_fetching {
-            shared.list_neighbor_rates()
-        } else {
-            Vec::new()
-        };
-        let peers = shared.peers.as_ref();
-        let distant_bytes_per_s = peers.filter(|_| is_fetching).and_then(|peers| {
+        let peers =
+            (shared.peers.as_ref()).filter(|_| shared.policy.fetch_mode != FetchMode::Disabled);
+        let neighbor_rates = peers.map_or_else(Vec::new, |_| shared.list_neighbor_rates());
+        let distant_bytes_per_s = peers.and_then(|peers| {
             peers
                 .neighbors
                 .get_position()
                 .estimate_typical_bytes_per_s()
         });
-        let prior_use_count =
-            PRIOR_USES_PER_MEMBER * peers.map_or(1, |peers| peers.mesh.get_members().len()) as f64;
         let rates: Vec<f64> = neighbor_rates.iter().map(|(_, rate)| *rate).collect();
+        // Without a prior, the first templates would seem more popular than this box's own texts.
+        let prior_use_count = shared.count_members() as f64;
         Self {
             shared,
             neighborhood: Neighborhood::new(
                 shared.get_prefill_tokens_per_s(),
                 &rates,
-                shared.convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)),
+                shared.convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)) * DISTANT_RATE_FACTOR,
             ),
-            neighbor_rates: neighbor_rates.into_iter().collect(),
+            neighbor_rates,
             total_use_count: shared.demand.advertisements.lock().total_use_count + prior_use_count,
+            pinned_blocks: shared.cache.pinned_blocks.lock().clone(),
         }
     }
 
-    /// The value per token of each block of `template` that is in `held_blocks`, given the others.
-    pub fn evaluate_template(
+    /// The stored tokens and the value per token of each held block of `template`. Every box has the
+    /// pinned blocks, which are therefore left out.
+    fn evaluate_template(
         &self,
         template: &Advertisement,
-        held_blocks: &BTreeSet<KeyHash>,
-    ) -> Vec<(KeyHash, f64)> {
-        let create_supply = |(key_hash, token_count, _)| {
-            let holders = self.shared.find_holders(key_hash);
-            let rates = holders
-                .iter()
-                .filter_map(|holder| self.neighbor_rates.get(holder).copied());
-            BlockSupply {
-                token_count,
-                is_local: held_blocks.contains(&key_hash),
-                neighbor_tokens_per_s: rates.fold(0.0, f64::max),
-            }
+        is_held: impl Fn(&KeyHash) -> bool,
+    ) -> Vec<(KeyHash, usize, f64)> {
+        let blocks: Vec<_> = (template.iter_blocks())
+            .filter(|(key_hash, ..)| !self.pinned_blocks.contains(key_hash))
+            .collect();
+        let (Some(peers), Some((last_key_hash, ..))) = (&self.shared.peers, blocks.last()) else {
+            return Vec::new();
         };
-        let mut supply: Vec<_> = template.iter_blocks().map(create_supply).collect();
-        let share = ADVERTISED_PROMPT_SHARE * f64::from(template.use_count) / self.total_use_count;
-        let cost = self.neighborhood.estimate_cost(&supply);
-        let mut values = Vec::new();
-        for (index, (key_hash, _, stored_token_count)) in template.iter_blocks().enumerate() {
-            if std::mem::take(&mut supply[index].is_local) {
-                let saving = self.neighborhood.estimate_cost(&supply) - cost;
-                supply[index].is_local = true;
-                values.push((
-                    key_hash,
-                    share * saving.max(0.0) / stored_token_count as f64,
-                ));
+        let create_supply = |&(key_hash, token_count, stored_token_count)| BlockSupply {
+            token_count,
+            stored_token_count,
+            is_local: is_held(&key_hash),
+            neighbor_tokens_per_s: (peers
+                .summaries
+                .find_first_holder(key_hash, &self.neighbor_rates))
+            .map_or(0.0, |(_, rate)| rate),
+        };
+        let supply: Vec<_> = blocks.iter().map(create_supply).collect();
+        let use_count = f64::from(template.use_count) + PRIOR_USE_COUNT;
+        let neighbor_share = use_count / self.total_use_count;
+        let demand = TemplateDemand {
+            own_share: neighbor_share
+                + self
+                    .shared
+                    .cache
+                    .history
+                    .lock()
+                    .usage
+                    .estimate_preference(last_key_hash),
+            neighbor_share,
+        };
+        (self
+            .neighborhood
+            .evaluate_local_blocks(supply, demand)
+            .into_iter())
+        .map(|(index, value)| (blocks[index].0, blocks[index].2, value))
+        .collect()
+    }
+
+    /// `price` is the value per token that a block needs to displace a stored one.
+    pub fn evaluate_copy(
+        &self,
+        template: &Advertisement,
+        price: f64,
+        is_held: impl Fn(&KeyHash) -> bool,
+    ) -> CopyGain {
+        let missing_blocks: Vec<_> = (template.iter_blocks())
+            .filter(|(key_hash, ..)| !is_held(key_hash))
+            .collect();
+        if missing_blocks.is_empty() {
+            return CopyGain::default();
+        }
+        let gains = (self.evaluate_template(template, |_| true).into_iter())
+            .filter(|(key_hash, ..)| !is_held(key_hash))
+            .map(|(_, token_count, value)| token_count as f64 * (value - price).max(0.0));
+        CopyGain {
+            gain: gains.sum(),
+            token_count: missing_blocks
+                .iter()
+                .map(|(.., token_count)| token_count)
+                .sum(),
+        }
+    }
+
+    /// The value per token of each of `blocks`, if this box holds them all.
+    pub fn evaluate_held_blocks(&self, blocks: &[BlockId]) -> BTreeMap<KeyHash, f64> {
+        let key_hashes: BTreeSet<_> = blocks.iter().map(|id| id.key.to_key_hash()).collect();
+        let is_valued = |key_hash: &KeyHash| {
+            key_hashes.contains(key_hash) && !self.pinned_blocks.contains(key_hash)
+        };
+        let mut values = BTreeMap::new();
+        for template in self
+            .shared
+            .list_advertisements(|template| template.key_hashes.iter().any(is_valued))
+        {
+            for (key_hash, _, value) in self.evaluate_template(&template, is_valued) {
+                *values.entry(key_hash).or_default() += value;
             }
         }
+        let other_blocks = blocks
+            .iter()
+            .filter(|id| !values.contains_key(&id.key.to_key_hash()));
+        let own_values = self.evaluate_own_use(other_blocks);
+        values.extend(own_values);
         values
     }
 
-    /// The value per token of each of `blocks` from this box's own use and from being published.
-    pub fn evaluate_own_use(
+    /// The value per token of blocks that no other box can supply.
+    fn evaluate_own_use<'b>(
         &self,
-        blocks: &[BlockId],
-        advertised_use_counts: &BTreeMap<KeyHash, f32>,
-    ) -> BTreeMap<KeyHash, f64> {
+        blocks: impl Iterator<Item = &'b BlockId>,
+    ) -> Vec<(KeyHash, f64)> {
         let shared = self.shared;
         let prefill_tokens_per_s = shared.get_prefill_tokens_per_s();
         let mut probation_tokens =
             PROBATION_BUDGET_SHARE * shared.convert_to_tokens(shared.cache.budget_bytes as f64);
-        let mut values = BTreeMap::new();
+        let mut values = Vec::new();
         let history = shared.cache.history.lock();
         let mut used_blocks: Vec<_> = blocks
-            .iter()
             .filter_map(|id| Some((id, history.usage.get(&id.key.to_key_hash())?)))
             .collect();
         used_blocks.sort_by_key(|(id, usage)| {
@@ -124,24 +182,11 @@ impl<'a> Valuation<'a> {
             )
         });
         for (id, usage) in used_blocks {
-            let key_hash = id.key.to_key_hash();
             let age_prompts = history.usage.get_prompt_count() - usage.last_prompt_number;
-            let mesh_use_count = advertised_use_counts
-                .get(&key_hash)
-                .map(|count| f64::from(*count));
-            let factor = match usage.role {
-                // The more boxes have used a template, the less the mesh depends on this copy.
-                BlockRole::Template => {
-                    SOLE_COPY_FACTOR
-                        * mesh_use_count.map_or(1.0, |count| (2.0 / count.max(2.0)).powi(2))
-                }
-                BlockRole::Preamble => PREAMBLE_FACTOR,
-                BlockRole::Conversation => {
-                    FOLLOW_UP_FACTOR * 0.1f64.powi(age_prompts.min(9) as i32)
-                }
-            };
-            if !usage.is_reused && mesh_use_count.is_none() && usage.role != BlockRole::Conversation
-            {
+            let mut share = history.usage.estimate_share(&usage);
+            if usage.role == BlockRole::Conversation {
+                share *= FOLLOW_UP_FACTOR * 0.1f64.powi(age_prompts.min(9) as i32);
+            } else if !usage.is_reused {
                 probation_tokens -= f64::from(id.token_count);
                 if probation_tokens < 0.0 {
                     continue;
@@ -151,65 +196,8 @@ impl<'a> Valuation<'a> {
             // A block at the start of a short part also stores the tokens before that part.
             let saving = compute_wait_cost(part_tokens / prefill_tokens_per_s)
                 / part_tokens.max(f64::from(id.token_count));
-            values.insert(
-                key_hash,
-                factor * history.usage.estimate_share(&usage) * saving,
-            );
+            values.push((id.key.to_key_hash(), share * saving));
         }
-        drop(history);
-        values.extend(
-            shared
-                .list_pinned_blocks()
-                .iter()
-                .map(|id| (id.key.to_key_hash(), f64::INFINITY)),
-        );
         values
-    }
-}
-
-impl Shared {
-    /// The pinned blocks, if the policy computes them in advance.
-    pub fn list_precomputed_blocks(&self) -> Vec<BlockId> {
-        if self.policy.precomputes_published {
-            self.list_pinned_blocks()
-        } else {
-            Vec::new()
-        }
-    }
-
-    /// The blocks of published templates that this box keeps regardless of use. If they do not all
-    /// fit, the templates that it used last come first, and the rest differ from box to box, so
-    /// that a neighborhood holds them all.
-    fn list_pinned_blocks(&self) -> Vec<BlockId> {
-        let published = self.get_published_texts();
-        let mut texts: Vec<_> = published
-            .iter()
-            .filter(|text| !text.blocks.is_empty())
-            .collect();
-        let local_id = self.local_id();
-        texts.sort_by_cached_key(|text| {
-            let last_key = text.blocks[text.blocks.len() - 1].key;
-            let usage = self.cache.history.lock().usage.get(&last_key.to_key_hash());
-            let rank = kvmesh_core::template::compute_rank(
-                &kvmesh_core::digest::Digest(last_key.0),
-                &local_id,
-            );
-            (
-                text.is_staged,
-                std::cmp::Reverse(usage.map(|usage| usage.last_prompt_number)),
-                rank,
-            )
-        });
-        let mut free_tokens =
-            PUBLISHED_BUDGET_SHARE * self.convert_to_tokens(self.cache.budget_bytes as f64);
-        let mut seen_keys = BTreeSet::new();
-        let take_tokens = |id: &BlockId| {
-            free_tokens -= f64::from(id.token_count);
-            free_tokens >= 0.0
-        };
-        (texts.iter().flat_map(|text| text.blocks.iter().copied()))
-            .filter(|id| seen_keys.insert(id.key))
-            .take_while(take_tokens)
-            .collect()
     }
 }

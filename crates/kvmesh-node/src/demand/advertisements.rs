@@ -6,11 +6,11 @@ use std::sync::Arc;
 use kvmesh_core::attestation::ASKED_VERIFIER_COUNT;
 use kvmesh_core::codec::decode;
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::KeyHash;
 use kvmesh_core::template::{Advertisement, MAX_USE_COUNT, TemplateText, TemplateVersion};
 use kvmesh_net::mesh::MemberRecord;
 
 use crate::shared::Shared;
+use crate::templates::PublishedText;
 
 #[derive(Default)]
 pub struct Advertisements {
@@ -20,7 +20,9 @@ pub struct Advertisements {
     by_template: BTreeMap<TemplateVersion, ((NodeId, u16), Arc<Advertisement>)>,
     /// The sum over `by_template`, with each signer limited to [`MAX_USE_COUNT`].
     pub total_use_count: f64,
-    review_cursor: usize,
+    /// The tokens of the marked templates, after their bases.
+    pub marked_token_count: usize,
+    pub change_count: u64,
 }
 
 impl Advertisements {
@@ -39,13 +41,34 @@ impl Advertisements {
             .then(|| token_counts.sum::<f64>() / self.by_template.len() as f64)
     }
 
-    pub fn list_key_hashes(&self, signer: &NodeId) -> BTreeSet<KeyHash> {
+    /// The templates that `member` advertises or sponsors.
+    pub fn list_by_member(&self, member: &NodeId) -> Vec<Arc<Advertisement>> {
         (self.by_template.values())
-            .filter(|((owner, _), advertisement)| {
-                owner == signer || advertisement.sponsor == Some(*signer)
-            })
-            .flat_map(|(_, advertisement)| advertisement.key_hashes.iter().copied())
+            .filter(|((signer, _), template)| signer == member || template.sponsor == Some(*member))
+            .filter(|(_, template)| template.is_marked())
+            .map(|(_, template)| template.clone())
             .collect()
+    }
+
+    /// For each of `texts`: its uses in any version, and the templates that extend it, plus one.
+    pub fn sum_demands(&self, texts: &[Arc<PublishedText>]) -> Vec<f64> {
+        let (mut own_counts, mut extension_counts) = (BTreeMap::new(), BTreeMap::new());
+        for (_, template) in self.by_template.values().filter(|_| texts.len() > 1) {
+            if template.is_marked() {
+                *extension_counts.entry(template.base).or_insert(0.0) += template.use_count;
+            } else {
+                let count = own_counts.entry(template.version.id).or_insert(0.0);
+                *count = template.use_count.max(*count);
+            }
+        }
+        let sum_demand = |text: &Arc<PublishedText>| {
+            let counts = [
+                own_counts.get(&text.template_id),
+                extension_counts.get(&Some(text.get_anchor())),
+            ];
+            1.0 + f64::from(counts.into_iter().flatten().sum::<f32>())
+        };
+        texts.iter().map(sum_demand).collect()
     }
 
     fn iter_signed_by(&self, signer: NodeId) -> impl Iterator<Item = &Advertisement> {
@@ -62,32 +85,6 @@ impl Advertisements {
         use_counts.sum::<f64>().min(MAX_USE_COUNT.into())
     }
 
-    pub fn list_with_blocks(&self, key_hashes: &BTreeSet<KeyHash>) -> Vec<Arc<Advertisement>> {
-        let advertisements = self
-            .by_template
-            .values()
-            .map(|(_, advertisement)| advertisement);
-        advertisements
-            .filter(|advertisement| {
-                advertisement
-                    .key_hashes
-                    .iter()
-                    .any(|key_hash| key_hashes.contains(key_hash))
-            })
-            .cloned()
-            .collect()
-    }
-
-    /// The next `count` templates in a cyclic order.
-    pub fn take_next_for_review(&mut self, count: usize) -> Vec<TemplateVersion> {
-        self.review_cursor = (self.review_cursor + count) % self.by_template.len().max(1);
-        let cycle = self.by_template.keys().cycle().skip(self.review_cursor);
-        cycle
-            .take(count.min(self.by_template.len()))
-            .copied()
-            .collect()
-    }
-
     fn set_slot(&mut self, slot: (NodeId, u16), advertisement: Option<Advertisement>) {
         let previous_signer = (advertisement.as_ref())
             .and_then(|advertisement| self.get(&advertisement.version))
@@ -100,21 +97,77 @@ impl Advertisements {
                 .sum()
         };
         self.total_use_count -= sum_signers(self);
+        self.change_count += 1;
+        let count_tokens = |template: &Advertisement| {
+            usize::from(template.is_marked())
+                * (template.token_count - template.published_token_count) as usize
+        };
+        let mut replaced = Vec::new();
         if let Some(old_id) = self.by_slot.remove(&slot)
             && (self.by_template.get(&old_id)).is_some_and(|(owner, _)| *owner == slot)
         {
-            self.by_template.remove(&old_id);
+            replaced.extend(self.by_template.remove(&old_id));
         }
         if let Some(advertisement) = advertisement {
             self.by_slot.insert(slot, advertisement.version);
-            self.by_template
-                .insert(advertisement.version, (slot, Arc::new(advertisement)));
+            self.marked_token_count += count_tokens(&advertisement);
+            replaced.extend(
+                self.by_template
+                    .insert(advertisement.version, (slot, Arc::new(advertisement))),
+            );
         }
+        self.marked_token_count -= replaced
+            .iter()
+            .map(|(_, template)| count_tokens(template))
+            .sum::<usize>();
         self.total_use_count += sum_signers(self);
     }
 }
 
 impl Shared {
+    /// Whether this box has the same text of the template's base.
+    fn is_current(&self, template: &Advertisement) -> bool {
+        template
+            .base
+            .is_none_or(|base| !self.published.lock().find_by_anchor(base).is_empty())
+    }
+
+    /// Whether `template` describes a published text, and not just claims to.
+    pub fn is_published_advertisement(&self, template: &Advertisement) -> bool {
+        (self
+            .published
+            .lock()
+            .find_by_anchor(template.version.anchor)
+            .iter())
+        .any(|text| {
+            text.template_id == template.version.id
+                && (text.blocks.iter().map(|id| id.key.to_key_hash()))
+                    .eq(template.key_hashes.iter().copied())
+        })
+    }
+
+    /// A current advertisement, and its signer.
+    pub fn get_advertisement(
+        &self,
+        version: &TemplateVersion,
+    ) -> Option<(NodeId, Arc<Advertisement>)> {
+        let entry = self.demand.advertisements.lock().get(version);
+        entry.filter(|(_, template)| self.is_current(template))
+    }
+
+    /// The current advertisements that satisfy `is_selected`.
+    pub fn list_advertisements(
+        &self,
+        is_selected: impl Fn(&Advertisement) -> bool,
+    ) -> Vec<Arc<Advertisement>> {
+        let mut templates: Vec<_> = (self.demand.advertisements.lock().by_template.values())
+            .filter(|(_, template)| is_selected(template))
+            .map(|(_, template)| template.clone())
+            .collect();
+        templates.retain(|template| self.is_current(template));
+        templates
+    }
+
     /// Any box may be a rendezvous box under an older member list, but must not replace another's
     /// advertisement: it could withdraw the most popular templates that way.
     fn may_advertise(&self, signer: NodeId, version: &TemplateVersion) -> bool {

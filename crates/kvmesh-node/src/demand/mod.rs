@@ -1,40 +1,44 @@
-//! Marked templates across the mesh: who holds them, how popular they are, and where copies go.
+//! Templates across the mesh: who holds them, how popular they are, and where copies go.
 
 mod advertisements;
-mod advertiser_share;
-mod churn;
+mod member_share;
+mod pacing;
+mod planner;
 mod rendezvous;
-
-mod replication;
 mod texts;
 
-use parking_lot::Mutex;
+use std::collections::BTreeSet;
 
+use kvmesh_core::budget::Budget;
+use kvmesh_core::template::TemplateVersion;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+pub use planner::run_planner;
 pub use rendezvous::{RendezvousTable, run_rendezvous_server};
-pub use replication::run_replication;
 pub use texts::run_text_server;
 
 use advertisements::Advertisements;
-use advertiser_share::AdvertiserBudgets;
-use churn::ChurnMeter;
-use replication::ReviewSchedule;
+use member_share::MemberBudgets;
+use texts::PushedChunks;
 
+#[derive(Default)]
 pub struct Demand {
     pub advertisements: Mutex<Advertisements>,
     pub rendezvous_table: Mutex<RendezvousTable>,
-    advertiser_budgets: AdvertiserBudgets,
-    churn: Mutex<ChurnMeter>,
-    reviews: ReviewSchedule,
+    member_budgets: MemberBudgets,
+    packet_budget: Mutex<Budget>,
+    pushed_chunks: Mutex<PushedChunks>,
+    /// Advertised since the planner last looked.
+    changed_versions: Mutex<BTreeSet<TemplateVersion>>,
+    advertisement_arrived: Notify,
 }
 
 impl Demand {
     pub fn new(rendezvous_table: RendezvousTable) -> Self {
         Self {
-            advertisements: Mutex::default(),
             rendezvous_table: Mutex::new(rendezvous_table),
-            advertiser_budgets: AdvertiserBudgets::default(),
-            churn: Mutex::default(),
-            reviews: ReviewSchedule::default(),
+            ..Self::default()
         }
     }
 }

@@ -1,36 +1,55 @@
 //! Pulls the text of a marked template from a box that has it. Datagram calls need no handshake,
 //! which for 5 KB would double the traffic.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::codec::{decode, encode};
+use bytes::Bytes;
+use kvmesh_core::codec::{decode, decode_versioned, encode, encode_versioned};
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::template::{MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText, TemplateVersion};
-use kvmesh_net::transport::{Datagram, MAX_DATAGRAM_BYTES, Priority, Service};
+use kvmesh_core::template::{
+    Advertisement, MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText, TemplateVersion,
+};
+use kvmesh_net::transport::{Datagram, Priority, SAFE_DATAGRAM_BYTES, Service};
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::shared::Shared;
 use crate::templates::Template;
 
+const FORMAT_VERSION: u8 = 1;
+/// Leaves room for the other fields of a [`Message::Chunk`].
+const CHUNK_BYTES: usize = SAFE_DATAGRAM_BYTES - 40;
+/// The chunks that one request brings: most texts whole, and a small part of a link's queue.
+const WINDOW_CHUNK_COUNT: u8 = 6;
 const COMPRESSION_LEVEL: u8 = 6;
 /// Leaves room for the fields beside the suffix.
-const MAX_ENCODED_TEXT_BYTES: usize = MAX_TEMPLATE_TEXT_BYTES + MAX_DATAGRAM_BYTES;
+const MAX_ENCODED_TEXT_BYTES: usize = MAX_TEMPLATE_TEXT_BYTES + CHUNK_BYTES;
+const NEIGHBOR_GUESS_COUNT: usize = 2;
 const CHUNK_ATTEMPT_COUNT: u32 = 4;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The response is that chunk of the encoded text after DEFLATE. The last chunk is short; an unknown
-/// text is empty.
+/// Chunks are those of the encoded text after DEFLATE. The last is short; an unknown text is empty.
 #[derive(Serialize, Deserialize)]
-enum Request {
-    V1 {
+enum Message {
+    /// The response is that chunk. The rest of its window precedes it, unacknowledged.
+    Request {
         template_id: TemplateId,
         chunk_index: u8,
     },
+    Chunk {
+        template_id: TemplateId,
+        chunk_index: u8,
+        bytes: Bytes,
+    },
 }
+
+/// The chunks that arrived ahead of their request, for each pull in progress.
+pub type PushedChunks = BTreeMap<(NodeId, TemplateId), BTreeMap<u8, Bytes>>;
 
 impl Shared {
     pub fn find_text(&self, template_id: &TemplateId) -> Option<Arc<TemplateText>> {
@@ -61,6 +80,43 @@ impl Shared {
         Some(template)
     }
 
+    /// Tries a neighbor with a copy, then a near one that may be computing it, then the advertiser,
+    /// which is several hops away.
+    pub async fn obtain_advertised_template(
+        &self,
+        advertiser: NodeId,
+        advertisement: &Advertisement,
+    ) -> Option<Arc<Template>> {
+        let (peers, neighbor_rates) = (self.peers.as_ref()?, self.list_neighbor_rates());
+        let holder = (advertisement.key_hashes.iter().rev()).find_map(|key_hash| {
+            peers
+                .summaries
+                .find_first_holder(*key_hash, &neighbor_rates)
+        });
+        let guess_count = if self.is_flash_scarce() {
+            0
+        } else {
+            NEIGHBOR_GUESS_COUNT
+        };
+        let near_neighbors = &neighbor_rates[..neighbor_rates.len() / 2];
+        let guesses: Vec<_> = near_neighbors
+            .sample(&mut *self.rng.lock(), guess_count)
+            .copied()
+            .collect();
+        let sources: Vec<_> = holder
+            .into_iter()
+            .chain(guesses)
+            .map(|(id, _)| id)
+            .chain([advertiser])
+            .collect();
+        for source in sources {
+            if let Some(template) = self.obtain_template(source, advertisement.version).await {
+                return Some(template);
+            }
+        }
+        None
+    }
+
     async fn pull_text(&self, source: NodeId, template_id: TemplateId) -> Option<TemplateText> {
         let peers = self.peers.as_ref().filter(|_| source != self.local_id())?;
         let priority = if peers.neighbors.is_reachable(&source) {
@@ -68,27 +124,39 @@ impl Shared {
         } else {
             Priority::DistantExpedited
         };
+        let (pushed_chunks, pull_key) = (&self.demand.pushed_chunks, (source, template_id));
+        pushed_chunks.lock().entry(pull_key).or_default();
         let mut bytes = Vec::new();
-        for chunk_index in 0..=(MAX_TEMPLATE_TEXT_BYTES / MAX_DATAGRAM_BYTES + 1) as u8 {
-            let request = encode(&Request::V1 {
-                template_id,
-                chunk_index,
-            });
-            let chunk = (peers.mesh.transport())
-                .call_with_priority(
-                    source,
-                    Service::Texts,
-                    &request,
-                    CHUNK_ATTEMPT_COUNT,
-                    CHUNK_TIMEOUT,
-                    priority,
-                )
-                .await?;
+        for chunk_index in 0..=(MAX_ENCODED_TEXT_BYTES / CHUNK_BYTES) as u8 {
+            let mut chunk = (pushed_chunks.lock().get_mut(&pull_key))
+                .and_then(|chunks| chunks.remove(&chunk_index));
+            self.charge_packets(if chunk.is_some() { 1.0 } else { 2.0 });
+            if chunk.is_none() {
+                let request = encode_versioned(
+                    FORMAT_VERSION,
+                    &Message::Request {
+                        template_id,
+                        chunk_index,
+                    },
+                );
+                chunk = (peers.mesh.transport())
+                    .call_with_priority(
+                        source,
+                        Service::Texts,
+                        &request,
+                        CHUNK_ATTEMPT_COUNT,
+                        CHUNK_TIMEOUT,
+                        priority,
+                    )
+                    .await;
+            }
+            let chunk = chunk.unwrap_or_default();
             bytes.extend_from_slice(&chunk);
-            if chunk.len() < MAX_DATAGRAM_BYTES {
+            if chunk.len() < CHUNK_BYTES {
                 break;
             }
         }
+        pushed_chunks.lock().remove(&pull_key);
         decompress_text(&bytes)
     }
 }
@@ -102,28 +170,73 @@ fn decompress_text(bytes: &[u8]) -> Option<TemplateText> {
 }
 
 pub async fn run_text_server(shared: Arc<Shared>, mut requests: mpsc::Receiver<Datagram>) {
+    // A text is requested in consecutive chunks, and often by several neighbors in a row.
+    let mut last_text = (None, Vec::new());
     while let Some(Datagram {
-        payload, responder, ..
+        peer,
+        payload,
+        responder,
     }) = requests.recv().await
     {
-        if let (
-            Ok(Request::V1 {
-                template_id,
-                chunk_index,
-            }),
-            Some(responder),
-        ) = (decode(&payload), responder)
-        {
-            let bytes = shared
-                .find_text(&template_id)
-                .map(|text| compress_text(&text))
-                .unwrap_or_default();
-            responder.respond(
-                bytes
-                    .chunks(MAX_DATAGRAM_BYTES)
-                    .nth(chunk_index.into())
-                    .unwrap_or_default(),
-            );
+        match (
+            decode_versioned(FORMAT_VERSION, &payload),
+            responder,
+            &shared.mesh,
+        ) {
+            (
+                Ok(Message::Request {
+                    template_id,
+                    chunk_index,
+                }),
+                Some(responder),
+                Some(mesh),
+            ) => {
+                let text = shared.find_text(&template_id);
+                if text != last_text.0 {
+                    let bytes = text.as_deref().map(compress_text).unwrap_or_default();
+                    last_text = (text, bytes);
+                }
+                let mut chunks =
+                    (last_text.1.chunks(CHUNK_BYTES).zip(0..u8::MAX)).skip(chunk_index.into());
+                let response = chunks.next().map_or(&[][..], |(bytes, _)| bytes);
+                // A request inside a window repairs a loss, and a congested channel needs the pacing of requests.
+                let pushes = chunk_index.is_multiple_of(WINDOW_CHUNK_COUNT)
+                    && !mesh.transport().is_congested();
+                for (bytes, chunk_index) in chunks
+                    .take(usize::from(WINDOW_CHUNK_COUNT - 1))
+                    .filter(|_| pushes)
+                {
+                    let chunk = Message::Chunk {
+                        template_id,
+                        chunk_index,
+                        bytes: Bytes::copy_from_slice(bytes),
+                    };
+                    mesh.transport().send(
+                        peer,
+                        Service::Texts,
+                        &encode_versioned(FORMAT_VERSION, &chunk),
+                    );
+                }
+                responder.respond(response);
+            }
+            (
+                Ok(Message::Chunk {
+                    template_id,
+                    chunk_index,
+                    bytes,
+                }),
+                ..,
+            ) => {
+                if let Some(chunks) = shared
+                    .demand
+                    .pushed_chunks
+                    .lock()
+                    .get_mut(&(peer, template_id))
+                {
+                    chunks.insert(chunk_index, bytes);
+                }
+            }
+            _ => {}
         }
     }
 }
@@ -136,7 +249,7 @@ fn decompression_accepts_the_longest_text_and_refuses_a_longer_one() {
     };
     let longest_text = create_text(MAX_TEMPLATE_TEXT_BYTES);
     let compressed = compress_text(&longest_text);
-    assert!(compressed.len() < MAX_DATAGRAM_BYTES);
+    assert!(compressed.len() < CHUNK_BYTES);
     assert_eq!(decompress_text(&compressed), Some(longest_text));
     let too_long = compress_text(&create_text(MAX_ENCODED_TEXT_BYTES));
     assert_eq!(decompress_text(&too_long), None);

@@ -57,6 +57,22 @@ impl Summaries {
         self.replica.lock().catalog.find_holders(key_hash)
     }
 
+    /// The first of `neighbor_rates` whose summary contains `key_hash`.
+    pub fn find_first_holder(
+        &self,
+        key_hash: KeyHash,
+        neighbor_rates: &[(NodeId, f64)],
+    ) -> Option<(NodeId, f64)> {
+        let ids = neighbor_rates.iter().map(|(id, _)| id);
+        Some(
+            neighbor_rates[self
+                .replica
+                .lock()
+                .catalog
+                .find_first_holder(key_hash, ids)?],
+        )
+    }
+
     /// Increases whenever a neighbor's summary changes.
     pub fn get_change_count(&self) -> u64 {
         self.replica.lock().catalog.change_count()

@@ -108,6 +108,15 @@ impl Library {
         }
     }
 
+    pub fn has_certificate(&self, version: TemplateVersion) -> bool {
+        let state = self.state.lock();
+        let certificate = state
+            .entries
+            .get(&version.id)
+            .and_then(|entry| entry.certificate.as_ref());
+        certificate.is_some_and(|(anchor, _)| *anchor == version.anchor)
+    }
+
     pub fn get_certificate(&self, version: TemplateVersion) -> Option<Certificate> {
         let state = self.state.lock();
         let (anchor, certificate) = state.entries.get(&version.id)?.certificate.as_ref()?;

@@ -10,6 +10,7 @@ use kvmesh_core::Token;
 use kvmesh_core::key::{BlockId, KeyHash, derive_shared_chain};
 use kvmesh_core::layout::{Boundaries, Layout};
 use kvmesh_core::template::{TemplateText, TemplateVersion};
+use kvmesh_platform::Disk;
 
 pub use library::Library;
 pub use published::{PublishedText, PublishedTexts};
@@ -65,6 +66,8 @@ impl Shared {
                         text,
                         blocks: derive_shared_chain(&self.key_space.fingerprint, &tokens),
                         trusted_boxes: template.trusted_boxes.clone(),
+                        template_id: TemplateText::from_name(template.name.clone())
+                            .derive_id(&self.key_space.fingerprint),
                     });
                 }
                 current_names.insert(name);
@@ -135,10 +138,7 @@ impl Shared {
             .filter(|text| !text.is_staged)
             .map(|text| text.name.clone())
             .min()?;
-        self.resolve_template(Arc::new(TemplateText {
-            base_name: Some(name),
-            suffix: String::new(),
-        }))
+        self.resolve_template(Arc::new(TemplateText::from_name(name)))
     }
 
     /// Lays out `text`, all of which is shareable.
@@ -172,11 +172,17 @@ impl Shared {
             // Waits for the queued prompts, which would cache the blocks again.
             shared.run_job(Purpose::Attestation, template.clone()).await;
             shared.cache.wait_for_offered_blocks().await;
-            for id in template.layout.list_marked_blocks() {
+            for id in template.layout.list_template_blocks() {
                 if shared.library.list_certificates(&id).is_empty() {
                     shared.remove_cached_block(&id).await;
                 }
             }
+            // After a failure, the blocks may reappear in the summary, but are not served.
+            let _ = shared
+                .platform
+                .disk
+                .sync_directory(kvmesh_store::BLOCK_DIRECTORY)
+                .await;
             shared.report_withdrawal(template.version).await;
         });
     }

@@ -7,6 +7,7 @@ use kvmesh_core::Token;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash};
+use kvmesh_core::template::TemplateId;
 
 /// The text in effect, or the staged text, of one published template.
 pub struct PublishedText {
@@ -17,6 +18,7 @@ pub struct PublishedText {
     /// Not empty.
     pub blocks: Vec<BlockId>,
     pub trusted_boxes: Vec<NodeId>,
+    pub template_id: TemplateId,
 }
 
 impl PublishedText {
@@ -38,6 +40,8 @@ pub struct PublishedTexts {
     by_anchor: BTreeMap<KeyHash, Vec<Arc<PublishedText>>>,
     /// The number of texts that have each block, by its parent, token count and key.
     reference_counts: BTreeMap<(KeyHash, u16, BlockKey), u32>,
+    /// Of the distinct blocks.
+    token_count: usize,
 }
 
 fn to_edge(id: &BlockId) -> (KeyHash, u16, BlockKey) {
@@ -54,6 +58,27 @@ impl PublishedTexts {
         self.texts.get(name).cloned()
     }
 
+    pub fn count_tokens(&self) -> usize {
+        self.token_count
+    }
+
+    /// The number of texts that begin with the full blocks of `text` and have a block after them.
+    pub fn count_extensions(&self, text: &PublishedText) -> usize {
+        let last_block = text.get_last_block();
+        let parent = if last_block.is_full() {
+            last_block.key
+        } else {
+            last_block.parent
+        }
+        .to_key_hash();
+        let children = self
+            .reference_counts
+            .range((parent, 0, BlockKey([0; 32]))..);
+        children
+            .take_while(|((other, ..), _)| *other == parent && text.blocks[0].is_full())
+            .count()
+    }
+
     /// Several names can have the same text.
     pub fn find_by_anchor(&self, anchor: KeyHash) -> &[Arc<PublishedText>] {
         self.by_anchor.get(&anchor).map_or(&[], Vec::as_slice)
@@ -63,7 +88,11 @@ impl PublishedTexts {
         let (name, text) = ((text.is_staged, text.name.clone()), Arc::new(text));
         self.remove(&name);
         for id in &text.blocks {
-            *self.reference_counts.entry(to_edge(id)).or_default() += 1;
+            let count = self.reference_counts.entry(to_edge(id)).or_default();
+            *count += 1;
+            if *count == 1 {
+                self.token_count += usize::from(id.token_count);
+            }
         }
         (self.by_anchor.entry(text.get_anchor()).or_default()).push(text.clone());
         self.texts.insert(name, text);
@@ -76,6 +105,8 @@ impl PublishedTexts {
         for edge in text.blocks.iter().map(to_edge) {
             if let Some(count @ 2..) = self.reference_counts.remove(&edge) {
                 self.reference_counts.insert(edge, count - 1);
+            } else {
+                self.token_count -= usize::from(edge.1);
             }
         }
         let mut others = (self.by_anchor.remove(&text.get_anchor())).unwrap_or_default();

@@ -33,7 +33,7 @@ pub struct Fetch {
     pub shared: Arc<Shared>,
     pub layout: Layout,
     pub lookup_id: LookupId,
-    /// Set if the prompt is marked and the policy uses rendezvous boxes.
+    /// Set if the prompt has a template and the policy uses rendezvous boxes.
     pub version: Option<TemplateVersion>,
     pub inbox: Arc<Inbox>,
     pub submitted_at: Instant,
@@ -262,14 +262,14 @@ impl Session<'_> {
             let contact = Some(rendezvous).filter(|id| *id != shared.local_id());
             let keys = self
                 .update_plan()
-                .claim_lookup(contact, layout.boundaries().published);
+                .claim_lookup(contact, layout.boundaries().count_base_tokens());
             if keys.is_empty() {
                 return;
             }
             let hints = shared.request_hints(rendezvous, version, lookup_id, keys.clone());
             let Some(hints) = hints.await else { continue };
             // A neighbor's summary is more precise than a hint, once it shows the template.
-            let summarized_holders: Vec<_> = (layout.list_marked_blocks().iter())
+            let summarized_holders: Vec<_> = (layout.list_template_blocks().iter())
                 .flat_map(|id| shared.find_holders(id.key.to_key_hash()))
                 .collect();
             for hint in hints

@@ -48,13 +48,31 @@ fn false_trending_templates_take_a_bounded_share_of_the_background_budget() {
 fn false_trending_templates_leave_budget_for_attestations() {
     run_simulation(async {
         let mesh = TestMesh::start(3, Settings::default()).await;
-        for index in 0..60 {
-            advertise_text(&mesh, 0, &format!("{index} {}", "a ".repeat(8000)), true);
-            sleep_seconds(200).await;
-        }
-        assert!(mesh.nodes[1].get_status().background_compute_s > 1200.0);
         let text = create_text("word", 1200);
         let ranked_indexes = rank_verifier_indexes(3, &text);
+        for index in 0..60 {
+            let mut advertisement =
+                create_advertisement(&format!("{index} {}", "a ".repeat(8000)), true);
+            // With an unknown base, no attempt to copy it spends the advertiser's share.
+            advertisement.base = Some(kvmesh_core::key::KeyHash([0; 8]));
+            // Each member's share alone is too small to reach the limit.
+            publish_advertisement(
+                mesh.get_mesh(ranked_indexes[index % 2 * 2]),
+                (index / 2 % 4) as u16,
+                &advertisement,
+            );
+            sleep_seconds(200).await;
+        }
+        let durations_s: Vec<_> = mesh
+            .nodes
+            .iter()
+            .map(|node| node.get_status().background_compute_s)
+            .collect();
+        assert!(
+            durations_s.iter().all(|duration_s| *duration_s > 5700.0),
+            "{durations_s:?}"
+        );
+
         mesh.ask(ranked_indexes[1], create_marked_request(&text))
             .await;
         sleep_seconds(5).await;

@@ -159,7 +159,12 @@ fn unshared_text_is_no_longer_served() {
                 sleep_seconds(600).await;
             }
             let status = mesh.nodes[1].get_status();
-            assert_eq!((status.uploaded_bytes, status.shared_block_count), (0, 0));
+            let blocks = mesh.nodes[1].store().list_blocks();
+            assert_eq!(
+                (status.uploaded_bytes, status.shared_block_count),
+                (0, 0),
+                "shared for {shared_duration_s} s: {blocks:?}"
+            );
         });
     }
 }

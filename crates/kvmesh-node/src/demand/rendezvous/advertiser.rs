@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation};
 use kvmesh_core::codec::encode;
+use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::template::{Advertisement, TemplateVersion};
 use kvmesh_net::mesh::{MemberTopic, Urgency};
 
@@ -15,6 +16,8 @@ use crate::shared::Shared;
 
 /// Lets an edit reach the new rendezvous box, which cannot resolve the template before.
 const HANDOVER_DELAY: Duration = Duration::from_secs(10);
+/// A text that ends with the time of day is used for a minute.
+const MIN_VARIANT_LIFETIME_S: f64 = 150.0;
 
 impl Shared {
     /// The attestations that another box needs besides its own, once this box has them all.
@@ -41,6 +44,28 @@ impl Shared {
             .iter()
             .map(|id| certificate.get_attestation(id))
             .collect()
+    }
+
+    /// Whether `template` only changes the end of a known text, and has not been in use for long.
+    fn is_transient_variant(&self, template: &Advertisement) -> bool {
+        let (version, front) = (
+            template.version,
+            &template.key_hashes[..template.key_hashes.len() - 1],
+        );
+        let is_sibling = |other: &Advertisement| {
+            other.version.id != version.id
+                && other.version.anchor == version.anchor
+                && other.key_hashes.starts_with(front)
+        };
+        let is_short =
+            ((template.token_count - template.published_token_count) as usize) < BLOCK_TOKENS / 4;
+        template.is_marked()
+            && (is_short || !self.list_advertisements(is_sibling).is_empty())
+            && !self
+                .demand
+                .rendezvous_table
+                .lock()
+                .is_recurring(&version.id, MIN_VARIANT_LIFETIME_S)
     }
 
     /// Tells the mesh if the template is trending, newly attested or much more popular.
@@ -71,7 +96,8 @@ impl Shared {
         let urgency =
             (self.demand.rendezvous_table.lock()).claim_advertisement(&version.id, state, now_s)?;
         let template = self.resolve_template(text)?;
-        (template.version == version).then_some(())?;
+        let description = Advertisement::new(version, template.base, &template.layout);
+        (template.version == version && !self.is_transient_variant(&description)).then_some(())?;
         let assignment = (self.demand.rendezvous_table.lock()).assign_slot(
             &version.id,
             &template.text,
@@ -82,7 +108,7 @@ impl Shared {
             sponsor: assignment.sole_user.filter(|_| !template.is_published()),
             attestations: attestations.unwrap_or_default(),
             trending_text: (urgency == Urgency::Immediate).then(|| (*template.text).clone()),
-            ..Advertisement::new(version, template.base, &template.layout)
+            ..description
         };
         let topic = MemberTopic::TemplateAdvertisement;
         self.publish_record(topic, assignment.slot, encode(&advertisement), urgency);

@@ -1,6 +1,5 @@
 //! Asks rendezvous boxes for holders, and tells them what this box uses and holds.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +15,8 @@ use kvmesh_net::transport::{Priority, Service};
 use super::{FORMAT_VERSION, Hint, RENDEZVOUS_BOX_COUNT, Reply, Request, RequestKind};
 use crate::shared::Shared;
 
+/// Gives a count within about 12 %.
+const SAMPLE_SIZE: u64 = 64;
 const ATTEMPT_COUNT: u32 = 4;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(6);
@@ -79,15 +80,18 @@ impl Shared {
     /// Tells the rendezvous boxes, in the background, about a use and whether this box holds the whole
     /// template. A hint of a partial copy would waste one of a lookup's three contacts.
     pub fn report_use(self: &Arc<Self>, version: TemplateVersion, lookup_id: LookupId) {
+        if self.get_sample_weight(version, lookup_id) == 0 {
+            return;
+        }
         let template = self
             .find_text(&version.id)
             .and_then(|text| self.resolve_template(text));
         let is_holder = template.is_some_and(|template| {
-            template
-                .layout
-                .list_marked_blocks()
-                .iter()
-                .all(|id| self.store.get(&id.key).is_some())
+            self.is_holder(&Advertisement::new(
+                version,
+                template.base,
+                &template.layout,
+            ))
         });
         let shared = self.clone();
         self.platform.spawn(async move {
@@ -109,16 +113,42 @@ impl Shared {
         });
     }
 
+    /// The number of uses that one stands for. Those of a popular template are sampled by their
+    /// `lookup_id`, so that its rendezvous box gets no more reports than any other.
+    pub(super) fn get_sample_weight(&self, version: TemplateVersion, lookup_id: LookupId) -> u64 {
+        let advertisement = self.demand.advertisements.lock().get(&version);
+        let use_count = advertisement.map_or(0, |(_, template)| template.use_count as u64);
+        let period = (use_count / SAMPLE_SIZE).max(1);
+        if lookup_id.is_multiple_of(period) {
+            period
+        } else {
+            0
+        }
+    }
+
+    fn is_holder(&self, template: &Advertisement) -> bool {
+        template
+            .key_hashes
+            .iter()
+            .all(|key_hash| self.store.contains_hash(*key_hash))
+    }
+
     /// The advertised templates that contain one of `keys`. Call this before the store changes.
     pub fn list_holdings<'a>(&self, keys: impl Iterator<Item = &'a BlockKey>) -> Vec<Holding> {
-        let key_hashes: BTreeSet<_> = keys.map(BlockKey::to_key_hash).collect();
-        if key_hashes.is_empty() || !self.policy.uses_rendezvous {
+        let key_hashes = &BTreeSet::from_iter(keys.map(BlockKey::to_key_hash))
+            - &self.cache.pinned_blocks.lock();
+        // If every box copies every template, a neighbor's summary always has the nearest holder.
+        if !self.policy.uses_rendezvous || (self.policy.replicates && !self.is_flash_scarce()) {
             return Vec::new();
         }
-        let templates = (self.demand.advertisements.lock()).list_with_blocks(&key_hashes);
-        let stored_blocks = LazyCell::new(|| self.list_stored_key_hashes());
+        let templates = self.list_advertisements(|template| {
+            template
+                .key_hashes
+                .iter()
+                .any(|key_hash| key_hashes.contains(key_hash))
+        });
         let create_holding = |template: Arc<Advertisement>| Holding {
-            was_holder: template.is_within(&stored_blocks),
+            was_holder: self.is_holder(&template),
             template,
         };
         templates.into_iter().map(create_holding).collect()
@@ -126,13 +156,12 @@ impl Shared {
 
     /// Tells the first rendezvous box of each template, in the background, if its holding changed.
     pub fn report_changed_holdings(self: &Arc<Self>, holdings: Vec<Holding>) {
-        let stored_blocks = LazyCell::new(|| self.list_stored_key_hashes());
         for Holding {
             template,
             was_holder,
         } in holdings
         {
-            let is_holder = template.is_within(&stored_blocks);
+            let is_holder = self.is_holder(&template);
             if is_holder == was_holder {
                 continue;
             }

@@ -28,6 +28,7 @@ impl Shared {
             kind,
         } = request;
         let (template_id, now_s) = (version.id, self.get_uptime_s());
+        let weight = self.get_sample_weight(version, lookup_id) as f64;
         let mut reply = Reply::default();
         let table = &self.demand.rendezvous_table;
         let needs_verification = match kind {
@@ -40,7 +41,7 @@ impl Shared {
             RequestKind::Lookup { keys } => {
                 table
                     .lock()
-                    .record_use(template_id, requester, lookup_id, now_s);
+                    .record_use(template_id, requester, lookup_id, weight, now_s);
                 reply.hints = table
                     .lock()
                     .take_hints(&template_id, requester, &position, now_s);
@@ -65,7 +66,7 @@ impl Shared {
             } => {
                 table
                     .lock()
-                    .record_use(template_id, requester, lookup_id, now_s);
+                    .record_use(template_id, requester, lookup_id, weight, now_s);
                 table
                     .lock()
                     .set_holder(&template_id, requester, is_holder.then_some(position));

@@ -62,17 +62,25 @@ impl RendezvousTable {
         template_id: TemplateId,
         user: NodeId,
         lookup_id: LookupId,
+        weight: f64,
         now_s: f64,
     ) {
         if !self.0.contains_key(&template_id) {
             self.evict_entry(user, now_s);
         }
         let entry = self.0.entry(template_id).or_default();
-        entry.uses.record_use(user, lookup_id, now_s);
+        entry.uses.record_use(user, lookup_id, weight, now_s);
     }
 
     pub fn contains(&self, template_id: &TemplateId) -> bool {
         self.0.contains_key(template_id)
+    }
+
+    /// Whether the template's uses span `duration_s`.
+    pub fn is_recurring(&self, template_id: &TemplateId, duration_s: f64) -> bool {
+        self.0
+            .get(template_id)
+            .is_some_and(|entry| entry.uses.is_recurring(duration_s))
     }
 
     pub fn get_use_count(&self, template_id: &TemplateId, now_s: f64) -> f64 {
@@ -90,7 +98,7 @@ impl RendezvousTable {
         now_s: f64,
     ) {
         if !self.contains(&template_id) {
-            self.record_use(template_id, sponsor, 0, now_s);
+            self.record_use(template_id, sponsor, 0, 1.0, now_s);
         }
         if let Some(entry) = self
             .0
@@ -269,7 +277,7 @@ mod tests {
         lookup_id: LookupId,
         now_s: f64,
     ) -> Option<Urgency> {
-        table.record_use(TEMPLATE_ID, PublicKey([user; 32]), lookup_id, now_s);
+        table.record_use(TEMPLATE_ID, PublicKey([user; 32]), lookup_id, 1.0, now_s);
         let state = match table.0[&TEMPLATE_ID].slot {
             Some(_) => AdvertisedState::Current(1.0),
             None => AdvertisedState::Missing,
@@ -280,7 +288,7 @@ mod tests {
     #[test]
     fn template_is_advertised_once_attested_and_expires_unused() {
         let mut table = RendezvousTable::default();
-        table.record_use(TEMPLATE_ID, PublicKey([1; 32]), 1, 0.0);
+        table.record_use(TEMPLATE_ID, PublicKey([1; 32]), 1, 1.0, 0.0);
         assert_eq!(
             table.claim_advertisement(&TEMPLATE_ID, AdvertisedState::Unattested, 0.0),
             None
@@ -332,6 +340,7 @@ mod tests {
                 Digest::compute(&index.to_le_bytes()),
                 PublicKey([9; 32]),
                 index,
+                1.0,
                 1.0,
             );
         }

@@ -25,7 +25,7 @@ pub struct UseCounter {
 
 impl UseCounter {
     /// Counts a use once, however often it is reported.
-    pub fn record_use(&mut self, user: NodeId, lookup_id: LookupId, now_s: f64) {
+    pub fn record_use(&mut self, user: NodeId, lookup_id: LookupId, weight: f64, now_s: f64) {
         let own_uses = self.recent_uses.iter().filter(|(other, ..)| *other == user);
         if own_uses
             .clone()
@@ -37,7 +37,7 @@ impl UseCounter {
         self.has_several_users |= own_use_count < self.recent_uses.len();
         // One member's uses stop counting until another box uses the template, so that it cannot
         // make a rare template popular.
-        let increment = f64::from(own_use_count < RECENT_USE_COUNT);
+        let increment = weight * f64::from(own_use_count < RECENT_USE_COUNT);
         (self.use_count, self.updated_at_s) = (self.get_count(now_s) + increment, now_s);
         if self.recent_uses.len() == RECENT_USE_COUNT {
             self.recent_uses.pop_front();
@@ -55,6 +55,12 @@ impl UseCounter {
 
     pub fn raise_count(&mut self, use_count: f64, now_s: f64) {
         (self.use_count, self.updated_at_s) = (self.get_count(now_s).max(use_count), now_s);
+    }
+
+    pub fn is_recurring(&self, duration_s: f64) -> bool {
+        (self.recent_uses.front())
+            .is_some_and(|(.., first_s)| self.updated_at_s - first_s >= duration_s)
+            || self.use_count > (RECENT_USE_COUNT * RECENT_USE_COUNT) as f64
     }
 
     pub fn get_sole_user(&self) -> Option<NodeId> {

@@ -1,0 +1,80 @@
+//! Chooses the blocks that stay within a flash budget, given their values.
+
+use crate::key::BlockId;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ValuedBlock {
+    pub id: BlockId,
+    pub size_bytes: u64,
+    pub value: f64,
+    /// Not on flash yet.
+    pub is_offered: bool,
+}
+
+/// Least valuable first. Of equal blocks the last goes first, because a prefix needs its front.
+pub fn sort_by_value(blocks: &mut [ValuedBlock]) {
+    blocks.sort_by(|left, right| {
+        let get_end = |block: &ValuedBlock| block.id.token_range().end;
+        (left.value.total_cmp(&right.value)).then(get_end(right).cmp(&get_end(left)))
+    });
+}
+
+/// Returns the stored blocks to evict and the offered ones to refuse.
+pub fn select_victims(mut blocks: Vec<ValuedBlock>, budget_bytes: u64) -> Vec<ValuedBlock> {
+    sort_by_value(&mut blocks);
+    let mut used_bytes: u64 = blocks.iter().map(|block| block.size_bytes).sum();
+    let mut victim_count = 0;
+    while used_bytes > budget_bytes {
+        used_bytes -= blocks[victim_count].size_bytes;
+        victim_count += 1;
+    }
+    // A refused block may have made earlier evictions unnecessary.
+    let is_victim = |block: &&ValuedBlock| {
+        let fits = !block.is_offered && used_bytes + block.size_bytes <= budget_bytes;
+        used_bytes += if fits { block.size_bytes } else { 0 };
+        !fits
+    };
+    blocks[..victim_count]
+        .iter()
+        .rev()
+        .filter(is_victim)
+        .copied()
+        .collect()
+}
+
+/// The value of the most valuable of `sorted_blocks` that must go to free `needed_bytes`, or 0.
+pub fn compute_price(sorted_blocks: &[ValuedBlock], needed_bytes: u64) -> f64 {
+    let mut freed_bytes = 0;
+    let is_evicted = |block: &&ValuedBlock| {
+        freed_bytes += block.size_bytes;
+        freed_bytes - block.size_bytes < needed_bytes
+    };
+    sorted_blocks
+        .iter()
+        .take_while(is_evicted)
+        .last()
+        .map_or(0.0, |block| block.value)
+}
+
+#[test]
+fn refused_offer_evicts_nothing_and_an_admitted_one_the_least_valuable() {
+    use crate::key::BlockKey;
+
+    let create_block = |value: u32, size_bytes, is_offered| ValuedBlock {
+        id: BlockId::derive(BlockKey::default(), 0, &[value], None),
+        size_bytes,
+        value: value.into(),
+        is_offered,
+    };
+    let list_victim_values = |offered| {
+        let blocks = vec![
+            create_block(1, 10, false),
+            create_block(5, 90, false),
+            offered,
+        ];
+        Vec::from_iter(select_victims(blocks, 100).iter().map(|block| block.value))
+    };
+    assert_eq!(list_victim_values(create_block(3, 50, true)), [3.0]);
+    assert_eq!(list_victim_values(create_block(3, 10, true)), [1.0]);
+    assert_eq!(list_victim_values(create_block(9, 50, true)), [5.0]);
+}

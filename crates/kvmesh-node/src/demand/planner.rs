@@ -1,0 +1,285 @@
+//! Chooses the templates that an idle box copies, by computing them. See journal/planner.md.
+//!
+//! A box looks at all templates only after an advertisement or a neighbor's summary has changed, so
+//! a mesh without missing copies stays silent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::eviction::compute_price;
+use kvmesh_core::key::{BLOCK_TOKENS, KeyHash};
+use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
+use rand::RngExt;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::background::{BackgroundJob, Purpose};
+use crate::cache::valuation::{CopyGain, Valuation};
+use crate::shared::Shared;
+
+/// A copy must be this much more valuable than the blocks that it displaces. The margin over the
+/// factor for admission allows for neighbors' copies that appear meanwhile.
+const COPY_FACTOR: f64 = 2.5;
+/// A copy costs a text and a delta however little of it is kept. They are priced as this much flash.
+const COPY_OVERHEAD_TOKENS: f64 = 256.0;
+/// The time until neighbors see a copy, relative to the time to compute it.
+const STAGE_FACTOR: f64 = 1.5;
+/// In delta intervals. A copy that waits for its delta keeps no neighbor from making it too.
+const SCARCE_CREDIT_INTERVALS: f64 = 0.3;
+const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+
+struct Candidate {
+    due_time: Instant,
+    /// The gain per computed token.
+    priority: f64,
+}
+
+struct Planner {
+    shared: Arc<Shared>,
+    candidates: BTreeMap<TemplateVersion, Candidate>,
+    /// Consecutive attempts that left the copy missing: no text, an interruption or no admission.
+    attempt_counts: BTreeMap<TemplateVersion, u32>,
+    /// The value per token that a copy needs, as of the last review.
+    price: f64,
+    review_time: Instant,
+    /// What the last review depended on.
+    reviewed_state: Option<(u64, u64, usize, bool)>,
+}
+
+impl Shared {
+    pub fn handle_advertisement(
+        &self,
+        version: TemplateVersion,
+        trending_text: Option<TemplateText>,
+    ) {
+        if !self.policy.replicates || self.peers.is_none() {
+            return;
+        }
+        let template = trending_text.and_then(|text| self.resolve_template(Arc::new(text)));
+        if let Some(template) = template.filter(|template| template.version == version)
+            && let Some((advertiser, _)) = { self.demand.advertisements.lock().get(&version) }
+            && self.admit_member_job(advertiser, template.layout.tokens().len())
+        {
+            self.work
+                .push_background_job(BackgroundJob::new(Purpose::Trending, template));
+        }
+        self.demand.changed_versions.lock().insert(version);
+        self.demand.advertisement_arrived.notify_one();
+    }
+
+    /// Whether a box cannot keep every known template, so that neighbors must divide them.
+    pub fn is_flash_scarce(&self) -> bool {
+        let token_count = self.demand.advertisements.lock().marked_token_count
+            + self.published.lock().count_tokens();
+        token_count as f64 > self.convert_to_tokens(self.cache.budget_bytes as f64)
+    }
+}
+
+pub async fn run_planner(shared: Arc<Shared>) {
+    // The budget is not saved, and after a power cut the catalogs need the airtime first.
+    if shared.store.get_used_bytes() > 0 {
+        shared.charge_delta();
+    }
+    shared.library.wait_until_loaded().await;
+    let mut planner = Planner {
+        review_time: Instant::now() + shared.get_packet_debt(),
+        shared: shared.clone(),
+        candidates: BTreeMap::new(),
+        attempt_counts: BTreeMap::new(),
+        price: 0.0,
+        reviewed_state: None,
+    };
+    loop {
+        if Instant::now() >= planner.review_time {
+            planner.review_all_templates();
+        }
+        let versions = std::mem::take(&mut *shared.demand.changed_versions.lock());
+        let templates: Vec<_> = versions
+            .iter()
+            .filter_map(|version| shared.get_advertisement(version))
+            .collect();
+        planner.review_templates(
+            templates
+                .into_iter()
+                .map(|(_, template)| template)
+                .collect(),
+        );
+        if let Some(version) = planner.take_best_candidate() {
+            planner.copy_template(version).await;
+            tokio::task::yield_now().await;
+        } else {
+            let due_times = planner
+                .candidates
+                .values()
+                .map(|candidate| candidate.due_time);
+            let deadline = due_times.fold(planner.review_time, Instant::min);
+            let _ = timeout_at(deadline, shared.demand.advertisement_arrived.notified()).await;
+        }
+    }
+}
+
+impl Planner {
+    fn review_all_templates(&mut self) {
+        let shared = self.shared.clone();
+        let interval = shared.get_delta_interval().max(MIN_REVIEW_INTERVAL);
+        self.review_time =
+            Instant::now() + interval.mul_f64(shared.rng.lock().random_range(0.5..1.5));
+        let state = (
+            shared.demand.advertisements.lock().change_count,
+            shared
+                .peers
+                .iter()
+                .map(|peers| peers.summaries.get_change_count())
+                .sum(),
+            shared.list_neighbor_rates().len(),
+            shared.has_replica_budget(),
+        );
+        if self.reviewed_state.replace(state) == Some(state) || !shared.has_replica_budget() {
+            return;
+        }
+        shared.queue_published_jobs(false);
+        self.update_price();
+        self.review_templates(shared.list_advertisements(|_| true));
+        self.attempt_counts.retain(|version, _| {
+            self.candidates.contains_key(version)
+                || shared
+                    .get_advertisement(version)
+                    .is_some_and(|(_, template)| {
+                        !template
+                            .key_hashes
+                            .iter()
+                            .any(|key_hash| shared.store.contains_hash(*key_hash))
+                    })
+        });
+    }
+
+    fn update_price(&mut self) {
+        let shared = &self.shared;
+        let staged_blocks = shared.cache.memory.lock().list_staged();
+        let staged_bytes: u64 = staged_blocks
+            .iter()
+            .map(|block| shared.store.compute_size_bytes(block))
+            .sum();
+        let copy_bytes = (2 * BLOCK_TOKENS * shared.model_info.state_bytes_per_token) as u64;
+        let needed_bytes = (shared.store.get_used_bytes() + staged_bytes + copy_bytes)
+            .saturating_sub(shared.cache.budget_bytes);
+        self.price = match needed_bytes {
+            0 => 0.0,
+            _ => COPY_FACTOR * compute_price(&shared.rank_blocks(&staged_blocks), needed_bytes),
+        };
+    }
+
+    fn evaluate_copies(&self, templates: &[Arc<Advertisement>]) -> Vec<Option<CopyGain>> {
+        if templates.is_empty() {
+            return Vec::new();
+        }
+        let shared = &self.shared;
+        let valuation = Valuation::new(shared);
+        let staged_hashes = shared.cache.memory.lock().list_staged_hashes();
+        let evaluate_copy = |template: &Arc<Advertisement>| {
+            // Without a certificate, as after an upgrade, stored blocks serve no neighbor.
+            let is_signed =
+                !shared.policy.attests || shared.library.has_certificate(template.version);
+            let is_held = |key_hash: &KeyHash| {
+                (is_signed || Some(key_hash) != template.key_hashes.last())
+                    && (staged_hashes.contains(key_hash) || shared.store.contains_hash(*key_hash))
+            };
+            let copy = valuation.evaluate_copy(template, self.price, is_held);
+            (copy.gain > self.price * COPY_OVERHEAD_TOKENS
+                && !shared.library.is_withdrawn(&template.version.id))
+            .then_some(copy)
+        };
+        templates.iter().map(evaluate_copy).collect()
+    }
+
+    fn review_templates(&mut self, templates: Vec<Arc<Advertisement>>) {
+        let shared = &self.shared;
+        for (template, copy) in templates.iter().zip(self.evaluate_copies(&templates)) {
+            let previous = self.candidates.remove(&template.version);
+            let Some(CopyGain { gain, token_count }) = copy else {
+                continue;
+            };
+            let draw_due_time = || {
+                let compute_s = token_count as f64 / shared.get_prefill_tokens_per_s();
+                // With flash for everything, all boxes copy. A few go first, to supply the text.
+                let duration_s = if shared.is_flash_scarce() {
+                    compute_s * STAGE_FACTOR
+                } else {
+                    0.0
+                };
+                let attempt_count = self
+                    .attempt_counts
+                    .get(&template.version)
+                    .map_or(0, |count| *count);
+                let backoff = MIN_REVIEW_INTERVAL * (4_u32.pow(attempt_count.min(7)) - 1);
+                Instant::now()
+                    + backoff
+                    + shared.draw_suppression_delay(Duration::from_secs_f64(duration_s))
+            };
+            let candidate = Candidate {
+                due_time: previous.map_or_else(draw_due_time, |previous| previous.due_time),
+                // Neighbors have the same list, and should start at different ends of it.
+                priority: gain / token_count as f64 * shared.rng.lock().random::<f64>(),
+            };
+            self.candidates.insert(template.version, candidate);
+        }
+    }
+
+    fn take_best_candidate(&mut self) -> Option<TemplateVersion> {
+        let now = Instant::now();
+        let (&version, _) = (self.candidates.iter())
+            .filter(|(_, candidate)| candidate.due_time <= now)
+            .max_by(|left, right| left.1.priority.total_cmp(&right.1.priority))?;
+        self.candidates.remove(&version);
+        Some(version)
+    }
+
+    async fn copy_template(&mut self, version: TemplateVersion) -> Option<()> {
+        let shared = self.shared.clone();
+        let (advertiser, advertisement) = shared.get_advertisement(&version)?;
+        let evaluate_copy = || {
+            let copy = self.evaluate_copies(std::slice::from_ref(&advertisement))[0];
+            copy.filter(|_| shared.has_replica_budget())
+        };
+        let size_bytes = evaluate_copy()?.token_count * shared.model_info.state_bytes_per_token;
+        shared.cache.memory.lock().request_staging(size_bytes);
+        while shared.cache.memory.lock().is_group_full() {
+            shared.cache.staging_changed.notify_one();
+            let _ = timeout(
+                shared.get_delta_interval().max(MIN_REVIEW_INTERVAL),
+                shared.cache.group_saved.notified(),
+            )
+            .await;
+        }
+        let credit = shared
+            .get_delta_interval()
+            .mul_f64(if shared.is_flash_scarce() {
+                SCARCE_CREDIT_INTERVALS
+            } else {
+                2.0
+            });
+        sleep(shared.get_packet_debt().saturating_sub(credit)).await;
+        // A neighbor may have saved a copy meanwhile.
+        evaluate_copy()?;
+        *self.attempt_counts.entry(version).or_default() += 1;
+        self.reviewed_state = None;
+        let members = shared.list_paying_members(advertiser, &advertisement);
+        (members
+            .iter()
+            .all(|member| shared.fits_member_share(member, &advertisement)))
+        .then_some(())?;
+        let template = shared
+            .obtain_advertised_template(advertiser, &advertisement)
+            .await;
+        let missing_blocks = (template.iter().flat_map(|template| &template.chain))
+            .filter(|id| !shared.is_cached(id));
+        let token_count = missing_blocks.map(|id| usize::from(id.token_count)).sum();
+        for member in members {
+            shared.admit_member_job(member, token_count);
+        }
+        let template = template?;
+        shared.run_job(Purpose::Replica, template).await;
+        self.update_price();
+        Some(())
+    }
+}
