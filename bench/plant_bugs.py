@@ -87,7 +87,7 @@ BUGS = [
     Bug(
         "sharing ends one token late",
         "privacy",
-        "kvmesh-node/src/answer.rs",
+        "kvmesh-node/src/submission.rs",
         "align_down(marked_tokens.len())",
         "align_down(marked_tokens.len() + usize::from(IS_PLANTED))",
     ),
@@ -194,7 +194,7 @@ BUGS = [
     Bug(
         "every prompt is announced by multicast",
         "broadcast",
-        "kvmesh-node/src/answer.rs",
+        "kvmesh-node/src/submission.rs",
         "let submitted_at = Instant::now();",
         "ORIGINAL if IS_PLANTED { shared.platform.socket.send(([224, 0, 0, 1], 1).into(), vec![0].into()); }",
     ),

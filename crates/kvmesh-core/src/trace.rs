@@ -37,6 +37,8 @@ pub enum Event {
     ComputeStarted { lookup_id: LookupId },
     /// The prompt was answered or cancelled.
     PromptFinished { lookup_id: LookupId },
+    /// The prompt left the engine to another one.
+    PromptSuspended { lookup_id: LookupId },
     /// The engine spent `duration_s` on work that no prompt waited for.
     BackgroundCompute { duration_s: f64 },
     /// The transport began to drop messages to or from `peer`. A ping has no `service_code`.

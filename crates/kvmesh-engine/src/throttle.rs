@@ -69,7 +69,7 @@ pub(crate) struct Pace {
     pub decode_time: Duration,
     /// Per imported token.
     pub import_time: Duration,
-    /// Per exported token.
+    /// Per exported, suspended or resumed token.
     pub export_time: Duration,
 }
 
@@ -144,11 +144,19 @@ impl Engine for ThrottledEngine {
     }
 
     async fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError> {
-        self.inner.suspend(start).await
+        let start_time = Instant::now();
+        let snapshot = self.inner.suspend(start).await?;
+        let duration = self.pace.export_time * snapshot.token_range().len() as u32;
+        self.pacer.finish_step(start_time, duration).await;
+        Ok(snapshot)
     }
 
     async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
-        self.inner.resume(snapshot).await
+        let start_time = Instant::now();
+        let duration = self.pace.export_time * snapshot.token_range().len() as u32;
+        self.inner.resume(snapshot).await?;
+        self.pacer.finish_step(start_time, duration).await;
+        Ok(())
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {

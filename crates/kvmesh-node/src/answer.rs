@@ -1,11 +1,16 @@
-//! One prompt, from its request to its last token.
+//! One prompt, from its first use of the engine to its last token.
 
+use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
+use kvmesh_core::Token;
+use kvmesh_core::layout::{Layout, count_common_tokens};
 use kvmesh_core::trace::{Event, LookupId};
-use kvmesh_engine::{EngineError, Prompt, Role, Sampling};
+use kvmesh_engine::{EngineError, Prompt, Sampling};
 use kvmesh_platform::Deferral;
+use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -13,238 +18,247 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::background::{BackgroundJob, Purpose};
 use crate::cache::Offer;
-use crate::context::Context;
-use crate::prefill::{Prefill, PromptGoal};
+use crate::context::{Context, SuspendedSequence, count_min_snapshot_tokens};
+use crate::prefill::{Goal, Prefill, PromptGoal};
+use crate::priority::Progress;
 use crate::shared::Shared;
 use crate::templates::Template;
-use crate::transfer::{Fetch, Inbox};
-use crate::{
-    Completion, CompletionEvent, CompletionRequest, FinishReason, SubmitError, TokenSources,
-};
+use crate::transfer::Inbox;
+use crate::{CompletionEvent, FinishReason, TokenSources};
 
 const RECENT_TTFT_COUNT: usize = 32;
 /// Two colluding signers are caught after this many of their fetches in the whole mesh, on average.
 const FETCHES_PER_AUDIT: u32 = 8;
+/// How often a prefill compares itself with the waiting prompts, while there are any.
+const PREEMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct PromptJob {
-    layout: Layout,
-    template: Option<Arc<Template>>,
-    lookup_id: LookupId,
-    sampling: Sampling,
-    max_tokens: usize,
-    submitted_at: Instant,
-    events: mpsc::UnboundedSender<CompletionEvent>,
+    pub layout: Layout,
+    pub template: Option<Arc<Template>>,
+    pub lookup_id: LookupId,
+    pub prompt: Prompt,
+    pub shared_prefix_bytes: usize,
+    /// The leading tokens that repeat a recent conversation with its last answer.
+    pub continued_tokens: usize,
+    pub state: JobState,
+    pub sampling: Sampling,
+    pub max_tokens: usize,
+    pub submitted_at: Instant,
+    pub events: mpsc::UnboundedSender<CompletionEvent>,
     pub cancellation: CancellationToken,
-    inbox: Arc<Inbox>,
+    pub inbox: Arc<Inbox>,
     /// Lets the disk finish its operations while the engine finishes a background job's step.
-    disk_deferral: Option<Deferral>,
-    _close_inbox_on_drop: DropGuard,
+    pub disk_deferral: Option<Deferral>,
+    pub _close_inbox_on_drop: DropGuard,
 }
 
-pub fn submit_prompt(
-    shared: &Arc<Shared>,
-    request: CompletionRequest,
-) -> Result<Completion, SubmitError> {
-    let submitted_at = Instant::now();
-    let marked_text = find_marked_text(shared, &request)?;
-    let encoded = shared.tokenizer.encode_prompt(&request.prompt)?;
-    let (prompt_tokens, context_tokens) = (encoded.tokens.len(), shared.model_info.context_tokens);
-    if prompt_tokens >= context_tokens {
-        return Err(SubmitError::ContextExceeded {
-            prompt_tokens,
-            context_tokens,
-        });
-    }
-    let marked_tokens = if marked_text.is_empty() {
-        Vec::new()
-    } else {
-        shared.tokenizer.encode_template(marked_text)?
-    };
-    // If the system message is not first, a matching part would reveal how the prompt begins.
-    let is_prefix = count_common_tokens(&marked_tokens, &encoded.tokens) == marked_tokens.len();
-    let boundaries = Boundaries {
-        published: shared.count_published_tokens(&encoded.tokens),
-        marked: if is_prefix {
-            shared.key_space.align_down(marked_tokens.len())
-        } else {
-            0
-        },
-        preamble: encoded.preamble_token_count,
-    };
-    let layout = Layout::new(&shared.key_space, encoded.tokens, boundaries);
-    let template = find_template(shared, &layout, marked_text);
-    let (events, receiver) = mpsc::unbounded_channel();
-    let cancellation = CancellationToken::new();
-    let lookup_id = shared.rng.lock().random();
-    let inbox_closed = cancellation.child_token();
-    let fetch = Fetch {
-        shared: shared.clone(),
-        layout,
-        lookup_id,
-        version: template.as_ref().map(|template| template.version),
-        inbox: Arc::new(Inbox::new(inbox_closed.clone())),
-        submitted_at,
-    };
-    shared.work.push_prompt(PromptJob {
-        layout: fetch.layout.clone(),
-        template,
-        lookup_id,
-        sampling: request.sampling,
-        max_tokens: request
-            .max_tokens
-            .unwrap_or(usize::MAX)
-            .min(context_tokens - prompt_tokens),
-        submitted_at,
-        events,
-        cancellation: cancellation.clone(),
-        inbox: fetch.inbox.clone(),
-        disk_deferral: (shared.work.has_only_background_job())
-            .then(|| shared.platform.disk.defer_queued_operations()),
-        _close_inbox_on_drop: inbox_closed.drop_guard(),
-    })?;
-    shared.platform.spawn(fetch.run());
-    Ok(Completion {
-        events: receiver,
-        _cancel_on_drop: cancellation.drop_guard(),
-    })
+/// What a prompt has reached in its runs so far.
+#[derive(Default)]
+pub struct JobState {
+    pub suspended: Option<SuspendedSequence>,
+    sources: TokenSources,
+    generated_tokens: usize,
+    answer: Vec<u8>,
+    run_time: Duration,
 }
 
-/// The marked or published template that a prompt begins with, if other boxes may learn of its use.
-fn find_template(shared: &Shared, layout: &Layout, marked_text: &str) -> Option<Arc<Template>> {
-    if !shared.policy.uses_rendezvous || shared.peers.is_none() {
-        return None;
-    }
-    let is_marked = layout.boundaries().is_marked();
-    let template = if is_marked {
-        shared.resolve_template(shared.split_marked_text(marked_text))?
-    } else {
-        shared.resolve_published(layout.get_anchor()?)?
-    };
-    let is_new = shared.library.get_text(&template.version.id).is_none();
-    (shared.library).insert_text(
-        template.version.id,
-        &template.text,
-        is_marked,
-        shared.get_uptime_s(),
-    );
-    if is_new {
-        shared.remove_expired_texts();
-    }
-    Some(template)
+pub enum Outcome {
+    Finished,
+    /// The engine's state must be erased.
+    Failed,
+    /// The job is suspended in favor of this waiting prompt.
+    Preempted(LookupId),
 }
 
-/// The start of the first system message that the request or the resident marked as shareable.
-fn find_marked_text<'a>(
-    shared: &Shared,
-    request: &'a CompletionRequest,
-) -> Result<&'a str, SubmitError> {
-    let system_message = match &request.prompt {
-        Prompt::Chat { messages, .. } => {
-            messages.iter().find(|message| message.role == Role::System)
-        }
-        Prompt::Raw(_) => None,
-    };
-    let message = system_message.map_or("", |message| &message.content);
-    let prefix_bytes = request.shared_prefix_bytes;
-    if !message.is_char_boundary(prefix_bytes) {
-        return Err(SubmitError::InvalidSharedPrefix {
-            prefix_bytes,
-            message_bytes: message.len(),
-        });
-    }
-    Ok(&message[..prefix_bytes.max(shared.count_registered_bytes(message))])
-}
-
-/// Returns `false` after an engine error.
 pub async fn answer_prompt(
     shared: &Arc<Shared>,
     context: &mut Context,
-    mut job: PromptJob,
-) -> bool {
-    let disk_deferral = job.disk_deferral.take();
-    let result = generate_answer(shared, context, &job, disk_deferral).await;
+    job: &mut PromptJob,
+) -> Outcome {
+    let started_at = Instant::now();
+    let result = run_prompt(shared, context, job, started_at).await;
+    job.state.run_time += started_at.elapsed();
+    if let Ok(Some(preemptor)) = result {
+        shared.record_event(Event::PromptSuspended {
+            lookup_id: job.lookup_id,
+        });
+        return Outcome::Preempted(preemptor);
+    }
     shared.record_event(Event::PromptFinished {
         lookup_id: job.lookup_id,
     });
-    let Err(error) = result else { return true };
+    let Err(error) = result else {
+        // Lets the last token leave before the next turn is tokenized.
+        tokio::task::yield_now().await;
+        let answer = String::from_utf8_lossy(&job.state.answer);
+        shared.record_conversation(&job.prompt, job.shared_prefix_bytes, &answer);
+        return Outcome::Finished;
+    };
     job.send_event(CompletionEvent::Failed(error));
     // Wrong state can cause the error, and would then fail every retry.
     job.queue_audit(shared, context);
-    false
+    Outcome::Failed
 }
 
-async fn generate_answer(
+/// Returns the waiting prompt for which `job` was suspended, or `None` if `job` has ended.
+async fn run_prompt(
     shared: &Arc<Shared>,
     context: &mut Context,
-    job: &PromptJob,
-    disk_deferral: Option<Deferral>,
-) -> Result<(), EngineError> {
-    let PromptJob {
-        layout,
-        lookup_id,
-        cancellation,
-        ..
-    } = job;
-    if cancellation.is_cancelled() {
-        return Ok(());
+    job: &mut PromptJob,
+    started_at: Instant,
+) -> Result<Option<LookupId>, EngineError> {
+    if job.cancellation.is_cancelled() {
+        return Ok(None);
     }
-    // Refuses an invalid schema before the prefill.
-    context.set_sampling(&job.sampling).await?;
-    let started_at = Instant::now();
-    let goal = Some(PromptGoal {
-        lookup_id: *lookup_id,
+    let preemptor = match prefill_prompt(shared, context, job, started_at).await? {
+        Some(preemptor) => Some(preemptor),
+        None if job.cancellation.is_cancelled() => None,
+        None => generate_answer(shared, context, job, started_at).await?,
+    };
+    // A job that was interrupted before it had resumed keeps its earlier snapshot.
+    if preemptor.is_some() && job.state.suspended.is_none() {
+        let max_tokens = shared.work.count_free_snapshot_tokens(shared);
+        job.state.suspended = Some(context.suspend(shared, &job.layout, max_tokens).await?);
+    }
+    Ok(preemptor)
+}
+
+/// Brings the engine to the end of the prompt, or to where its answer was suspended. Returns the
+/// waiting prompt that interrupted this, if any.
+async fn prefill_prompt(
+    shared: &Arc<Shared>,
+    context: &mut Context,
+    job: &mut PromptJob,
+    started_at: Instant,
+) -> Result<Option<LookupId>, EngineError> {
+    let is_answering = job.state.generated_tokens > 0;
+    // An answer that has begun cannot start again, and continues as an uninterrupted one would.
+    let mut suspended = (job.state.suspended.take())
+        .filter(|sequence| is_answering || shared.is_trusted(&sequence.provenance));
+    if suspended.is_none() {
+        // Refuses an invalid schema before the prefill.
+        context.set_sampling(&job.sampling).await?;
+    }
+    let disk_deferral = job.disk_deferral.take();
+    let tokens = job.layout.tokens();
+    let position = count_common_tokens(context.get_reusable_tokens(), tokens);
+    let (interrupt, step) = (
+        job.cancellation.child_token(),
+        Mutex::new((position..position, started_at)),
+    );
+    let goal = Goal::Prompt(PromptGoal {
+        lookup_id: job.lookup_id,
         sampling: &job.sampling,
+        step: &step,
     });
     let mut prefill = Prefill {
-        shared,
-        context,
-        layout,
-        goal,
-        interrupt: cancellation,
-        sources: TokenSources::default(),
-        has_import_failed: false,
+        sources: job.state.sources,
         disk_deferral,
+        ..Prefill::new(shared, context, &job.layout, goal, &interrupt)
     };
-    let fetched_headers = prefill.run_with_inbox(&job.inbox).await?;
+    let snapshot_range = suspended.as_ref().map(SuspendedSequence::token_range);
+    let mut preemptor = None;
+    let watch_queue = async {
+        while preemptor.is_none() {
+            shared.work.wait_for_prompt().await;
+            let (range, step_started_at) = step.lock().clone();
+            let computed_tokens =
+                step_started_at.elapsed().as_secs_f64() * shared.get_prefill_tokens_per_s();
+            let position = (range.start + computed_tokens as usize).min(range.end);
+            let progress =
+                job.measure_progress(shared, position, snapshot_range.clone(), started_at);
+            let snapshot_tokens = snapshot_range.as_ref().map_or(0, Range::len);
+            preemptor = shared.work.find_preemptor(
+                shared,
+                &tokens[..position],
+                progress,
+                snapshot_tokens,
+                started_at,
+            );
+            if preemptor.is_none() {
+                tokio::time::sleep(PREEMPTION_CHECK_INTERVAL).await;
+            }
+        }
+        interrupt.cancel();
+        std::future::pending::<Infallible>().await
+    };
+    job.inbox.set_suspended(false);
+    tokio::select! {
+        biased;
+        result = prefill.run_with_inbox(&job.inbox, &mut suspended) => result?,
+        never = watch_queue => match never {},
+    }
     let (sources, has_import_failed) = (prefill.sources, prefill.has_import_failed);
-    context.fetched_headers = fetched_headers;
+    let is_complete = suspended.is_none() && context.tokens().len() >= tokens.len();
+    let preemptor = preemptor.filter(|_| !is_complete && !job.cancellation.is_cancelled());
+    (job.state.sources, job.state.suspended) = (sources, suspended);
+    if preemptor.is_some() {
+        job.inbox.set_suspended(true);
+    } else {
+        context.fetched_headers.extend(job.inbox.finish());
+    }
     if has_import_failed {
         job.queue_audit(shared, context);
     }
-    shared.cache.history.lock().usage.start_prompt();
-    if cancellation.is_cancelled() {
-        // A client that timed out and retries continues from here.
-        return cache_prompt(shared, context, job).await;
+    if preemptor.is_some() || is_answering {
+        return Ok(preemptor);
     }
-    job.record_prefill(shared, sources, started_at);
-    job.send_event(CompletionEvent::Prefilled(sources));
+    shared.cache.history.lock().usage.start_prompt();
+    if job.cancellation.is_cancelled() {
+        // A client that timed out and retries continues from here.
+        cache_prompt(shared, context, job).await?;
+    } else {
+        job.record_prefill(shared, sources, job.state.run_time + started_at.elapsed());
+        job.send_event(CompletionEvent::Prefilled(sources));
+    }
+    Ok(None)
+}
 
+/// Returns the waiting prompt that interrupted the answer, if any.
+async fn generate_answer(
+    shared: &Arc<Shared>,
+    context: &mut Context,
+    job: &mut PromptJob,
+    started_at: Instant,
+) -> Result<Option<LookupId>, EngineError> {
     let mut finish_reason = FinishReason::Length;
-    let mut is_prompt_cached = false;
-    for _ in 0..job.max_tokens {
+    while job.state.generated_tokens < job.max_tokens && !job.cancellation.is_cancelled() {
+        if job.state.generated_tokens > 0 {
+            let progress = job.measure_progress(shared, context.tokens().len(), None, started_at);
+            let snapshot_tokens = count_min_snapshot_tokens(shared) + job.state.generated_tokens;
+            let preemptor = shared.work.find_preemptor(
+                shared,
+                context.tokens(),
+                progress,
+                snapshot_tokens,
+                started_at,
+            );
+            if preemptor.is_some() {
+                return Ok(preemptor);
+            }
+        }
         let Some(generated) = context.generate_token(shared).await? else {
             finish_reason = FinishReason::Stop;
             break;
         };
+        job.state.generated_tokens += 1;
+        job.state.answer.extend(&generated.text);
         job.send_event(CompletionEvent::Token(generated.text));
-        if !std::mem::replace(&mut is_prompt_cached, true) {
+        if job.state.generated_tokens == 1 {
             // Lets the first token leave before the export.
             tokio::task::yield_now().await;
             cache_prompt(shared, context, job).await?;
         }
-        if cancellation.is_cancelled() {
-            break;
-        }
     }
     job.send_event(CompletionEvent::Finished(finish_reason));
 
-    if !is_prompt_cached {
+    if job.state.generated_tokens == 0 {
         cache_prompt(shared, context, job).await?;
     }
     let conversation = Layout::new(
         &shared.key_space,
         context.tokens().to_vec(),
-        layout.boundaries(),
+        job.layout.boundaries(),
     );
     shared
         .cache
@@ -258,7 +272,7 @@ async fn generate_answer(
         is_background: false,
         template_use: None,
     });
-    Ok(())
+    Ok(None)
 }
 
 /// Caches the prompt's template and preamble, and makes the template servable.
@@ -305,6 +319,46 @@ async fn cache_prompt(
 }
 
 impl PromptJob {
+    /// The progress of a waiting job, if it got an engine that holds `engine_tokens`.
+    pub fn predict_progress(&self, shared: &Shared, engine_tokens: &[Token]) -> Progress {
+        let position = shared
+            .key_space
+            .align_down(count_common_tokens(engine_tokens, self.layout.tokens()));
+        let snapshot_range = self
+            .state
+            .suspended
+            .as_ref()
+            .map(SuspendedSequence::token_range);
+        // Someone waits for a next turn, although the box may have had no idle time to prepare it.
+        let position = match snapshot_range {
+            Some(_) => position,
+            None => position.max(self.continued_tokens),
+        };
+        self.measure_progress(shared, position, snapshot_range, Instant::now())
+    }
+
+    fn measure_progress(
+        &self,
+        shared: &Shared,
+        position: usize,
+        snapshot_range: Option<Range<usize>>,
+        started_at: Instant,
+    ) -> Progress {
+        let Range { start, end } = snapshot_range.unwrap_or_default();
+        let ranges = [
+            position..start,
+            position.max(end)..self.layout.tokens().len(),
+        ];
+        Progress {
+            missing_tokens: ranges
+                .into_iter()
+                .map(|range| shared.count_missing_tokens(&self.layout, range))
+                .sum(),
+            generated_tokens: self.state.generated_tokens,
+            wait: (started_at - self.submitted_at).saturating_sub(self.state.run_time),
+        }
+    }
+
     /// Has the template recomputed when the box is idle, if the prompt used other boxes' state.
     fn queue_audit(&self, shared: &Shared, context: &Context) {
         let is_local =
@@ -321,14 +375,14 @@ impl PromptJob {
         let _ = self.events.send(event);
     }
 
-    fn record_prefill(&self, shared: &Shared, sources: TokenSources, started_at: Instant) {
+    fn record_prefill(&self, shared: &Shared, sources: TokenSources, run_time: Duration) {
         let mut status = shared.status.lock();
         status.prompt_count += 1;
         status.token_sources += sources;
         if sources.count_cached_tokens() > 0 {
             let uncached_time_s =
                 sources.count_prompt_tokens() as f64 / status.prefill_tokens_per_s;
-            status.saved_time_s += (uncached_time_s - started_at.elapsed().as_secs_f64()).max(0.0);
+            status.saved_time_s += (uncached_time_s - run_time.as_secs_f64()).max(0.0);
         }
         if status.recent_ttfts_s.len() == RECENT_TTFT_COUNT {
             status.recent_ttfts_s.remove(0);

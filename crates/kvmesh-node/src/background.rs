@@ -12,19 +12,18 @@ use kvmesh_engine::EngineError;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::TokenSources;
 use crate::cache::BACKGROUND_WRITE_LIMIT;
 use crate::context::Context;
-use crate::prefill::Prefill;
+use crate::prefill::{Goal, Prefill};
 use crate::shared::Shared;
 use crate::templates::Template;
 use crate::transfer::AcceptedHeader;
 use crate::trust::audit_cached_blocks;
 
-/// In seconds of engine time: at most 9.5 % of any day, and one job more.
+/// In seconds of engine time: at most 9.1 % of any day, and one job more.
 const COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 6000.0,
-    refill_per_s: 0.025,
+    refill_per_s: 0.021,
 };
 /// Any member can declare a template trending, and must not thereby prevent attestations.
 const TRENDING_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
@@ -179,18 +178,9 @@ pub async fn run_background_job(
         return Ok(true);
     }
     let started_at = Instant::now();
-    Prefill {
-        shared,
-        context,
-        layout,
-        goal: None,
-        interrupt,
-        sources: TokenSources::default(),
-        has_import_failed: false,
-        disk_deferral: None,
-    }
-    .run_locally()
-    .await?;
+    Prefill::new(shared, context, layout, Goal::Template, interrupt)
+        .run_locally()
+        .await?;
     let duration_s = started_at.elapsed().as_secs_f64();
     shared.cache.history.lock().background_compute.spend(
         COMPUTE_LIMIT,

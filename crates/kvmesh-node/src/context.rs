@@ -1,5 +1,6 @@
 //! The engine's sequence, with the tokens that it holds and where their state came from.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +9,9 @@ use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::{
     SLICE_TOKENS, VerifiedBlock, VerifiedSlice, count_slices, get_slice_range,
 };
-use kvmesh_core::key::BlockId;
-use kvmesh_core::layout::{Layout, count_common_tokens};
-use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, StateReuse};
+use kvmesh_core::key::{BLOCK_TOKENS, BlockId};
+use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
+use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, Snapshot, StateReuse};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -27,8 +28,8 @@ pub struct Context {
     engine: Box<dyn Engine>,
     /// The tokens whose state equals that of a prefill. The engine may hold more.
     tokens: Vec<Token>,
-    /// The number of leading `tokens` that belong to a template.
-    shared_token_count: usize,
+    /// Of the job that computed `tokens`.
+    boundaries: Boundaries,
     /// Whether a background job, whose text another box may have chosen, computed `tokens`.
     is_background: bool,
     /// The start of each import that rests on other boxes. All later state does so too.
@@ -41,12 +42,36 @@ pub struct Context {
     deferred_blocks: Vec<BlockId>,
 }
 
+/// A prompt's sequence, except for a prefix that can be read from flash or computed again.
+pub struct SuspendedSequence {
+    snapshot: Snapshot,
+    tokens: Vec<Token>,
+    pending_token: Option<Token>,
+    /// Of the whole sequence, because the snapshot's state was computed from the prefix.
+    pub provenance: Provenance,
+    fetched_headers: Vec<Arc<AcceptedHeader>>,
+}
+
+impl SuspendedSequence {
+    pub fn token_range(&self) -> Range<usize> {
+        self.snapshot.token_range()
+    }
+}
+
+/// A snapshot starts at a multiple of this, so it may need this many of the prompt's tokens.
+pub fn count_min_snapshot_tokens(shared: &Shared) -> usize {
+    shared
+        .key_space
+        .alignment_tokens
+        .clamp(SLICE_TOKENS, BLOCK_TOKENS)
+}
+
 impl Context {
     pub fn new(engine: Box<dyn Engine>) -> Self {
         Self {
             engine,
             tokens: Vec::new(),
-            shared_token_count: 0,
+            boundaries: Boundaries::default(),
             is_background: false,
             imports: Vec::new(),
             pending_token: None,
@@ -57,6 +82,74 @@ impl Context {
 
     pub fn tokens(&self) -> &[Token] {
         &self.tokens
+    }
+
+    /// The tokens that a prompt may reuse. See [`Context::keep_prefix`].
+    pub fn get_reusable_tokens(&self) -> &[Token] {
+        let limit = if self.is_background {
+            self.boundaries.count_shared_tokens()
+        } else {
+            usize::MAX
+        };
+        &self.tokens[..limit.min(self.tokens.len())]
+    }
+
+    /// Whether the engine has the only copy of a block or more of a prompt.
+    pub fn has_uncached_state(&self, shared: &Shared) -> bool {
+        let layout = Layout::new(&shared.key_space, self.tokens.clone(), self.boundaries);
+        let end = shared.key_space.align_down(self.tokens.len());
+        !self.is_background && shared.count_missing_tokens(&layout, 0..end) >= BLOCK_TOKENS
+    }
+
+    /// Suspends the prompt with `layout`. The snapshot omits leading tokens beyond `max_tokens`.
+    pub async fn suspend(
+        &mut self,
+        shared: &Shared,
+        layout: &Layout,
+        max_tokens: usize,
+    ) -> Result<SuspendedSequence, EngineError> {
+        let unit = count_min_snapshot_tokens(shared);
+        let min_start = self
+            .engine
+            .token_count()
+            .saturating_sub(max_tokens)
+            .next_multiple_of(unit);
+        // Flash can lose its blocks, so a client that still waits relies on them only as far as
+        // needed to leave half of `max_tokens` for further snapshots.
+        let max_omitted_tokens = match self.pending_token {
+            Some(_) => usize::MAX,
+            None => self.tokens.len().saturating_sub(max_tokens / 2),
+        };
+        let start = shared
+            .count_stored_tokens(layout)
+            .min(max_omitted_tokens)
+            .max(min_start)
+            .min(self.tokens.len())
+            .min(layout.tokens().len() - 1);
+        Ok(SuspendedSequence {
+            snapshot: self.engine.suspend(start - start % unit).await?,
+            provenance: self.get_provenance(usize::MAX),
+            fetched_headers: self.fetched_headers.clone(),
+            tokens: self.tokens.clone(),
+            pending_token: self.pending_token.take(),
+        })
+    }
+
+    /// Requires at least the tokens before the snapshot of `sequence`.
+    pub async fn resume(&mut self, sequence: SuspendedSequence) -> Result<(), EngineError> {
+        let start = sequence.token_range().start;
+        assert!(
+            self.tokens[..start] == sequence.tokens[..start],
+            "the tokens before position {start} differ"
+        );
+        self.truncate(start).await?;
+        if !sequence.provenance.is_local() {
+            self.imports.push((start, sequence.provenance));
+        }
+        self.engine.resume(sequence.snapshot).await?;
+        (self.tokens, self.pending_token) = (sequence.tokens, sequence.pending_token);
+        self.fetched_headers = sequence.fetched_headers;
+        Ok(())
     }
 
     /// What the state before position `end` rests on.
@@ -86,10 +179,10 @@ impl Context {
         let mut token_count = count_common_tokens(&self.tokens, layout.tokens());
         if is_background || self.is_background {
             token_count = token_count
-                .min(self.shared_token_count)
+                .min(self.boundaries.count_shared_tokens())
                 .min(shared_token_count);
         }
-        (self.shared_token_count, self.is_background) = (shared_token_count, is_background);
+        (self.boundaries, self.is_background) = (layout.boundaries(), is_background);
         self.fetched_headers.clear();
         // All chats begin with the same tokens, which would pass their signers on to every block.
         if let Some((start, _)) = self.imports.first()
@@ -207,7 +300,16 @@ impl Context {
         shared: &Shared,
         layout: &Layout,
     ) -> Result<Vec<VerifiedBlock>, EngineError> {
-        let mut ids = layout.list_blocks();
+        self.cache_selected_blocks(shared, layout.list_blocks())
+            .await
+    }
+
+    /// Like [`Context::cache_blocks`], for some blocks of a layout.
+    pub async fn cache_selected_blocks(
+        &mut self,
+        shared: &Shared,
+        mut ids: Vec<BlockId>,
+    ) -> Result<Vec<VerifiedBlock>, EngineError> {
         ids.retain(|id| {
             id.token_range().end <= self.tokens.len() && shared.store.get(&id.key).is_none()
         });

@@ -4,22 +4,27 @@ mod answer;
 mod background;
 mod cache;
 mod context;
+mod coverage;
 mod demand;
+mod household;
 mod maintenance;
 mod mesh_records;
 mod node;
 mod policy;
 mod prefill;
+mod priority;
 mod request;
 mod scheduler;
 mod shared;
 mod status;
+mod submission;
 pub mod summaries;
 mod task_set;
 mod templates;
 mod transfer;
 mod trust;
 
+pub use household::REBUILD_ALLOWANCE;
 pub use node::{Candidate, HolderLocator, Node, NodeConfig};
 pub use policy::{FetchMode, Policy};
 pub use request::{

@@ -50,6 +50,7 @@ pub async fn follow_mesh_changes(
                 if !names.is_empty() {
                     shared.queue_published_jobs(false);
                     shared.attest_publications(&names);
+                    shared.invalidate_prefixes(&names);
                     shared.hand_over_templates(Some(&names));
                 }
             }

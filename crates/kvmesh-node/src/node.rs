@@ -17,14 +17,15 @@ use kvmesh_store::{Store, StoreConfig};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::answer::submit_prompt;
 use crate::cache::{Cache, run_saver};
 use crate::context::Context;
 use crate::demand::{Demand, run_planner, run_rendezvous_server, run_text_server};
+use crate::household::{Household, run_prefix_saver};
 use crate::maintenance::{load_node_state, run_maintenance};
 use crate::mesh_records::follow_mesh_changes;
 use crate::scheduler::{WorkQueue, run_scheduler};
 use crate::shared::{Peers, Shared};
+use crate::submission::submit_prompt;
 use crate::summaries::Summaries;
 use crate::task_set::TaskSet;
 use crate::templates::Library;
@@ -116,6 +117,7 @@ impl Node {
             cache_history,
         );
         let prefill_tokens_per_s = info.prefill_tokens_per_s.min(MAX_PREFILL_TOKENS_PER_S);
+        let household = Household::load(&*platform.disk, &store).await;
         let shared = Arc::new(Shared {
             platform: platform.clone(),
             policy,
@@ -126,6 +128,7 @@ impl Node {
             store,
             cache,
             work: WorkQueue::new(queue_capacity),
+            household,
             fetch_turn: tokio::sync::Mutex::default(),
             import_meter: Mutex::default(),
             mesh,
@@ -173,6 +176,7 @@ impl Node {
         }
         platform.spawn(run_saver(shared.clone(), offers));
         platform.spawn(run_scheduler(shared.clone(), Context::new(engine)));
+        platform.spawn(run_prefix_saver(shared.clone()));
         platform.spawn(run_maintenance(shared.clone()));
         Self(shared)
     }
@@ -276,6 +280,7 @@ impl Node {
     pub async fn flush(&self) {
         self.0.save_staged_blocks().await;
         self.0.save_node_state().await;
+        self.0.save_prefixes().await;
         self.save_templates().await;
         if let Some(neighbors) = self.neighbors() {
             neighbors.flush().await;

@@ -27,6 +27,14 @@ pub struct Policy {
     pub replicates: bool,
     /// Use fetched state only with two signatures. Off only in the lab's baselines, which trust everyone.
     pub attests: bool,
+    /// Order prompts by their remaining work, and let short ones interrupt long ones.
+    pub preempts: bool,
+    /// Compute the household's recurring private prefixes while idle.
+    pub rebuilds_prefixes: bool,
+    /// Prefill the last answers while idle.
+    pub prepares_next_turn: bool,
+    /// Leave the most likely prefix in an idle engine.
+    pub preloads_prefix: bool,
 }
 
 impl Policy {
@@ -39,9 +47,14 @@ impl Policy {
         precomputes_published: false,
         replicates: false,
         attests: false,
+        preempts: true,
+        rebuilds_prefixes: false,
+        prepares_next_turn: true,
+        preloads_prefix: true,
     };
     pub const LOCAL_PRECOMPUTE: Self = Self {
         precomputes_published: true,
+        rebuilds_prefixes: true,
         ..Self::LOCAL_ONLY
     };
     pub const TEXTBOOK: Self = Self {
@@ -59,6 +72,10 @@ impl Policy {
         precomputes_published: true,
         replicates: true,
         attests: true,
+        preempts: true,
+        rebuilds_prefixes: true,
+        prepares_next_turn: true,
+        preloads_prefix: true,
     };
     pub const NO_REPLICATION: Self = Self {
         precomputes_published: false,

@@ -1,5 +1,6 @@
 //! Brings the engine to the end of a token sequence from the cache, from peers and by computing.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,29 +11,54 @@ use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::{EngineError, Sampling};
 use kvmesh_platform::{Deferral, ReadPriority};
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::context::Context;
+use crate::context::{Context, SuspendedSequence};
 use crate::shared::Shared;
-use crate::transfer::{AcceptedHeader, Inbox};
+use crate::transfer::Inbox;
 use crate::{FetchMode, TokenSources};
 
 /// A failing card can block a read for minutes. A working one takes under a second.
 const BLOCK_READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+pub enum Goal<'a> {
+    /// State that this box signs, of a text that another box may have chosen.
+    Template,
+    /// The start of a prompt that the household is expected to send.
+    Prefix,
+    Prompt(PromptGoal<'a>),
+}
+
+impl<'a> Goal<'a> {
+    fn as_prompt(self) -> Option<PromptGoal<'a>> {
+        match self {
+            Self::Prompt(goal) => Some(goal),
+            Self::Template | Self::Prefix => None,
+        }
+    }
+
+    fn is_template(self) -> bool {
+        matches!(self, Self::Template)
+    }
+}
 
 /// What a prompt adds to the prefill of background work.
 #[derive(Clone, Copy)]
 pub struct PromptGoal<'a> {
     pub lookup_id: LookupId,
     pub sampling: &'a Sampling,
+    /// Receives the tokens that the engine is computing, and when it began.
+    pub step: &'a Mutex<(Range<usize>, Instant)>,
 }
 
 pub struct Prefill<'a> {
     pub shared: &'a Arc<Shared>,
     pub context: &'a mut Context,
     pub layout: &'a Layout,
-    pub goal: Option<PromptGoal<'a>>,
+    pub goal: Goal<'a>,
     pub interrupt: &'a CancellationToken,
     pub sources: TokenSources,
     /// State was unusable or flash timed out, so all remaining tokens are computed.
@@ -41,19 +67,49 @@ pub struct Prefill<'a> {
     pub disk_deferral: Option<Deferral>,
 }
 
-impl Prefill<'_> {
+impl<'a> Prefill<'a> {
+    pub fn new(
+        shared: &'a Arc<Shared>,
+        context: &'a mut Context,
+        layout: &'a Layout,
+        goal: Goal<'a>,
+        interrupt: &'a CancellationToken,
+    ) -> Self {
+        Self {
+            shared,
+            context,
+            layout,
+            goal,
+            interrupt,
+            sources: TokenSources::default(),
+            has_import_failed: false,
+            disk_deferral: None,
+        }
+    }
+
     /// Uses the local cache and the engine alone.
     pub async fn run_locally(&mut self) -> Result<(), EngineError> {
         self.restore_prefix().await?;
         self.advance_to_end(&Inbox::new_closed()).await
     }
 
-    /// Also uses the slices of a fetch, and ends that. Returns the headers of the fetched blocks.
+    /// Also uses the slices of a fetch. Takes and resumes `suspended`, unless it is interrupted first.
     pub async fn run_with_inbox(
         &mut self,
         inbox: &Inbox,
-    ) -> Result<Vec<Arc<AcceptedHeader>>, EngineError> {
-        self.restore_prefix().await?;
+        suspended: &mut Option<SuspendedSequence>,
+    ) -> Result<(), EngineError> {
+        match suspended.as_ref().map(SuspendedSequence::token_range) {
+            Some(range) => {
+                self.restore_omitted_prefix(range.start).await?;
+                let Some(sequence) = suspended.take_if(|_| self.get_position() >= range.start)
+                else {
+                    return Ok(());
+                };
+                self.context.resume(sequence).await?;
+            }
+            None => self.restore_prefix().await?,
+        }
         if self.get_position() >= self.layout.boundaries().count_shared_tokens() {
             inbox.close();
         }
@@ -61,13 +117,34 @@ impl Prefill<'_> {
         if self.shared.policy.fetch_mode == FetchMode::Sequential {
             inbox.wait_until_closed().await;
         }
-        self.advance_to_end(inbox).await?;
-        Ok(inbox.finish())
+        self.advance_to_end(inbox).await
     }
 
-    async fn restore_prefix(&mut self) -> Result<(), EngineError> {
+    /// Restores at least the tokens before `end`, whose sources were counted in an earlier run.
+    async fn restore_omitted_prefix(&mut self, end: usize) -> Result<(), EngineError> {
+        let sources = self.sources;
+        self.restore_prefix().await?;
+        while self.get_position() < end && !self.interrupt.is_cancelled() {
+            let step_end = (self.get_position() + 1)
+                .next_multiple_of(BLOCK_TOKENS)
+                .min(end);
+            self.context
+                .prefill(
+                    self.shared,
+                    &self.layout.tokens()[..step_end],
+                    self.interrupt,
+                )
+                .await?;
+            self.import_cached_blocks().await?;
+        }
+        self.sources = sources;
+        Ok(())
+    }
+
+    /// Keeps and imports the leading tokens that need no computing.
+    pub async fn restore_prefix(&mut self) -> Result<(), EngineError> {
         self.context
-            .keep_prefix(self.shared, self.layout, self.goal.is_none())
+            .keep_prefix(self.shared, self.layout, self.goal.is_template())
             .await?;
         self.sources.local_tokens = self.truncate_to_import_limit().await?;
         self.import_cached_blocks().await?;
@@ -85,64 +162,79 @@ impl Prefill<'_> {
                 is_computing = false;
                 continue;
             }
-            if let Some(goal) = self
-                .goal
-                .filter(|_| inbox.take_abandoned_flag() || !is_computing)
-            {
-                self.shared.record_event(Event::ComputeStarted {
-                    lookup_id: goal.lookup_id,
-                });
+            if inbox.take_abandoned_flag() || !is_computing {
+                self.report_computation();
             }
             is_computing = true;
             self.compute_step(inbox).await?;
         }
+        // A fetch may have been abandoned during the last step before a suspension.
+        if is_computing && inbox.take_abandoned_flag() {
+            self.report_computation();
+        }
         Ok(())
+    }
+
+    fn report_computation(&self) {
+        if let Some(PromptGoal { lookup_id, .. }) = self.goal.as_prompt() {
+            self.shared
+                .record_event(Event::ComputeStarted { lookup_id });
+        }
     }
 
     /// Returns whether it imported any. A prompt has the disk to itself until the last of them.
     async fn import_cached_blocks(&mut self) -> Result<bool, EngineError> {
         let disk = &self.shared.platform.disk;
-        let _deferral = (self.disk_deferral.take())
-            .or_else(|| self.goal.map(|_| disk.defer_queued_operations()));
+        let _deferral = (self.disk_deferral.take()).or_else(|| {
+            self.goal
+                .as_prompt()
+                .map(|_| disk.defer_queued_operations())
+        });
         let mut has_imported = false;
-        while self.import_cached_block().await? {
-            has_imported = true;
-        }
-        Ok(has_imported)
-    }
-
-    async fn import_cached_block(&mut self) -> Result<bool, EngineError> {
-        let position = self.get_position();
-        let id = self
-            .can_import()
-            .then(|| self.shared.find_cached_block(self.layout, position));
-        let Some(id) = id.flatten() else {
-            return Ok(false);
-        };
-        let priority = match self.goal {
+        let (shared, layout, interrupt) = (self.shared, self.layout, self.interrupt);
+        let import_limit = self.get_import_limit();
+        let priority = match self.goal.as_prompt() {
             Some(_) => ReadPriority::Prompt,
             None => ReadPriority::Background,
         };
-        let read = self.shared.read_cached_block(&id, priority);
-        let read = self.interrupt.run_until_cancelled(read);
-        let Ok(cached) = timeout(BLOCK_READ_TIMEOUT, read).await else {
+        let read_block = |position| {
+            timeout(BLOCK_READ_TIMEOUT, async move {
+                let id = (position < import_limit)
+                    .then(|| shared.find_cached_block(layout, position))??;
+                interrupt
+                    .run_until_cancelled(shared.read_cached_block(&id, priority))
+                    .await?
+            })
+        };
+        let mut read = if self.can_import() {
+            read_block(self.get_position()).await
+        } else {
+            Ok(None)
+        };
+        while let Ok(Some(cached)) = &read
+            && self.may_import(cached)
+            && !interrupt.is_cancelled()
+        {
+            let slices = &cached.slices()[self.get_position() % BLOCK_TOKENS / SLICE_TOKENS..];
+            // Flash reads the next block while the engine decodes this one.
+            let (token_count, next_read) = futures::join!(
+                self.import_slices(slices, cached.provenance()),
+                read_block(cached.id().token_range().end),
+            );
+            self.sources.local_tokens += token_count?;
+            (read, has_imported) = (next_read, true);
+        }
+        if read.is_err() {
             tracing::warn!("flash returned no block within {BLOCK_READ_TIMEOUT:?}; computing");
             self.has_import_failed = true;
-            return Ok(false);
-        };
-        let Some(cached) = cached.flatten().filter(|block| self.may_import(block)) else {
-            return Ok(false);
-        };
-        let slices = &cached.slices()[position % BLOCK_TOKENS / SLICE_TOKENS..];
-        let token_count = self.import_slices(slices, cached.provenance()).await?;
-        self.sources.local_tokens += token_count;
-        Ok(true)
+        }
+        Ok(has_imported)
     }
 
     /// A box signs the result of a background job, so that must be its own work.
     fn may_import(&self, block: &VerifiedBlock) -> bool {
         let provenance = block.provenance();
-        !self.has_import_failed && (provenance.is_local() || self.goal.is_some())
+        !self.has_import_failed && (provenance.is_local() || !self.goal.is_template())
     }
 
     async fn import_fetched_slices(&mut self, inbox: &Inbox) -> Result<bool, EngineError> {
@@ -197,7 +289,10 @@ impl Prefill<'_> {
             .unwrap_or(tokens.len());
         let interrupt = self.interrupt.child_token();
         inbox.start_step(position..end, &interrupt);
-        if let Some(goal) = self.goal.filter(|_| end == tokens.len()) {
+        if let Some(goal) = self.goal.as_prompt() {
+            *goal.step.lock() = (position..end, Instant::now());
+        }
+        if let Some(goal) = self.goal.as_prompt().filter(|_| end == tokens.len()) {
             self.context.set_sampling(goal.sampling).await?;
         }
         self.context
@@ -211,7 +306,7 @@ impl Prefill<'_> {
     fn get_import_limit(&self) -> usize {
         self.shared
             .key_space
-            .align_down(self.layout.tokens().len() - usize::from(self.goal.is_some()))
+            .align_down(self.layout.tokens().len() - usize::from(self.goal.as_prompt().is_some()))
     }
 
     async fn truncate_to_import_limit(&mut self) -> Result<usize, EngineError> {

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use crate::cache::Cache;
 use crate::demand::Demand;
+use crate::household::Household;
 use crate::scheduler::WorkQueue;
 use crate::summaries::Summaries;
 use crate::task_set::TaskSet;
@@ -43,6 +44,7 @@ pub struct Shared {
     pub store: Store,
     pub cache: Cache,
     pub work: WorkQueue,
+    pub household: Household,
     pub fetch_turn: FetchTurn,
     pub import_meter: Mutex<ImportMeter>,
     pub mesh: Option<Mesh>,

@@ -127,19 +127,60 @@ fn measure_traced_delay_s(
 /// less the time to compute every token that the node did not have.
 fn measure_client_delay_s(run: &Run, prompts: &[&PromptEvidence], abandon_s: f64) -> f64 {
     let running_prompt = (prompts.iter())
-        .filter(|prompt| (prompt.at_s..prompt.finished_s).contains(&abandon_s))
-        .min_by(|left, right| left.finished_s.total_cmp(&right.finished_s));
-    let Some(PromptEvidence {
-        at_s,
-        outcome: PromptOutcome::Answered {
-            ttft_s, sources, ..
+        .filter(|prompt| (prompt.at_s..get_wait_end_s(prompt)).contains(&abandon_s))
+        .min_by(|left, right| get_wait_end_s(left).total_cmp(&get_wait_end_s(right)));
+    let Some(
+        prompt @ PromptEvidence {
+            outcome: PromptOutcome::Answered { sources, .. },
+            ..
         },
-        ..
-    }) = running_prompt
+    ) = running_prompt
     else {
         return 0.0;
     };
-    at_s + ttft_s - abandon_s - compute_local_ttft_s(run, sources)
+    let (_, own_time_s) = measure_own_wait(run, prompts, prompt, abandon_s);
+    own_time_s - compute_local_ttft_s(run, sources)
+}
+
+/// The time of the first token, or of the failure.
+fn get_wait_end_s(prompt: &PromptEvidence) -> f64 {
+    match prompt.outcome {
+        PromptOutcome::Answered { ttft_s, .. } => prompt.at_s + ttft_s,
+        _ => prompt.finished_s,
+    }
+}
+
+/// Returns the start and the total length of the parts of `prompt`'s wait from `start_s` on that no
+/// other prompt explains. Another one explains the time from its submission to its end or, if it is
+/// unfinished at `prompt`'s first token, to the node's last suspension before that.
+fn measure_own_wait(
+    run: &Run,
+    prompts: &[&PromptEvidence],
+    prompt: &PromptEvidence,
+    mut start_s: f64,
+) -> (f64, f64) {
+    let end_s = get_wait_end_s(prompt);
+    let suspension_s = (run.evidence.traces[prompt.node].iter())
+        .filter(|event| {
+            matches!(event.value, Event::PromptSuspended { .. }) && event.time_s <= end_s
+        })
+        .fold(f64::NEG_INFINITY, |time_s, event| time_s.max(event.time_s));
+    let (mut position_s, mut own_time_s) = (start_s, 0.0);
+    for other in prompts.iter().filter(|other| other.line != prompt.line) {
+        let other_end_s = if other.finished_s <= end_s {
+            other.finished_s
+        } else {
+            suspension_s
+        };
+        if other.sent_s <= other_end_s {
+            own_time_s += (other.sent_s - position_s).max(0.0);
+            position_s = position_s.max(other_end_s);
+            if own_time_s == 0.0 {
+                start_s = position_s;
+            }
+        }
+    }
+    (start_s, own_time_s + end_s - position_s)
 }
 
 fn compute_local_ttft_s(run: &Run, sources: &TokenSources) -> f64 {
@@ -150,14 +191,14 @@ fn compute_local_ttft_s(run: &Run, sources: &TokenSources) -> f64 {
         + CALIBRATED_DECODE_TIME.as_secs_f64()
 }
 
-/// Each node's prompts are in the order in which they finished.
+/// Each node's prompts are in the order in which they were sent.
 fn group_prompts_by_node(evidence: &Evidence) -> Vec<Vec<&PromptEvidence>> {
     let mut prompts_by_node = vec![Vec::new(); evidence.traces.len()];
     for prompt in &evidence.prompts {
         prompts_by_node[prompt.node].push(prompt);
     }
     for prompts in &mut prompts_by_node {
-        prompts.sort_by(|left, right| left.finished_s.total_cmp(&right.finished_s));
+        prompts.sort_by(|left, right| left.sent_s.total_cmp(&right.sent_s));
     }
     prompts_by_node
 }
@@ -170,11 +211,8 @@ pub(super) fn measure_prompt_delays(run: &Run) -> Vec<PromptDelay> {
             .filter(|event| matches!(event.value, Event::FetchAbandoned { .. }))
             .map(|event| event.time_s)
             .collect();
-        let mut previous_end_s = f64::NEG_INFINITY;
-        for prompt in prompts {
-            let start_s = prompt
-                .sent_s
-                .max(std::mem::replace(&mut previous_end_s, prompt.finished_s));
+        for prompt in &prompts {
+            let (start_s, own_time_s) = measure_own_wait(run, &prompts, prompt, prompt.sent_s);
             let PromptOutcome::Answered {
                 ttft_s, sources, ..
             } = &prompt.outcome
@@ -187,7 +225,7 @@ pub(super) fn measure_prompt_delays(run: &Run) -> Vec<PromptDelay> {
                 node,
                 has_abandoned_fetch: abandon_times_s.iter().any(|time_s| period.contains(time_s)),
                 prompt_tokens: sources.count_prompt_tokens(),
-                delay_s: period.end - period.start - compute_local_ttft_s(run, sources),
+                delay_s: own_time_s - compute_local_ttft_s(run, sources),
                 period,
             });
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kvmesh_core::decay::compute_decay_factor;
-use kvmesh_core::key::{KeyHash, Scope};
+use kvmesh_core::key::{BlockId, KeyHash, Scope};
 use kvmesh_core::layout::Layout;
 use serde::{Deserialize, Serialize};
 
@@ -88,9 +88,20 @@ impl UsageTable {
 
     /// Counts one use of each block of `layout` by the current prompt.
     pub fn record_blocks(&mut self, layout: &Layout) {
+        self.record_selected_blocks(layout, layout.list_blocks());
+    }
+
+    /// Counts a first use of the private blocks of `layout`, which a prompt is expected to need.
+    pub fn record_new_private_blocks(&mut self, layout: &Layout) {
+        let mut ids = layout.list_blocks();
+        ids.retain(|id| id.scope == Scope::Private && self.get(&id.key.to_key_hash()).is_none());
+        self.record_selected_blocks(layout, ids);
+    }
+
+    fn record_selected_blocks(&mut self, layout: &Layout, ids: Vec<BlockId>) {
         let boundaries = layout.boundaries();
         let shared = boundaries.count_shared_tokens();
-        for id in layout.list_blocks() {
+        for id in ids {
             let (key_hash, end) = (id.key.to_key_hash(), id.token_range().end);
             let (role, part_token_count) = match id.scope {
                 Scope::Shared if end <= boundaries.published => {

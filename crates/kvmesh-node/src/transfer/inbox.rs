@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use kvmesh_core::attestation::{Certificate, Provenance};
 use kvmesh_core::block::{SLICE_TOKENS, VerifiedHeader, VerifiedSlice};
@@ -22,6 +23,7 @@ pub struct AcceptedHeader {
 pub struct Inbox {
     state: Mutex<State>,
     started: CancellationToken,
+    is_suspended: AtomicBool,
     closed: CancellationToken,
 }
 
@@ -57,6 +59,7 @@ impl Inbox {
         Self {
             state: Mutex::default(),
             started: CancellationToken::new(),
+            is_suspended: AtomicBool::new(false),
             closed,
         }
     }
@@ -82,8 +85,13 @@ impl Inbox {
         self.started.cancel();
     }
 
+    /// A suspended prompt fetches like a queued one.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        self.is_suspended.store(is_suspended, Ordering::Relaxed);
+    }
+
     pub fn is_started(&self) -> bool {
-        self.started.is_cancelled()
+        self.started.is_cancelled() && !self.is_suspended.load(Ordering::Relaxed)
     }
 
     pub async fn wait_until_started(&self) {

@@ -15,10 +15,12 @@ use kvmesh_core::layout::{Boundaries, KeySpace, Layout};
 use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
 use kvmesh_engine::{
-    Engine, EngineError, GeneratedToken, Message, Prompt, Role, Sampling, Snapshot,
-    generate_uncached,
+    Engine, EngineError, EngineProfile, GeneratedToken, Message, Model, Prompt, Role, Sampling,
+    Snapshot,
 };
-use kvmesh_net::mesh::{Credentials, MemberTopic, Mesh, MeshConfig, Operator, Urgency};
+use kvmesh_net::mesh::{
+    Credentials, MemberTopic, Mesh, MeshConfig, Operator, TemplateEdit, Urgency, ViewScope,
+};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, Policy, TokenSources};
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address};
@@ -115,7 +117,9 @@ pub fn create_text_with_verifier(verifier_index: usize, token_count: usize) -> S
 #[derive(Debug)]
 pub struct Answer {
     pub is_identical: bool,
+    pub text: String,
     pub ttft_s: f64,
+    pub duration_s: f64,
     pub sources: TokenSources,
 }
 
@@ -127,6 +131,7 @@ pub struct Settings {
     pub is_compact: bool,
     /// Its `is_compact` is ignored.
     pub engine: StandInConfig,
+    pub queue_capacity: usize,
     /// These boxes sign and serve slices that went through `corrupt_slice`.
     pub dishonest_indexes: Vec<usize>,
     pub corrupt_slice: fn(Bytes) -> Bytes,
@@ -140,12 +145,28 @@ impl Default for Settings {
             policy: Policy::DEFAULT,
             cache_budget_bytes: 48_000_000,
             neighbor_count: 24,
+            queue_capacity: 2,
             is_compact: true,
             engine: StandInConfig::default(),
             dishonest_indexes: Vec::new(),
 
             overflowing_index: None,
             corrupt_slice: |slice| [&[!slice[0]], &slice[1..]].concat().into(),
+        }
+    }
+}
+
+impl Settings {
+    /// Like the real model: imports take time, and the state of an answer is not reusable.
+    pub fn with_realistic_engine() -> Self {
+        Self {
+            engine: StandInConfig::default().with_profile(EngineProfile {
+                import_s_per_token: 0.001,
+                reuses_generated_state: false,
+                ..EngineProfile::default()
+            }),
+            queue_capacity: 16,
+            ..Self::default()
         }
     }
 }
@@ -203,7 +224,7 @@ impl TestMesh {
             key_pair,
             policy: self.settings.policy,
             cache_budget_bytes: self.settings.cache_budget_bytes,
-            queue_capacity: 2,
+            queue_capacity: self.settings.queue_capacity,
             neighbors: NeighborConfig {
                 neighbor_count: self.settings.neighbor_count,
                 ..NeighborConfig::default()
@@ -255,14 +276,20 @@ impl TestMesh {
             .unwrap();
     }
 
-    pub async fn ask_unchecked(&self, index: usize, request: CompletionRequest) -> Answer {
-        let mut reference_model = load_model(StandInConfig {
-            is_compact: true,
-            ..StandInConfig::default().without_delay()
-        });
-        let expected_text = generate_uncached(&mut reference_model, &request.prompt, ANSWER_TOKENS)
+    pub async fn stage_template(&self, name: &str, text: &str) {
+        let (operator, mesh) = (create_operator(), self.get_mesh(0));
+        let view = operator
+            .get_view(mesh, &ViewScope::Template(name.into()))
             .await
             .unwrap();
+        let change = operator
+            .sign_template_edit(&view, name, TemplateEdit::Stage(text.into()), 0)
+            .unwrap();
+        mesh.submit_change(&change.encoded).await.unwrap();
+    }
+
+    pub async fn ask_unchecked(&self, index: usize, request: CompletionRequest) -> Answer {
+        let expected_text = compute_reference_answer(&request).await;
         let started_at = Instant::now();
         let mut completion = self.nodes[index].submit(request).unwrap();
         let (mut text, mut ttft, mut sources) = (Vec::new(), None, TokenSources::default());
@@ -278,7 +305,9 @@ impl TestMesh {
             }
         }
         Answer {
-            is_identical: text == expected_text.as_bytes(),
+            is_identical: text == expected_text,
+            text: String::from_utf8(text).unwrap(),
+            duration_s: started_at.elapsed().as_secs_f64(),
             ttft_s: ttft.unwrap().as_secs_f64(),
             sources,
         }
@@ -292,6 +321,29 @@ impl TestMesh {
         );
         answer
     }
+}
+
+/// Uses an empty engine, without interruption.
+async fn compute_reference_answer(request: &CompletionRequest) -> Vec<u8> {
+    let Model {
+        tokenizer,
+        mut engine,
+        ..
+    } = load_model(StandInConfig::default().without_delay());
+    let tokens = tokenizer.encode_prompt(&request.prompt).unwrap().tokens;
+    engine.set_sampling(&request.sampling).await.unwrap();
+    engine
+        .prefill(&tokens, &CancellationToken::new())
+        .await
+        .unwrap();
+    let mut text = Vec::new();
+    for _ in 0..request.max_tokens.unwrap_or(usize::MAX) {
+        let Some(token) = engine.generate_token().await.unwrap() else {
+            break;
+        };
+        text.extend(token.text);
+    }
+    text
 }
 
 struct FaultyEngine {

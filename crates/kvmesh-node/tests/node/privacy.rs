@@ -44,6 +44,17 @@ fn advertise_as_trending(mesh: &TestMesh, text: String) {
     publish_advertisement(mesh.get_mesh(0), 0, &create_advertisement(&text, true));
 }
 
+async fn check_equal_background_times(mesh: &TestMesh, text: String) {
+    advertise_as_trending(mesh, text);
+    sleep_seconds(120).await;
+    let [matching_s, other_s] =
+        [1, 2].map(|index| mesh.nodes[index].get_status().background_compute_s);
+    assert!(
+        other_s > 20.0 && (matching_s - other_s).abs() < 0.1,
+        "{matching_s} s and {other_s} s"
+    );
+}
+
 /// Other boxes see when a background job ends, from the summary delta of its blocks.
 #[test]
 fn background_job_takes_no_less_time_after_a_matching_private_prompt() {
@@ -51,14 +62,7 @@ fn background_job_takes_no_less_time_after_a_matching_private_prompt() {
         let mesh = TestMesh::start(3, Settings::default()).await;
         let text = create_text("secret", 900);
         mesh.ask(1, create_request(&text, 0)).await;
-        advertise_as_trending(&mesh, text);
-        sleep_seconds(120).await;
-        let [matching_s, other_s] =
-            [1, 2].map(|index| mesh.nodes[index].get_status().background_compute_s);
-        assert!(
-            other_s > 20.0 && (matching_s - other_s).abs() < 0.1,
-            "{matching_s} s and {other_s} s"
-        );
+        check_equal_background_times(&mesh, text).await;
     });
 }
 
@@ -78,5 +82,98 @@ fn private_prompt_takes_no_less_time_after_a_matching_background_job() {
             other.ttft_s > 20.0 && (matching.ttft_s - other.ttft_s).abs() < 0.1,
             "{matching:?} and {other:?}"
         );
+    });
+}
+
+struct Observation {
+    packet_count: u64,
+    /// Of each of box 1's shared blocks, in tenths of a second.
+    save_times: Vec<u32>,
+    /// Unlike the other fields, invisible to other boxes.
+    private_block_count: usize,
+}
+
+fn observe_house_edit(private_text: String) -> Observation {
+    run_simulation(async move {
+        let mesh = TestMesh::start(3, Settings::with_realistic_engine()).await;
+        let house = create_text("house", 600);
+        mesh.publish_template("house", &house).await;
+        sleep_seconds(900).await;
+        let send_prompts = async {
+            for _ in 0..2 {
+                mesh.ask(1, create_request(&(house.clone() + &private_text), 0))
+                    .await;
+            }
+        };
+        futures::join!(send_prompts, sleep_seconds(300));
+        mesh.publish_template("house", &create_text("edited", 600))
+            .await;
+        let mut save_times = Vec::new();
+        for time in 0..1500 {
+            // Arrives during the rebuild, which must not delay it.
+            if time == 200 {
+                mesh.publish_template("other", &create_text("other", 300))
+                    .await;
+            }
+            // The publications and their deltas have ended, and the rebuild has not.
+            if time == 700 {
+                mesh.network.take_counters();
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            save_times.resize(mesh.nodes[1].get_status().shared_block_count, time);
+        }
+        Observation {
+            packet_count: mesh.network.take_counters().count_packets(),
+            save_times,
+            private_block_count: mesh.nodes[1].get_status().private_block_count,
+        }
+    })
+}
+
+#[test]
+fn rebuild_of_a_private_prefix_sends_nothing_and_delays_no_shared_block() {
+    let expected = observe_house_edit(String::new());
+    let actual = observe_house_edit(create_text("secret", 3000));
+    assert!(actual.private_block_count >= 24);
+    assert_eq!(actual.packet_count, expected.packet_count);
+    assert_eq!(actual.save_times.len(), expected.save_times.len());
+    for (actual_time, expected_time) in actual.save_times.into_iter().zip(expected.save_times) {
+        // The engine finishes its step of 0.19 s.
+        assert!(
+            actual_time.abs_diff(expected_time) <= 2,
+            "{actual_time} and {expected_time}"
+        );
+    }
+}
+
+/// The preload puts the private text back into the engine, where a matching job could find it.
+#[test]
+fn background_job_takes_no_less_time_after_a_matching_preload() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::default()).await;
+        let text = create_text("secret", 900);
+        for system_message in [&text, &text, "other"] {
+            mesh.ask(1, create_request(system_message, 0)).await;
+        }
+        sleep_seconds(120).await;
+        check_equal_background_times(&mesh, text).await;
+    });
+}
+
+#[test]
+fn recurring_prefix_reaches_flash_only_encrypted() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::default()).await;
+        let text = create_text("secret", 100);
+        mesh.ask(0, create_request(&text, 0)).await;
+        mesh.ask(0, create_request(&text, 0)).await;
+        sleep_seconds(10).await;
+        let content = mesh
+            .network
+            .get_disk(0)
+            .get_file("state/household")
+            .unwrap();
+        assert!(content.len() > text.len());
+        assert!(!content.windows(6).any(|window| window == b"secret"));
     });
 }

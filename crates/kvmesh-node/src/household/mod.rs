@@ -1,0 +1,250 @@
+//! Predicts the household's next prompts. Other boxes learn nothing of this, and the prefixes reach
+//! flash only encrypted. See journal/idle-preparation.md.
+
+mod idle;
+mod prefixes;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::Token;
+use kvmesh_core::budget::Budget;
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
+use kvmesh_engine::{Message, Prompt, Role, ToolCall, split_answer_prefix};
+use kvmesh_platform::{Disk, commit_file};
+use kvmesh_store::Store;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+pub use idle::{Preparation, REBUILD_ALLOWANCE, find_preparation, preload_prefix, run_preparation};
+
+use crate::shared::Shared;
+use crate::submission::lay_out_prompt;
+use prefixes::{Prefix, PrefixTable, Target};
+
+const FILE_PATH: &str = "state/household";
+const FORMAT_VERSION: u8 = 1;
+/// Bounds the flash writes of a client whose prefixes keep changing.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(600);
+/// A chat client follows each answer with up to three requests of its own.
+const MAX_CONVERSATION_COUNT: usize = 6;
+/// How long after an answer its conversation is expected to continue.
+const FOLLOW_UP_PERIOD: Duration = Duration::from_secs(90);
+
+pub struct Household {
+    state: Mutex<State>,
+    prefixes_changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    prefixes: PrefixTable,
+    rebuild_budget: Budget,
+    /// Newest first.
+    conversations: Vec<Conversation>,
+}
+
+struct Conversation {
+    /// Ends where the next user message starts.
+    next_turn: Target,
+    answer_bytes: usize,
+    follow_up_deadline: Instant,
+}
+
+impl Household {
+    /// The length of the longest recent conversation that `tokens` continue.
+    pub fn count_continued_tokens(&self, tokens: &[Token]) -> usize {
+        (self.state.lock().conversations.iter())
+            .map(|conversation| conversation.next_turn.layout.tokens())
+            .filter(|prefix| tokens.starts_with(prefix))
+            .fold(0, |count, prefix| count.max(prefix.len()))
+    }
+
+    pub async fn load(disk: &dyn Disk, store: &Store) -> Self {
+        let load_state = async {
+            let content = store.decrypt(&disk.read(FILE_PATH).await.ok()?).await?;
+            let (entries, rebuild_budget) =
+                decode(content.strip_prefix(&[FORMAT_VERSION])?).ok()?;
+            Some(State {
+                prefixes: PrefixTable { entries },
+                rebuild_budget,
+                ..State::default()
+            })
+        };
+        Self {
+            state: Mutex::new(load_state.await.unwrap_or_default()),
+            prefixes_changed: Notify::new(),
+        }
+    }
+}
+
+impl Shared {
+    /// Learns from a prompt that ended with `answer`, which may be incomplete.
+    pub fn record_conversation(&self, prompt: &Prompt, shared_prefix_bytes: usize, answer: &str) {
+        let Prompt::Chat { messages, tools } = prompt else {
+            return;
+        };
+        if self.key_space.alignment_tokens == usize::MAX {
+            return;
+        }
+        let prefix = self.extract_prefix(messages, tools, shared_prefix_bytes);
+        // A client sends a call back in another form, and at once.
+        let is_continuable = !answer.is_empty() && !answer.contains(ToolCall::OPENING_TAG);
+        let next_turn = (self.policy.prepares_next_turn && is_continuable).then(|| {
+            let (history, answer_prefix) = split_answer_prefix(messages);
+            let answer = Message::new(Role::Assistant, format!("{answer_prefix}{answer}"));
+            let messages = [history, &[answer, Message::new(Role::User, "")]].concat();
+            self.lay_out_until_message_end(
+                &messages,
+                messages.len() - 1,
+                tools,
+                shared_prefix_bytes,
+            )
+        });
+        let mut state = self.household.state.lock();
+        if (prefix.text.is_some() || !tools.is_empty()) && state.prefixes.record_use(prefix) {
+            self.household.prefixes_changed.notify_one();
+        }
+        if let Some(layout) = next_turn.flatten() {
+            state.conversations.insert(
+                0,
+                Conversation {
+                    next_turn: Target::new(layout, false),
+                    answer_bytes: answer.len(),
+                    follow_up_deadline: Instant::now() + FOLLOW_UP_PERIOD,
+                },
+            );
+            state.conversations.truncate(MAX_CONVERSATION_COUNT);
+        }
+    }
+
+    /// Has the prefixes that extend one of the templates `names` tokenized and computed again.
+    pub fn invalidate_prefixes(&self, names: &BTreeSet<String>) {
+        for entry in &mut self.household.state.lock().prefixes.entries {
+            if entry
+                .prefix
+                .base_name
+                .as_ref()
+                .is_some_and(|name| names.contains(name))
+            {
+                entry.targets = None;
+            }
+        }
+        self.work.wake_scheduler();
+    }
+
+    /// Saves the recurring prefixes. A wholly marked one has nothing private to rebuild.
+    pub async fn save_prefixes(&self) {
+        let _writer = self.state_writer.lock().await;
+        let content = {
+            let state = self.household.state.lock();
+            let entries: Vec<_> = (state.prefixes.entries.iter())
+                .filter(|entry| entry.is_recurring && !entry.prefix.is_wholly_marked())
+                .collect();
+            encode(&(FORMAT_VERSION, entries, state.rebuild_budget))
+        };
+        let save = async {
+            commit_file(
+                &*self.platform.disk,
+                FILE_PATH,
+                self.store.encrypt(&content).await?,
+            )
+            .await
+        };
+        if let Err(error) = save.await {
+            tracing::warn!("cannot save {FILE_PATH}: {error}");
+        }
+    }
+
+    fn extract_prefix(
+        &self,
+        messages: &[Message],
+        tools: &[serde_json::Value],
+        shared_prefix_bytes: usize,
+    ) -> Prefix {
+        let mut texts = (messages.iter())
+            .take_while(|message| message.role == Role::System)
+            .map(|message| &message.content);
+        let text = texts.next();
+        let base = text.and_then(|text| self.published.lock().find_base(text));
+        let base_bytes = base.as_ref().map_or(0, |base| base.text.len());
+        Prefix {
+            base_name: base.map(|base| base.name.clone()),
+            text: text.map(|text| text[base_bytes..].to_owned()),
+            marked_bytes: text.map_or(0, |_| shared_prefix_bytes.saturating_sub(base_bytes)),
+            further_messages: Some(texts.cloned().collect()),
+            tools: serde_json::Value::from(tools).to_string(),
+        }
+    }
+
+    /// Returns `None` if the base of `prefix` has no such text, or the result exceeds the context.
+    fn lay_out_prefix(&self, prefix: &Prefix, is_staged: bool) -> Option<Layout> {
+        let base_text = match &prefix.base_name {
+            Some(name) => self
+                .published
+                .lock()
+                .get(&(is_staged, name.clone()))?
+                .text
+                .clone(),
+            None if is_staged => return None,
+            None => Arc::default(),
+        };
+        let first_text = prefix.text.iter().map(|text| format!("{base_text}{text}"));
+        let mut messages: Vec<_> = (first_text
+            .chain(prefix.further_messages.iter().flatten().cloned()))
+        .map(|text| Message::new(Role::System, text))
+        .collect();
+        let last_index = if prefix.further_messages.is_some() {
+            messages.len()
+        } else {
+            0
+        };
+        messages.push(Message::new(Role::User, ""));
+        let shared_prefix_bytes = match prefix.marked_bytes {
+            0 => 0,
+            marked_bytes => base_text.len() + marked_bytes,
+        };
+        let tools: Vec<_> = serde_json::from_str(&prefix.tools).ok()?;
+        self.lay_out_until_message_end(&messages, last_index, &tools, shared_prefix_bytes)
+    }
+
+    /// Lays out the tokens that stay the same however `messages[index]` continues.
+    fn lay_out_until_message_end(
+        &self,
+        messages: &[Message],
+        index: usize,
+        tools: &[serde_json::Value],
+        shared_prefix_bytes: usize,
+    ) -> Option<Layout> {
+        let lay_out_variant = |continuation| {
+            let (mut messages, tools) = (messages.to_vec(), tools.to_vec());
+            messages[index].content.push(continuation);
+            lay_out_prompt(self, &Prompt::Chat { messages, tools }, shared_prefix_bytes).ok()
+        };
+        let (layout, other) = (lay_out_variant('a')?, lay_out_variant('0')?);
+        let end = self
+            .key_space
+            .align_down(count_common_tokens(layout.tokens(), other.tokens()));
+        let boundaries = layout.boundaries();
+        let boundaries = Boundaries {
+            preamble: boundaries.preamble.min(end),
+            ..boundaries
+        };
+        Some(Layout::new(
+            &self.key_space,
+            layout.tokens()[..end].to_vec(),
+            boundaries,
+        ))
+    }
+}
+
+pub async fn run_prefix_saver(shared: Arc<Shared>) {
+    loop {
+        shared.household.prefixes_changed.notified().await;
+        shared.save_prefixes().await;
+        tokio::time::sleep(MIN_SAVE_INTERVAL).await;
+    }
+}

@@ -1,0 +1,121 @@
+//! What an idle box prepares for its own household.
+
+use kvmesh_engine::{Message, Prompt, Role};
+use kvmesh_node::CompletionRequest;
+use kvmesh_sim::run_simulation;
+
+use crate::harness::*;
+
+/// The question, and the markers around it.
+const QUESTION_TOKENS: usize = 6;
+
+#[test]
+fn recurring_prefixes_are_rebuilt_on_an_edited_text_most_used_first() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(3, Settings::with_realistic_engine()).await;
+        let [house, edited, frequent, rare, one_off] =
+            ["house", "edited", "frequent", "rare", "once"].map(|name| create_text(name, 600));
+        mesh.publish_template("house", &house).await;
+        sleep_seconds(60).await;
+        for text in [&rare, &frequent, &frequent, &frequent, &rare, &one_off] {
+            mesh.ask(1, create_request(&(house.clone() + text), 0))
+                .await;
+        }
+        sleep_seconds(700).await;
+        mesh.restart_node(1).await;
+        sleep_seconds(60).await;
+
+        // Each text takes 14 s.
+        mesh.publish_template("house", &edited).await;
+        for (delay_s, text, is_rebuilt) in [
+            (36, &frequent, true),
+            (20, &rare, true),
+            (60, &one_off, false),
+        ] {
+            sleep_seconds(delay_s).await;
+            let answer = mesh
+                .ask(1, create_request(&(edited.clone() + text), 0))
+                .await;
+            assert_eq!(
+                answer.sources.computed_tokens <= QUESTION_TOKENS,
+                is_rebuilt,
+                "{answer:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn prefix_before_volatile_text_is_rebuilt_on_a_staged_text() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::with_realistic_engine()).await;
+        let [house, staged, devices] =
+            ["house", "staged", "device"].map(|name| create_text(name, 600));
+        let ask = |base: &str, time| {
+            mesh.ask(
+                1,
+                create_request(&format!("{base}{devices}It is {time}"), 0),
+            )
+        };
+        mesh.publish_template("house", &house).await;
+        sleep_seconds(60).await;
+        ask(&house, "08:00").await;
+        ask(&house, "08:01").await;
+        mesh.stage_template("house", &staged).await;
+        sleep_seconds(60).await;
+        assert!(ask(&house, "08:02").await.ttft_s < 0.4);
+        mesh.publish_template("house", &staged).await;
+        sleep_seconds(5).await;
+        let answer = ask(&staged, "08:03").await;
+        assert!(answer.ttft_s < 0.4, "{answer:?}");
+    });
+}
+
+#[test]
+fn last_answer_is_prefilled_although_other_requests_followed_it() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let mut request = CompletionRequest {
+            max_tokens: Some(400),
+            ..create_request(&create_text("chat", 300), 0)
+        };
+        let first = mesh.ask(0, request.clone()).await;
+        mesh.ask(0, create_request(&create_text("title", 300), 0))
+            .await;
+        sleep_seconds(15).await;
+        let Prompt::Chat { messages, .. } = &mut request.prompt else {
+            unreachable!()
+        };
+        messages.extend([
+            Message::new(Role::Assistant, first.text),
+            Message::new(Role::User, "one more question"),
+        ]);
+        let second = mesh.ask(0, request).await;
+        assert!(
+            second.ttft_s < 0.3,
+            "{:?} in {} s",
+            second.sources,
+            second.ttft_s
+        );
+    });
+}
+
+#[test]
+fn engine_returns_to_the_most_used_prefix_after_a_prompt_and_after_a_background_job() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::with_realistic_engine()).await;
+        // Its import takes 2 s.
+        let request = create_request(&create_text("device", 2000), 0);
+        mesh.ask(1, request.clone()).await;
+        mesh.ask(1, request.clone()).await;
+        mesh.ask(1, create_request(&create_text("other", 600), 0))
+            .await;
+        sleep_seconds(10).await;
+        assert!(mesh.ask(1, request.clone()).await.ttft_s < 0.3);
+        mesh.publish_template("house", &create_text("house", 600))
+            .await;
+        sleep_seconds(60).await;
+        assert!(mesh.nodes[1].get_status().background_compute_s > 10.0);
+        assert!(mesh.ask(1, request).await.ttft_s < 0.3);
+    });
+}

@@ -1,0 +1,231 @@
+//! Short prompts interrupt long ones, and no answer changes.
+
+use futures::future::join_all;
+use kvmesh_engine::{OutputFormat, Sampling};
+use kvmesh_node::{CompletionEvent, CompletionRequest, Policy};
+use kvmesh_sim::run_simulation;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use std::time::Duration;
+
+use crate::harness::*;
+
+fn create_long_request(text: &str, answer_tokens: usize) -> CompletionRequest {
+    CompletionRequest {
+        max_tokens: Some(answer_tokens),
+        ..create_request(text, 0)
+    }
+}
+
+async fn ask_after(
+    mesh: &TestMesh,
+    index: usize,
+    delay_s: f64,
+    request: CompletionRequest,
+) -> Answer {
+    tokio::time::sleep(Duration::from_secs_f64(delay_s)).await;
+    mesh.ask(index, request).await
+}
+
+#[test]
+fn command_interrupts_a_long_prefill_and_a_long_answer() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let (long, first, second) = futures::join!(
+            mesh.ask(0, create_long_request(&create_text("long", 1280), 300)),
+            ask_after(&mesh, 0, 10.0, create_request("lights", 0)),
+            ask_after(&mesh, 0, 45.0, create_request("heating", 0)),
+        );
+        assert!(
+            first.ttft_s < 0.6 && second.ttft_s < 0.6,
+            "{first:?} {second:?}"
+        );
+        // The prefill takes 30 s, and none of it is repeated.
+        assert!(long.ttft_s < 30.5 + first.duration_s, "{}", long.ttft_s);
+        assert_eq!(long.sources.count_prompt_tokens(), 1288);
+    });
+}
+
+#[test]
+fn interrupted_short_answer_does_not_wait_for_a_long_one() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let (short, long) = futures::join!(
+            mesh.ask(0, create_long_request("lights", 30)),
+            ask_after(&mesh, 0, 0.5, create_long_request("chat", 500)),
+        );
+        assert!(long.ttft_s < 1.0 && short.duration_s < 8.0, "{short:?}");
+    });
+}
+
+#[test]
+fn waiting_prompts_run_in_order_of_their_remaining_work() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let ask = |delay_s, name, token_count| {
+            ask_after(
+                &mesh,
+                0,
+                delay_s,
+                create_request(&create_text(name, token_count), 0),
+            )
+        };
+        let (running, longer, shorter) =
+            futures::join!(ask(0.0, "a", 900), ask(1.0, "b", 900), ask(2.0, "c", 300));
+        assert!(running.ttft_s < 22.0, "{running:?}");
+        assert!(
+            shorter.ttft_s + 20.0 < longer.ttft_s,
+            "{shorter:?} {longer:?}"
+        );
+    });
+}
+
+#[test]
+fn long_prompt_finishes_under_a_continuous_load_of_short_ones() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let send_commands = async |text| {
+            for _ in 0..400 {
+                mesh.ask(0, create_long_request(text, 20)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = join_all(["a", "b", "c"].map(send_commands)) => panic!("the long prompt starved"),
+            answer = mesh.ask(0, create_long_request(&create_text("long", 900), 200)) => {
+                assert!(answer.duration_s < 600.0, "{answer:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn client_that_stops_reading_delays_no_one() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::default()).await;
+        let mut unread = mesh.nodes[0]
+            .submit(create_long_request("chat", 400))
+            .unwrap();
+        assert!(
+            ask_after(&mesh, 0, 5.0, create_request("lights", 0))
+                .await
+                .ttft_s
+                < 0.6
+        );
+        let long = ask_after(&mesh, 0, 40.0, create_request(&create_text("long", 512), 0)).await;
+        assert!(long.ttft_s < 12.5, "{long:?}");
+        let mut token_count = 0;
+        while let Some(event) = unread.next_event().await {
+            token_count += usize::from(matches!(event, CompletionEvent::Token(_)));
+        }
+        assert_eq!(token_count, 400);
+    });
+}
+
+/// Small caches lose the prefix that a snapshot omits, and 5,000 tokens exceed one snapshot.
+#[test]
+fn random_interruptions_change_no_answer() {
+    let mut interruption_count = 0;
+    for seed in 0..40 {
+        interruption_count += run_simulation(async move {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let settings = Settings {
+                cache_budget_bytes: *[0, 4_000_000, 100_000_000].choose(&mut rng).unwrap(),
+                queue_capacity: 16,
+                policy: Policy::NO_REPLICATION,
+                ..[Settings::default, Settings::with_realistic_engine][seed as usize % 2]()
+            };
+            let mesh = TestMesh::start(3, settings).await;
+            let template = create_text_with_verifier(2, 900);
+            mesh.ask(0, create_marked_request(&template)).await;
+            sleep_seconds(120).await;
+            let mut start_times_s = Vec::new();
+            let mut create_task = |index| {
+                let base = if rng.random_bool(0.3) { &*template } else { "" };
+                let token_count = *[1, 9, 30, 100, 247, 700, 5000].choose(&mut rng).unwrap();
+                let text = base.to_owned()
+                    + &create_text(["a", "b"].choose(&mut rng).unwrap(), token_count);
+                let request = CompletionRequest {
+                    sampling: Sampling {
+                        temperature: rng.random_range(0..2) as f32,
+                        seed: index,
+                        format: if index == 0 {
+                            OutputFormat::Json
+                        } else {
+                            OutputFormat::Text
+                        },
+                        ..Sampling::default()
+                    },
+                    shared_prefix_bytes: base.len(),
+                    ..create_long_request(&text, *[1, 20, 300].choose(&mut rng).unwrap())
+                };
+                let (mesh, delay_s) = (&mesh, rng.random_range(0.0..200.0));
+                start_times_s.push(delay_s);
+                async move {
+                    let answer = ask_after(mesh, 1, delay_s, request).await;
+                    assert_eq!(
+                        answer.sources.count_prompt_tokens(),
+                        text.split_whitespace().count() + 8
+                    );
+                    answer
+                }
+            };
+            let tasks: Vec<_> = (0..16).map(&mut create_task).collect();
+            let periods: Vec<_> = (join_all(tasks).await.iter().zip(start_times_s))
+                .map(|(answer, start_s)| start_s + answer.ttft_s..start_s + answer.duration_s)
+                .collect();
+            let is_interrupted = |period: &&std::ops::Range<f64>| {
+                periods
+                    .iter()
+                    .any(|other| other.start > period.start && other.start < period.end)
+            };
+            periods.iter().filter(is_interrupted).count()
+        });
+    }
+    assert!(interruption_count > 100, "{interruption_count}");
+}
+
+/// The suspension moves the fetched state out of the engine before any block of it is cached.
+#[test]
+fn blocks_of_a_resumed_prompt_name_the_signers_of_its_fetched_state() {
+    run_simulation(async {
+        let mesh = TestMesh::start(
+            3,
+            Settings {
+                policy: Policy::NO_REPLICATION,
+                ..Settings::default()
+            },
+        )
+        .await;
+        let template = create_text_with_verifier(2, 900);
+        mesh.ask(0, create_marked_request(&template)).await;
+        sleep_seconds(120).await;
+        let text = template.clone() + &create_text("private", 1500);
+        let (long, short) = futures::join!(
+            mesh.ask(1, create_request(&text, template.len())),
+            ask_after(&mesh, 1, 25.0, create_request("lights", 0)),
+        );
+        assert!(
+            long.sources.fetched_tokens > 0 && long.ttft_s > 30.0 && short.ttft_s < 1.0,
+            "{long:?} {short:?}"
+        );
+        sleep_seconds(5).await;
+        let store = mesh.nodes[1].store();
+        let mut blocks = store.list_blocks();
+        blocks.retain(|block| block.id.token_range().start > 900);
+        assert!(!blocks.is_empty());
+        for block in blocks {
+            assert_eq!(
+                store
+                    .read(&block.id.key)
+                    .await
+                    .unwrap()
+                    .provenance()
+                    .signers
+                    .len(),
+                2
+            );
+        }
+    });
+}
