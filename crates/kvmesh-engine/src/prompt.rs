@@ -63,6 +63,15 @@ pub fn split_answer_prefix(messages: &[Message]) -> (&[Message], &str) {
     }
 }
 
+/// Splits `text` at the first line boundary from byte `tool_offset` on.
+pub fn split_at_tool_offset(text: &str, tool_offset: usize) -> (&str, &str) {
+    let line_starts = text.match_indices('\n').map(|(index, _)| index + 1);
+    let offset = std::iter::once(0)
+        .chain(line_starts)
+        .find(|start| *start >= tool_offset);
+    text.split_at(offset.unwrap_or(text.len()))
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Prompt {
     /// Rendered with the model's chat template. `tools` are in OpenAI's function format. Tool
@@ -90,7 +99,18 @@ pub struct PromptError(pub String);
 
 /// Message text is always text: it never becomes a control token or template syntax.
 pub trait Tokenizer: Send + Sync {
-    fn encode_prompt(&self, prompt: &Prompt) -> Result<EncodedPrompt, PromptError>;
+    /// Puts the tools after the whole system message.
+    fn encode_prompt(&self, prompt: &Prompt) -> Result<EncodedPrompt, PromptError> {
+        self.encode_with_tool_offset(prompt, usize::MAX)
+    }
+
+    /// Unless the model prescribes their position, the tools go into the first system message as
+    /// [`split_at_tool_offset`] divides it. A change after them then leaves their state valid.
+    fn encode_with_tool_offset(
+        &self,
+        prompt: &Prompt,
+        tool_offset: usize,
+    ) -> Result<EncodedPrompt, PromptError>;
 
     /// Returns the leading tokens of every chat whose system message starts with `text`: up to the
     /// last token that no continuation can change. They depend on `text` and the fingerprint alone.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kvmesh_engine::{Message, Role, ToolCall, split_answer_prefix};
+use kvmesh_engine::{Message, Role, ToolCall, split_answer_prefix, split_at_tool_offset};
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{Kwargs, Serde};
 use minijinja::{Environment, Error, ErrorKind};
@@ -140,8 +140,32 @@ impl ChatTemplate {
         tools: &[Value],
         escape: EscapeText,
     ) -> Result<String, Error> {
+        self.render_with_tool_offset(messages, tools, usize::MAX, escape)
+    }
+
+    /// See [`kvmesh_engine::Tokenizer::encode_with_tool_offset`].
+    pub fn render_with_tool_offset(
+        &self,
+        messages: &[Message],
+        tools: &[Value],
+        tool_offset: usize,
+        escape: EscapeText,
+    ) -> Result<String, Error> {
         let (messages, answer_prefix) = split_answer_prefix(messages);
         let mut messages = messages.to_vec();
+        let mut text_after_tools = String::new();
+        if let Some(Message {
+            role: Role::System,
+            content,
+            ..
+        }) = messages.first_mut()
+            && !self.supports_tools
+            && !tools.is_empty()
+        {
+            let (head, tail) = split_at_tool_offset(content, tool_offset);
+            text_after_tools = escape(tail);
+            content.truncate(head.len());
+        }
         if self.omits_reasoning {
             remove_earlier_reasoning(&mut messages);
         }
@@ -152,6 +176,9 @@ impl ChatTemplate {
         let tools: Vec<_> = tools.iter().map(|tool| escape_json(tool, escape)).collect();
         if !self.supports_tools {
             inline_tools(&mut messages, &tools);
+        }
+        if !text_after_tools.is_empty() {
+            append_paragraph(&mut messages[0].content, &text_after_tools);
         }
         if !self.supports_system_role {
             convert_system_messages(&mut messages);

@@ -57,10 +57,13 @@ impl LlamaTokenizer {
         &self,
         messages: &[Message],
         tools: &[Value],
+        tool_offset: usize,
     ) -> Result<Vec<Token>, PromptError> {
-        let text = (self.template.render(messages, tools, &|text| {
-            self.special_tokens.escape_text(text)
-        }))
+        let text = (self
+            .template
+            .render_with_tool_offset(messages, tools, tool_offset, &|text| {
+                self.special_tokens.escape_text(text)
+            }))
         .map_err(|error| {
             PromptError(format!(
                 "the model's chat template rejects these messages: {error}"
@@ -127,7 +130,11 @@ impl LlamaTokenizer {
 }
 
 impl Tokenizer for LlamaTokenizer {
-    fn encode_prompt(&self, prompt: &Prompt) -> Result<EncodedPrompt, PromptError> {
+    fn encode_with_tool_offset(
+        &self,
+        prompt: &Prompt,
+        tool_offset: usize,
+    ) -> Result<EncodedPrompt, PromptError> {
         match prompt {
             // The client has applied a template itself, so special tokens are recognized.
             Prompt::Raw(text) => {
@@ -138,14 +145,14 @@ impl Tokenizer for LlamaTokenizer {
                 })
             }
             Prompt::Chat { messages, tools } => {
-                let tokens = self.encode_chat(messages, tools)?;
+                let tokens = self.encode_chat(messages, tools, tool_offset)?;
                 let mut preamble: Vec<_> = messages
                     .iter()
                     .take_while(|message| message.role == Role::System)
                     .cloned()
                     .collect();
                 preamble.push(Message::new(Role::User, "~"));
-                let preamble_token_count = (self.encode_chat(&preamble, tools))
+                let preamble_token_count = (self.encode_chat(&preamble, tools, tool_offset))
                     .map_or(0, |other_tokens| {
                         count_common_tokens(&tokens, &other_tokens)
                     });
@@ -165,6 +172,7 @@ impl Tokenizer for LlamaTokenizer {
                     Message::new(Role::User, "~"),
                 ],
                 &[],
+                0,
             )
         };
         // Merges stay within a word, so only the tokens of the last word can change. The probes

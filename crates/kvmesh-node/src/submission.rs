@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
 use kvmesh_engine::{Prompt, Role};
 use rand::RngExt;
@@ -11,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::answer::{JobState, PromptJob};
 use crate::shared::Shared;
-use crate::templates::Template;
+use crate::templates::{PublishedText, Template};
 use crate::transfer::{Fetch, Inbox};
 use crate::{Completion, CompletionRequest, SubmitError};
 
@@ -69,7 +70,10 @@ pub fn lay_out_prompt(
     shared_prefix_bytes: usize,
 ) -> Result<Layout, SubmitError> {
     let marked_text = find_marked_text(shared, prompt, shared_prefix_bytes)?;
-    let encoded = shared.tokenizer.encode_prompt(prompt)?;
+    let tool_offset = find_tool_offset(shared, prompt, marked_text);
+    let encoded = shared
+        .tokenizer
+        .encode_with_tool_offset(prompt, tool_offset)?;
     let (prompt_tokens, context_tokens) = (encoded.tokens.len(), shared.model_info.context_tokens);
     if prompt_tokens >= context_tokens {
         return Err(SubmitError::ContextExceeded {
@@ -94,6 +98,31 @@ pub fn lay_out_prompt(
         preamble: encoded.preamble_token_count,
     };
     Ok(Layout::new(&shared.key_space, encoded.tokens, boundaries))
+}
+
+/// Tools follow the shareable text, and precede the private text, whose end is often volatile. The
+/// offset depends on the request and on published and registered texts, but never on the cache.
+fn find_tool_offset(shared: &Shared, prompt: &Prompt, marked_text: &str) -> usize {
+    let message = match prompt {
+        Prompt::Chat { messages, tools } if !tools.is_empty() => messages.first(),
+        _ => None,
+    };
+    let Some(message) = message else { return 0 };
+    let base = shared.published.lock().find_base(&message.content);
+    let offset = marked_text
+        .len()
+        .max(base.map_or(0, |base| base.text.len()));
+    // An edited copy of a published text still shares its leading blocks.
+    let shares_more = |published: &Arc<PublishedText>| {
+        let prefix = published.text.as_bytes().get(..offset + BLOCK_TOKENS);
+        !published.is_staged
+            && prefix.is_some_and(|prefix| message.content.as_bytes().starts_with(prefix))
+    };
+    if shared.get_published_texts().iter().any(shares_more) {
+        usize::MAX
+    } else {
+        offset
+    }
 }
 
 /// The marked or published template that a prompt begins with, if other boxes may learn of its use.

@@ -34,13 +34,17 @@ struct EchoTokenizer {
 }
 
 impl Tokenizer for EchoTokenizer {
-    fn encode_prompt(&self, prompt: &Prompt) -> Result<EncodedPrompt, PromptError> {
+    fn encode_with_tool_offset(
+        &self,
+        prompt: &Prompt,
+        tool_offset: usize,
+    ) -> Result<EncodedPrompt, PromptError> {
         let text = match prompt {
             Prompt::Chat { messages, .. } => messages.last().map_or("", |message| &message.content),
             Prompt::Raw(text) => text,
         };
         *self.pending_bytes.lock() = text.bytes().collect();
-        self.inner.encode_prompt(prompt)
+        self.inner.encode_with_tool_offset(prompt, tool_offset)
     }
 
     fn encode_template(&self, text: &str) -> Result<Vec<Token>, PromptError> {

@@ -3,7 +3,10 @@
 use kvmesh_core::Token;
 
 use super::hash::hash_bytes;
-use crate::{EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer, split_answer_prefix};
+use crate::{
+    EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer, split_answer_prefix,
+    split_at_tool_offset,
+};
 
 const RAW_MARKER: Token = 0;
 const END_MARKER: Token = 1;
@@ -47,7 +50,11 @@ impl WordTokenizer {
 }
 
 impl Tokenizer for WordTokenizer {
-    fn encode_prompt(&self, prompt: &Prompt) -> Result<EncodedPrompt, PromptError> {
+    fn encode_with_tool_offset(
+        &self,
+        prompt: &Prompt,
+        tool_offset: usize,
+    ) -> Result<EncodedPrompt, PromptError> {
         let mut tokens = Vec::new();
         let mut preamble_token_count = 0;
         match prompt {
@@ -59,9 +66,18 @@ impl Tokenizer for WordTokenizer {
                 for message in system_messages {
                     self.append_message(&mut tokens, message);
                 }
+                let mut tool_tokens = Vec::new();
                 for tool in tools {
-                    self.append_text(&mut tokens, TOOLS_MARKER, &tool.to_string());
+                    self.append_text(&mut tool_tokens, TOOLS_MARKER, &tool.to_string());
                 }
+                let system_text = system_messages
+                    .first()
+                    .map_or("", |message| &message.content);
+                let position = match split_at_tool_offset(system_text, tool_offset) {
+                    (_, "") => tokens.len(),
+                    (head, _) => 1 + head.split_whitespace().count(),
+                };
+                tokens.splice(position..position, tool_tokens);
                 preamble_token_count = tokens.len();
                 for message in turns {
                     self.append_message(&mut tokens, message);

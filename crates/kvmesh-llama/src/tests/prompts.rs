@@ -135,6 +135,37 @@ fn tools_follow_the_system_text_if_the_template_drops_them() {
 }
 
 #[test]
+fn inlined_tools_start_at_the_first_line_boundary_from_the_offset() {
+    let (_, tokenizer, session) = load_test_model(ModelSpec::default().write_file().path());
+    let mut prompt = create_chat("House rules.\n<s>Room: hall", "Light");
+    if let Prompt::Chat { tools, .. } = &mut prompt {
+        tools.push(json!({"name": "turn_on"}));
+    }
+    for (tool_offset, before, after) in [
+        (0, "", "House rules.\n<s>Room: hall"),
+        (5, "House rules.\n\n\n", "<s>Room: hall"),
+    ] {
+        let tokens = tokenizer
+            .encode_with_tool_offset(&prompt, tool_offset)
+            .unwrap()
+            .tokens;
+        // Omits control tokens.
+        let bytes = tokens
+            .iter()
+            .flat_map(|token| session.weights().get_token_bytes(*token, false));
+        let text = String::from_utf8(bytes.collect()).unwrap();
+        assert!(
+            text.starts_with(&format!("system\n{before}You can call")),
+            "{text}"
+        );
+        assert!(
+            text.contains(&format!("</tool_call>\n\n{after}\nuser")),
+            "{text}"
+        );
+    }
+}
+
+#[test]
 fn template_with_tool_support_renders_tools_itself() {
     let template = "{{ messages[0].content }}{% for tool in tools %}{{ tool.function | tojson }}<tool_call>\"arguments\"{% endfor %}\
         {% for message in messages[1:] %}|{{ message.role }}{% for call in message.tool_calls %}{{ call.function.arguments | tojson }}{% endfor %}{% endfor %}";

@@ -119,3 +119,33 @@ fn engine_returns_to_the_most_used_prefix_after_a_prompt_and_after_a_background_
         assert!(mesh.ask(1, request).await.ttft_s < 0.3);
     });
 }
+
+#[test]
+fn another_room_recomputes_no_tools_and_the_answer_does_not_depend_on_the_cache() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::with_realistic_engine()).await;
+        let house = create_text("house", 600) + "\n";
+        mesh.publish_template("house", &house).await;
+        sleep_seconds(60).await;
+        let ask = |index, base: &str, room| {
+            let mut request = create_request(
+                &format!("{base}{}\nRoom: {room}", create_text("device", 300)),
+                0,
+            );
+            let Prompt::Chat { tools, .. } = &mut request.prompt else {
+                unreachable!()
+            };
+            tools.push(create_text("tool", 900).into());
+            // The reference puts the tools last.
+            mesh.ask_unchecked(index, request)
+        };
+        for (base, shared_tokens) in [(&*house, 600), ("", 0)] {
+            assert!(ask(1, base, "kitchen").await.sources.local_tokens >= shared_tokens);
+            let warm = ask(1, base, "hall").await;
+            assert!(warm.sources.computed_tokens < 10, "{warm:?}");
+            assert_eq!(warm.text, ask(2, base, "hall").await.text);
+        }
+        let edited_copy = house.replace("house599", "edited");
+        assert!(ask(0, &edited_copy, "hall").await.sources.local_tokens >= 512);
+    });
+}

@@ -190,8 +190,9 @@ fn apply_action(
     submit_edit(session, &view, action, edit, &change)?;
     result.message = format!("{name:?} is {outcome} as of version {version}.");
     if matches!(action, Action::Stage(_)) {
+        let minutes = kvmesh_node::REBUILD_ALLOWANCE.as_secs().div_ceil(60);
         result.message += &format!(
-            "\nWhen `kvmesh template list --adoption` shows it computed, run `kvmesh template activate {name}`."
+            "\nWhen `kvmesh template list --adoption` shows it computed, allow {minutes} more minutes for the households' own prompts. Then run `kvmesh template activate {name}`."
         );
     }
     Ok(result)
