@@ -187,8 +187,10 @@ BUGS = [
         "a prompt fails if a cached block is unreadable",
         "unanswered",
         "kvmesh-node/src/prefill.rs",
-        "let Some(cached) = cached.flatten()",
-        'if IS_PLANTED && matches!(cached, Some(None)) { return Err(EngineError::Internal("planted".into())); }'
+        "let mut read = if self.can_import() {",
+        "if IS_PLANTED && let Some(id) = shared.find_cached_block(layout, self.get_position())"
+        " && shared.read_cached_block(&id, priority).await.is_none()"
+        ' { return Err(EngineError::Internal("planted".into())); }'
         " ORIGINAL",
     ),
     Bug(

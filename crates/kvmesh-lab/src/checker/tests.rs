@@ -284,6 +284,28 @@ fn the_clients_wait_exposes_a_falsely_reported_fallback() {
 }
 
 #[test]
+fn a_reported_suspension_excuses_a_wait_only_while_another_prompt_ran() {
+    let mut fixture = Fixture::new();
+    fixture.abandon_fetch(101.0);
+    fixture.evidence.prompts[0].outcome = create_answer(8.0, true);
+    fixture.evidence.prompts[0].finished_s = 110.0;
+    fixture.add_event(107.0, REQUESTER, Event::PromptSuspended { lookup_id: 7 });
+    fixture.assert_violations(&[SlowFallback]);
+    fixture.evidence.prompts.push(PromptEvidence {
+        line: 99,
+        at_s: 107.0,
+        sent_s: 107.0,
+        finished_s: 107.9,
+        outcome: create_answer(0.1, true),
+        ..create_prompt()
+    });
+    fixture.assert_violations(&[SlowFallback]);
+    let other = &mut fixture.evidence.prompts[1];
+    (other.at_s, other.sent_s) = (102.0, 102.0);
+    fixture.assert_violations(&[]);
+}
+
+#[test]
 fn a_fourth_peer_is_reported_and_a_retry_is_not() {
     let mut fixture = Fixture::new();
     for receiver in [HOLDER, 1, 2] {

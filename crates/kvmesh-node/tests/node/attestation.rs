@@ -114,6 +114,7 @@ fn unrelated_prompt_does_not_inherit_the_fetched_state_of_its_first_token() {
         let (mesh, _, victim) = start_with_collusion(&text, create_settings()).await;
         // The marked prompt is fetched from position 0 while it is queued.
         let _completion = mesh.nodes[victim].submit(create_request(&create_text("long", 1200), 0));
+        sleep_seconds(1).await;
         let answer = mesh
             .ask_unchecked(victim, create_marked_request(&text))
             .await;
