@@ -4,6 +4,7 @@ import json
 import shutil
 import statistics
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -22,6 +23,15 @@ CATALOG_DELAY_S = 30
 # Both exist only inside the test's namespaces.
 HOLDER_HOST = "192.0.2.1"
 REQUESTER_HOST = "192.0.2.2"
+# Prints the DSCP of each received UDP packet, up to the first one of a block transfer.
+PRINT_DSCPS = """
+import socket
+receiver = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP)
+while packet := receiver.recv(29):
+    print(packet[1] >> 2)
+    if packet[28] == 0x10:
+        break
+"""
 
 
 @dataclass
@@ -120,6 +130,9 @@ def test_fetch_uses_and_measures_a_token_bucket(tmp_path: Path, rate_mbps: int) 
         holder = Box(near, tmp_path / "holder", f"{HOLDER_HOST}:11436", 0.0)
         verifier = Box(near, tmp_path / "verifier", f"{HOLDER_HOST}:11437", 0.0)
         requester = Box(far, tmp_path / "requester", f"{REQUESTER_HOST}:11436", PREFILL_TOKENS_PER_S)
+        capture = stack.enter_context(
+            run_process(far.wrap_command(sys.executable, "-c", PRINT_DSCPS), stdout=subprocess.PIPE)
+        )
         stack.enter_context(run_mesh([holder, verifier, requester]))
 
         # A long prompt keeps the requester from computing the texts in the background.
@@ -149,3 +162,5 @@ def test_fetch_uses_and_measures_a_token_bucket(tmp_path: Path, rate_mbps: int) 
         print(f"link_rates are {link_rates}")
         assert statistics.mean(ttft_ratios) <= 1.15
         assert link_rates == pytest.approx([link_bytes_per_s] * 2, rel=0.25)
+        *control_dscps, block_dscp = map(int, capture.communicate()[0].split())
+        assert (set(control_dscps), block_dscp) == ({34}, 0)
