@@ -4,18 +4,26 @@ import json
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
 from conftest import API_KEY, BINARY_DIRECTORY, TIMEOUT_S, run_box, wait_until
+from harness.lab_mesh import MODEL_PATH, Node, read_url, run_mesh
 from playwright.sync_api import Page, expect, sync_playwright
 
 MARKUP_LABEL = "<img src=x onerror=alert(1)>"
 LABELS = ["1A", MARKUP_LABEL, "2B"]
+# About 700 tokens of the real model.
+HOUSE_TEXT = " ".join(f"Rule {index}: the laundry room closes at ten." for index in range(60))
+# New blocks reach the neighbors' catalogs within this time.
+CATALOG_DELAY_S = 30
+PHONE_WIDTH_PX = 390
 
 expect.set_options(timeout=TIMEOUT_S * 1000)
 
@@ -72,14 +80,58 @@ def page() -> Iterator[Page]:
     assert failures == []
 
 
+@pytest.fixture(scope="module")
+def model_nodes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Node]]:
+    """Three boxes with the real model and without replication. Fetching is faster than their prefill."""
+    assert MODEL_PATH.exists(), "run scripts/get-model.sh first"
+    options = ["--nodes", "3", "--link-mbps", "100", "--prefill-tokens-per-s", "60"]
+    with run_mesh(BINARY_DIRECTORY, tmp_path_factory.mktemp("model-mesh"), *options) as nodes:
+        yield nodes
+
+
+def run_operator_command(node: Node, *arguments: str) -> str:
+    directory = next(path for path in node.data_directory.parents if (path / "cluster.json").exists())
+    key_path = json.loads((directory / "cluster.json").read_text())["operator_key"]
+    return run_command(directory, *arguments, f"--url={node.url}", f"--operator-key={key_path}")
+
+
+def has_computed_template(node: Node) -> bool:
+    """HOUSE_TEXT takes 12 s, and other background work far less."""
+    return bool(json.loads(read_url(f"{node.url}/status") or "")["node"]["background_compute_s"] > 8)
+
+
+@contextmanager
+def pause_node(node: Node) -> Iterator[None]:
+    """The kernel keeps the connections of a stopped process open, and accepts new ones."""
+    os.kill(node.pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(node.pid, signal.SIGCONT)
+
+
+def ask_question(page: Page, question: str) -> None:
+    page.get_by_label("Prompt", exact=True).fill(question)
+    page.get_by_role("button", name="Ask").click()
+
+
+def limit_answer_length(page: Page) -> None:
+    """The small model can repeat itself until its context is full."""
+    page.route(
+        "**/api/chat",
+        lambda route: route.continue_(
+            post_data={"options": {"num_predict": 16}, **json.loads(route.request.post_data or "")}
+        ),
+    )
+
+
 def test_resident_signs_in_and_sees_where_the_state_came_from(mesh_directory: Path, page: Page) -> None:
     page.goto(json.loads((mesh_directory / "box0/endpoint.json").read_text())["url"])
     page.get_by_label("API key").fill(API_KEY)
     page.get_by_role("button", name="Sign in").click()
     page.get_by_label("Model").select_option("house")
     for answer_count, question in enumerate(["First question", MARKUP_LABEL], start=1):
-        page.get_by_label("Prompt").fill(question)
-        page.get_by_role("button", name="Ask").click()
+        ask_question(page, question)
         expect(page.locator(".legend")).to_have_count(answer_count)
     expect(page.locator(".legend").first).to_contain_text(re.compile(r"^60\d tokens from this box"))
     expect(page.locator("#box-templates")).to_contain_text("house (version 1)")
@@ -105,7 +157,7 @@ def test_resident_sees_all_that_leaves_the_box(mesh_directory: Path, page: Page)
 
 
 def test_usage_in_the_building_view_needs_the_operator_key(mesh_directory: Path, page: Page) -> None:
-    run_command(mesh_directory, "ask", "--data-directory=box1", "Hello")
+    run_command(mesh_directory, "ask", "--data-directory=box1", " ".join(["word"] * 3000))
     page.goto(run_command(mesh_directory, "dashboard"))
     page.get_by_role("link", name="Building").click()
     expect(page.locator("#building-note")).to_have_text(
@@ -116,9 +168,9 @@ def test_usage_in_the_building_view_needs_the_operator_key(mesh_directory: Path,
     page.goto(run_command(mesh_directory, "dashboard", "--operator-key=operator.key"))
     expect(page.locator("#building-note")).to_contain_text("Every box has been checked. Totals cover 3 boxes")
     assert "token" not in page.url
-    expect(page.locator("#boxes td:first-child")).to_have_text(["2B", "1A", MARKUP_LABEL])
+    expect(page.locator("#boxes td:first-child")).to_have_text(["2B", MARKUP_LABEL, "1A"])
     expect(page.locator("#boxes tr").nth(1)).to_contain_text("fingerprint")
-    expect(page.locator("#boxes tr").nth(3)).to_contain_text(re.compile(r"\d s / [\d.]+ s"))
+    expect(page.locator("#boxes tr").nth(2)).to_contain_text(re.compile(r"\d s / [\d.]+ s"))
     expect(page.locator("#adoption td").nth(1)).to_have_text("3 of 3")
     expect(page.locator("img")).to_have_count(0)
 
@@ -130,7 +182,8 @@ def test_building_view_selects_boxes_by_problem_release_and_flat(mesh_directory:
     page.locator(".notice", has_text="Different model: 1 box").get_by_role("button").click()
     expect(labels).to_have_text(["2B"])
     page.locator("#releases tr", has_text="2 of 3").get_by_role("button").click()
-    expect(labels).to_have_text(["1A", MARKUP_LABEL])
+    expect(labels).to_have_count(2)
+    assert set(labels.all_inner_texts()) == {"1A", MARKUP_LABEL}
     page.get_by_label("Find a flat").fill("1a")
     expect(labels).to_have_text(["1A"])
     page.get_by_label("Find a flat").fill("")
@@ -141,3 +194,138 @@ def test_building_view_selects_boxes_by_problem_release_and_flat(mesh_directory:
     expect(page.locator("#row-count")).to_have_text("Showing 1 of 3.")
     page.get_by_role("button", name="Show more").click()
     expect(labels).to_have_count(3)
+
+
+def test_wrong_api_keys_are_named_and_can_be_corrected(mesh_directory: Path, page: Page) -> None:
+    page.goto(json.loads((mesh_directory / "box0/endpoint.json").read_text())["url"])
+    for key, expected_message in [("wrong-key", "The key is wrong"), ("key\u2013of", 'cannot contain "\u2013"')]:
+        page.get_by_label("API key").fill(key)
+        page.get_by_role("button", name="Sign in").click()
+        expect(page.get_by_role("alert")).to_contain_text(expected_message)
+    page.reload()
+    page.get_by_label("API key").fill(API_KEY)
+    page.get_by_role("button", name="Sign in").click()
+    expect(page.locator("#identity")).to_contain_text("1A")
+    expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_removed_template_is_not_replaced_silently(mesh_directory: Path, page: Page) -> None:
+    options = ["--yes", "--operator-key=operator.key"]
+    (mesh_directory / "garden.txt").write_text("The rules of the garden")
+    run_command(mesh_directory, "template", "publish", "garden.txt", *options)
+    page.goto(run_command(mesh_directory, "dashboard"))
+    page.get_by_label("Model").select_option("garden")
+    run_command(mesh_directory, "template", "remove", "garden", *options)
+    expect(page.locator("#box-view")).to_contain_text('no longer has "garden"')
+    expect(page.get_by_label("Model")).to_have_value("garden")
+    ask_question(page, "May I grill?")
+    expect(page.locator("#answers .answer")).to_have_count(0)
+
+    page.get_by_label("Model").select_option("house")
+    page.get_by_role("button", name="Ask").click()
+    expect(page.locator("#answers")).to_contain_text(re.compile("May I grill.*Answer began", re.DOTALL))
+    expect(page.locator("#box-view")).not_to_contain_text("garden")
+
+
+def test_staging_does_not_label_the_old_text_with_the_new_version(mesh_directory: Path, page: Page) -> None:
+    options = ["--yes", "--operator-key=operator.key"]
+    for text, stage_options in [("The old rules of the pool", []), ("The new rules of the pool", ["--stage"])]:
+        (mesh_directory / "pool.txt").write_text(text)
+        run_command(mesh_directory, "template", "publish", "pool.txt", *options, *stage_options)
+    page.goto(run_command(mesh_directory, "dashboard", "--operator-key=operator.key"))
+    expect(page.locator("#adoption td:first-child", has_text="pool")).to_have_text(
+        ["pool (version 2, staged)", "pool (earlier text, in effect)"]
+    )
+    run_command(mesh_directory, "template", "remove", "pool", *options)
+
+
+def test_resident_sees_progress_after_a_double_click(model_nodes: list[Node], page: Page) -> None:
+    limit_answer_length(page)
+    page.goto(model_nodes[1].url)
+    page.get_by_label("Prompt", exact=True).fill(f"Summarize this. {HOUSE_TEXT}")
+    page.get_by_role("button", name="Ask").dblclick()
+    expect(page.locator(".wait")).to_contain_text(re.compile(r"\d s: Computing private text, \d+ of \d+ tokens, about"))
+    first_token_count = page.locator(".wait progress").evaluate("bar => bar.value")
+    wait_until(lambda: page.locator(".wait progress").evaluate("bar => bar.value") > first_token_count)
+    expect(page.locator(".legend")).to_contain_text("Answer began after")
+    expect(page.locator("#answers .answer")).to_have_count(1)
+    expect(page.locator(".wait")).to_have_count(0)
+
+
+def test_operator_sees_a_slow_flat_with_its_wait_and_cause_on_a_phone(model_nodes: list[Node], page: Page) -> None:
+    page.set_viewport_size({"width": PHONE_WIDTH_PX, "height": 844})
+    page.goto(model_nodes[2].url)
+    ask_question(page, f"Translate this. {HOUSE_TEXT}")
+    expect(page.locator(".wait")).to_contain_text("Computing private text")
+    page.get_by_role("button", name="Stop").click()
+    expect(page.locator("#answers")).to_contain_text("Stopped.")
+    label = page.locator("#identity").inner_text().split(" · ")[0]
+
+    page.goto(run_operator_command(model_nodes[0], "dashboard"))
+    expect(page.locator("#slowest tr", has_text=label)).to_contain_text(re.compile(r"private text; 1 of \d abandoned"))
+    expect(page.locator("#building-totals")).to_contain_text(re.compile(r"\d sWait: p50.*\d sWait: p99"))
+    for table, cell_index in [("#slowest", 2), ("#boxes", 1)]:
+        cells = page.locator(f"{table} tr", has_text=label).locator("td")
+        expect(cells.nth(1)).to_have_text(re.compile(r"[\d.]+ s / [\d.]+ s"))
+        assert cells.nth(cell_index).evaluate("cell => cell.getBoundingClientRect().right") <= PHONE_WIDTH_PX
+    assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_WIDTH_PX
+
+
+def test_box_that_lacks_a_template_is_listed_and_then_fetches_it(
+    model_nodes: list[Node], page: Page, tmp_path: Path
+) -> None:
+    (tmp_path / "house.txt").write_text(HOUSE_TEXT)
+    run_operator_command(model_nodes[0], "template", "publish", str(tmp_path / "house.txt"), "--yes")
+    # Only the origin and its verifier compute the template.
+    wait_until(lambda: sum(map(has_computed_template, model_nodes)) == 2)
+    time.sleep(CATALOG_DELAY_S)
+    [requester] = [node for node in model_nodes if not has_computed_template(node)]
+    labels = page.locator("#boxes td:first-child")
+    page.goto(run_operator_command(model_nodes[0], "dashboard"))
+    page.get_by_role("button", name="Show the others").click()
+    expect(labels.filter(has_text="node-0")).to_have_count(0)
+    expect(labels.filter(has_text=f"node-{model_nodes.index(requester)}")).to_have_count(1)
+
+    limit_answer_length(page)
+    page.goto(requester.url)
+    ask_question(page, "When does the laundry room close?")
+    expect(page.locator(".legend")).to_contain_text(re.compile(r"\d{3} tokens from neighbors.*The cache saved"))
+    expect(page.locator("#answers .answer-text")).not_to_be_empty()
+    shown_time_s = float(re.findall(r"saved ([\d.]+) s", page.locator(".legend").inner_text())[0])
+    total_time_s = page.request.get(f"{requester.url}/status").json()["node"]["saved_time_s"]
+    assert shown_time_s == pytest.approx(total_time_s, abs=1)
+    assert shown_time_s > 0
+
+
+def test_selecting_a_template_prefills_it(mesh_directory: Path, page: Page) -> None:
+    page.goto(run_command(mesh_directory, "dashboard"))
+    page.get_by_label("Model").select_option("stand-in")
+    with page.expect_response("**/api/chat") as response:
+        page.get_by_label("Model").select_option("house")
+    assert response.value.json()["prompt_eval_count"] > 600
+    assert response.value.json()["eval_count"] == 0
+
+
+@pytest.mark.parametrize("view", ["box", "building"])
+def test_view_reports_a_box_that_hangs_and_recovers(model_nodes: list[Node], page: Page, view: str) -> None:
+    node = model_nodes[0]
+    page.goto(run_operator_command(node, "dashboard") if view == "building" else node.url)
+    expect(page.locator(f"#{view}-view")).to_be_visible()
+    with pause_node(node):
+        expect(page.get_by_role("alert")).to_have_text("The box does not answer.")
+        expect(page.locator(f"#{view}-view")).to_be_hidden()
+    expect(page.locator(f"#{view}-view")).to_be_visible()
+    expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_question_whose_connection_hangs_or_closes_is_reported_and_kept(mesh_directory: Path, page: Page) -> None:
+    page.goto(run_command(mesh_directory, "dashboard"))
+    page.route("**/api/chat", lambda route: None, times=1)
+    ask_question(page, "Is anyone there?")
+    expect(page.locator("#answers")).to_contain_text("The box has sent nothing for")
+    page.get_by_role("button", name="Stop").click()
+    expect(page.get_by_label("Prompt", exact=True)).to_have_value("Is anyone there?")
+
+    page.route("**/api/chat", lambda route: route.fulfill(body='{"message": {"content": "Half an"}}\n'))
+    page.get_by_role("button", name="Ask").click()
+    expect(page.locator("#answers .answer").first).to_contain_text("closed before the answer was complete")

@@ -24,9 +24,8 @@ use crate::priority::Progress;
 use crate::shared::Shared;
 use crate::templates::Template;
 use crate::transfer::Inbox;
-use crate::{CompletionEvent, FinishReason, TokenSources};
+use crate::{CompletionEvent, FinishReason, PromptMonitor, TokenSources, WaitCause};
 
-const RECENT_TTFT_COUNT: usize = 32;
 /// Two colluding signers are caught after this many of their fetches in the whole mesh, on average.
 const FETCHES_PER_AUDIT: u32 = 8;
 /// How often a prefill compares itself with the waiting prompts, while there are any.
@@ -45,6 +44,7 @@ pub struct PromptJob {
     pub max_tokens: usize,
     pub submitted_at: Instant,
     pub events: mpsc::UnboundedSender<CompletionEvent>,
+    pub monitor: Arc<PromptMonitor>,
     pub cancellation: CancellationToken,
     pub inbox: Arc<Inbox>,
     /// Lets the disk finish its operations while the engine finishes a background job's step.
@@ -76,12 +76,14 @@ pub async fn answer_prompt(
     job: &mut PromptJob,
 ) -> Outcome {
     let started_at = Instant::now();
+    job.monitor.start_run();
     let result = run_prompt(shared, context, job, started_at).await;
     job.state.run_time += started_at.elapsed();
     if let Ok(Some(preemptor)) = result {
         shared.record_event(Event::PromptSuspended {
             lookup_id: job.lookup_id,
         });
+        job.monitor.set_cause(WaitCause::Queue);
         return Outcome::Preempted(preemptor);
     }
     shared.record_event(Event::PromptFinished {
@@ -150,6 +152,7 @@ async fn prefill_prompt(
         lookup_id: job.lookup_id,
         sampling: &job.sampling,
         step: &step,
+        monitor: &job.monitor,
     });
     let mut prefill = Prefill {
         sources: job.state.sources,
@@ -379,16 +382,13 @@ impl PromptJob {
         let mut status = shared.status.lock();
         status.prompt_count += 1;
         status.token_sources += sources;
-        if sources.count_cached_tokens() > 0 {
+        let mut saved_time_s = 0.0;
+        if sources.count_cached_tokens() > 0 && self.max_tokens > 0 {
             let uncached_time_s =
                 sources.count_prompt_tokens() as f64 / status.prefill_tokens_per_s;
-            status.saved_time_s += (uncached_time_s - run_time.as_secs_f64()).max(0.0);
+            saved_time_s = (uncached_time_s - run_time.as_secs_f64()).max(0.0);
         }
-        if status.recent_ttfts_s.len() == RECENT_TTFT_COUNT {
-            status.recent_ttfts_s.remove(0);
-        }
-        status
-            .recent_ttfts_s
-            .push(self.submitted_at.elapsed().as_secs_f32());
+        status.saved_time_s += saved_time_s;
+        self.monitor.finish_prefill(saved_time_s);
     }
 }

@@ -13,6 +13,7 @@ mod node;
 mod policy;
 mod prefill;
 mod priority;
+mod prompt_monitor;
 mod request;
 mod scheduler;
 mod shared;
@@ -27,6 +28,7 @@ mod trust;
 pub use household::REBUILD_ALLOWANCE;
 pub use node::{Candidate, HolderLocator, Node, NodeConfig};
 pub use policy::{FetchMode, Policy};
+pub use prompt_monitor::{CauseTimer, PromptMonitor, PromptProgress, WaitCause};
 pub use request::{
     Completion, CompletionEvent, CompletionRequest, FinishReason, SubmitError, TokenSources,
 };

@@ -265,10 +265,13 @@ impl Node {
         }
         for published in shared.get_published_texts().iter() {
             let saved_blocks = published.blocks.iter().filter(|id| shared.is_held(id));
+            let staged_name = (true, published.name.clone());
             status.published_templates.push(TemplateStatus {
                 name: published.name.clone(),
                 version: published.version,
                 is_staged: published.is_staged,
+                has_staged_edit: !published.is_staged
+                    && shared.published.lock().get(&staged_name).is_some(),
                 token_count: published.get_last_block().token_range().end,
                 saved_token_count: saved_blocks.map(|id| usize::from(id.token_count)).sum(),
             });

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::context::{Context, SuspendedSequence};
 use crate::shared::Shared;
 use crate::transfer::Inbox;
-use crate::{FetchMode, TokenSources};
+use crate::{FetchMode, PromptMonitor, TokenSources};
 
 /// A failing card can block a read for minutes. A working one takes under a second.
 const BLOCK_READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -52,6 +52,7 @@ pub struct PromptGoal<'a> {
     pub sampling: &'a Sampling,
     /// Receives the tokens that the engine is computing, and when it began.
     pub step: &'a Mutex<(Range<usize>, Instant)>,
+    pub monitor: &'a PromptMonitor,
 }
 
 pub struct Prefill<'a> {
@@ -291,6 +292,7 @@ impl<'a> Prefill<'a> {
         inbox.start_step(position..end, &interrupt);
         if let Some(goal) = self.goal.as_prompt() {
             *goal.step.lock() = (position..end, Instant::now());
+            goal.monitor.start_step(position..end);
         }
         if let Some(goal) = self.goal.as_prompt().filter(|_| end == tokens.len()) {
             self.context.set_sampling(goal.sampling).await?;
@@ -298,6 +300,9 @@ impl<'a> Prefill<'a> {
         self.context
             .prefill(self.shared, &tokens[..end], &interrupt)
             .await?;
+        if let Some(goal) = self.goal.as_prompt() {
+            goal.monitor.finish_step(self.get_position());
+        }
         self.sources.computed_tokens += self.get_position() - position;
         Ok(())
     }

@@ -1,10 +1,14 @@
 //! What a client asks of a node, and what it gets back.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use kvmesh_engine::{EngineError, Prompt, PromptError, Sampling};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::sync::DropGuard;
+
+use crate::PromptMonitor;
 
 #[derive(Clone, Debug)]
 pub struct CompletionRequest {
@@ -86,6 +90,7 @@ pub enum SubmitError {
 
 /// A queued or running request. Dropping it cancels the request.
 pub struct Completion {
+    pub monitor: Arc<PromptMonitor>,
     pub(crate) events: mpsc::UnboundedReceiver<CompletionEvent>,
     pub(crate) _cancel_on_drop: DropGuard,
 }

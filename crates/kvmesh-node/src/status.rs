@@ -12,7 +12,7 @@ pub struct NodeStatus {
     pub token_sources: TokenSources,
     /// Cached tokens at the measured prefill rate, less the time spent waiting for them.
     pub saved_time_s: f64,
-    /// Of the latest prompts, oldest first.
+    /// Of the latest prompts, oldest first. The HTTP server fills it, because a wait begins there.
     pub recent_ttfts_s: Vec<f32>,
     pub prefill_tokens_per_s: f64,
     pub cache_budget_bytes: u64,
@@ -38,6 +38,9 @@ pub struct TemplateStatus {
     pub name: String,
     pub version: u64,
     pub is_staged: bool,
+    /// This text is in effect, and `version` is that of a later, staged one.
+    #[serde(default)]
+    pub has_staged_edit: bool,
     pub token_count: usize,
     pub saved_token_count: usize,
 }

@@ -14,7 +14,7 @@ use crate::answer::{JobState, PromptJob};
 use crate::shared::Shared;
 use crate::templates::{PublishedText, Template};
 use crate::transfer::{Fetch, Inbox};
-use crate::{Completion, CompletionRequest, SubmitError};
+use crate::{Completion, CompletionRequest, PromptMonitor, SubmitError};
 
 pub fn submit_prompt(
     shared: &Arc<Shared>,
@@ -29,6 +29,11 @@ pub fn submit_prompt(
     let cancellation = CancellationToken::new();
     let lookup_id = shared.rng.lock().random();
     let inbox_closed = cancellation.child_token();
+    let monitor = Arc::new(PromptMonitor::new(
+        layout.tokens().len(),
+        layout.boundaries().count_shared_tokens(),
+        shared.get_prefill_tokens_per_s(),
+    ));
     let fetch = Fetch {
         shared: shared.clone(),
         layout,
@@ -51,6 +56,7 @@ pub fn submit_prompt(
         max_tokens: request.max_tokens.unwrap_or(usize::MAX).min(free_tokens),
         submitted_at,
         events,
+        monitor: monitor.clone(),
         cancellation: cancellation.clone(),
         inbox: fetch.inbox.clone(),
         disk_deferral: (shared.work.has_only_background_job())
@@ -59,6 +65,7 @@ pub fn submit_prompt(
     })?;
     shared.platform.spawn(fetch.run());
     Ok(Completion {
+        monitor,
         events: receiver,
         _cancel_on_drop: cancellation.drop_guard(),
     })

@@ -79,7 +79,8 @@ impl ViewerOptions {
         let start_time = Instant::now();
         let mut progress_time = start_time;
         loop {
-            let status: BuildingStatus = client.get_json(&format!("{BUILDING_PATH}?limit=0"))?;
+            let status: BuildingStatus =
+                client.get_json(&format!("{BUILDING_PATH}?limit=0&template_limit=0"))?;
             if status.pending_count == 0 || start_time.elapsed() >= timeout {
                 return client.get_json(BUILDING_PATH);
             }

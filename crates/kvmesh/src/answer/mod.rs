@@ -10,6 +10,7 @@ use futures::{Stream, stream};
 use kvmesh_engine::{EngineError, ToolCall};
 use kvmesh_node::{Completion, CompletionEvent, FinishReason, TokenSources};
 
+use crate::status::waits::{Wait, WaitTimer};
 pub use text::TextAssembler;
 pub use tool_calls::{ToolCallParser, create_tool_call};
 
@@ -32,6 +33,7 @@ pub struct AnswerSummary {
     pub decode_duration: Duration,
     /// Of the published template that the box inserted.
     pub template_version: Option<u64>,
+    pub wait: Wait,
 }
 
 impl AnswerSummary {
@@ -64,6 +66,7 @@ pub struct Answer {
     template_version: Option<u64>,
     start_time: Instant,
     prefill_duration: Duration,
+    wait_timer: WaitTimer,
 }
 
 impl Answer {
@@ -74,7 +77,9 @@ impl Answer {
         parser: ToolCallParser,
         allows_parallel_calls: bool,
         template_version: Option<u64>,
+        wait_timer: WaitTimer,
     ) -> Self {
+        wait_timer.record_submission(completion.monitor.clone());
         Self {
             completion: Some(completion),
             assembler: TextAssembler::new(stop_sequences),
@@ -86,6 +91,7 @@ impl Answer {
             template_version,
             start_time: Instant::now(),
             prefill_duration: Duration::ZERO,
+            wait_timer,
         }
     }
 
@@ -94,11 +100,15 @@ impl Answer {
         stream::unfold(Some(self), async |answer| {
             let mut answer = answer?;
             let event = answer.read_event().await;
+            if event.is_ok() {
+                answer.wait_timer.finish_wait();
+            }
             let is_last = matches!(event, Ok(AnswerEvent::Finished(_)) | Err(_));
             Some((event, (!is_last).then_some(answer)))
         })
     }
 
+    /// The client sees no token before the last, so its wait includes the generation.
     pub async fn collect(mut self) -> Result<CompleteAnswer, EngineError> {
         let mut text = String::new();
         let mut tool_calls = Vec::new();
@@ -166,6 +176,7 @@ impl Answer {
         self.pending_events
             .push_back(AnswerEvent::Finished(AnswerSummary {
                 finish_reason,
+                wait: self.wait_timer.finish_wait(),
                 sources: self.sources,
                 template_version: self.template_version,
                 completion_tokens: self.completion_tokens,

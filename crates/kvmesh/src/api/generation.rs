@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::Next;
+use axum::response::Response;
 use kvmesh_engine::{Message, OutputFormat, Prompt, Role, split_answer_prefix};
 use kvmesh_node::CompletionRequest;
 
@@ -11,6 +14,7 @@ use super::sampling::SamplingOptions;
 use super::tools::{ToolChoice, list_callable_tools};
 use super::{ApiError, Server};
 use crate::answer::{Answer, ToolCallParser};
+use crate::status::waits::WaitTimer;
 use crate::template_file::normalize_text;
 
 const SHARED_PREFIX_HEADER: &str = "Kvmesh-Shared-Prefix-Bytes";
@@ -28,6 +32,22 @@ pub struct Generation {
     pub format: OutputFormat,
     pub tool_choice: ToolChoice,
     pub allows_parallel_calls: bool,
+    pub wait_timer: WaitTimer,
+}
+
+/// Starts a request's [`WaitTimer`] before its body is read. A disconnect drops this future.
+pub(super) async fn measure_wait(
+    State(server): State<Arc<Server>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let wait_timer = WaitTimer::start(server.reporter.wait_log.clone());
+    request.extensions_mut().insert(wait_timer.clone());
+    let response = next.run(request).await;
+    if !wait_timer.is_submitted() {
+        wait_timer.exclude_from_log();
+    }
+    response
 }
 
 impl Server {
@@ -93,6 +113,7 @@ impl Server {
             format,
             tool_choice,
             allows_parallel_calls,
+            wait_timer,
         } = generation;
         let mut shared_prefix_bytes = parse_shared_prefix(headers, &prompt)?;
         let mut budget = SchemaBudget::default();
@@ -129,6 +150,9 @@ impl Server {
         }
         let parser = ToolCallParser::from_sampling(&sampling);
         let max_tokens = options.get_max_tokens();
+        if max_tokens == Some(0) {
+            wait_timer.exclude_from_log();
+        }
         let stop_sequences = options.into_stop_sequences()?;
         let completion = self.node.submit(CompletionRequest {
             prompt,
@@ -142,6 +166,7 @@ impl Server {
             parser,
             allows_parallel_calls,
             model.template_version,
+            wait_timer,
         ))
     }
 }

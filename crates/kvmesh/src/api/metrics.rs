@@ -7,11 +7,13 @@ use axum::http::header;
 use axum::response::IntoResponse;
 
 use super::Server;
+use crate::status::waits::{WaitLog, WaitSummary};
 use crate::status::{count_reachable, list_neighbors};
 
 pub async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse {
     let node = &server.node;
     let status = node.get_status();
+    let wait_log = server.reporter.wait_log.lock().clone();
     let sources = status.token_sources;
     let neighbors = list_neighbors(node);
     let reachable_count = count_reachable(&neighbors);
@@ -23,6 +25,7 @@ pub async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse
     #[rustfmt::skip]
     let metrics = [
         ("prompts_total", status.prompt_count as f64, "Prompts processed."),
+        ("abandoned_prompts_total", wait_log.total_abandoned_count as f64, "Prompts that ended before their client got a token."),
         ("queued_prompts", status.queued_prompt_count as f64, "Prompts in the queue."),
         ("local_tokens_total", sources.local_tokens as f64, "Prompt tokens whose state this box held."),
         ("fetched_tokens_total", sources.fetched_tokens as f64, "Prompt tokens whose state was fetched."),
@@ -59,6 +62,22 @@ pub async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse
             header::CONTENT_TYPE,
             "text/plain; version=0.0.4; charset=utf-8",
         )],
-        text.concat(),
+        text.concat() + &format_wait_summary(&wait_log),
+    )
+}
+
+fn format_wait_summary(log: &WaitLog) -> String {
+    let name = "kvmesh_ttft_seconds";
+    let mut text = format!(
+        "# HELP {name} Time from a request's arrival to its first token or its abandonment.\n# TYPE {name} summary\n"
+    );
+    if let Some(summary) = WaitSummary::pool_reports(&log.create_report()) {
+        for (quantile, value) in [(0.5, summary.p50_s), (0.99, summary.p99_s)] {
+            text += &format!("{name}{{quantile=\"{quantile}\"}} {value}\n");
+        }
+    }
+    text + &format!(
+        "{name}_sum {}\n{name}_count {}\n",
+        log.total_ttft_s, log.total_count
     )
 }

@@ -93,9 +93,16 @@ pub async fn create_router(
             .map_or(0, |metadata| metadata.len()),
         start_time: read_wall_clock(),
     });
+    let generation_router = openai::create_generation_router()
+        .merge(ollama::create_generation_router())
+        .route_layer(middleware::from_fn_with_state(
+            server.clone(),
+            generation::measure_wait,
+        ));
     let router = Router::new()
         .route("/healthz", get(async || Json(json!({"status": "ok"}))))
         .route("/metrics", get(metrics::get_metrics))
+        .merge(generation_router)
         .merge(openai::create_router())
         .merge(ollama::create_router())
         .merge(dashboard::create_router())

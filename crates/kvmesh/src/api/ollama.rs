@@ -1,13 +1,13 @@
 //! Ollama's API: chat, generate, and the model queries that its clients make.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use kvmesh_core::digest::Digest;
 use kvmesh_engine::{ModelMetadata, OutputFormat, Prompt, ToolCall};
 use kvmesh_node::FinishReason;
@@ -20,16 +20,18 @@ use super::conversation::Conversation;
 use super::generation::{Generation, NamedModel};
 use super::messages::{RequestMessage, convert_messages, reject_images};
 use super::sampling::SamplingOptions;
-use super::streaming::{StreamFormat, encode_json_line, stream_answer};
+use super::streaming::{KEEP_ALIVE_INTERVAL, StreamFormat, encode_json_line, stream_answer};
 use super::tools::ToolChoice;
 use super::unsupported::{OLLAMA_FIELDS, SHOW_FIELDS, reject_fields, reject_generation_fields};
 use super::{ApiError, Server};
 use crate::answer::{AnswerEvent, AnswerSummary};
+use crate::status::waits::{WaitTimer, describe_cause};
 
 /// Clients enable features by Ollama's version. This one has streamed tool calls and schemas.
 const COMPATIBLE_VERSION: &str = "0.9.0";
 /// The model is never unloaded.
 const EXPIRY_TIME: &str = "2999-01-01T00:00:00Z";
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Deserialize)]
 struct CommonFields {
@@ -38,6 +40,7 @@ struct CommonFields {
     #[serde(default)]
     format: Value,
     options: Option<SamplingOptions>,
+    kvmesh_progress: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -62,10 +65,14 @@ struct ModelFields {
     name: Option<String>,
 }
 
-pub fn create_router() -> Router<Arc<Server>> {
+pub fn create_generation_router() -> Router<Arc<Server>> {
     Router::new()
         .route("/api/chat", post(answer_chat))
         .route("/api/generate", post(answer_generate))
+}
+
+pub fn create_router() -> Router<Arc<Server>> {
+    Router::new()
         .route("/api/tags", get(list_models))
         .route("/api/ps", get(list_models))
         .route("/api/show", post(show_model))
@@ -158,6 +165,7 @@ fn replace_empty_with_unknown(text: &str) -> &str {
 
 async fn answer_chat(
     State(server): State<Arc<Server>>,
+    Extension(wait_timer): Extension<WaitTimer>,
     headers: HeaderMap,
     JsonBody(body): JsonBody<Value>,
 ) -> Result<Response, ApiError> {
@@ -165,11 +173,12 @@ async fn answer_chat(
     let messages = convert_messages(fields.messages.unwrap_or_default())?;
     let tools = fields.tools.unwrap_or_default();
     let prompt = (!messages.is_empty()).then_some(Prompt::Chat { messages, tools });
-    answer_prompt(&server, &headers, body, prompt, Endpoint::Chat).await
+    answer_prompt(&server, wait_timer, &headers, body, prompt, Endpoint::Chat).await
 }
 
 async fn answer_generate(
     State(server): State<Arc<Server>>,
+    Extension(wait_timer): Extension<WaitTimer>,
     headers: HeaderMap,
     JsonBody(body): JsonBody<Value>,
 ) -> Result<Response, ApiError> {
@@ -191,6 +200,7 @@ async fn answer_generate(
         }
         return answer_prompt(
             &server,
+            wait_timer,
             &headers,
             body,
             text.map(Prompt::Raw),
@@ -209,6 +219,7 @@ async fn answer_generate(
     });
     answer_prompt(
         &server,
+        wait_timer,
         &headers,
         body,
         prompt,
@@ -220,21 +231,24 @@ async fn answer_generate(
 /// Without a `prompt`, the request only asks to load the model.
 async fn answer_prompt(
     server: &Server,
+    wait_timer: WaitTimer,
     headers: &HeaderMap,
     body: Value,
     prompt: Option<Prompt>,
     endpoint: Endpoint,
 ) -> Result<Response, ApiError> {
-    let start_time = Instant::now();
     reject_generation_fields(&body, OLLAMA_FIELDS, &server.node.model_info().metadata)?;
     let fields: CommonFields = parse_object(&body)?;
     drop(body);
-    let model = server.find_model(fields.model.as_deref()).await?;
+    let model = wait_timer
+        .measure_sync(server.find_model(fields.model.as_deref()))
+        .await?;
     let mut renderer = Renderer {
         model_name: model.name.clone(),
         endpoint,
         answer_text: String::new(),
-        load_duration: start_time.elapsed(),
+        load_duration: wait_timer.elapsed(),
+        progress_source: (fields.kvmesh_progress == Some(true)).then(|| wait_timer.clone()),
     };
     let Some(prompt) = prompt else {
         let mut object = renderer.create_object("", &[]);
@@ -258,6 +272,7 @@ async fn answer_prompt(
         format,
         tool_choice: ToolChoice::Auto,
         allows_parallel_calls: true,
+        wait_timer,
     };
     let answer = server.start_answer(&model, headers, generation)?;
     if fields.stream != Some(false) {
@@ -280,8 +295,10 @@ struct Renderer {
     model_name: String,
     endpoint: Endpoint,
     answer_text: String,
-    /// The time to resolve the model's name, which may wait for the mesh.
+    /// The time to read the request and to resolve the model's name, which may wait for the mesh.
     load_duration: Duration,
+    /// `None` unless the client asked for progress.
+    progress_source: Option<WaitTimer>,
 }
 
 impl Renderer {
@@ -319,7 +336,23 @@ impl StreamFormat for Renderer {
 
     /// The official client raises on a blank line.
     fn render_keep_alive(&self) -> String {
-        encode_json_line(&self.create_object("", &[]))
+        let mut object = self.create_object("", &[]);
+        if let Some(progress) = self
+            .progress_source
+            .as_ref()
+            .and_then(WaitTimer::get_progress)
+        {
+            object["kvmesh_progress"] = json!(progress);
+            object["kvmesh_progress"]["description"] = describe_cause(progress.cause).into();
+        }
+        encode_json_line(&object)
+    }
+
+    fn get_keep_alive_interval(&self) -> Duration {
+        match self.progress_source {
+            Some(_) => PROGRESS_INTERVAL,
+            None => KEEP_ALIVE_INTERVAL,
+        }
     }
 
     fn render_event(&mut self, event: AnswerEvent) -> String {
@@ -356,5 +389,6 @@ fn add_summary(mut object: Value, summary: &AnswerSummary, load_duration: Durati
     object["eval_count"] = summary.completion_tokens.into();
     object["eval_duration"] = decode_ns.into();
     object["kvmesh"] = summary.describe_sources();
+    object["kvmesh_wait"] = json!(summary.wait);
     object
 }

@@ -7,7 +7,7 @@ use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use kvmesh_engine::{OutputFormat, Prompt, ToolCall};
 use kvmesh_node::FinishReason;
 use serde::Deserialize;
@@ -21,6 +21,7 @@ use super::tools::ToolChoice;
 use super::unsupported::{OPENAI_FIELDS, reject_generation_fields};
 use super::{ApiError, Server};
 use crate::answer::{AnswerEvent, AnswerSummary, CompleteAnswer};
+use crate::status::waits::WaitTimer;
 
 #[derive(Deserialize)]
 struct CommonFields {
@@ -65,10 +66,14 @@ struct CompletionFields {
     prompt: StringList,
 }
 
-pub fn create_router() -> Router<Arc<Server>> {
+pub fn create_generation_router() -> Router<Arc<Server>> {
     Router::new()
         .route("/v1/chat/completions", post(create_chat_completion))
         .route("/v1/completions", post(create_completion))
+}
+
+pub fn create_router() -> Router<Arc<Server>> {
+    Router::new()
         .route("/v1/models", get(list_models))
         .route("/v1/models/{*name}", get(get_model))
 }
@@ -99,6 +104,7 @@ fn describe_model(server: &Server, model: &NamedModel) -> Value {
 
 async fn create_chat_completion(
     State(server): State<Arc<Server>>,
+    Extension(wait_timer): Extension<WaitTimer>,
     headers: HeaderMap,
     JsonBody(body): JsonBody<Value>,
 ) -> Result<Response, ApiError> {
@@ -128,11 +134,12 @@ async fn create_chat_completion(
         messages: convert_messages(fields.messages)?,
         tools,
     };
-    answer_prompt(&server, &headers, body, prompt, tool_choice).await
+    answer_prompt(&server, wait_timer, &headers, body, prompt, tool_choice).await
 }
 
 async fn create_completion(
     State(server): State<Arc<Server>>,
+    Extension(wait_timer): Extension<WaitTimer>,
     headers: HeaderMap,
     JsonBody(body): JsonBody<Value>,
 ) -> Result<Response, ApiError> {
@@ -143,11 +150,20 @@ async fn create_completion(
             texts.len()
         ))
     })?;
-    answer_prompt(&server, &headers, body, Prompt::Raw(text), ToolChoice::Auto).await
+    answer_prompt(
+        &server,
+        wait_timer,
+        &headers,
+        body,
+        Prompt::Raw(text),
+        ToolChoice::Auto,
+    )
+    .await
 }
 
 async fn answer_prompt(
     server: &Server,
+    wait_timer: WaitTimer,
     headers: &HeaderMap,
     body: Value,
     prompt: Prompt,
@@ -165,7 +181,9 @@ async fn answer_prompt(
             .schema
             .map_or(OutputFormat::Json, OutputFormat::JsonSchema),
     };
-    let model = server.find_model(fields.model.as_deref()).await?;
+    let model = wait_timer
+        .measure_sync(server.find_model(fields.model.as_deref()))
+        .await?;
     let includes_usage = fields
         .stream_options
         .and_then(|options| options.include_usage)
@@ -187,6 +205,7 @@ async fn answer_prompt(
                 .parallel_tool_calls
                 .unwrap_or(tool_choice == ToolChoice::Auto),
             tool_choice,
+            wait_timer,
         },
     )?;
     Ok(match fields.stream {
@@ -309,6 +328,7 @@ fn add_usage(mut envelope: Value, summary: &AnswerSummary) -> Value {
         "prompt_tokens_details": {"cached_tokens": summary.sources.count_cached_tokens()},
     });
     envelope["kvmesh"] = summary.describe_sources();
+    envelope["kvmesh_wait"] = json!(summary.wait);
     envelope
 }
 

@@ -13,7 +13,7 @@ use super::ApiError;
 use crate::answer::{Answer, AnswerEvent};
 
 /// A prefill can take minutes. This is below the read timeouts of common proxies and HTTP libraries.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
+pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
 
 pub trait StreamFormat: Send + 'static {
     const CONTENT_TYPE: &'static str;
@@ -22,6 +22,10 @@ pub trait StreamFormat: Send + 'static {
     fn render_keep_alive(&self) -> String;
     fn render_event(&mut self, event: AnswerEvent) -> String;
     fn render_error(&self, error: &ApiError) -> String;
+
+    fn get_keep_alive_interval(&self) -> Duration {
+        KEEP_ALIVE_INTERVAL
+    }
 }
 
 /// The response owns `answer`, so a disconnect cancels the request.
@@ -43,13 +47,14 @@ pub fn render_events<F: StreamFormat>(
     let rest = stream::unfold(
         (events.boxed(), format),
         async |(mut events, mut format)| {
-            let chunk = match tokio::time::timeout(KEEP_ALIVE_INTERVAL, events.next()).await {
-                Err(_) => format.render_keep_alive(),
-                Ok(event) => match event? {
-                    Ok(event) => format.render_event(event),
-                    Err(error) => format.render_error(&error.into()),
-                },
-            };
+            let chunk =
+                match tokio::time::timeout(format.get_keep_alive_interval(), events.next()).await {
+                    Err(_) => format.render_keep_alive(),
+                    Ok(event) => match event? {
+                        Ok(event) => format.render_event(event),
+                        Err(error) => format.render_error(&error.into()),
+                    },
+                };
             Some((chunk, (events, format)))
         },
     );

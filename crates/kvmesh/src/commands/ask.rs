@@ -1,15 +1,18 @@
 //! `kvmesh ask`: sends one prompt and prints the answer as it arrives.
 
 use std::io::{BufRead, BufReader};
+use std::time::Instant;
 
 use anyhow::{Context, bail};
 use clap::Args;
-use kvmesh_node::TokenSources;
+use kvmesh_node::{PromptProgress, TokenSources};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::client::ClientOptions;
-use crate::terminal::{Output, print_text, run_with_progress};
+use crate::status::waits::{Wait, describe_cause};
+use crate::terminal::{Output, print_text, run_with_progress, run_with_progress_details};
 
 #[derive(Args)]
 pub struct AskOptions {
@@ -35,10 +38,15 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
         "system": options.system,
         "prompt": options.prompt.join(" "),
         "options": {"num_predict": options.max_tokens},
+        "kvmesh_progress": true,
     });
     let client = options.client_options.connect()?;
-    let mut lines =
-        BufReader::new(client.post_json("/api/generate", &request)?.into_reader()).lines();
+    let start_time = Instant::now();
+    let response = run_with_progress("Waiting for the box", || {
+        client.post_json("/api/generate", &request)
+    })?;
+    let mut lines = BufReader::new(response.into_reader()).lines();
+    let progress = Mutex::new(None);
     // Skips the events that only keep the connection alive.
     let mut read_event = || loop {
         let line = lines
@@ -51,8 +59,26 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
         if event["response"] != "" || event["done"] == true {
             return Ok(event);
         }
+        *progress.lock() = PromptProgress::deserialize(&event["kvmesh_progress"]).ok();
     };
-    let mut event = run_with_progress("The box is reading the prompt", &mut read_event)?;
+    let describe_progress = || {
+        let PromptProgress {
+            cause,
+            ready_tokens,
+            prompt_tokens,
+            ..
+        } = (*progress.lock())?;
+        Some(format!(
+            ". {}: {ready_tokens} of {prompt_tokens} tokens",
+            describe_cause(cause)
+        ))
+    };
+    let mut event = run_with_progress_details(
+        "The box is reading the prompt",
+        describe_progress,
+        &mut read_event,
+    )?;
+    let ttft_s = start_time.elapsed().as_secs_f64();
     let mut answer = String::new();
     loop {
         let text = event["response"].as_str().unwrap_or_default();
@@ -68,14 +94,18 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
     let sources = TokenSources::deserialize(&event["kvmesh"])
         .ok()
         .context("the question is empty")?;
-    let prefill_time_s = event["prompt_eval_duration"].as_f64().unwrap_or_default() / 1e9;
+    // Absent from the answer of a box with 0.4.0.
+    let wait = Wait::deserialize(&event["kvmesh_wait"]).ok();
     output.print_result(
-        json!({"answer": answer, "prefill_time_s": prefill_time_s, "kvmesh": sources}),
+        json!({"answer": answer, "prefill_time_s": ttft_s, "kvmesh": sources, "kvmesh_wait": wait}),
         "",
     )?;
     if !output.is_json {
+        let saving = (wait.filter(|wait| wait.saved_time_s >= 0.05))
+            .map(|wait| format!(" The cache saved {:.1} s.", wait.saved_time_s))
+            .unwrap_or_default();
         eprintln!(
-            "Began after {prefill_time_s:.1} s. Prompt tokens: {} from this box, {} from neighbors, {} computed.",
+            "Began after {ttft_s:.1} s.{saving} Prompt tokens: {} from this box, {} from neighbors, {} computed.",
             sources.local_tokens, sources.fetched_tokens, sources.computed_tokens
         );
     }

@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use clap::Args;
 
-use crate::status::building::BuildingStatus;
+use crate::status::building::{BuildingStatus, SlowBox};
 use crate::status::local::LocalStatus;
+use crate::status::waits::WaitSummary;
 use crate::terminal::{Output, Rows, format_bytes};
 use crate::viewer::ViewerOptions;
 
+const MAX_TEMPLATE_ROW_COUNT: usize = 20;
+
 #[derive(Args)]
 pub struct StatusOptions {
-    /// Poll every box, and print the building's problems, versions and template adoption
+    /// Poll every box, and print the building's waits, problems, versions and template adoption
     #[arg(long)]
     building: bool,
     #[command(flatten)]
@@ -46,6 +49,9 @@ fn format_status(status: &LocalStatus) -> String {
             sources.local_tokens, sources.fetched_tokens, sources.computed_tokens
         ),
     );
+    if let Some(waits) = &status.waits {
+        rows.push("Wait", format_waits(waits));
+    }
     rows.push("Time saved", format!("{:.0} s", node.saved_time_s));
     let [shared_size, private_size, budget] = [
         node.shared_bytes,
@@ -57,8 +63,15 @@ fn format_status(status: &LocalStatus) -> String {
         "Cache",
         format!("{shared_size} shared and {private_size} private, of {budget}"),
     );
-    for template in &node.published_templates {
-        let name = format_template_name(&template.name, template.version, template.is_staged);
+    let mut templates = Vec::from_iter(&node.published_templates);
+    templates.sort_by_key(|template| !template.is_staged);
+    for template in templates.iter().take(MAX_TEMPLATE_ROW_COUNT) {
+        let name = format_template_name(
+            &template.name,
+            template.version,
+            template.is_staged,
+            template.has_staged_edit,
+        );
         rows.push(
             "Template",
             format!(
@@ -67,6 +80,7 @@ fn format_status(status: &LocalStatus) -> String {
             ),
         );
     }
+    push_hidden_count(&mut rows, templates.len(), "kvmesh status --json");
     for name in &status.shared_texts {
         rows.push("Shared text", name);
     }
@@ -117,6 +131,25 @@ fn format_building(status: &BuildingStatus) -> String {
         "Boxes",
         format!("{healthy_count} of {box_count} without problems"),
     );
+    if let Some(waits) = &status.totals.waits {
+        let wait_box_count = status.totals.wait_box_count;
+        rows.push(
+            "Wait",
+            format!(
+                "{}, on {wait_box_count} of {box_count} boxes",
+                format_waits(waits)
+            ),
+        );
+    }
+    for (index, SlowBox { label, waits }) in status.slowest_boxes.iter().enumerate() {
+        rows.push(
+            if index == 0 { "Slowest" } else { "" },
+            format!(
+                "{label}: p50 {:.1} s, p99 {:.1} s. {}",
+                waits.p50_s, waits.p99_s, waits.description
+            ),
+        );
+    }
     for group in &status.problem_groups {
         rows.push(
             "Problem",
@@ -159,22 +192,55 @@ fn format_building(status: &BuildingStatus) -> String {
             format!("{release}: {count} of {box_count} boxes"),
         );
     }
-    for template in &status.templates {
-        let name = format_template_name(&template.name, template.version, template.is_staged);
+    for template in status.templates.iter().take(MAX_TEMPLATE_ROW_COUNT) {
+        let name = format_template_name(
+            &template.name,
+            template.version,
+            template.is_staged,
+            template.has_staged_edit,
+        );
         rows.push(
             "Template",
             format!("{name}: {}", template.describe_counts(box_count)),
         );
     }
+    push_hidden_count(
+        &mut rows,
+        status.templates.len(),
+        "kvmesh template list --adoption",
+    );
     if status.includes_usage {
         rows.push("Time saved", format!("{:.0} s", status.totals.saved_time_s));
     }
     rows.format_text()
 }
 
-fn format_template_name(name: &str, version: u64, is_staged: bool) -> String {
+fn format_waits(waits: &WaitSummary) -> String {
     format!(
-        "{name} (version {version}{})",
-        if is_staged { ", staged" } else { "" }
+        "p50 {:.1} s, p99 {:.1} s over the latest {} prompts ({} abandoned)",
+        waits.p50_s, waits.p99_s, waits.prompt_count, waits.abandoned_count
     )
+}
+
+fn push_hidden_count(rows: &mut Rows, template_count: usize, command: &str) {
+    if template_count > MAX_TEMPLATE_ROW_COUNT {
+        let hidden_count = template_count - MAX_TEMPLATE_ROW_COUNT;
+        rows.push(
+            "",
+            format!("and {hidden_count} more; `{command}` lists all"),
+        );
+    }
+}
+
+fn format_template_name(
+    name: &str,
+    version: u64,
+    is_staged: bool,
+    has_staged_edit: bool,
+) -> String {
+    match (is_staged, has_staged_edit) {
+        (true, _) => format!("{name} (version {version}, staged)"),
+        (_, true) => format!("{name} (earlier text, in effect)"),
+        _ => format!("{name} (version {version})"),
+    }
 }

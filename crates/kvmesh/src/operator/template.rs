@@ -182,7 +182,10 @@ fn list_templates(
             let Some(text) = text else { continue };
             let mut row = vec![
                 name.clone(),
-                template.version.to_string(),
+                match template.staged_text.is_some() && state != "staged" {
+                    true => format!("<{}", template.version),
+                    false => template.version.to_string(),
+                },
                 state.to_owned(),
                 text.len().to_string(),
             ];

@@ -1,22 +1,26 @@
-//! The building at a glance, for its operator: every box, problems first.
+//! The building at a glance, for its operator: every box, problems and long waits first.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::{Member, Mesh};
-use kvmesh_node::TemplateStatus;
+use kvmesh_node::{TemplateStatus, WaitCause};
 use serde::{Deserialize, Serialize};
 
 use super::evidence::{VerifiedEvidence, collect_evidence};
 use super::grant::PollGrant;
+use super::inventory::{Inventory, TagList, TemplateState};
 use super::poller::{PollOutcome, PollResult};
 use super::problems::{MeshSummary, find_problems};
-use super::report::{BoxReport, TemplateTag};
+use super::report::BoxReport;
+use super::waits::{WaitReport, WaitSummary, describe_cause};
 use super::{Poller, Problem, ProblemKind, Reporter};
 use crate::label::{create_sort_key, find_duplicates};
 
 const MAX_GROUP_LABEL_COUNT: usize = 12;
+const SLOWEST_BOX_COUNT: usize = 10;
 /// Per box. Each item takes 2 KB.
 const MAX_EVIDENCE_COUNT: usize = 3;
 
@@ -28,7 +32,13 @@ pub struct BoxFilter {
     flat: Option<String>,
     problem: Option<ProblemKind>,
     release: Option<String>,
+    /// The name of a template whose text in effect a box is not known to have computed.
+    lacks: Option<String>,
+    /// The same for its staged text.
+    lacks_staged: Option<String>,
     limit: Option<usize>,
+    /// Limits [`BuildingStatus::templates`].
+    template_limit: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +51,14 @@ pub struct BuildingStatus {
     pub problem_groups: Vec<ProblemGroup>,
     /// What the operator should do that concerns no single box.
     pub warnings: Vec<String>,
+    /// The highest 99th percentiles first, whatever the filter.
+    #[serde(default)]
+    pub slowest_boxes: Vec<SlowBox>,
+    /// Staged texts first, and then those that the fewest boxes have.
     pub templates: Vec<TemplateAdoption>,
+    /// The length of `templates` before its limit.
+    #[serde(default)]
+    pub template_count: usize,
     /// The number of boxes with each combination of version, model and fingerprint.
     pub releases: BTreeMap<String, usize>,
     /// The boxes that match the filter, before its limit.
@@ -59,6 +76,63 @@ pub struct Totals {
     pub prompt_count: u64,
     pub saved_time_s: f64,
     pub sent_bytes: u64,
+    /// Over the recent prompts of `wait_box_count` boxes. Boxes with 0.4.0 do not list theirs.
+    pub waits: Option<WaitSummary>,
+    #[serde(default)]
+    pub wait_box_count: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SlowBox {
+    pub label: String,
+    pub waits: BoxWaits,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BoxWaits {
+    pub p50_s: f64,
+    /// A box with 0.4.0 reports its 95th percentile instead, and none of the optional fields.
+    pub p99_s: f64,
+    pub prompt_count: Option<usize>,
+    pub abandoned_count: Option<usize>,
+    /// Of the wait at the 99th percentile.
+    pub cause: Option<WaitCause>,
+    /// The cause and the abandoned prompts, in words.
+    pub description: String,
+}
+
+impl BoxWaits {
+    fn new(report: &BoxReport, waits: Option<&WaitReport>) -> Option<Self> {
+        let usage = report.usage.as_ref()?;
+        let Some(waits) = waits else {
+            return Some(Self {
+                p50_s: usage.median_ttft_s?.into(),
+                p99_s: usage.p95_ttft_s?.into(),
+                prompt_count: None,
+                abandoned_count: None,
+                cause: None,
+                description: "Unknown: its version reports only p50 and p95".to_owned(),
+            });
+        };
+        let WaitSummary {
+            prompt_count,
+            abandoned_count,
+            p50_s,
+            p99_s,
+        } = WaitSummary::pool_reports([waits])?;
+        let mut description = describe_cause(waits.cause).to_owned();
+        if abandoned_count > 0 {
+            description += &format!("; {abandoned_count} of {prompt_count} abandoned");
+        }
+        Some(Self {
+            p50_s,
+            p99_s,
+            prompt_count: Some(prompt_count),
+            abandoned_count: Some(abandoned_count),
+            cause: Some(waits.cause),
+            description,
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +159,9 @@ pub struct BoxStatus {
     /// Of the texts in [`BuildingStatus::templates`], those whose state the box has saved.
     pub cached_template_count: usize,
     pub report: Option<BoxReport>,
+    pub waits: Option<BoxWaits>,
+    #[serde(skip)]
+    inventory: Inventory,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,16 +169,26 @@ pub struct TemplateAdoption {
     pub name: String,
     pub version: u64,
     pub is_staged: bool,
+    /// As in [`TemplateStatus`].
+    #[serde(default)]
+    pub has_staged_edit: bool,
     /// Boxes that have this text.
     pub received_count: usize,
     /// Boxes that have also saved all of its state.
     pub cached_count: usize,
+    /// Boxes that have not reported on this text.
+    #[serde(default)]
+    pub unknown_count: usize,
 }
 
 impl TemplateAdoption {
     pub fn describe_counts(&self, box_count: usize) -> String {
+        let suffix = match self.unknown_count {
+            0 => String::new(),
+            count => format!(", unknown for {count}"),
+        };
         format!(
-            "received by {}, computed by {} of {box_count} boxes",
+            "received by {}, computed by {} of {box_count} boxes{suffix}",
             self.received_count, self.cached_count
         )
     }
@@ -115,20 +202,29 @@ impl BuildingStatus {
         grant: Option<PollGrant>,
         filter: &BoxFilter,
     ) -> Self {
-        let templates = reporter.node.get_status().published_templates;
-        let tags: Vec<_> = templates.iter().map(TemplateTag::from).collect();
-        let mut results = poller.view_results(grant, &tags);
+        let node_status = reporter.node.get_status();
+        let mut local_report = reporter.create_report(&node_status);
+        let local_templates = std::mem::take(&mut local_report.templates);
+        let tag_list = TagList::new(&local_templates);
+        let mut results = poller.view_results(grant, &tag_list);
         let local_result = results.entry(mesh.local_id()).or_default();
         local_result.is_current = true;
-        local_result.report = Some((reporter.create_report(), tokio::time::Instant::now()));
-        let reports = results
-            .values_mut()
-            .filter_map(|result| result.report.as_mut());
-        reports.for_each(|(report, _)| report.redact_usage(grant.is_some()));
+        local_result.report = Some((local_report, tokio::time::Instant::now()));
+        local_result.waits = reporter.report_waits();
+        local_result.inventory = Inventory::from_list(&tag_list, &local_templates, true);
+        for result in results.values_mut() {
+            if let Some((report, _)) = &mut result.report {
+                report.redact_usage(grant.is_some());
+                result.waits.take_if(|_| report.usage.is_none());
+            }
+        }
 
         let members = mesh.get_members();
-        let mut boxes = describe_boxes(mesh, &members, results);
-        let templates = count_adoption(templates, &mut boxes);
+        let wait_reports: Vec<_> = (members.iter())
+            .filter_map(|member| results.get(&member.id)?.waits.clone())
+            .collect();
+        let boxes = describe_boxes(mesh, &members, results);
+        let templates = &node_status.published_templates;
         let mut releases = BTreeMap::new();
         for report in boxes.iter().filter_map(|status| status.report.as_ref()) {
             *releases.entry(describe_release(report)).or_default() += 1;
@@ -136,15 +232,30 @@ impl BuildingStatus {
         let mut status = Self {
             pending_count: boxes.iter().filter(|status| status.is_pending).count(),
             includes_usage: grant.is_some(),
-            totals: sum_totals(&boxes),
+            totals: sum_totals(&boxes, &wait_reports),
             problem_groups: group_problems(&boxes),
             warnings: list_warnings(mesh, &members),
-            templates,
+            slowest_boxes: list_slowest_boxes(&boxes),
+            templates: count_adoption(templates, &tag_list, &boxes),
+            template_count: templates.len(),
             releases,
             matching_count: 0,
             boxes,
         };
         status.boxes.retain(|status| filter.matches_box(status));
+        for (name, is_staged) in [(&filter.lacks, false), (&filter.lacks_staged, true)] {
+            let Some(name) = name else { continue };
+            let index = (templates.iter())
+                .find(|template| template.name == *name && template.is_staged == is_staged)
+                .map(|template| tag_list.find_index(template.into()));
+            status.boxes.retain(|status| {
+                index
+                    .is_some_and(|index| status.inventory.get_state(index) != TemplateState::Cached)
+            });
+        }
+        status
+            .templates
+            .truncate(filter.template_limit.unwrap_or(usize::MAX));
         status.matching_count = status.boxes.len();
         if let Some(limit) = filter.limit {
             status.boxes.truncate(limit);
@@ -175,7 +286,7 @@ fn describe_release(report: &BoxReport) -> String {
     )
 }
 
-/// Returns the boxes, those with the most serious problems first.
+/// Returns the boxes, those with the most serious problems first, and then the slowest.
 fn describe_boxes(
     mesh: &Mesh,
     members: &[Arc<Member>],
@@ -189,6 +300,8 @@ fn describe_boxes(
             outcome,
             report,
             is_current,
+            waits,
+            inventory,
             ..
         } = results.remove(&member.id).unwrap_or_default();
         let mut problems = match (outcome, &report) {
@@ -227,7 +340,9 @@ fn describe_boxes(
             last_seen_s: report.as_ref().map(|(_, time)| time.elapsed().as_secs()),
             problems,
             evidence,
-            cached_template_count: 0,
+            cached_template_count: inventory.count_cached(),
+            inventory,
+            waits: (report.as_ref()).and_then(|(report, _)| BoxWaits::new(report, waits.as_ref())),
             report: report.map(|(report, _)| report),
         }
     };
@@ -237,54 +352,71 @@ fn describe_boxes(
         (
             worst_kind.is_none(),
             worst_kind,
+            Reverse(
+                status
+                    .waits
+                    .as_ref()
+                    .map(|waits| (waits.p99_s * 1e3) as u64),
+            ),
             create_sort_key(&status.label),
         )
     });
     boxes
 }
 
-/// Replaces the reports' lists of templates, which would be most of the response, with counts.
+fn list_slowest_boxes(boxes: &[BoxStatus]) -> Vec<SlowBox> {
+    let describe_box = |status: &BoxStatus| {
+        Some(SlowBox {
+            waits: status.waits.clone()?,
+            label: status.label.clone(),
+        })
+    };
+    let mut slow_boxes: Vec<_> = boxes.iter().filter_map(describe_box).collect();
+    slow_boxes.sort_by(|left, right| right.waits.p99_s.total_cmp(&left.waits.p99_s));
+    slow_boxes.truncate(SLOWEST_BOX_COUNT);
+    slow_boxes
+}
+
 fn count_adoption(
-    templates: Vec<TemplateStatus>,
-    boxes: &mut [BoxStatus],
+    templates: &[TemplateStatus],
+    tag_list: &TagList,
+    boxes: &[BoxStatus],
 ) -> Vec<TemplateAdoption> {
-    let indices: BTreeMap<_, _> = templates.iter().map(TemplateTag::from).zip(0..).collect();
-    let mut adoptions: Vec<_> = (templates.into_iter())
-        .map(
-            |TemplateStatus {
-                 name,
-                 version,
-                 is_staged,
-                 ..
-             }| TemplateAdoption {
-                name,
-                version,
-                is_staged,
-                received_count: 0,
-                cached_count: 0,
-            },
-        )
-        .collect();
-    for status in boxes {
-        let entries = status
-            .report
-            .iter_mut()
-            .flat_map(|report| report.templates.drain(..));
-        // The map counts a tag once, however often a box lists it.
-        let entries: BTreeMap<usize, _> = entries
-            .filter_map(|entry| Some((*indices.get(&entry.tag)?, entry.is_cached)))
-            .collect();
-        for (index, is_cached) in entries {
-            adoptions[index].received_count += 1;
-            adoptions[index].cached_count += usize::from(is_cached);
-            status.cached_template_count += usize::from(is_cached);
+    let describe_template = |template: &TemplateStatus| {
+        let index = tag_list.find_index(template.into());
+        let count_boxes = |state| {
+            (boxes.iter())
+                .filter(|status| status.inventory.get_state(index) == state)
+                .count()
+        };
+        let cached_count = count_boxes(TemplateState::Cached);
+        TemplateAdoption {
+            name: template.name.clone(),
+            version: template.version,
+            is_staged: template.is_staged,
+            has_staged_edit: template.has_staged_edit,
+            received_count: cached_count + count_boxes(TemplateState::Received),
+            cached_count,
+            unknown_count: count_boxes(TemplateState::Unknown),
         }
-    }
+    };
+    let mut adoptions: Vec<_> = templates.iter().map(describe_template).collect();
+    adoptions.sort_by_key(|adoption| {
+        (
+            !adoption.is_staged,
+            adoption.received_count,
+            adoption.cached_count,
+        )
+    });
     adoptions
 }
 
-fn sum_totals(boxes: &[BoxStatus]) -> Totals {
-    let mut totals = Totals::default();
+fn sum_totals(boxes: &[BoxStatus], wait_reports: &[WaitReport]) -> Totals {
+    let mut totals = Totals {
+        waits: WaitSummary::pool_reports(wait_reports),
+        wait_box_count: wait_reports.len(),
+        ..Totals::default()
+    };
     for status in boxes {
         totals.box_count += 1;
         totals.non_sharing_box_count += usize::from(
@@ -361,7 +493,11 @@ fn list_warnings(mesh: &Mesh, members: &[Arc<Member>]) -> Vec<String> {
                 .push(template.name);
         }
     }
-    warnings.extend(names_by_count.into_iter().map(|(box_count, names)| {
+    warnings.extend(names_by_count.into_iter().map(|(box_count, mut names)| {
+        if names.len() > MAX_GROUP_LABEL_COUNT {
+            let hidden_count = names.drain(MAX_GROUP_LABEL_COUNT..).count();
+            names.push(format!("{hidden_count} more"));
+        }
         format!(
             "{box_count} boxes cannot fetch the state of {}, and compute it themselves: no box with their model vouches for it. \
              Run `kvmesh template republish` through one that you trust.",

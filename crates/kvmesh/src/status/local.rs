@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::probe::{ProbeOutcome, ProbeResult};
 use super::problems::{MeshSummary, find_problems};
 use super::report::BoxReport;
+use super::waits::WaitSummary;
 use super::{Problem, ProblemKind, Reporter, count_reachable, list_neighbors};
 
 pub const STATUS_PATH: &str = "/status";
@@ -29,6 +30,8 @@ pub struct LocalStatus {
     pub uncoded_state_reason: Option<String>,
     pub report: BoxReport,
     pub node: NodeStatus,
+    /// `None` before the first prompt.
+    pub waits: Option<WaitSummary>,
     pub neighbors: Vec<NeighborStatus>,
     /// The names of the texts that the resident shares.
     pub shared_texts: Vec<String>,
@@ -62,7 +65,11 @@ impl LocalStatus {
         probe: Option<ProbeResult>,
     ) -> Self {
         let node = &reporter.node;
-        let mut report = reporter.create_report();
+        let mut node_status = node.get_status();
+        node_status.recent_ttfts_s = (reporter.wait_log.lock().recent_waits.iter())
+            .map(|wait| wait.ttft_s as f32)
+            .collect();
+        let mut report = reporter.create_report(&node_status);
         let members = node
             .mesh()
             .map(|mesh| mesh.get_members())
@@ -131,7 +138,8 @@ impl LocalStatus {
             },
             neighbors: neighbors.collect(),
             report,
-            node: node.get_status(),
+            node: node_status,
+            waits: WaitSummary::pool_reports(&reporter.report_waits()),
             shared_texts,
             marked_texts,
         }

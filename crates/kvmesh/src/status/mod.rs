@@ -3,12 +3,16 @@
 pub mod building;
 mod evidence;
 pub mod grant;
+mod inventory;
 pub mod local;
 mod poller;
 pub mod probe;
 mod problems;
+mod protocol;
 mod report;
+pub mod waits;
 
-pub use poller::{Poller, answer_status_requests};
+pub use poller::Poller;
 pub use problems::{Problem, ProblemKind};
+pub use protocol::answer_status_requests;
 pub use report::{Reporter, count_reachable, list_neighbors};

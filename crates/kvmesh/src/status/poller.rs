@@ -1,23 +1,20 @@
-//! Collects the members' reports over [`Service::Status`], only while someone views them.
+//! Collects the members' reports, only while someone views them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use kvmesh_core::codec::{decode_versioned, encode_versioned};
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
-use kvmesh_net::transport::Service;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::grant::{GrantLedger, PollGrant};
-use super::report::{BoxReport, Reporter, TemplateTag};
+use super::grant::PollGrant;
+use super::inventory::{Inventory, MAX_UNPAGED_TEMPLATE_COUNT, TagList};
+use super::protocol::{MIN_RESPONSE_INTERVAL, ReportDetails, decode_report, request_report};
+use super::report::BoxReport;
+use super::waits::WaitReport;
 
-/// A box answers a request of another version as one without a grant.
-const REQUEST_VERSION: u8 = 2;
-const REPORT_VERSION: u8 = 1;
 /// A poll carries its handshake in its 2 packets, so a round adds about 70 packets/s to the mesh.
 const POLL_SPACING: Duration = Duration::from_millis(32);
 /// Later rounds then cost about 10 packets/s: 600 boxes are polled every 2 minutes.
@@ -27,13 +24,9 @@ const POLL_INTERVAL_PER_VISIBLE_BOX: Duration = Duration::from_secs(1);
 /// A new visit repeats the polls that are older.
 const MAX_RESULT_AGE: Duration = Duration::from_secs(30);
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(5);
-const POLL_TIMEOUT: Duration = Duration::from_secs(6);
-const POLL_ATTEMPT_COUNT: u32 = 4;
 /// Polling stops this long after the last view. Viewers refresh more often.
 const VIEW_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
-/// Limits the CPU time and airtime that one member's requests can cost.
-const MIN_RESPONSE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PollOutcome {
@@ -50,7 +43,52 @@ pub struct PollResult {
     pub is_current: bool,
     /// The latest readable report, and when it arrived.
     pub report: Option<(BoxReport, Instant)>,
+    pub waits: Option<WaitReport>,
+    pub inventory: Inventory,
     poll_time: Option<Instant>,
+    /// The request that continues an incomplete poll.
+    next_step: Option<PollStep>,
+    /// Counts the invalidations.
+    generation: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PollStep {
+    /// With the page of templates from this index on.
+    Detailed { start_index: usize },
+    /// 0.4.0 reads a grant only from a basic request.
+    Basic,
+}
+
+impl PollResult {
+    /// Stores the answer to `step`, and returns the next step.
+    fn apply_report(
+        &mut self,
+        step: PollStep,
+        has_grant: bool,
+        tag_list: &TagList,
+        (mut report, details): (BoxReport, Option<ReportDetails>),
+    ) -> Option<PollStep> {
+        let templates = std::mem::take(&mut report.templates);
+        let next_index = match (step, details) {
+            (PollStep::Detailed { start_index }, Some(details)) => {
+                self.waits = details.waits;
+                self.inventory
+                    .apply_page(tag_list, start_index, &details.page)
+            }
+            (PollStep::Detailed { .. }, None) if has_grant && report.is_sharing => {
+                return Some(PollStep::Basic);
+            }
+            _ => {
+                let is_complete = templates.len() < MAX_UNPAGED_TEMPLATE_COUNT;
+                self.inventory = Inventory::from_list(tag_list, &templates, is_complete);
+                self.waits = None;
+                None
+            }
+        };
+        self.report = Some((report, Instant::now()));
+        next_index.map(|start_index| PollStep::Detailed { start_index })
+    }
 }
 
 #[derive(Default)]
@@ -58,7 +96,7 @@ struct PollState {
     results: BTreeMap<NodeId, PollResult>,
     /// With the time of its last use.
     grant: Option<(PollGrant, Instant)>,
-    template_tags: Vec<TemplateTag>,
+    tag_list: TagList,
     visible_boxes: BTreeSet<NodeId>,
     view_time: Option<Instant>,
     is_running: bool,
@@ -74,6 +112,8 @@ impl PollState {
         {
             result.is_current = false;
             result.poll_time = None;
+            result.generation += 1;
+            result.next_step = None;
         }
     }
 }
@@ -96,7 +136,7 @@ impl Poller {
     pub fn view_results(
         &self,
         grant: Option<PollGrant>,
-        template_tags: &[TemplateTag],
+        tag_list: &TagList,
     ) -> BTreeMap<NodeId, PollResult> {
         let mut state = self.state.lock();
         state.view_time = Some(Instant::now());
@@ -112,8 +152,11 @@ impl Poller {
                 });
             }
         }
-        if state.template_tags != template_tags {
-            state.template_tags = template_tags.to_vec();
+        if state.tag_list != *tag_list {
+            let old_list = std::mem::replace(&mut state.tag_list, tag_list.clone());
+            for result in state.results.values_mut() {
+                result.inventory.replace_list(&old_list, tag_list);
+            }
             state.invalidate_results(|_| true);
         }
         if !std::mem::replace(&mut state.is_running, true) {
@@ -135,7 +178,7 @@ impl Poller {
 
     async fn poll_while_viewed(self) {
         loop {
-            let (due_member, grant) = {
+            let delay = {
                 let mut state = self.state.lock();
                 state
                     .grant
@@ -147,30 +190,33 @@ impl Poller {
                     state.is_running = false;
                     return;
                 }
-                (
-                    self.take_due_member(&mut state),
-                    state.grant.map(|(grant, _)| grant),
-                )
+                match self.find_due_member(&state) {
+                    Some(id) => {
+                        self.start_poll(&mut state, id);
+                        POLL_SPACING
+                    }
+                    None => IDLE_INTERVAL,
+                }
             };
-            if let Some(id) = due_member {
-                tokio::spawn(self.clone().poll_member(id, grant));
-            }
-            tokio::time::sleep(due_member.map_or(IDLE_INTERVAL, |_| POLL_SPACING)).await;
+            tokio::time::sleep(delay).await;
         }
     }
 
-    fn take_due_member(&self, state: &mut PollState) -> Option<NodeId> {
+    fn find_due_member(&self, state: &PollState) -> Option<NodeId> {
         let interval = self.get_poll_interval();
         let visible_interval = (POLL_INTERVAL_PER_VISIBLE_BOX * state.visible_boxes.len() as u32)
             .clamp(MIN_POLL_INTERVAL, interval);
         let rank_member = |id: NodeId| {
             let is_visible = state.visible_boxes.contains(&id);
-            let interval = if is_visible {
+            let result = state.results.get(&id);
+            let interval = if result.is_some_and(|result| result.next_step.is_some()) {
+                MIN_RESPONSE_INTERVAL
+            } else if is_visible {
                 visible_interval
             } else {
                 interval
             };
-            let poll_time = state.results.get(&id).and_then(|result| result.poll_time);
+            let poll_time = result.and_then(|result| result.poll_time);
             let is_due = poll_time.is_none_or(|time| time.elapsed() >= interval);
             (is_due && id != self.mesh.local_id()).then_some((!is_visible, poll_time, id))
         };
@@ -179,71 +225,46 @@ impl Poller {
             .iter()
             .filter_map(|member| rank_member(member.id))
             .min()?;
-        state.results.entry(id).or_default().poll_time = Some(Instant::now());
         Some(id)
     }
 
-    async fn poll_member(self, id: NodeId, grant: Option<PollGrant>) {
-        let response = request_report(&self.mesh, id, grant).await;
-        let mut state = self.state.lock();
+    fn start_poll(&self, state: &mut PollState, id: NodeId) {
         let result = state.results.entry(id).or_default();
-        // The result was invalidated meanwhile.
-        if result.poll_time.is_none() {
-            return;
-        }
-        let outcome =
-            match response.map(|bytes| decode_versioned::<BoxReport>(REPORT_VERSION, &bytes)) {
-                Some(Ok(report)) if report.is_well_formed() => {
-                    result.report = Some((report, Instant::now()));
+        result.poll_time = Some(Instant::now());
+        let generation = result.generation;
+        let step = (result.next_step.take()).unwrap_or(PollStep::Detailed { start_index: 0 });
+        let query = match step {
+            PollStep::Detailed { start_index } => Some(state.tag_list.create_query(start_index)),
+            PollStep::Basic => None,
+        };
+        let (poller, grant) = (self.clone(), state.grant.map(|(grant, _)| grant));
+        tokio::spawn(async move {
+            let response = request_report(&poller.mesh, id, grant, query).await;
+            let state = &mut *poller.state.lock();
+            let result = state.results.entry(id).or_default();
+            // The result was invalidated meanwhile, so `step` may refer to another tag list.
+            if result.generation != generation {
+                return;
+            }
+            result.next_step = None;
+            result.outcome = Some(match response.map(|bytes| decode_report(&bytes)) {
+                Some(Some(report)) => {
+                    result.next_step =
+                        result.apply_report(step, grant.is_some(), &state.tag_list, report);
                     PollOutcome::Answered
                 }
-                Some(_) => PollOutcome::Incompatible,
+                Some(None) => PollOutcome::Incompatible,
                 None => PollOutcome::Unreachable,
-            };
-        result.outcome = Some(outcome);
-        result.is_current = true;
+            });
+            match result.next_step {
+                // The other box counts its interval from its response.
+                Some(_) => result.poll_time = Some(Instant::now()),
+                None => result.is_current = true,
+            }
+        });
     }
 
     fn get_poll_interval(&self) -> Duration {
         (POLL_INTERVAL_PER_MEMBER * self.mesh.get_members().len() as u32).max(MIN_POLL_INTERVAL)
-    }
-}
-
-/// Returns the encoded report of the box `id`, or `None` after a timeout.
-pub async fn request_report(mesh: &Mesh, id: NodeId, grant: Option<PollGrant>) -> Option<Bytes> {
-    let request = encode_versioned(REQUEST_VERSION, &grant);
-    let call = mesh.transport().call(
-        id,
-        Service::Status,
-        &request,
-        POLL_ATTEMPT_COUNT,
-        POLL_TIMEOUT,
-    );
-    call.await.ok()
-}
-
-pub async fn answer_status_requests(mesh: Mesh, reporter: Reporter, ledger: Arc<GrantLedger>) {
-    let mut requests = mesh.transport().receive_datagrams(Service::Status);
-    let mut response_times = BTreeMap::<NodeId, Instant>::new();
-    while let Some(request) = requests.recv().await {
-        response_times.retain(|_, time| time.elapsed() < MIN_RESPONSE_INTERVAL);
-        let Some(responder) = request
-            .responder
-            .filter(|_| !response_times.contains_key(&request.peer))
-        else {
-            continue;
-        };
-        response_times.insert(request.peer, Instant::now());
-        let is_authorized =
-            match decode_versioned::<Option<PollGrant>>(REQUEST_VERSION, &request.payload) {
-                Ok(Some(grant)) if grant.is_signed(&mesh.operator_key(), &request.peer) => {
-                    ledger.admit_grant(&grant).await
-                }
-                _ => Ok(false),
-            };
-        let mut report = reporter.create_report();
-        report.failed_save_count += u64::from(is_authorized.is_err());
-        report.redact_usage(is_authorized.unwrap_or(false));
-        responder.respond(&encode_versioned(REPORT_VERSION, &report));
     }
 }

@@ -12,7 +12,7 @@ use kvmesh_platform::Disk;
 use tokio::time::timeout;
 
 use super::list_neighbors;
-use super::poller::request_report;
+use super::protocol::request_report;
 
 const WRITE_CHECK_PATH: &str = "state/write-check";
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -80,7 +80,7 @@ impl ProbeResult {
 }
 
 async fn probe_neighbor(mesh: &Mesh, id: NodeId) -> ProbeOutcome {
-    if request_report(mesh, id, None).await.is_some() {
+    if request_report(mesh, id, None, None).await.is_some() {
         return ProbeOutcome::Answered;
     }
     let Some(member) = mesh.get_member(&id) else {
@@ -102,7 +102,7 @@ async fn probe_address(mesh: &Mesh, address: SocketAddr) -> ProbeOutcome {
         .identify_peer(address, IDENTIFY_TIMEOUT)
         .await
     {
-        Some(id) if id != mesh.local_id() => match request_report(mesh, id, None).await {
+        Some(id) if id != mesh.local_id() => match request_report(mesh, id, None, None).await {
             Some(_) => ProbeOutcome::Answered,
             None => classify_missing_report(mesh, id).await,
         },

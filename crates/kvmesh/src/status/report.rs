@@ -1,19 +1,23 @@
-//! What a box reports about itself. It contains no prompt text, and fits one datagram.
+//! What a box reports about itself. It contains no prompt text.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use kvmesh_core::digest::{Digest, Fingerprint};
+use kvmesh_core::digest::Fingerprint;
 use kvmesh_engine::StateReuse;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::Neighbor;
-use kvmesh_node::{Node, NodeStatus, TemplateStatus};
+use kvmesh_node::{Node, NodeStatus};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::inventory::TemplateReport;
+use super::waits::{WaitLog, WaitReport, get_percentile_s};
+
 /// Room for a few blocks of a real model and for the operator's records.
 pub const MIN_FLASH_FREE_BYTES: u64 = 50_000_000;
-const MAX_NAME_BYTES: usize = 64;
-const MAX_TEMPLATE_COUNT: usize = 128;
+pub const MAX_NAME_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BoxReport {
@@ -29,6 +33,7 @@ pub struct BoxReport {
     pub failed_audit_count: u64,
     pub neighbor_count: usize,
     pub reachable_neighbor_count: usize,
+    /// Staged texts first, because the basic format truncates the list.
     pub templates: Vec<TemplateReport>,
     /// It reveals when a household uses its box, so `redact_usage` restricts it.
     pub usage: Option<Usage>,
@@ -55,8 +60,10 @@ impl BoxReport {
     /// Whether the report of another box is fit to be summed and shown.
     pub fn is_well_formed(&self) -> bool {
         self.version.len().max(self.model_name.len()) <= MAX_NAME_BYTES
-            && (self.usage.as_ref())
-                .is_none_or(|usage| usage.saved_time_s.abs() < f64::from(f32::MAX))
+            && (self.usage.as_ref()).is_none_or(|usage| {
+                let mut ttfts_s = usage.median_ttft_s.into_iter().chain(usage.p95_ttft_s);
+                usage.saved_time_s.abs() < f64::from(f32::MAX) && ttfts_s.all(f32::is_finite)
+            })
     }
 }
 
@@ -73,28 +80,10 @@ pub struct Usage {
     pub sent_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TemplateReport {
-    pub tag: TemplateTag,
-    /// Whether the box has saved all of the template's state.
-    pub is_cached: bool,
-}
-
-/// Identifies one text of a published template in a few bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TemplateTag([u8; 6]);
-
-impl From<&TemplateStatus> for TemplateTag {
-    fn from(template: &TemplateStatus) -> Self {
-        let identity = (&template.name, template.version, template.is_staged);
-        let digest = Digest::compute(&kvmesh_core::codec::encode(&identity));
-        Self(std::array::from_fn(|index| digest.0[index]))
-    }
-}
-
 #[derive(Clone)]
 pub struct Reporter {
     pub node: Node,
+    pub wait_log: Arc<Mutex<WaitLog>>,
     data_directory: PathBuf,
     start_time: Instant,
 }
@@ -103,24 +92,22 @@ impl Reporter {
     pub fn new(node: Node, data_directory: PathBuf) -> Self {
         Self {
             node,
+            wait_log: Arc::default(),
             data_directory,
             start_time: Instant::now(),
         }
     }
 
-    pub fn create_report(&self) -> BoxReport {
-        let status = self.node.get_status();
+    pub fn report_waits(&self) -> Option<WaitReport> {
+        self.wait_log.lock().create_report()
+    }
+
+    pub fn create_report(&self, status: &NodeStatus) -> BoxReport {
         let info = self.node.model_info();
         let neighbors = list_neighbors(&self.node);
         let free_space = rustix::fs::statvfs(&self.data_directory).ok();
-        let templates = status
-            .published_templates
-            .iter()
-            .take(MAX_TEMPLATE_COUNT)
-            .map(|template| TemplateReport {
-                tag: template.into(),
-                is_cached: template.saved_token_count >= template.token_count,
-            });
+        let mut templates = Vec::from_iter(&status.published_templates);
+        templates.sort_by_key(|template| !template.is_staged);
         BoxReport {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             model_name: info.name[..info.name.floor_char_boundary(MAX_NAME_BYTES)].to_owned(),
@@ -134,8 +121,12 @@ impl Reporter {
             failed_audit_count: status.failed_audit_count,
             neighbor_count: neighbors.len(),
             reachable_neighbor_count: count_reachable(&neighbors),
-            templates: templates.collect(),
-            usage: Some(summarize_usage(&status, self.node.mesh())),
+            templates: templates.into_iter().map(TemplateReport::from).collect(),
+            usage: Some(summarize_usage(
+                status,
+                self.report_waits(),
+                self.node.mesh(),
+            )),
         }
     }
 }
@@ -150,14 +141,9 @@ pub fn count_reachable(neighbors: &[Neighbor]) -> usize {
     neighbors.iter().filter(is_reachable).count()
 }
 
-fn summarize_usage(status: &NodeStatus, mesh: Option<&Mesh>) -> Usage {
-    let mut ttfts_s = status.recent_ttfts_s.clone();
-    ttfts_s.sort_by(f32::total_cmp);
-    let get_percentile = |percent: usize| {
-        ttfts_s
-            .get((ttfts_s.len() * percent).div_ceil(100).checked_sub(1)?)
-            .copied()
-    };
+fn summarize_usage(status: &NodeStatus, waits: Option<WaitReport>, mesh: Option<&Mesh>) -> Usage {
+    let get_percentile =
+        |percent| Some(get_percentile_s(&waits.as_ref()?.centiseconds, percent)? as f32);
     Usage {
         prompt_count: status.prompt_count,
         median_ttft_s: get_percentile(50),
@@ -171,30 +157,5 @@ fn summarize_usage(status: &NodeStatus, mesh: Option<&Mesh>) -> Usage {
             .map_or(0, |traffic| {
                 traffic.control.sent_bytes + traffic.block.sent_bytes
             }),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn largest_report_fits_one_datagram() {
-        let template = TemplateReport {
-            tag: TemplateTag([u8::MAX; 6]),
-            is_cached: true,
-        };
-        let report = BoxReport {
-            version: "x".repeat(MAX_NAME_BYTES),
-            model_name: "x".repeat(MAX_NAME_BYTES),
-            templates: vec![template; MAX_TEMPLATE_COUNT],
-            usage: Some(Usage::default()),
-            ..BoxReport::default()
-        };
-        // Each of fewer than 20 numbers takes at most 10 bytes.
-        assert!(
-            kvmesh_core::codec::encode(&report).len() + 200
-                <= kvmesh_net::transport::MAX_DATAGRAM_BYTES
-        );
     }
 }

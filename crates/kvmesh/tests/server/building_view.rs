@@ -22,7 +22,7 @@ fn start_box_and_member() -> (TestBox, Mesh, Runtime) {
     start_member_beside(TestBox::start_member("1A", None))
 }
 
-fn start_member_beside(test_box: TestBox) -> (TestBox, Mesh, Runtime) {
+pub fn start_member_beside(test_box: TestBox) -> (TestBox, Mesh, Runtime) {
     let runtime = Runtime::new().unwrap();
     let mesh = runtime.block_on(async {
         let platform = create_platform(OsConfig {

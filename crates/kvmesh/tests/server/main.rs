@@ -1,6 +1,7 @@
 //! Tests of real `kvmesh` processes with the stand-in engine, on loopback.
 
 mod access;
+mod adoption;
 mod apis;
 mod bad_input;
 mod building_view;
@@ -18,3 +19,4 @@ mod operator_commands;
 mod signals;
 mod template_races;
 mod trust;
+mod waits;

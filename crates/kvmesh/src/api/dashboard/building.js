@@ -8,12 +8,13 @@ import {
 const PAGE_ROW_COUNT = 20;
 
 let rowLimit = PAGE_ROW_COUNT;
-// The query parameter and the title of the chosen problem or release.
+let templateLimit = PAGE_ROW_COUNT;
+// The query parameter and the title of the chosen problem, release or template.
 let selection = null;
 let latestRequestNumber = 0;
 
-function createSelectButton(parameter, value, title) {
-  const button = createElement("button", "link", "Show boxes");
+function createSelectButton(parameter, value, title, label = "Show boxes") {
+  const button = createElement("button", "link", label);
   button.addEventListener("click", () => {
     getElement("filter").value = "";
     changeSelection({ query: { [parameter]: value }, title });
@@ -24,7 +25,7 @@ function createSelectButton(parameter, value, title) {
 
 function createProgress(count, boxCount) {
   const bar = Object.assign(createElement("progress"), { max: boxCount, value: count });
-  return createElement("span", "", bar, `${count} of ${boxCount}`);
+  return createElement("span", "", bar, createElement("span", "count", `${count} of ${boxCount}`));
 }
 
 function createProblemGroup({ code, title, remedy, box_count, labels }) {
@@ -41,7 +42,9 @@ function createProblemGroup({ code, title, remedy, box_count, labels }) {
 
 function renderSummary({ totals, includes_usage, pending_count, problem_groups, warnings }) {
   const usageTotals = [
-    ["Prompts", totals.prompt_count],
+    ["Wait: p50", formatDuration(totals.waits?.p50_s)],
+    ["Wait: p99", formatDuration(totals.waits?.p99_s)],
+    ["Prompts answered", totals.prompt_count],
     ["Waiting time saved", formatDuration(totals.saved_time_s)],
     ["Airtime: data sent", formatBytes(totals.sent_bytes)],
   ];
@@ -64,12 +67,35 @@ function renderSummary({ totals, includes_usage, pending_count, problem_groups, 
   renderChildren("notices", notices.length ? notices : [placeholder]);
 }
 
-function renderProgress({ totals, templates, releases }) {
+function formatWaits(waits) {
+  return waits ? `${formatDuration(waits.p50_s)} / ${formatDuration(waits.p99_s)}` : ABSENT;
+}
+
+function renderSlowestBoxes({ totals, includes_usage, slowest_boxes }) {
+  getElement("slowest-section").hidden = !includes_usage;
+  renderTable("slowest", ["Flat", "Wait: p50 / p99", "Cause of the slow wait"], slowest_boxes.map(({ label, waits }) => [
+    label,
+    formatWaits(waits),
+    waits.description,
+  ]));
+  getElement("wait-note").textContent = totals.waits
+    ? `The building's percentiles cover the latest ${totals.waits.prompt_count} prompts of ${totals.wait_box_count} boxes (${totals.waits.abandoned_count} abandoned).`
+    : "";
+}
+
+function createLackButton(template) {
+  const title = `not known to have computed ${formatTemplateName(template)}`;
+  return createSelectButton(template.is_staged ? "lacks_staged" : "lacks", template.name, title, "Show the others");
+}
+
+function renderProgress({ totals, templates, template_count, releases }) {
   renderTable("adoption", ["Template", "Boxes with the text", "Boxes that have computed it"], templates.map((template) => [
     formatTemplateName(template),
-    createProgress(template.received_count, totals.box_count),
-    createProgress(template.cached_count, totals.box_count),
+    createElement("span", "", createProgress(template.received_count, totals.box_count), template.unknown_count ? `, ${template.unknown_count} unknown` : ""),
+    createElement("span", "", createProgress(template.cached_count, totals.box_count), template.cached_count < totals.box_count ? createLackButton(template) : ""),
   ]));
+  getElement("more-templates-button").hidden = templates.length === template_count;
+  getElement("more-templates-button").textContent = `Show more of the ${template_count} texts`;
   renderTable("releases", ["Version, model and fingerprint", "Boxes", ""], Object.entries(releases).map(([release, count]) => [
     release,
     createProgress(count, totals.box_count),
@@ -82,24 +108,22 @@ function describeHealth({ problems, is_pending, report }) {
   return createElement("div", "", ...problems.map((problem) => createElement("div", "problem", problem.summary)));
 }
 
-function renderBoxes({ boxes, templates, includes_usage, matching_count }) {
-  const formatWait = (usage) =>
-    usage?.median_ttft_s == null ? ABSENT : `${formatDuration(usage.median_ttft_s)} / ${formatDuration(usage.p95_ttft_s)}`;
-  const healthColumns = {
+function renderBoxes({ boxes, template_count, includes_usage, matching_count }) {
+  const mainColumns = {
     Flat: (box) => box.label,
+    ...(includes_usage ? { "Wait: p50 / p99": (box) => formatWaits(box.waits) } : {}),
     Health: describeHealth,
     "Last seen": (box) => (box.last_seen_s == null ? ABSENT : box.last_seen_s < 10 ? "Just now" : `${formatDuration(box.last_seen_s)} ago`),
     Version: ({ report }) => report?.version ?? ABSENT,
-    Model: ({ report }) => (report ? `${report.model_name} (${report.fingerprint.slice(0, 8)})` : ABSENT),
-    Templates: (box) => (box.report ? `${box.cached_template_count} of ${templates.length}` : ABSENT),
+    Model: ({ report }) => (report ? createElement("div", "model-name", `${report.model_name} (${report.fingerprint.slice(0, 8)})`) : ABSENT),
+    Templates: (box) => (box.report ? `${box.cached_template_count} of ${template_count}` : ABSENT),
   };
   const usageColumns = {
     "Free flash": ({ report }) => formatBytes(report?.flash_free_bytes),
-    "Wait: typical / slow": ({ report }) => formatWait(report?.usage),
     "Time saved": ({ report }) => formatDuration(report?.usage?.saved_time_s),
     "Data sent": ({ report }) => formatBytes(report?.usage?.sent_bytes),
   };
-  const columns = { ...healthColumns, ...(includes_usage ? usageColumns : {}) };
+  const columns = { ...mainColumns, ...(includes_usage ? usageColumns : {}) };
   renderTable("boxes", Object.keys(columns), boxes.map((box) => Object.values(columns).map((getCell) => getCell(box))));
   getElement("row-count").textContent = `Showing ${boxes.length} of ${matching_count}.`;
   getElement("more-button").hidden = boxes.length === matching_count;
@@ -107,10 +131,11 @@ function renderBoxes({ boxes, templates, includes_usage, matching_count }) {
 
 export async function refreshBuilding() {
   const requestNumber = ++latestRequestNumber;
-  const query = new URLSearchParams({ limit: rowLimit, flat: getElement("filter").value, ...selection?.query });
+  const query = new URLSearchParams({ limit: rowLimit, template_limit: templateLimit, flat: getElement("filter").value, ...selection?.query });
   const building = await fetchJson(`admin/building?${query}`);
   if (requestNumber !== latestRequestNumber) return;
   renderSummary(building);
+  renderSlowestBoxes(building);
   renderProgress(building);
   renderBoxes(building);
 }
@@ -126,3 +151,7 @@ function changeSelection(newSelection, newRowLimit = PAGE_ROW_COUNT) {
 getElement("filter").addEventListener("input", () => changeSelection(selection));
 getElement("selection-button").addEventListener("click", () => changeSelection(null));
 getElement("more-button").addEventListener("click", () => changeSelection(selection, 3 * rowLimit));
+getElement("more-templates-button").addEventListener("click", () => {
+  templateLimit *= 3;
+  changeSelection(selection, rowLimit);
+});

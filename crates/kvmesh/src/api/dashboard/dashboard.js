@@ -2,7 +2,7 @@
 
 import { refreshBox } from "./box.js";
 import { refreshBuilding } from "./building.js";
-import { createMessage, getElement, getViewName, renderChildren } from "./page.js";
+import { createMessage, describeError, getElement, getViewName, renderChildren } from "./page.js";
 
 // Below the server's timeout for a viewer, so that polling continues exactly while the page is visible.
 const REFRESH_INTERVAL_MS = 3000;
@@ -18,8 +18,7 @@ async function refreshView() {
   activeRefreshCount -= 1;
   if (viewName !== getViewName()) return;
   getElement("error").hidden = !error;
-  const message = error instanceof TypeError ? "The box does not answer." : (error?.message ?? "");
-  renderChildren("error", [createMessage("", message)]);
+  renderChildren("error", error ? [createMessage("", describeError(error))] : []);
   for (const name of ["box", "building"]) getElement(`${name}-view`).hidden = name !== viewName || Boolean(error);
 }
 

@@ -1,6 +1,8 @@
 // What both views use. Labels, names and answers come from other people, so all content is inserted as text nodes.
 
 export const ABSENT = "–";
+// With the refresh interval, this keeps a row from saying "Just now" for long after the box has hung.
+export const RESPONSE_TIMEOUT_MS = 6000;
 
 export const getElement = (id) => document.getElementById(id);
 export const getViewName = () => (location.hash === "#building" ? "building" : "box");
@@ -26,6 +28,7 @@ export function formatDuration(seconds) {
 }
 
 export function formatTemplateName(template) {
+  if (template.has_staged_edit) return `${template.name} (earlier text, in effect)`;
   return `${template.name} (version ${template.version}${template.is_staged ? ", staged" : ""})`;
 }
 
@@ -61,16 +64,27 @@ export function renderTotals(id, totals) {
 // The operator's token opens only the building view. The owner's opens both.
 export async function sendRequest(path, options = {}) {
   const token = sessionStorage.getItem(`${getViewName()}-token`) ?? sessionStorage.getItem("box-token");
-  const response = await fetch(path, { ...options, headers: token ? { Authorization: `Bearer ${token}` } : {} });
+  // `fetch` refuses some other characters in a header, and the box all of them.
+  const invalidCharacter = token?.match(/[^ -~]/u)?.[0];
+  const headers = token && !invalidCharacter ? { Authorization: `Bearer ${token}` } : {};
+  const response = await fetch(path, { ...options, headers });
   const needsKey = response.status === 401;
   getElement("key-form").hidden = !needsKey || getViewName() !== "box";
   if (response.ok) return response;
-  if (needsKey && getViewName() === "box") throw new Error("Enter this box's API key, or open the link that `sudo kvmesh dashboard` prints on it.");
+  if (needsKey && getViewName() === "box") {
+    const reason = invalidCharacter ? `An API key cannot contain "${invalidCharacter}". ` : token ? "The key is wrong, or the link has expired. " : "";
+    throw new Error(`${reason}Enter this box's API key, or open the link that \`sudo kvmesh dashboard\` prints on it.`);
+  }
   if (needsKey) throw new Error("Open the link that `kvmesh dashboard` prints on the operator's computer.");
   const { error } = await response.json();
   throw new Error(error.message ?? error);
 }
 
 export async function fetchJson(path) {
-  return (await sendRequest(path)).json();
+  return (await sendRequest(path, { signal: AbortSignal.timeout(RESPONSE_TIMEOUT_MS) })).json();
+}
+
+// `fetch` reports a network failure as a TypeError, and a timeout as a DOMException.
+export function describeError(error) {
+  return error instanceof TypeError || error instanceof DOMException ? "The box does not answer." : error.message;
 }

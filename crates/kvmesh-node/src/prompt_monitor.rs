@@ -1,0 +1,185 @@
+//! How far a prompt has come, and what its time was spent on. It contains no prompt text.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+/// What a client is waiting for. Status reports encode the variant's index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitCause {
+    /// Reading and tokenizing the request. This and `Sync` precede the submission to the node.
+    Request,
+    /// The check for newer templates after a start or a pause.
+    Sync,
+    Queue,
+    /// Reading and importing cached or fetched state.
+    Import,
+    /// Computing shared tokens. A box computes while it fetches, so this includes a slow fetch.
+    Template,
+    PrivateText,
+    Generation,
+}
+
+/// Attributes the elapsed time to one cause after another.
+pub struct CauseTimer {
+    cause: WaitCause,
+    start_time: Instant,
+    earlier_durations: BTreeMap<WaitCause, Duration>,
+}
+
+impl CauseTimer {
+    pub fn new(cause: WaitCause) -> Self {
+        Self {
+            cause,
+            start_time: Instant::now(),
+            earlier_durations: BTreeMap::new(),
+        }
+    }
+
+    pub fn set_cause(&mut self, cause: WaitCause) {
+        *self.earlier_durations.entry(self.cause).or_default() += self.start_time.elapsed();
+        (self.cause, self.start_time) = (cause, Instant::now());
+    }
+
+    /// Returns the longest total duration of one cause, and that cause.
+    pub fn find_main_cause(&self) -> (Duration, WaitCause) {
+        let earlier_duration = self.earlier_durations.get(&self.cause).copied();
+        let duration = earlier_duration.unwrap_or_default() + self.start_time.elapsed();
+        (self.earlier_durations.iter())
+            .map(|(cause, duration)| (*duration, *cause))
+            .fold((duration, self.cause), Ord::max)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PromptProgress {
+    /// The current one.
+    pub cause: WaitCause,
+    pub prompt_tokens: usize,
+    /// Leading tokens whose state is in the engine. Estimated within a step of the prefill.
+    pub ready_tokens: usize,
+    /// The time to compute all other tokens. A fetch shortens it.
+    pub remaining_time_s: f64,
+}
+
+pub struct PromptMonitor {
+    prompt_tokens: usize,
+    shared_tokens: usize,
+    prefill_tokens_per_s: f64,
+    state: Mutex<MonitorState>,
+}
+
+struct MonitorState {
+    timer: CauseTimer,
+    /// The tokens that the engine is computing. Empty between steps.
+    step: Range<usize>,
+    /// `None` until the prefill has ended.
+    saved_time_s: Option<f64>,
+}
+
+impl PromptMonitor {
+    pub(crate) fn new(
+        prompt_tokens: usize,
+        shared_tokens: usize,
+        prefill_tokens_per_s: f64,
+    ) -> Self {
+        Self {
+            prompt_tokens,
+            shared_tokens,
+            prefill_tokens_per_s,
+            state: Mutex::new(MonitorState {
+                timer: CauseTimer::new(WaitCause::Queue),
+                step: 0..0,
+                saved_time_s: None,
+            }),
+        }
+    }
+
+    pub(crate) fn set_cause(&self, cause: WaitCause) {
+        self.state.lock().timer.set_cause(cause);
+    }
+
+    pub(crate) fn start_run(&self) {
+        let is_prefilled = self.state.lock().saved_time_s.is_some();
+        self.set_cause(match is_prefilled {
+            true => WaitCause::Generation,
+            false => WaitCause::Import,
+        });
+    }
+
+    pub(crate) fn start_step(&self, step: Range<usize>) {
+        self.set_cause(match step.start.midpoint(step.end) < self.shared_tokens {
+            true => WaitCause::Template,
+            false => WaitCause::PrivateText,
+        });
+        self.state.lock().step = step;
+    }
+
+    pub(crate) fn finish_step(&self, position: usize) {
+        self.set_cause(WaitCause::Import);
+        self.state.lock().step = position..position;
+    }
+
+    pub(crate) fn finish_prefill(&self, saved_time_s: f64) {
+        self.finish_step(self.prompt_tokens);
+        self.set_cause(WaitCause::Generation);
+        self.state.lock().saved_time_s = Some(saved_time_s);
+    }
+
+    pub fn get_progress(&self) -> PromptProgress {
+        let MonitorState { timer, step, .. } = &*self.state.lock();
+        let computed_tokens = timer.start_time.elapsed().as_secs_f64() * self.prefill_tokens_per_s;
+        let ready_tokens = step.start + step.len().min(computed_tokens as usize);
+        let missing_tokens = self.prompt_tokens.saturating_sub(ready_tokens);
+        PromptProgress {
+            cause: timer.cause,
+            prompt_tokens: self.prompt_tokens,
+            ready_tokens,
+            remaining_time_s: missing_tokens as f64 / self.prefill_tokens_per_s,
+        }
+    }
+
+    pub fn find_main_cause(&self) -> (Duration, WaitCause) {
+        self.state.lock().timer.find_main_cause()
+    }
+
+    /// This prompt's share of [`crate::NodeStatus::saved_time_s`]. 0 until the prefill has ended.
+    pub fn get_saved_time_s(&self) -> f64 {
+        self.state.lock().saved_time_s.unwrap_or(0.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn separate_periods_of_one_cause_add_up() {
+        let monitor = PromptMonitor::new(300, 256, 10.0);
+        advance(Duration::from_secs(3)).await;
+        monitor.start_step(0..256);
+        advance(Duration::from_secs(5)).await;
+        let progress = monitor.get_progress();
+        assert_eq!(
+            (progress.ready_tokens, progress.remaining_time_s),
+            (50, 25.0)
+        );
+        assert_eq!(monitor.find_main_cause().1, WaitCause::Template);
+
+        monitor.finish_step(48);
+        monitor.set_cause(WaitCause::Queue);
+        advance(Duration::from_secs(3)).await;
+        assert_eq!(monitor.get_progress().ready_tokens, 48);
+        assert_eq!(
+            monitor.find_main_cause(),
+            (Duration::from_secs(6), WaitCause::Queue)
+        );
+    }
+}
