@@ -18,7 +18,7 @@ use crate::terminal::{Output, Rows, format_bytes, run_with_progress};
 pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<ExitCode> {
     let (mut rows, mut json) = (
         Rows::default(),
-        json!({"neighbors": [], "flash_free_bytes": null}),
+        json!({"neighbors": [], "flash_free_bytes": null, "warnings": []}),
     );
     let mut problems = match diagnose_stopped_box(options)? {
         Some(problem) => vec![problem],
@@ -50,6 +50,13 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
             json = json!({"neighbors": status.neighbors, "flash_free_bytes": status.report.flash_free_bytes});
             json["state_bytes_per_token"] = json!(status.state_bytes_per_token);
             json["uncoded_state_reason"] = json!(status.uncoded_state_reason);
+            // Not a problem, because `doctor` must succeed during an installation.
+            let warnings = (status.membership)
+                .map_or_else(Vec::new, |membership| membership.invitation_warnings);
+            for warning in &warnings {
+                rows.push("Warning", warning);
+            }
+            json["warnings"] = json!(warnings);
             status.problems
         }
     };

@@ -467,12 +467,22 @@ fn group_problems(boxes: &[BoxStatus]) -> Vec<ProblemGroup> {
     labels_by_kind.into_iter().map(create_group).collect()
 }
 
-fn list_warnings(mesh: &Mesh, members: &[Arc<Member>]) -> Vec<String> {
-    let invitations: BTreeSet<_> = members.iter().map(|member| member.invitation).collect();
-    let mut warnings: Vec<_> = (invitations.iter())
-        .filter(|id| !mesh.is_invitation_closed(id))
-        .map(|id| format!("Anyone with the invitation {id:?} can still enrol a box. When all have joined, run `kvmesh invite --close {id:?}`."))
+/// A box knows only the invitations that have enrolled a member.
+pub(super) fn list_invitation_warnings(mesh: &Mesh) -> Vec<String> {
+    let invitations: BTreeSet<_> = (mesh.get_members().iter())
+        .map(|member| member.invitation)
         .collect();
+    (invitations.iter())
+        .filter(|id| !mesh.is_invitation_closed(id))
+        .map(|id| format!(
+            "Anyone with the invitation {id:?} can still enrol boxes, and two boxes together can change others' answers. \
+             When all have joined, check `kvmesh members` and run `kvmesh invite --close {id:?}`."
+        ))
+        .collect()
+}
+
+fn list_warnings(mesh: &Mesh, members: &[Arc<Member>]) -> Vec<String> {
+    let mut warnings = list_invitation_warnings(mesh);
     // An attestation holds only for the fingerprint of the box that signed it.
     let mut names_by_count = BTreeMap::<_, Vec<_>>::new();
     for template in mesh.get_published_templates() {

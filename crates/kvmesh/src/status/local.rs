@@ -9,6 +9,7 @@ use kvmesh_net::mesh::Mesh;
 use kvmesh_node::NodeStatus;
 use serde::{Deserialize, Serialize};
 
+use super::building::list_invitation_warnings;
 use super::probe::{ProbeOutcome, ProbeResult};
 use super::problems::{MeshSummary, find_problems};
 use super::report::BoxReport;
@@ -46,6 +47,9 @@ pub struct Membership {
     pub operator: PublicKey,
     pub label: Option<String>,
     pub member_count: usize,
+    /// One for each open invitation that has enrolled a member.
+    #[serde(default)]
+    pub invitation_warnings: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -126,6 +130,7 @@ impl LocalStatus {
                 operator: mesh.operator_key(),
                 label: find_member(mesh.local_id()).map(|member| member.label.clone()),
                 member_count: members.len(),
+                invitation_warnings: list_invitation_warnings(mesh),
             }),
             problems,
             state_bytes_per_token: node.model_info().state_bytes_per_token,

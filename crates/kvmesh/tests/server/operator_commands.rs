@@ -279,3 +279,27 @@ fn doctor_names_the_label_file_that_prevented_the_enrolment() {
         );
     }
 }
+
+#[test]
+fn building_view_and_doctor_warn_of_an_invitation_until_it_is_closed() {
+    let test_box = TestBox::start_member("1A", None);
+    let members = test_box.run_json_command(&["members"]);
+    let invitation = members[0]["invitation"].as_str().unwrap();
+    let check_warnings = |expected: bool| {
+        for arguments in [&["status", "--building"][..], &["doctor"]] {
+            let output = String::from_utf8(test_box.run_command(arguments).stdout).unwrap();
+            assert_eq!(output.contains("--close"), expected, "{output}");
+        }
+    };
+    check_warnings(true);
+    let key_option = test_box.write_operator_key();
+    test_box.run_json_command(&[
+        "invite",
+        "--close",
+        invitation,
+        "--yes",
+        "--accept-members",
+        &key_option,
+    ]);
+    check_warnings(false);
+}
