@@ -172,7 +172,8 @@ impl Context {
         layout: &Layout,
         is_background: bool,
     ) -> Result<(), EngineError> {
-        if !shared.is_trusted(&self.get_provenance(usize::MAX)) {
+        let provenance = self.get_provenance(usize::MAX);
+        if !shared.is_trusted(&provenance) || (is_background && !provenance.is_local()) {
             self.erase_state().await?;
         }
         let shared_token_count = layout.boundaries().count_shared_tokens();
@@ -186,7 +187,7 @@ impl Context {
         self.fetched_headers.clear();
         // All chats begin with the same tokens, which would pass their signers on to every block.
         if let Some((start, _)) = self.imports.first()
-            && (is_background || token_count < SLICE_TOKENS)
+            && token_count < SLICE_TOKENS
         {
             token_count = token_count.min(*start);
         }

@@ -40,6 +40,20 @@ fn state_can_be_fetched_seconds_after_its_first_use() {
 }
 
 #[test]
+fn published_state_can_be_fetched_one_computation_after_its_publication() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (_, others) = split_by_rank(&text);
+        let mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+        mesh.publish_template("house", &text).await;
+        sleep_seconds(35).await;
+        let _completion = mesh.nodes[others[1]].submit(create_request(&text, 0));
+        sleep_seconds(1).await;
+        assert!(mesh.nodes[others[1]].get_status().fetched_bytes > 0);
+    });
+}
+
+#[test]
 fn dead_verifiers_cost_only_time_and_signatures_survive_a_power_cut() {
     for dead_count in 0..=3 {
         run_simulation(async {
@@ -125,13 +139,23 @@ fn unrelated_prompt_does_not_inherit_the_fetched_state_of_its_first_token() {
 
 #[test]
 fn audits_of_a_sample_catch_colluding_signers_for_good() {
+    // Wrong state can make the model end its answer before the first token.
+    for max_tokens in [8, 0] {
+        check_sampled_audits(max_tokens);
+    }
+}
+
+fn check_sampled_audits(max_tokens: usize) {
     run_simulation(async {
         let text = create_text("word", 1200);
         let (mut mesh, _, victim) = start_with_collusion(&text, create_settings()).await;
         let request = create_request_with_private_text(&text);
         for fetch_count in 0.. {
             assert!(fetch_count < 60);
-            mesh.ask_unchecked(victim, request.clone()).await;
+            let _completion = mesh.nodes[victim].submit(CompletionRequest {
+                max_tokens: Some(max_tokens),
+                ..request.clone()
+            });
             sleep_seconds(300).await;
             if mesh.nodes[victim].get_status().failed_audit_count > 0 {
                 break;
@@ -178,11 +202,35 @@ fn state_of_a_failed_answer_is_erased_and_audited() {
         let _completion = mesh.nodes[victim]
             .submit(create_marked_request(&text))
             .unwrap();
-        sleep_seconds(20).await;
         mesh.ask(victim, create_request("private text", 0)).await;
         sleep_seconds(120).await;
         let status = mesh.nodes[victim].get_status();
         assert!(status.token_sources.fetched_tokens > 0 && status.failed_audit_count > 0);
+    });
+}
+
+/// The job's blocks count as this box's own, so no revocation would discard them.
+#[test]
+fn background_job_starts_without_the_overflow_of_fetched_state() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let settings = Settings {
+            overflowing_index: Some(split_by_rank(&text).1[1]),
+            ..create_settings()
+        };
+        let (mesh, _, victim) = start_with_collusion(&text, settings).await;
+        // Without an answer, the overflow causes no error.
+        let _completion = mesh.nodes[victim].submit(CompletionRequest {
+            max_tokens: Some(0),
+            ..create_marked_request(&text)
+        });
+        sleep_seconds(60).await;
+        assert!(mesh.nodes[victim].get_status().token_sources.fetched_tokens > 0);
+        let operator = create_operator();
+        let publication = operator.publish_template(mesh.get_mesh(victim), "house", "Be brief. ");
+        publication.await.unwrap();
+        sleep_seconds(60).await;
+        mesh.ask(victim, create_request("private text", 0)).await;
     });
 }
 

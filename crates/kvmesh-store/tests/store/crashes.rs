@@ -59,7 +59,8 @@ async fn run_power_cut_trial(seed: u64) -> usize {
         .map(|id| id.key)
         .collect();
     assert!(saved_keys.is_subset(&announced_keys), "seed {seed}");
-    for path in host.disk.list_paths("blocks/") {
+    for path in host.list_paths_except_key() {
+        assert!(path.starts_with(BLOCK_DIRECTORY), "seed {seed}: {path}");
         let name = &path[BLOCK_DIRECTORY.len() + 1..];
         let mut content = host.disk.get_file(&path).unwrap();
         if name.contains("-private-") {

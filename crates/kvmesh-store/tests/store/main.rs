@@ -120,8 +120,14 @@ impl Host {
             .set_file(&get_path(block), content.slice(..content.len() - 1));
     }
 
+    fn list_paths_except_key(&self) -> Vec<String> {
+        let mut paths = self.disk.list_paths("");
+        paths.retain(|path| !path.starts_with("keys/private-state"));
+        paths
+    }
+
     fn count_file_bytes(&self) -> u64 {
-        let paths = self.disk.list_paths("blocks/");
+        let paths = self.list_paths_except_key();
         paths
             .iter()
             .map(|path| self.disk.get_file(path).unwrap().len() as u64)

@@ -91,7 +91,7 @@ async fn check_steps(steps: Vec<Step>) {
     }
     assert_eq!(announced_ids, readable_ids);
     assert_eq!(
-        BTreeSet::from_iter(host.disk.list_paths("blocks/")),
+        BTreeSet::from_iter(host.list_paths_except_key()),
         expected_paths
     );
     assert_eq!(store.get_used_bytes(), host.count_file_bytes());

@@ -154,6 +154,14 @@ proptest! {
         let first_version = history.version.saturating_sub(HISTORY_LENGTH.into()).max(1);
         if find_replaced_version(&texts).unwrap_or(1) as u64 >= first_version {
             prop_assert_eq!(history.find_previous_text(), expected);
+        } else {
+            // A gap of evicted stagings may cause a refusal, but the text itself must remain.
+            let actual = history.find_previous_text();
+            let is_incomplete = matches!(actual, Err(HistoryError::Incomplete { .. }));
+            prop_assert!(is_incomplete || actual == expected, "{:?}", actual);
+            if let Ok(text) = expected {
+                prop_assert_eq!(&history.list_earlier_texts()[0].text, &text);
+            }
         }
         for version in (first_version..=history.version).chain(history.list_versions()) {
             prop_assert_eq!(history.find_text(version.into()).ok(), find_expected_text(&texts, version));
