@@ -215,6 +215,11 @@ fn background_job_starts_without_the_overflow_of_fetched_state() {
     run_simulation(async {
         let text = create_text("word", 1200);
         let settings = Settings {
+            // A preload after the job would import the state, and overflow, again.
+            policy: Policy {
+                preloads_prefix: false,
+                ..Policy::NO_REPLICATION
+            },
             overflowing_index: Some(split_by_rank(&text).1[1]),
             ..create_settings()
         };
