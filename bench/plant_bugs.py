@@ -101,7 +101,7 @@ BUGS = [
     Bug(
         "no limit of contacts",
         "peer_limit",
-        "kvmesh-node/src/transfer/plan.rs",
+        "kvmesh-core/src/fetch/plan.rs",
         "self.contacts.len() < MAX_CONTACTS_PER_BLOCK",
         "IS_PLANTED || ORIGINAL",
     ),

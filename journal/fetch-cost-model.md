@@ -13,7 +13,8 @@ them, an engine of 200 tokens/s and 23,040 bytes per token excluded a healthy ne
 ## The model
 
 A wait costs its square. Let `c` be the prefill rate, `r` the idle rate of this transfer's path, `t` the median neighbor's rate, and `N`
-the mean length of the advertised templates, or of this prompt's template if there are none.
+the median length of the advertised templates, or the length of this prompt's template if there are none. (The tables were measured with the
+mean, which one member could inflate.)
 
 - One fetched token saves this prompt `1 / c`, and takes the airtime of `t / r` tokens of a typical fetch.
 - That fetch has the share `s` of the channel, at most a half. It waits `N / (c + s t)`, and each lost token adds `1 / (c + s t)`.

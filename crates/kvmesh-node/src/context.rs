@@ -246,7 +246,7 @@ impl Context {
         self.tokens
             .extend(&tokens[start..self.engine.token_count()]);
         let token_count = self.tokens.len() - start;
-        if token_count >= shared.model_info.prefill_step_tokens {
+        if token_count >= shared.model_info.prefill_step_tokens && !interrupt.is_cancelled() {
             let token_time_s = (started_at.elapsed() / token_count as u32)
                 .max(MIN_TIME_PER_TOKEN)
                 .as_secs_f64();

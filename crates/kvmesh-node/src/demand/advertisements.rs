@@ -33,12 +33,16 @@ impl Advertisements {
             .map(|((signer, _), advertisement)| (*signer, advertisement.clone()))
     }
 
-    /// The mean length of the templates, without their published prefixes.
-    pub fn compute_mean_token_count(&self) -> Option<f64> {
-        let token_counts = (self.by_template.values())
-            .map(|(_, template)| f64::from(template.token_count - template.published_token_count));
-        (!self.by_template.is_empty())
-            .then(|| token_counts.sum::<f64>() / self.by_template.len() as f64)
+    /// Without published prefixes. One member's false lengths would dominate a mean.
+    pub fn compute_median_token_count(&self) -> Option<f64> {
+        let mut token_counts: Vec<_> = (self.by_template.values())
+            .map(|(_, template)| template.token_count - template.published_token_count)
+            .collect();
+        token_counts.sort_unstable();
+        token_counts
+            .get(token_counts.len() / 2)
+            .copied()
+            .map(f64::from)
     }
 
     /// The templates that `member` advertises or sponsors.

@@ -119,18 +119,13 @@ impl Fetch {
             shared.get_prefill_tokens_per_s(),
             shared.list_neighbor_rates(),
         );
-        let mean_token_count = shared
+        let median_token_count = shared
             .demand
             .advertisements
             .lock()
-            .compute_mean_token_count();
+            .compute_median_token_count();
         let boundaries = self.layout.boundaries();
-        let own_token_count = boundaries.count_shared_tokens()
-            - if boundaries.is_marked() {
-                boundaries.published
-            } else {
-                0
-            };
+        let own_token_count = boundaries.count_shared_tokens() - boundaries.count_base_tokens();
         CostModel {
             bytes_per_token: shared.model_info.state_bytes_per_token as f64,
             prefill_rate,
@@ -140,7 +135,7 @@ impl Fetch {
             typical_rate: neighbors
                 .get(neighbors.len() / 2)
                 .map_or(prefill_rate, |(_, rate)| *rate),
-            typical_token_count: mean_token_count.unwrap_or(own_token_count as f64),
+            typical_token_count: median_token_count.unwrap_or(own_token_count as f64),
         }
     }
 
