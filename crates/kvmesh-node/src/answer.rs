@@ -138,6 +138,7 @@ async fn prefill_prompt(
     let mut suspended = (job.state.suspended.take())
         .filter(|sequence| is_answering || shared.is_trusted(&sequence.provenance));
     if suspended.is_none() {
+        job.state.sources = TokenSources::default();
         // Refuses an invalid schema before the prefill.
         context.set_sampling(&job.sampling).await?;
     }

@@ -17,7 +17,9 @@ use crate::SubmitError;
 use crate::answer::{Outcome, PromptJob, answer_prompt};
 use crate::background::{BackgroundJob, Purpose, run_background_job};
 use crate::context::{Context, count_min_snapshot_tokens};
-use crate::household::{Preparation, find_preparation, preload_prefix, run_preparation};
+use crate::household::{
+    Preparation, find_preparation, lay_out_next_prefix, preload_prefix, run_preparation,
+};
 use crate::priority::Progress;
 use crate::shared::Shared;
 
@@ -249,43 +251,45 @@ fn precedes_household(purpose: Purpose) -> bool {
 pub async fn run_scheduler(shared: Arc<Shared>, mut context: Context) {
     let mut preemptor = None;
     loop {
-        let has_failed =
-            match shared
-                .work
-                .pop_work(&shared, context.get_reusable_tokens(), preemptor.take())
-            {
-                Work::Prompt(mut job) => {
-                    let _deferral = shared.store.defer_verification();
-                    let outcome = answer_prompt(&shared, &mut context, &mut job).await;
-                    if let Outcome::Preempted(lookup_id) = outcome {
-                        preemptor = Some(lookup_id);
-                        shared.work.state.lock().prompts.push_front(*job);
-                        // They are offered again when the answer ends.
-                        context.discard_deferred_blocks();
-                    }
-                    matches!(outcome, Outcome::Failed)
+        while shared.work.count_prompts() == 0 && lay_out_next_prefix(&shared) {
+            tokio::task::yield_now().await;
+        }
+        let work = shared
+            .work
+            .pop_work(&shared, context.get_reusable_tokens(), preemptor.take());
+        let has_failed = match work {
+            Work::Prompt(mut job) => {
+                let _deferral = shared.store.defer_verification();
+                let outcome = answer_prompt(&shared, &mut context, &mut job).await;
+                if let Outcome::Preempted(lookup_id) = outcome {
+                    preemptor = Some(lookup_id);
+                    shared.work.state.lock().prompts.push_front(*job);
+                    // They are offered again when the answer ends.
+                    context.discard_deferred_blocks();
                 }
-                Work::Background(job, interrupt) => {
-                    match run_background_job(&shared, &mut context, &job, &interrupt).await {
-                        Ok(is_finished) => {
-                            if !is_finished {
-                                shared.work.return_background_job(job);
-                            }
-                            false
+                matches!(outcome, Outcome::Failed)
+            }
+            Work::Background(job, interrupt) => {
+                match run_background_job(&shared, &mut context, &job, &interrupt).await {
+                    Ok(is_finished) => {
+                        if !is_finished {
+                            shared.work.return_background_job(job);
                         }
-                        Err(error) => log_engine_error(&error),
+                        false
                     }
+                    Err(error) => log_engine_error(&error),
                 }
-                Work::Preparation(preparation, interrupt) => {
-                    run_preparation(&shared, &mut context, preparation, &interrupt)
-                        .await
-                        .is_err_and(|error| log_engine_error(&error))
-                }
-                Work::Idle(interrupt) => {
-                    run_idle_period(&shared, &mut context, &interrupt).await;
-                    false
-                }
-            };
+            }
+            Work::Preparation(preparation, interrupt) => {
+                run_preparation(&shared, &mut context, preparation, &interrupt)
+                    .await
+                    .is_err_and(|error| log_engine_error(&error))
+            }
+            Work::Idle(interrupt) => {
+                run_idle_period(&shared, &mut context, &interrupt).await;
+                false
+            }
+        };
         let has_failed = has_failed
             || (save_deferred_blocks(&shared, &mut context).await)
                 .is_err_and(|error| log_engine_error(&error));

@@ -37,6 +37,27 @@ pub struct Preparation {
     is_rebuild: bool,
 }
 
+/// Tokenizes one prefix, because that blocks the node's thread. Returns `false` if none is left.
+pub fn lay_out_next_prefix(shared: &Shared) -> bool {
+    let entries = &mut shared.household.state.lock().prefixes.entries;
+    let Some(entry) = entries.iter_mut().find(|entry| entry.targets.is_none()) else {
+        return false;
+    };
+    let create_target = |is_staged| {
+        Some(Target::new(
+            shared.lay_out_prefix(&entry.prefix, is_staged)?,
+            is_staged,
+        ))
+    };
+    entry.targets = Some(
+        [false, true]
+            .into_iter()
+            .filter_map(create_target)
+            .collect(),
+    );
+    true
+}
+
 /// Next turns come first, then prefixes on texts in effect, then those on staged texts.
 pub fn find_preparation(shared: &Shared) -> Option<Preparation> {
     let state = &mut *shared.household.state.lock();
@@ -46,18 +67,6 @@ pub fn find_preparation(shared: &Shared) -> Option<Preparation> {
         if let Some(step) = find_step(shared, &mut conversation.next_turn, false) {
             return Some(step);
         }
-    }
-    for entry in &mut state.prefixes.entries {
-        let create_target = |is_staged| {
-            let layout = shared.lay_out_prefix(&entry.prefix, is_staged)?;
-            Some(Target::new(layout, is_staged))
-        };
-        entry.targets.get_or_insert_with(|| {
-            [false, true]
-                .into_iter()
-                .filter_map(create_target)
-                .collect()
-        });
     }
     if !shared.policy.rebuilds_prefixes
         || state

@@ -19,7 +19,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-pub use idle::{Preparation, REBUILD_ALLOWANCE, find_preparation, preload_prefix, run_preparation};
+pub use idle::{
+    Preparation, REBUILD_ALLOWANCE, find_preparation, lay_out_next_prefix, preload_prefix,
+    run_preparation,
+};
 
 use crate::shared::Shared;
 use crate::submission::lay_out_prompt;

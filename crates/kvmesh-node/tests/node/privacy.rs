@@ -1,6 +1,7 @@
 //! A member that guesses private text.
 
 use kvmesh_core::trace::Event;
+use kvmesh_node::Policy;
 use kvmesh_sim::run_simulation;
 
 use crate::harness::*;
@@ -93,9 +94,21 @@ struct Observation {
     private_block_count: usize,
 }
 
-fn observe_house_edit(private_text: String) -> Observation {
+fn observe_house_edit(rebuilds_prefixes: bool) -> Observation {
     run_simulation(async move {
-        let mesh = TestMesh::start(3, Settings::with_realistic_engine()).await;
+        let policy = Policy {
+            rebuilds_prefixes,
+            ..Policy::DEFAULT
+        };
+        let mesh = TestMesh::start(
+            3,
+            Settings {
+                policy,
+                ..Settings::with_realistic_engine()
+            },
+        )
+        .await;
+        let private_text = create_text("secret", 3000);
         let house = create_text("house", 600);
         mesh.publish_template("house", &house).await;
         sleep_seconds(900).await;
@@ -132,9 +145,9 @@ fn observe_house_edit(private_text: String) -> Observation {
 
 #[test]
 fn rebuild_of_a_private_prefix_sends_nothing_and_delays_no_shared_block() {
-    let expected = observe_house_edit(String::new());
-    let actual = observe_house_edit(create_text("secret", 3000));
-    assert!(actual.private_block_count >= 24);
+    let expected = observe_house_edit(false);
+    let actual = observe_house_edit(true);
+    assert!(actual.private_block_count >= expected.private_block_count + 12);
     assert_eq!(actual.packet_count, expected.packet_count);
     assert_eq!(actual.save_times.len(), expected.save_times.len());
     for (actual_time, expected_time) in actual.save_times.into_iter().zip(expected.save_times) {
