@@ -9,6 +9,7 @@ use kvmesh_core::identity::NodeId;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::broadcast::BroadcastRequest;
 use super::protocol::{Request, RetryPolicy};
 use super::record::{Record, RecordError, Topic};
 use super::record_set::InsertError;
@@ -74,8 +75,13 @@ impl Mesh {
         {
             return Err(RecordError("a change must consist of operator records".into()).into());
         }
+        let may_withhold = self.may_withhold_records();
         for record in &records {
-            match self.lock_state().insert(record, &[]) {
+            let mut state = self.lock_state();
+            if may_withhold {
+                state.withhold_new_record(record);
+            }
+            match state.insert(record, &[]) {
                 Ok(()) | Err(InsertError::Outdated) => {}
                 Err(error) => return Err(error.into()),
             }
@@ -118,7 +124,12 @@ impl Mesh {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
         let mut interval = POLL_INTERVAL;
         for record in records {
-            let request = Request::Confirm(record.as_ref().into());
+            let is_withheld = self.lock_state().is_withheld(&record.id);
+            let request = if is_withheld && self.transport().is_legacy_peer(&peer) == Some(false) {
+                BroadcastRequest::ConfirmWithheld(record.as_ref().into()).into()
+            } else {
+                Request::Confirm(record.as_ref().into())
+            };
             while !self
                 .call_peer::<bool>(peer, &request, RetryPolicy::NORMAL.with_urgency(true))
                 .await?

@@ -56,9 +56,13 @@ impl Mesh {
             address,
             fingerprint: self.inner.fingerprint,
         };
-        if let Err(error) =
-            state.publish(Topic::Membership, 0, encode(&body).into(), Urgency::Normal)
-        {
+        if let Err(error) = state.publish(
+            Topic::Membership,
+            0,
+            encode(&body).into(),
+            Urgency::Normal,
+            false,
+        ) {
             tracing::warn!(%error, "this box is revoked, or its invitation is closed");
         }
     }

@@ -5,6 +5,7 @@
 
 mod administration;
 mod admission;
+mod broadcast;
 mod clearance;
 mod credentials;
 mod directory;
@@ -128,7 +129,8 @@ impl MemberTopic {
 }
 
 /// How long each box may hold a record before passing it on. Whenever a box passes on one record,
-/// all records pending for that peer go with it.
+/// all records pending for that peer go with it. In a large mesh, an advertisement instead waits
+/// once, for a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
     /// No delay.
@@ -240,6 +242,8 @@ impl Mesh {
         let datagrams = mesh.transport().receive_datagrams(Service::Records);
         platform.spawn(mesh.clone().serve_requests(datagrams));
         platform.spawn(mesh.clone().run_scheduler());
+        platform.spawn(mesh.clone().run_batcher());
+        platform.spawn(mesh.clone().submit_withheld_records());
         platform.spawn(mesh.clone().keep_joined());
         platform.spawn(mesh.clone().find_peers());
         platform.spawn(mesh.clone().spread_revocations());
@@ -327,8 +331,14 @@ impl Mesh {
         body: Bytes,
         urgency: Urgency,
     ) -> Result<(), MeshError> {
-        self.lock_state()
-            .publish(Topic::Member(topic), slot.into(), body, urgency)
+        let may_withhold = self.may_withhold_records();
+        self.lock_state().publish(
+            Topic::Member(topic),
+            slot.into(),
+            body,
+            urgency,
+            may_withhold,
+        )
     }
 
     pub fn subscribe(&self) -> mpsc::UnboundedReceiver<MeshChange> {

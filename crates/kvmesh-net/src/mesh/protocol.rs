@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Mesh;
+use super::broadcast::BroadcastRequest;
 use super::record::{Record, RecordId, RecordKey};
 use crate::transport::{CallProgress, MAX_DATAGRAM_BYTES, Priority, RetryStep, SendTurn, Service};
 
@@ -50,7 +51,9 @@ impl From<&Record> for Announcement {
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// Carries the sender's membership record. The response is a [`JoinResponse`].
-    Join { record: Bytes },
+    Join {
+        record: Bytes,
+    },
     /// New records. `is_selected` tells whether the sender selected the receiver as a link.
     /// The response, if requested, is `()`.
     Push {
@@ -61,7 +64,10 @@ pub enum Request {
     /// The sender no longer selects the receiver as a link. There is no response.
     Unlink,
     /// The response is a [`CompareResponse`].
-    Compare { is_selected: bool, digest: u64 },
+    Compare {
+        is_selected: bool,
+        digest: u64,
+    },
     /// Asks for the records in the buckets of `bucket_mask`. The response is a [`ListResponse`].
     List {
         bucket_mask: u128,
@@ -69,7 +75,10 @@ pub enum Request {
     },
     /// The response is one chunk, from `offset`, of the concatenation of the records in `ids` that
     /// the receiver has.
-    Pull { ids: Vec<RecordId>, offset: u32 },
+    Pull {
+        ids: Vec<RecordId>,
+        offset: u32,
+    },
     /// Offers a record. The response is whether it is on the receiver's flash.
     Confirm(Announcement),
     /// Asks for the revocations and invitation closures. The response is a [`ListResponse`], which
@@ -81,7 +90,9 @@ pub enum Request {
     /// The response is a [`TemplateResponse`]. Boxes before 0.5.0 do not respond.
     QueryTemplates(TemplateQuery),
     /// Asks for a later page of a [`TemplateResponse`]. The response is a [`ListResponse`].
-    ListTemplates { cursor: Option<RecordKey> },
+    ListTemplates {
+        cursor: Option<RecordKey>,
+    },
     /// The response has the bucket digests of the superseded records. Boxes before 0.5.0 do not respond.
     CompareSuperseded,
     /// Asks for the superseded records in the buckets of `bucket_mask`. The response is a
@@ -90,6 +101,7 @@ pub enum Request {
         bucket_mask: u128,
         cursor: Option<RecordId>,
     },
+    Broadcast(BroadcastRequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -286,6 +298,16 @@ impl Mesh {
                     .send_in_turn(peer, Service::Records, &payload, turn);
             }
         });
+    }
+
+    /// Sends `request` once, as soon as congestion allows.
+    pub(super) async fn send_expedited(&self, peer: NodeId, request: &Request) {
+        let (transport, priority) = (
+            self.transport(),
+            self.select_background_priority(&peer, true),
+        );
+        let turn = transport.wait_for_turn(Some(&peer), priority).await;
+        transport.send_in_turn(peer, Service::Records, &encode_message(request), turn);
     }
 
     fn select_background_priority(&self, peer: &NodeId, is_expedited: bool) -> Priority {

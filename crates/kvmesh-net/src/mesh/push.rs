@@ -53,7 +53,7 @@ const BURST_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(20);
 /// See journal/control-traffic.md.
 const GOSSIP_FANOUT: usize = 2;
 /// In a smaller mesh, every link is affordable, and the next push may be hours away.
-const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
+pub const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
 /// An immediate record crosses all links within a second, before any box has measured a delay. On
 /// slow links, larger copies of it fill the queues for 10 s.
 const MAX_IMMEDIATE_INLINE_BYTES: usize = 600;

@@ -9,8 +9,8 @@ use tokio::sync::mpsc;
 
 use super::Mesh;
 use super::protocol::{
-    CompareResponse, JoinResponse, ListResponse, MAX_CHUNK_BYTES, Request, decode_message,
-    encode_message,
+    Announcement, CompareResponse, JoinResponse, ListResponse, MAX_CHUNK_BYTES, Request,
+    decode_message, encode_message,
 };
 use super::record::{Record, RecordId, Topic};
 use super::record_set::{RecordSet, is_in_buckets};
@@ -135,6 +135,7 @@ impl Mesh {
                     && (state.link_table.links.get(&peer))
                         .is_none_or(|link| !link.has_all_revocations);
                 drop(state);
+                self.offer_tree(peer);
                 if may_lack_revocation {
                     self.start_revocation_comparison(peer);
                 }
@@ -149,7 +150,8 @@ impl Mesh {
             } => {
                 let state = self.lock_state();
                 let records = (state.records.iter_after(cursor))
-                    .filter(|record| is_in_buckets(record.id, bucket_mask));
+                    .filter(|record| is_in_buckets(record.id, bucket_mask))
+                    .filter(|record| !state.is_withheld(&record.id));
                 encode_message(&ListResponse::create_page(records))
             }
             Request::CompareSuperseded => {
@@ -161,7 +163,8 @@ impl Mesh {
                 cursor,
             } => {
                 let state = self.lock_state();
-                let records = state.records.superseded().iter_buckets(bucket_mask, cursor);
+                let records = (state.records.superseded().iter_buckets(bucket_mask, cursor))
+                    .filter(|record| !state.is_withheld(&record.id));
                 encode_message(&ListResponse::create_page(records).announcements)
             }
             Request::ListRevocations { digest, cursor } => {
@@ -182,12 +185,18 @@ impl Mesh {
                 offset as usize,
             )),
             Request::Confirm(announcement) => {
-                self.receive_announcements(peer, &[announcement]);
-                let state = self.lock_state();
-                let is_stored = state.records.is_in_effect(&announcement.id);
-                encode_message(&(is_stored && !state.unsaved_ids.contains(&announcement.id)))
+                encode_message(&self.confirm_record(peer, announcement))
             }
+            Request::Broadcast(request) => self.handle_broadcast_request(peer, request),
         }
+    }
+
+    /// Downloads the announced record from `peer`. Returns whether it is on flash already.
+    pub(super) fn confirm_record(&self, peer: NodeId, announcement: Announcement) -> bool {
+        self.receive_announcements(peer, &[announcement]);
+        let state = self.lock_state();
+        state.records.is_in_effect(&announcement.id)
+            && !state.unsaved_ids.contains(&announcement.id)
     }
 
     /// Returns the records of this box and of a few members other than `joining_peer`. Boxes that

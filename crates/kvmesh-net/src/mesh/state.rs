@@ -12,6 +12,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::admission::Admission;
+use super::broadcast::BroadcastState;
 use super::clearance::Clearance;
 use super::freshness::Freshness;
 use super::links::{Link, LinkTable};
@@ -78,6 +79,7 @@ pub struct State {
     /// An address of this box that differs from the listed one, and the one peer that observed it.
     pub unconfirmed_address: Option<(NodeId, IpAddr)>,
     pub burst_detector: BurstDetector,
+    pub broadcast: BroadcastState,
 }
 
 impl State {
@@ -119,6 +121,7 @@ impl State {
             admission: Admission::default(),
             unconfirmed_address: None,
             burst_detector: BurstDetector::default(),
+            broadcast: BroadcastState::default(),
         }
     }
 
@@ -129,6 +132,7 @@ impl State {
         slot: u128,
         body: Bytes,
         urgency: Urgency,
+        may_withhold: bool,
     ) -> Result<(), MeshError> {
         let key = RecordKey {
             topic,
@@ -156,6 +160,9 @@ impl State {
                     },
                     body,
                 )?;
+                if may_withhold {
+                    self.withhold_new_record(&record);
+                }
                 self.insert(&record, &[])?;
                 record
             }
@@ -210,7 +217,7 @@ impl State {
             *republish_count += 1;
             let own = own.clone();
             let body = self.merge_own_record(&own, received);
-            if let Err(error) = self.publish(key.topic, key.slot, body, own.header.urgency) {
+            if let Err(error) = self.publish(key.topic, key.slot, body, own.header.urgency, false) {
                 tracing::warn!(%error, ?key, "cannot publish a record again");
             }
         }
@@ -244,7 +251,9 @@ impl State {
                 _ => {}
             }
         }
-        self.schedule_push(record, holders, !removed_records.is_empty());
+        if !self.register_for_broadcast(record, &removed_records) {
+            self.schedule_push(record, holders, !removed_records.is_empty());
+        }
         self.scheduler_wakeup.notify_one();
         match &record.content {
             Content::Membership(member) => {

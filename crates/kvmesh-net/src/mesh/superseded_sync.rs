@@ -60,7 +60,7 @@ impl Mesh {
         let mut state = self.lock_state();
         let missing_ids: Vec<_> = (state.records.superseded().iter_buckets(bucket_mask, None))
             .map(|record| record.id)
-            .filter(|id| !peer_ids.contains(id))
+            .filter(|id| !peer_ids.contains(id) && !state.is_withheld(id))
             .collect();
         for id in missing_ids {
             state.queue_push(&peer, id, Duration::ZERO);

@@ -34,6 +34,7 @@ impl Mesh {
         if digests.is_empty() {
             return Some(());
         }
+        self.offer_tree(peer);
         // One listing at a time: the first peer usually has all that the others would list.
         let _guard = match self.inner.sync_lock.try_lock() {
             Ok(guard) => Some(guard),
@@ -73,6 +74,7 @@ impl Mesh {
             .iter_after(None)
             .map(|record| record.id)
             .filter(|id| is_in_buckets(*id, bucket_mask) && !peer_ids.contains(id))
+            .filter(|id| !state.is_withheld(id))
             .collect();
         for id in missing_ids {
             state.queue_push(&peer, id, Duration::ZERO);
@@ -105,15 +107,19 @@ impl Mesh {
             let policy = RetryPolicy::NORMAL.with_urgency(lists_revocations);
             page = self.call_peer(peer, &request, policy).await?;
         }
-        for id in &ids {
-            while self.lock_state().pull_queue.contains(id) {
-                sleep(DOWNLOAD_POLL_INTERVAL).await;
-            }
-        }
+        self.wait_for_downloads(&ids).await;
         let state = self.lock_state();
         let is_complete = !state.pull_queue.has_failed_since(&peer, start_time)
             || ids.iter().all(|id| state.records.get_by_id(id).is_some());
         is_complete.then_some(ids)
+    }
+
+    pub(super) async fn wait_for_downloads(&self, ids: impl IntoIterator<Item = &RecordId>) {
+        for id in ids {
+            while self.lock_state().pull_queue.contains(id) {
+                sleep(DOWNLOAD_POLL_INTERVAL).await;
+            }
+        }
     }
 
     /// Returns the bucket digests of `peer`, or none if all equal those of this box.

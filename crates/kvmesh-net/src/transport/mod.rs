@@ -339,6 +339,11 @@ impl Transport {
         self.datagrams.sessions.lock().has_session(peer)
     }
 
+    /// Whether `peer` runs a release before 0.5.0. `None` without a session.
+    pub fn is_legacy_peer(&self, peer: &NodeId) -> Option<bool> {
+        self.datagrams.sessions.lock().is_legacy_peer(peer)
+    }
+
     /// The largest request that crosses any path in the next packet to `peer`, which may be a handshake.
     pub fn get_packet_capacity(&self, peer: &NodeId) -> usize {
         if self.has_session(peer) {

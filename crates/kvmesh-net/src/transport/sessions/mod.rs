@@ -197,6 +197,11 @@ impl SessionTable {
             .is_some_and(|entry| !entry.sessions.is_empty())
     }
 
+    pub fn is_legacy_peer(&self, peer: &NodeId) -> Option<bool> {
+        let session = self.peers.get(peer)?.sessions.last()?;
+        Some(!accepts_fragments(session.remote_epoch))
+    }
+
     pub fn remove_peer(&mut self, peer: &NodeId) {
         self.peers.remove(peer);
         self.session_owners.retain(|_, owner| owner != peer);

@@ -1,0 +1,108 @@
+//! The encoding of a batch, and its reassembly from chunks.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::NodeId;
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use serde::{Deserialize, Serialize};
+
+use super::tree::TreeStatus;
+use crate::mesh::MAX_RECORD_BYTES;
+use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_COUNT};
+use crate::transport::SAFE_DATAGRAM_BYTES;
+
+/// Larger chunks would cost acknowledgements of path MTU probes.
+pub const CHUNK_BYTES: usize = SAFE_DATAGRAM_BYTES - 24;
+/// The largest record, with the records and announcements that can accompany it.
+const MAX_BATCH_BYTES: usize = MAX_RECORD_BYTES + (16 << 10);
+const COMPRESSION_LEVEL: u8 = 6;
+const MAX_PARTIAL_BATCH_COUNT: usize = 8;
+const MAX_COMPLETED_ID_COUNT: usize = 64;
+
+pub type BatchId = [u8; 8];
+
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    pub source: NodeId,
+    /// False for a batch of urgent records, which their origin broadcasts itself.
+    pub is_paced: bool,
+    /// Whether leaves acknowledge it too. Other boxes always do.
+    pub is_reliable: bool,
+    pub records: Bytes,
+    /// Of earlier batches' records, for the boxes that missed them.
+    pub announcements: Vec<Announcement>,
+}
+
+impl Batch {
+    pub fn compress(&self) -> Bytes {
+        compress_to_vec(&encode(self), COMPRESSION_LEVEL).into()
+    }
+
+    pub fn decompress(compressed: &[u8]) -> Option<Self> {
+        let encoded = decompress_to_vec_with_limit(compressed, MAX_BATCH_BYTES).ok()?;
+        (decode::<Self>(&encoded).ok())
+            .filter(|batch| batch.announcements.len() <= MAX_ANNOUNCEMENT_COUNT)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Chunk {
+    pub sender_status: TreeStatus,
+    pub batch_id: BatchId,
+    pub index: u8,
+    pub chunk_count: u8,
+    pub data: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ChunkResponse {
+    pub status: TreeStatus,
+    pub missing_indices: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct Reassembler {
+    /// Newest first, like `completed_ids`.
+    partial_batches: VecDeque<(BatchId, Vec<Option<Bytes>>)>,
+    completed_ids: VecDeque<BatchId>,
+}
+
+impl Reassembler {
+    /// Returns the compressed batch if `chunk` completes it.
+    pub fn add_chunk(&mut self, chunk: Chunk) -> Option<Bytes> {
+        if self.completed_ids.contains(&chunk.batch_id) {
+            return None;
+        }
+        let index = (self.partial_batches.iter()).position(|(id, _)| *id == chunk.batch_id);
+        let index = index.unwrap_or_else(|| {
+            let chunks = vec![None; chunk.chunk_count.into()];
+            self.partial_batches.push_front((chunk.batch_id, chunks));
+            self.partial_batches.truncate(MAX_PARTIAL_BATCH_COUNT);
+            0
+        });
+        let (_, chunks) = &mut self.partial_batches[index];
+        *chunks.get_mut(usize::from(chunk.index))? =
+            Some(chunk.data).filter(|data| data.len() <= CHUNK_BYTES);
+        let parts: Vec<&[u8]> = chunks.iter().map(Option::as_deref).collect::<Option<_>>()?;
+        let compressed = parts.concat();
+        self.partial_batches.remove(index);
+        self.mark_completed(chunk.batch_id);
+        Some(compressed.into())
+    }
+
+    pub fn mark_completed(&mut self, batch_id: BatchId) {
+        self.completed_ids.push_front(batch_id);
+        self.completed_ids.truncate(MAX_COMPLETED_ID_COUNT);
+    }
+
+    pub fn list_missing_indices(&self, batch_id: BatchId) -> Vec<u8> {
+        (self.partial_batches.iter())
+            .filter(|(id, _)| *id == batch_id)
+            .flat_map(|(_, chunks)| chunks.iter().zip(0..=u8::MAX))
+            .filter_map(|(chunk, index)| chunk.is_none().then_some(index))
+            .collect()
+    }
+}

@@ -1,0 +1,188 @@
+//! Selects the records of the next batch, and starts its broadcast when the budget allows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use tokio::time::{Instant, timeout};
+
+use super::BroadcastState;
+use super::batch::{Batch, BatchId, CHUNK_BYTES};
+use super::relay::BATCH_LIFETIME;
+use super::tree::Epoch;
+use super::withheld::{Entry, is_urgent};
+use crate::mesh::protocol::MAX_ANNOUNCEMENT_COUNT;
+use crate::mesh::record::Record;
+use crate::mesh::state::State;
+use crate::mesh::{Mesh, Urgency};
+
+/// A batch ends with the record that reaches this size. A larger one saves few acknowledgements,
+/// and delays the next for longer.
+const TARGET_BATCH_BYTES: usize = 5 * CHUNK_BYTES;
+/// A leaf may have missed an unacknowledged batch, which has few records.
+const ANNOUNCED_RECORD_COUNT: usize = 8;
+const LAZY_BATCH_DELAY: Duration = Duration::from_secs(3600);
+/// While boxes keep failing, tree constructions take at most half of the budget.
+const MIN_TREE_AGE: Duration = Duration::from_secs(90);
+/// Links change, and a tree can lose a subtree unnoticed.
+const MAX_TREE_AGE: Duration = Duration::from_secs(6 * 3600);
+/// The pacing delay changes with the budget.
+const POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+impl BroadcastState {
+    pub(super) fn record_broken_tree(&mut self, epoch: Epoch) {
+        if let Some(tree) = self.tree.as_mut().filter(|tree| tree.epoch == epoch) {
+            tree.is_broken = true;
+            self.needs_repair_batch = true;
+            self.batcher_wakeup.notify_one();
+        }
+    }
+
+    /// Call after another box's tree replaced that in which a batch of this box may be in flight.
+    pub(super) fn repeat_recent_batch(&mut self) {
+        if (self.own_batch_time).is_some_and(|time| time.elapsed() < BATCH_LIFETIME) {
+            self.needs_repair_batch = true;
+            self.batcher_wakeup.notify_one();
+        }
+    }
+
+    /// Returns the time until a broken tree may be replaced.
+    fn compute_tree_delay(&self) -> Duration {
+        (self.tree.as_ref().filter(|tree| tree.is_broken)).map_or(Duration::ZERO, |tree| {
+            MIN_TREE_AGE.saturating_sub(tree.creation_time.elapsed())
+        })
+    }
+}
+
+fn fill_batch<'a>(records: impl Iterator<Item = &'a Arc<Record>>) -> Vec<Arc<Record>> {
+    let mut size_bytes = 0;
+    let has_room = |record: &&Arc<Record>| {
+        size_bytes += record.encoded.len();
+        size_bytes - record.encoded.len() < TARGET_BATCH_BYTES
+    };
+    records.take_while(has_room).cloned().collect()
+}
+
+impl State {
+    fn iter_withheld_records(&self) -> impl Iterator<Item = (&Entry, &Arc<Record>)> {
+        (self.broadcast.withheld_records.entries.iter())
+            .filter_map(|(id, entry)| Some((entry, self.records.get_by_id(id)?)))
+    }
+
+    /// Returns the time until the next paced batch, or `None` if no record waits for one.
+    fn compute_batch_delay(&self) -> Option<Duration> {
+        let record_delay = (self.iter_withheld_records())
+            .filter(|(entry, _)| entry.submitter.is_some())
+            .map(|(entry, _)| {
+                (u32::from(entry.is_lazy) * LAZY_BATCH_DELAY)
+                    .saturating_sub(entry.start_time.elapsed())
+            })
+            .min()?;
+        Some(record_delay.max(self.broadcast.budget.compute_pacing_delay()))
+    }
+
+    /// Urgent records go first, and lazy ones last. Within a class, the submitters take turns.
+    fn select_paced_records(&self) -> Vec<Arc<Record>> {
+        let mut queue: Vec<_> = (self.iter_withheld_records())
+            .filter(|(entry, _)| entry.submitter.is_some())
+            .map(|(entry, record)| ((entry.is_lazy, !is_urgent(record)), 0, entry, record))
+            .collect();
+        queue.sort_by_key(|(class, _, entry, _)| (*class, entry.start_time));
+        let mut record_counts = BTreeMap::new();
+        for (_, round_number, entry, _) in &mut queue {
+            let record_count = record_counts.entry(entry.submitter).or_insert(0);
+            *record_count += 1;
+            *round_number = *record_count;
+        }
+        queue.sort_by_key(|(class, round_number, ..)| (*class, *round_number));
+        fill_batch(queue.into_iter().map(|(.., record)| record))
+    }
+
+    /// Returns the urgent records that are due for submission, if the budget allows them.
+    fn select_urgent_records(&self) -> Vec<Arc<Record>> {
+        let is_allowed = self.broadcast.budget.allows_urgent_batch()
+            && self.broadcast.compute_tree_delay().is_zero();
+        let records = self.iter_withheld_records().filter_map(|(entry, record)| {
+            let is_due = entry.deadlines.as_ref()?.submission_time <= Instant::now();
+            (is_allowed && is_due && is_urgent(record)).then_some(record)
+        });
+        fill_batch(records)
+    }
+}
+
+impl Mesh {
+    pub(in crate::mesh) async fn run_batcher(self) {
+        let wakeup = self.lock_state().broadcast.batcher_wakeup.clone();
+        loop {
+            let (batch_delay, needs_repair_batch, tree_delay) = {
+                let mut state = self.lock_state();
+                state.prune_withheld_records();
+                (
+                    state.compute_batch_delay(),
+                    state.broadcast.needs_repair_batch,
+                    state.broadcast.compute_tree_delay(),
+                )
+            };
+            let Some(delay) = needs_repair_batch.then_some(Duration::ZERO).or(batch_delay) else {
+                wakeup.notified().await;
+                continue;
+            };
+            let delay = delay.max(tree_delay);
+            if !delay.is_zero() {
+                let _ = timeout(delay.min(POLL_INTERVAL), wakeup.notified()).await;
+            } else if needs_repair_batch {
+                self.start_batch(&[], false).await;
+            } else {
+                let records = self.lock_state().select_paced_records();
+                self.start_batch(&records, true).await;
+            }
+        }
+    }
+
+    /// Broadcasts from this box, which saves the transfer to the batcher and its pacing delay.
+    pub(super) async fn broadcast_urgent_records(&self) {
+        loop {
+            let records = self.lock_state().select_urgent_records();
+            if records.is_empty() {
+                return;
+            }
+            self.start_batch(&records, false).await;
+        }
+    }
+
+    async fn start_batch(&self, records: &[Arc<Record>], is_paced: bool) {
+        let needs_tree = (self.lock_state().broadcast.tree.as_ref())
+            .is_none_or(|tree| tree.is_broken || tree.creation_time.elapsed() > MAX_TREE_AGE);
+        if needs_tree {
+            self.build_tree();
+        }
+        let (id, batch) = {
+            let state = &mut *self.lock_state();
+            let id: BatchId = state.rng.random();
+            let broadcast = &mut state.broadcast;
+            broadcast.reassembler.mark_completed(id);
+            broadcast.own_batch_time = Some(Instant::now());
+            let is_repair = std::mem::take(&mut broadcast.needs_repair_batch);
+            let announcements = (broadcast.recent_records.iter())
+                .take(if is_repair {
+                    MAX_ANNOUNCEMENT_COUNT
+                } else {
+                    ANNOUNCED_RECORD_COUNT
+                })
+                .filter_map(|(id, _)| Some(state.records.get_by_id(id)?.as_ref().into()));
+            let batch = Batch {
+                source: state.local_id,
+                is_paced,
+                is_reliable: is_repair
+                    || (records.iter()).any(|record| record.header.urgency == Urgency::Immediate),
+                records: (records.iter())
+                    .flat_map(|record| record.encoded.iter().copied())
+                    .collect(),
+                announcements: announcements.collect(),
+            };
+            (id, batch)
+        };
+        (self.accept_batch(self.local_id(), id, &batch, batch.compress())).await;
+    }
+}

@@ -1,0 +1,227 @@
+//! Receives a batch over one edge of the tree, and sends it over the others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::identity::NodeId;
+use tokio::time::{Instant, timeout};
+
+use super::BroadcastRequest;
+use super::batch::{Batch, BatchId, CHUNK_BYTES, Chunk, ChunkResponse};
+use super::tree::Epoch;
+use crate::mesh::Mesh;
+use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy};
+use crate::mesh::record::{Record, RecordId};
+
+/// By then a batch has crossed the mesh, or a failure has been reported.
+pub const BATCH_LIFETIME: Duration = Duration::from_secs(60);
+/// Chunks per acknowledgement.
+const WINDOW_SIZE: usize = 8;
+/// How long a batch waits for the download of the earlier records that it announces.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct RelayedBatch {
+    id: BatchId,
+    source: NodeId,
+    is_reliable: bool,
+    compressed: Bytes,
+    arrival_time: Instant,
+}
+
+impl RelayedBatch {
+    pub fn is_in_flight(&self) -> bool {
+        self.arrival_time.elapsed() < BATCH_LIFETIME
+    }
+}
+
+impl Mesh {
+    pub(super) fn receive_chunk(&self, peer: NodeId, chunk: Chunk) -> Option<ChunkResponse> {
+        let broadcast = &mut self.lock_state().broadcast;
+        let tree = (broadcast.tree.as_mut()).filter(|tree| tree.edges.contains_key(&peer))?;
+        let (epoch, batch_id, sender_status) = (tree.epoch, chunk.batch_id, chunk.sender_status);
+        if let Some(compressed) = broadcast.reassembler.add_chunk(chunk)
+            && (broadcast.limiters.relay)
+                .try_spend((), compressed.len().div_ceil(CHUNK_BYTES) as f64)
+            && let Some(batch) = Batch::decompress(&compressed)
+        {
+            let (mesh, has_lost_edges) = (self.clone(), tree.update_edge(peer, sender_status));
+            self.inner.platform.spawn(async move {
+                mesh.accept_batch(peer, batch_id, &batch, compressed).await;
+                if has_lost_edges {
+                    mesh.report_broken_tree(batch.source, epoch).await;
+                }
+            });
+        }
+        Some(ChunkResponse {
+            status: tree.get_status(),
+            missing_indices: broadcast.reassembler.list_missing_indices(batch_id),
+        })
+    }
+
+    /// Stores the records of `batch`, and sends it over all edges but that to `sender`.
+    pub(super) async fn accept_batch(
+        &self,
+        sender: NodeId,
+        id: BatchId,
+        batch: &Batch,
+        compressed: Bytes,
+    ) {
+        let record_ids = self.store_batch(sender, batch, compressed.len().div_ceil(CHUNK_BYTES));
+        self.push_to_legacy_peers(&record_ids);
+        self.download_missed_records(sender, &batch.announcements)
+            .await;
+        let relayed_batch = Arc::new(RelayedBatch {
+            id,
+            source: batch.source,
+            is_reliable: batch.is_reliable || compressed.len() > CHUNK_BYTES,
+            compressed,
+            arrival_time: Instant::now(),
+        });
+        if let Some(tree) = &mut self.lock_state().broadcast.tree {
+            for &peer in tree.edges.keys().filter(|peer| **peer != sender) {
+                let relay = (self.clone()).relay_batch(peer, tree.epoch, relayed_batch.clone());
+                self.inner.platform.spawn(relay);
+            }
+            tree.latest_batch = Some(relayed_batch);
+        }
+    }
+
+    fn store_batch(&self, sender: NodeId, batch: &Batch, chunk_count: usize) -> Vec<RecordId> {
+        // While `records` is alive, `receive_records` does not verify them again.
+        let records: Vec<_> = Record::verify_all(&self.operator_key(), &batch.records)
+            .map_while(Result::ok)
+            .collect();
+        let ids: Vec<_> = records.iter().map(|record| record.id).collect();
+        let mut state = self.lock_state();
+        state.broadcast.withheld_records.begin_relay(&ids);
+        state.receive_records(sender, &batch.records);
+        let broadcast = &mut state.broadcast;
+        broadcast.withheld_records.end_relay(&ids);
+        for id in &ids {
+            broadcast.recent_records.push_front((*id, Instant::now()));
+        }
+        broadcast.recent_records.truncate(MAX_ANNOUNCEMENT_COUNT);
+        let packet_count = chunk_count + chunk_count.div_ceil(WINDOW_SIZE);
+        if batch.is_paced {
+            broadcast.batcher = Some(batch.source);
+            broadcast.batcher_failure_time = None;
+            broadcast.budget.charge_paced(packet_count);
+        } else {
+            broadcast.budget.charge_unpaced(packet_count);
+        }
+        ids
+    }
+
+    /// The subtree behind this box has probably missed the same records, and will ask it for them.
+    async fn download_missed_records(&self, sender: NodeId, announcements: &[Announcement]) {
+        let ids: Vec<_> = (announcements.iter())
+            .map(|announcement| announcement.id)
+            .collect();
+        let mut missing_ids = ids.clone();
+        missing_ids.retain(|id| self.lock_state().needs_record(id));
+        (self.lock_state().broadcast.withheld_records).begin_relay(&ids);
+        self.receive_announcements(sender, announcements);
+        let _ = timeout(DOWNLOAD_TIMEOUT, self.wait_for_downloads(&missing_ids)).await;
+        self.lock_state().broadcast.withheld_records.end_relay(&ids);
+        self.push_to_legacy_peers(&missing_ids);
+    }
+
+    /// Boxes before 0.5.0 are not in the tree.
+    fn push_to_legacy_peers(&self, ids: &[RecordId]) {
+        for peer in self.list_legacy_links() {
+            let mut state = self.lock_state();
+            for id in ids {
+                state.queue_push(&peer, *id, Duration::ZERO);
+            }
+            state.scheduler_wakeup.notify_one();
+        }
+    }
+
+    pub(super) fn list_legacy_links(&self) -> Vec<NodeId> {
+        let mut peers: Vec<_> = self.lock_state().link_table.links.keys().copied().collect();
+        peers.retain(|peer| self.transport().is_legacy_peer(peer) == Some(true));
+        peers
+    }
+
+    pub(super) async fn relay_batch(self, peer: NodeId, epoch: Epoch, batch: Arc<RelayedBatch>) {
+        let is_leaf = (self.lock_state().get_tree(epoch))
+            .and_then(|tree| Some(tree.edges.get(&peer)?.is_leaf))
+            .unwrap_or(true);
+        let needs_response = batch.is_reliable || !is_leaf;
+        let result = self.send_chunks(peer, epoch, &batch, needs_response).await;
+        if result.is_none() && !is_leaf && self.lock_state().get_tree(epoch).is_some() {
+            self.report_broken_tree(batch.source, epoch).await;
+        }
+    }
+
+    /// Returns `None` if `peer` did not receive `batch`, or has lost the edges to pass it on.
+    async fn send_chunks(
+        &self,
+        peer: NodeId,
+        epoch: Epoch,
+        batch: &RelayedBatch,
+        needs_response: bool,
+    ) -> Option<()> {
+        self.lock_state().is_cleared(&peer).then_some(())?;
+        let sender_status = self.lock_state().get_tree(epoch)?.get_status();
+        let chunks = batch.compressed.chunks(CHUNK_BYTES);
+        let chunk_count = chunks.len() as u8;
+        let mut requests: Vec<(u8, Request)> = (chunks.zip(0..chunk_count))
+            .map(|(data, index)| {
+                let chunk = Chunk {
+                    sender_status,
+                    batch_id: batch.id,
+                    index,
+                    chunk_count,
+                    data: batch.compressed.slice_ref(data),
+                };
+                (index, BroadcastRequest::Chunk(chunk).into())
+            })
+            .collect();
+        while let [leading @ .., (last_index, last)] = &requests[..requests.len().min(WINDOW_SIZE)]
+        {
+            for (_, request) in leading {
+                self.send_expedited(peer, request).await;
+            }
+            if !needs_response {
+                self.send_expedited(peer, last).await;
+                break;
+            }
+            let call = self.call_peer::<Option<ChunkResponse>>(peer, last, RetryPolicy::EXPEDITED);
+            let response = call.await??;
+            if (self.lock_state().get_tree(epoch)?).update_edge(peer, response.status) {
+                return None;
+            }
+            // Each round removes a request, so that no response can prolong the loop.
+            let last_index = *last_index;
+            requests.retain(|(index, _)| {
+                *index != last_index && response.missing_indices.contains(index)
+            });
+            if requests.len() < response.missing_indices.len() {
+                return None;
+            }
+        }
+        Some(())
+    }
+
+    async fn report_broken_tree(&self, source: NodeId, epoch: Epoch) {
+        let request = BroadcastRequest::ReportBrokenTree(epoch);
+        self.call_member(source, request, RetryPolicy::EXPEDITED)
+            .await;
+    }
+
+    /// Sends a request whose response is `()` to `member`, which may be this box.
+    pub(super) async fn call_member(
+        &self,
+        member: NodeId,
+        request: BroadcastRequest,
+        policy: RetryPolicy,
+    ) -> Option<()> {
+        if member == self.local_id() {
+            self.handle_broadcast_request(member, request);
+            return Some(());
+        }
+        self.call_peer(member, &request.into(), policy).await
+    }
+}

@@ -1,0 +1,172 @@
+//! Batches of records in a large mesh: their cost, and their recovery from faults.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
+use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, has_template_text, sleep_seconds};
+use crate::scale::set_nearest_peers;
+
+const TOPIC: MemberTopic = MemberTopic::TemplateAdvertisement;
+const BOX_COUNT: usize = 200;
+/// Per box in five minutes.
+const MAX_PACKET_COUNT: u64 = 50;
+
+async fn start_cluster(config: LinkConfig) -> Cluster {
+    let cluster = Cluster::start(config, BOX_COUNT).await;
+    set_nearest_peers(&cluster);
+    sleep_seconds(300).await;
+    cluster.network.take_counters();
+    cluster
+}
+
+/// Publishes an incompressible advertisement on the box `index`.
+fn publish_advertisement(cluster: &Cluster, index: usize, size_bytes: usize, urgency: Urgency) {
+    let mut rng = StdRng::seed_from_u64(index as u64);
+    let body = (0..size_bytes).map(|_| rng.random::<u8>()).collect();
+    (cluster.meshes[index].publish_record(TOPIC, 0, body, urgency)).unwrap();
+}
+
+/// Waits until all boxes but `stopped_indices` have `record_count` advertisements.
+async fn wait_for_records(
+    cluster: &Cluster,
+    stopped_indices: &[usize],
+    record_count: usize,
+    timeout_s: u64,
+) {
+    let indices = (0..BOX_COUNT).filter(|index| !stopped_indices.contains(index));
+    let has_records = |mesh: &Mesh| mesh.get_records(TOPIC).len() == record_count;
+    let delay = cluster.wait_until(indices, timeout_s, has_records).await;
+    println!("{record_count} records after {delay:.1?}");
+}
+
+fn take_packets_per_box(cluster: &Cluster) -> u64 {
+    let packet_count = cluster.network.take_counters().count_packets() / BOX_COUNT as u64;
+    println!("{packet_count} packets per box");
+    packet_count
+}
+
+/// The first are the candidates for the batcher.
+fn sort_indices_by_id(cluster: &Cluster) -> Vec<usize> {
+    let mut indices: Vec<_> = (0..BOX_COUNT).collect();
+    indices.sort_by_key(|index| cluster.get_id(*index));
+    indices
+}
+
+#[test]
+fn stream_of_advertisements_stays_within_the_packet_budget() {
+    run_simulation(async {
+        let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
+        for index in 0..100 {
+            publish_advertisement(&cluster, index, 320, Urgency::Normal);
+            sleep_seconds(3).await;
+        }
+        assert!(take_packets_per_box(&cluster) < MAX_PACKET_COUNT);
+        // The first version of this record is still queued.
+        publish_advertisement(&cluster, 99, 321, Urgency::Lazy);
+        wait_for_records(&cluster, &[], 100, 300).await;
+    });
+}
+
+#[test]
+fn overlapping_publications_on_slow_links_are_confirmed_and_paced_behind_an_edit() {
+    const PUBLICATION_COUNT: usize = 20;
+    run_simulation(async {
+        let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
+        cluster.publish_template(0, "first").await.unwrap();
+        cluster.network.apply_fault(&LinkFault::Degrade {
+            nodes: (0..BOX_COUNT).collect(),
+            mbps: 2.0,
+            loss: 0.02,
+            corruption: 0.0,
+        });
+        sleep_seconds(600).await;
+        cluster.network.take_counters();
+        let publish_text = async |index: usize| {
+            sleep(Duration::from_millis(100 * index as u64)).await;
+            let mut rng = StdRng::seed_from_u64(index as u64);
+            let text: String = (0..7000).map(|_| rng.random_range('a'..='z')).collect();
+            let (mesh, name) = (&cluster.meshes[0], format!("template-{index}"));
+            (cluster.operator.publish_template(mesh, &name, &text).await).unwrap();
+        };
+        join_all((0..PUBLICATION_COUNT).map(|index| publish_text(index))).await;
+        cluster.publish_template(0, "second").await.unwrap();
+        let has_edit = |mesh: &Mesh| has_template_text(mesh, "second");
+        cluster.wait_until(0..BOX_COUNT, 30, has_edit).await;
+        sleep_seconds(270).await;
+        assert!(take_packets_per_box(&cluster) < MAX_PACKET_COUNT);
+        let has_all = |mesh: &Mesh| mesh.get_published_templates().len() > PUBLICATION_COUNT;
+        cluster.wait_until(0..BOX_COUNT, 900, has_all).await;
+    });
+}
+
+#[test]
+fn batches_reach_all_boxes_after_failures_restarts_and_a_partition() {
+    run_simulation(async {
+        let mut cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
+        let indices = sort_indices_by_id(&cluster);
+        let (restarted_indices, stopped_indices) = (&indices[10..50], &indices[50..90]);
+        let origins = &indices[100..];
+        // Every box acknowledges a batch of two chunks.
+        let publish_record = |cluster: &Cluster, index| {
+            publish_advertisement(cluster, origins[index], 1500, Urgency::Normal)
+        };
+        publish_record(&cluster, 0);
+        wait_for_records(&cluster, &[], 1, 30).await;
+
+        sleep_seconds(300).await;
+        for index in restarted_indices.iter().chain(&indices[..1]) {
+            cluster.network.kill_node(*index);
+            cluster.start_box(*index).await;
+        }
+        set_nearest_peers(&cluster);
+        sleep_seconds(300).await;
+        publish_record(&cluster, 1);
+        wait_for_records(&cluster, &[], 2, 60).await;
+
+        sleep_seconds(300).await;
+        let stopped_indices = [stopped_indices, &indices[..1]].concat();
+        for index in &stopped_indices {
+            cluster.network.kill_node(*index);
+        }
+        publish_record(&cluster, 2);
+        wait_for_records(&cluster, &stopped_indices, 3, 90).await;
+
+        sleep_seconds(300).await;
+        (cluster.network).apply_fault(&LinkFault::Partition((0..BOX_COUNT / 2).collect()));
+        publish_record(&cluster, 3);
+        sleep_seconds(300).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(300).await;
+        publish_record(&cluster, 4);
+        wait_for_records(&cluster, &stopped_indices, 5, 3600).await;
+    });
+}
+
+#[test]
+fn confirmed_publication_spreads_without_its_origin_and_without_a_batcher() {
+    run_simulation(async {
+        let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
+        let indices = sort_indices_by_id(&cluster);
+        let origin = indices[4];
+        cluster.publish_template(origin, "first").await.unwrap();
+        sleep_seconds(60).await;
+        for index in &indices[..4] {
+            cluster.network.kill_node(*index);
+        }
+        let mesh = &cluster.meshes[origin];
+        (cluster
+            .operator
+            .publish_template(mesh, "other", "second")
+            .await)
+            .unwrap();
+        cluster.network.kill_node(origin);
+        let has_text = |mesh: &Mesh| has_template_text(mesh, "second");
+        (cluster.wait_until(indices[5..].iter().copied(), 300, has_text)).await;
+    });
+}
