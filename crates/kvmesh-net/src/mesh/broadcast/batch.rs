@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::tree::TreeStatus;
 use crate::mesh::MAX_RECORD_BYTES;
 use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_COUNT};
-use crate::transport::SAFE_DATAGRAM_BYTES;
+use crate::transport::MAX_DATAGRAM_BYTES;
 
-/// Larger chunks would cost acknowledgements of path MTU probes.
-pub const CHUNK_BYTES: usize = SAFE_DATAGRAM_BYTES - 24;
+/// Leaves room for the other fields of a [`Chunk`].
+pub const CHUNK_BYTES: usize = MAX_DATAGRAM_BYTES - 24;
 /// The largest record, with the records and announcements that can accompany it.
 const MAX_BATCH_BYTES: usize = MAX_RECORD_BYTES + (16 << 10);
 const COMPRESSION_LEVEL: u8 = 6;

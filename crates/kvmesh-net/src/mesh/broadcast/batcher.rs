@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use super::BroadcastState;
 use super::batch::{Batch, BatchId, CHUNK_BYTES};
-use super::relay::BATCH_LIFETIME;
+use super::relay::{BATCH_LIFETIME, REPETITION_DELAY};
 use super::tree::Epoch;
 use super::withheld::{Entry, is_urgent};
 use crate::mesh::protocol::MAX_ANNOUNCEMENT_COUNT;
@@ -19,7 +19,7 @@ use crate::mesh::{Mesh, Urgency};
 
 /// A batch ends with the record that reaches this size. A larger one saves few acknowledgements,
 /// and delays the next for longer.
-const TARGET_BATCH_BYTES: usize = 5 * CHUNK_BYTES;
+const TARGET_BATCH_BYTES: usize = 4 * CHUNK_BYTES;
 /// A leaf may have missed an unacknowledged batch, which has few records.
 const ANNOUNCED_RECORD_COUNT: usize = 8;
 const LAZY_BATCH_DELAY: Duration = Duration::from_secs(3600);
@@ -164,6 +164,9 @@ impl Mesh {
             broadcast.reassembler.mark_completed(id);
             broadcast.own_batch_time = Some(Instant::now());
             let is_repair = std::mem::take(&mut broadcast.needs_repair_batch);
+            // The repetition of an isolated batch would cost more than its acknowledgement.
+            let is_isolated = (broadcast.recent_records.front())
+                .is_none_or(|(_, time)| time.elapsed() > REPETITION_DELAY);
             let announcements = (broadcast.recent_records.iter())
                 .take(if is_repair {
                     MAX_ANNOUNCEMENT_COUNT
@@ -175,6 +178,7 @@ impl Mesh {
                 source: state.local_id,
                 is_paced,
                 is_reliable: is_repair
+                    || is_isolated
                     || (records.iter()).any(|record| record.header.urgency == Urgency::Immediate),
                 records: (records.iter())
                     .flat_map(|record| record.encoded.iter().copied())

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 pub const BUDGET_WINDOW: Duration = Duration::from_secs(300);
-/// Per box and window. One batch may exceed it.
-const MAX_PACKET_COUNT: usize = 36;
+/// Per box and window. One batch may exceed it, and path MTU probes and losses add about a sixth.
+const MAX_PACKET_COUNT: usize = 32;
 /// Paced batches get this many packets per window, however many the others take.
 const MIN_PACED_PACKET_COUNT: usize = MAX_PACKET_COUNT / 6;
 

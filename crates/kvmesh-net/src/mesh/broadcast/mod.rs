@@ -64,6 +64,8 @@ pub struct BroadcastState {
     recent_records: VecDeque<(RecordId, Instant)>,
     /// When this box last accepted an `Immediate` record.
     immediate_record_time: Option<Instant>,
+    /// The same for an edit of a template.
+    edit_time: Option<Instant>,
     /// When this box last was the source of a batch.
     own_batch_time: Option<Instant>,
     /// Whether that batch may have missed many boxes.

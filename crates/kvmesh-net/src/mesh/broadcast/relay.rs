@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::BroadcastRequest;
 use super::batch::{Batch, BatchId, CHUNK_BYTES, Chunk, ChunkResponse};
@@ -16,6 +16,8 @@ use crate::mesh::record::{Record, RecordId};
 
 /// By then a batch has crossed the mesh, or a failure has been reported.
 pub const BATCH_LIFETIME: Duration = Duration::from_secs(60);
+/// An unacknowledged batch is sent again after this time, unless a later one announced its records.
+pub const REPETITION_DELAY: Duration = Duration::from_secs(120);
 /// Chunks per acknowledgement.
 const WINDOW_SIZE: usize = 8;
 /// How long a batch waits for the download of the earlier records that it announces.
@@ -152,6 +154,14 @@ impl Mesh {
         let result = self.send_chunks(peer, epoch, &batch, needs_response).await;
         if result.is_none() && !is_leaf && self.lock_state().get_tree(epoch).is_some() {
             self.report_broken_tree(batch.source, epoch).await;
+        }
+        if !needs_response {
+            sleep(REPETITION_DELAY).await;
+            let latest_id = (self.lock_state().get_tree(epoch))
+                .and_then(|tree| Some(tree.latest_batch.as_ref()?.id));
+            if latest_id == Some(batch.id) {
+                self.send_chunks(peer, epoch, &batch, true).await;
+            }
         }
     }
 

@@ -121,9 +121,13 @@ impl State {
     /// Call before inserting a `record` that originates here. An `Immediate` record without a
     /// recent predecessor is not withheld: a flood is faster, and does not stop at a dead box.
     pub(in crate::mesh) fn withhold_new_record(&mut self, record: &Record) {
+        let predecessor_time = if is_template_edit(record) {
+            self.broadcast.edit_time
+        } else {
+            self.broadcast.immediate_record_time
+        };
         let is_flooded = record.header.urgency == Urgency::Immediate
-            && (self.broadcast.immediate_record_time)
-                .is_none_or(|time| time.elapsed() > BUDGET_WINDOW);
+            && predecessor_time.is_none_or(|time| time.elapsed() > BUDGET_WINDOW);
         if is_batchable(record) && !is_flooded && self.needs_record(&record.id) {
             let is_lazy = record.header.urgency == Urgency::Lazy;
             self.schedule_submission(record.id, is_lazy, Duration::ZERO);
@@ -170,6 +174,9 @@ impl State {
             relayed_ids,
         } = &mut broadcast.withheld_records;
         let is_batched = entries.contains_key(&record.id) || relayed_ids.contains(&record.id);
+        if is_template_edit(record) {
+            broadcast.edit_time = Some(Instant::now());
+        }
         if record.header.urgency == Urgency::Immediate {
             broadcast.immediate_record_time = Some(Instant::now());
             if !is_batched {
