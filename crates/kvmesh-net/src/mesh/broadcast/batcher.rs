@@ -11,7 +11,7 @@ use super::BroadcastState;
 use super::batch::{Batch, BatchId, CHUNK_BYTES};
 use super::relay::{BATCH_LIFETIME, REPETITION_DELAY};
 use super::tree::Epoch;
-use super::withheld::{Entry, is_urgent};
+use super::withheld::Entry;
 use crate::mesh::protocol::MAX_ANNOUNCEMENT_COUNT;
 use crate::mesh::record::Record;
 use crate::mesh::state::State;
@@ -75,7 +75,7 @@ impl State {
         let record_delay = (self.iter_withheld_records())
             .filter(|(entry, _)| entry.submitter.is_some())
             .map(|(entry, _)| {
-                (u32::from(entry.is_lazy) * LAZY_BATCH_DELAY)
+                (u32::from(entry.urgency == Urgency::Lazy) * LAZY_BATCH_DELAY)
                     .saturating_sub(entry.start_time.elapsed())
             })
             .min()?;
@@ -86,16 +86,16 @@ impl State {
     fn select_paced_records(&self) -> Vec<Arc<Record>> {
         let mut queue: Vec<_> = (self.iter_withheld_records())
             .filter(|(entry, _)| entry.submitter.is_some())
-            .map(|(entry, record)| ((entry.is_lazy, !is_urgent(record)), 0, entry, record))
+            .map(|(entry, record)| (0, entry, record))
             .collect();
-        queue.sort_by_key(|(class, _, entry, _)| (*class, entry.start_time));
+        queue.sort_by_key(|(_, entry, _)| (entry.urgency, entry.start_time));
         let mut record_counts = BTreeMap::new();
-        for (_, round_number, entry, _) in &mut queue {
+        for (round_number, entry, _) in &mut queue {
             let record_count = record_counts.entry(entry.submitter).or_insert(0);
             *record_count += 1;
             *round_number = *record_count;
         }
-        queue.sort_by_key(|(class, round_number, ..)| (*class, *round_number));
+        queue.sort_by_key(|(round_number, entry, _)| (entry.urgency, *round_number));
         fill_batch(queue.into_iter().map(|(.., record)| record))
     }
 
@@ -105,7 +105,7 @@ impl State {
             && self.broadcast.compute_tree_delay().is_zero();
         let records = self.iter_withheld_records().filter_map(|(entry, record)| {
             let is_due = entry.deadlines.as_ref()?.submission_time <= Instant::now();
-            (is_allowed && is_due && is_urgent(record)).then_some(record)
+            (is_allowed && is_due && entry.urgency == Urgency::Immediate).then_some(record)
         });
         fill_batch(records)
     }

@@ -62,9 +62,9 @@ pub struct BroadcastState {
     reassembler: Reassembler,
     /// The records of the latest batches with their arrival times, newest first.
     recent_records: VecDeque<(RecordId, Instant)>,
-    /// When this box last accepted an `Immediate` record.
-    immediate_record_time: Option<Instant>,
-    /// The same for an edit of a template.
+    /// When this box last accepted a record of a published template.
+    publication_time: Option<Instant>,
+    /// The same for an edit or removal.
     edit_time: Option<Instant>,
     /// When this box last was the source of a batch.
     own_batch_time: Option<Instant>,

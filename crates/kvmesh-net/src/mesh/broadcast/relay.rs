@@ -13,11 +13,14 @@ use super::tree::Epoch;
 use crate::mesh::Mesh;
 use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy};
 use crate::mesh::record::{Record, RecordId};
+use crate::timing::add_jitter;
 
 /// By then a batch has crossed the mesh, or a failure has been reported.
 pub const BATCH_LIFETIME: Duration = Duration::from_secs(60);
 /// An unacknowledged batch is sent again after this time, unless a later one announced its records.
 pub const REPETITION_DELAY: Duration = Duration::from_secs(120);
+/// Longer than a batch takes to reach both ends of a nearby link.
+const FALLBACK_PUSH_DELAY: Duration = Duration::from_secs(8);
 /// Chunks per acknowledgement.
 const WINDOW_SIZE: usize = 8;
 /// How long a batch waits for the download of the earlier records that it announces.
@@ -71,6 +74,9 @@ impl Mesh {
     ) {
         let record_ids = self.store_batch(sender, batch, compressed.len().div_ceil(CHUNK_BYTES));
         self.push_to_legacy_peers(&record_ids);
+        if !batch.is_paced {
+            self.schedule_fallback_pushes(&record_ids);
+        }
         self.download_missed_records(sender, &batch.announcements)
             .await;
         let relayed_batch = Arc::new(RelayedBatch {
@@ -127,6 +133,25 @@ impl Mesh {
         let _ = timeout(DOWNLOAD_TIMEOUT, self.wait_for_downloads(&missing_ids)).await;
         self.lock_state().broadcast.withheld_records.end_relay(&ids);
         self.push_to_legacy_peers(&missing_ids);
+    }
+
+    /// Offers urgent records over the nearby links outside the tree, so that they bypass a dead box.
+    fn schedule_fallback_pushes(&self, ids: &[RecordId]) {
+        let state = &mut *self.lock_state();
+        let is_edge = |peer| {
+            (state.broadcast.tree.as_ref()).is_some_and(|tree| tree.edges.contains_key(peer))
+        };
+        let peers: Vec<_> = (state.link_table.links.keys())
+            .filter(|peer| state.link_table.is_nearby(peer) && !is_edge(*peer))
+            .copied()
+            .collect();
+        for peer in peers {
+            let delay = add_jitter(FALLBACK_PUSH_DELAY, &mut state.rng);
+            for id in ids {
+                state.queue_push(&peer, *id, delay);
+            }
+        }
+        state.scheduler_wakeup.notify_one();
     }
 
     /// Boxes before 0.5.0 are not in the tree.

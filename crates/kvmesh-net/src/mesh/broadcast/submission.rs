@@ -11,9 +11,9 @@ use super::BroadcastRequest;
 use super::batch::CHUNK_BYTES;
 use super::relay::BATCH_LIFETIME;
 use super::withheld::is_batchable;
-use crate::mesh::Mesh;
 use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_BYTES, RetryPolicy};
 use crate::mesh::state::State;
+use crate::mesh::{Mesh, Urgency};
 
 /// The batcher keeps its queue in memory, and may have failed.
 pub const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(120);
@@ -23,8 +23,8 @@ const BATCHER_CANDIDATE_COUNT: usize = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Submission {
-    /// Each with whether the record is lazy.
-    announcements: Vec<(Announcement, bool)>,
+    /// Each with its urgency in the queue.
+    announcements: Vec<(Announcement, Urgency)>,
     /// Some of the announced records. The batcher downloads the others.
     records: Bytes,
 }
@@ -47,13 +47,13 @@ impl State {
             };
             let age = now - entry.start_time;
             deadlines.submission_time = now
-                + if entry.is_lazy {
+                + if entry.urgency == Urgency::Lazy {
                     MAX_RESUBMISSION_INTERVAL
                 } else {
                     age.clamp(RESUBMISSION_INTERVAL, MAX_RESUBMISSION_INTERVAL)
                 };
             if let Some(record) = self.records.get_by_id(id) {
-                announcements.push((record.as_ref().into(), entry.is_lazy));
+                announcements.push((record.as_ref().into(), entry.urgency));
                 if age < RESUBMISSION_INTERVAL && size_bytes + record.encoded.len() <= CHUNK_BYTES {
                     records.extend_from_slice(&record.encoded);
                 }
@@ -125,14 +125,14 @@ impl Mesh {
     pub(super) fn receive_submission(&self, peer: NodeId, submission: &Submission) {
         let mut state = self.lock_state();
         let mut announcements = Vec::new();
-        for &(announcement, is_lazy) in &submission.announcements {
+        for &(announcement, urgency) in &submission.announcements {
             let is_in_flight = (state.broadcast.recent_records.iter())
                 .any(|(id, time)| *id == announcement.id && time.elapsed() < BATCH_LIFETIME);
             if !is_in_flight
                 && (state.records.get_by_id(&announcement.id))
                     .is_none_or(|record| is_batchable(record))
                 && let Some(entry) =
-                    (state.broadcast.withheld_records).get_or_insert_entry(announcement.id, is_lazy)
+                    (state.broadcast.withheld_records).get_or_insert_entry(announcement.id, urgency)
             {
                 entry.submitter.get_or_insert(peer);
                 announcements.push(announcement);

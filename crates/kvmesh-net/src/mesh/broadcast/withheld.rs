@@ -30,8 +30,8 @@ const FLOOD_PACKET_COUNT: usize = 6;
 
 pub struct Entry {
     pub start_time: Instant,
-    /// Whether it waits for a batch that other records cause.
-    pub is_lazy: bool,
+    /// `Immediate` bypasses the pacing, and `Lazy` waits for a batch that other records cause.
+    pub urgency: Urgency,
     /// Present on the boxes that must get the record broadcast.
     pub deadlines: Option<Deadlines>,
     /// Present on the batcher.
@@ -56,13 +56,13 @@ impl WithheldRecords {
     pub(super) fn get_or_insert_entry(
         &mut self,
         id: RecordId,
-        is_lazy: bool,
+        urgency: Urgency,
     ) -> Option<&mut Entry> {
         let has_room = self.entries.len() < MAX_ENTRY_COUNT || self.entries.contains_key(&id);
         has_room.then(|| {
             self.entries.entry(id).or_insert(Entry {
                 start_time: Instant::now(),
-                is_lazy,
+                urgency,
                 deadlines: None,
                 submitter: None,
             })
@@ -92,13 +92,6 @@ fn is_template_edit(record: &Record) -> bool {
     record.header.key.topic == Topic::Template && record.header.version > 1
 }
 
-/// Whether requests are waiting for `record`: it is a trending text or an edit.
-pub fn is_urgent(record: &Record) -> bool {
-    is_template_edit(record)
-        || (record.header.urgency == Urgency::Immediate
-            && record.header.key.topic != Topic::Template)
-}
-
 impl Mesh {
     /// Whether records that originate here may wait for a batch. Boxes before 0.5.0 push every
     /// record over all links, so a batch would gain nothing near them.
@@ -118,30 +111,32 @@ impl State {
         self.broadcast.withheld_records.entries.contains_key(id)
     }
 
-    /// Call before inserting a `record` that originates here. An `Immediate` record without a
-    /// recent predecessor is not withheld: a flood is faster, and does not stop at a dead box.
+    /// Call before inserting a `record` that originates here. An edit without a recent predecessor
+    /// is not withheld: boxes answer with the earlier text until they have it, so it takes every link.
     pub(in crate::mesh) fn withhold_new_record(&mut self, record: &Record) {
-        let predecessor_time = if is_template_edit(record) {
-            self.broadcast.edit_time
-        } else {
-            self.broadcast.immediate_record_time
+        let is_recent =
+            |time: Option<Instant>| time.is_some_and(|time| time.elapsed() < BUDGET_WINDOW);
+        let urgency = match (record.header.key.topic, record.header.urgency) {
+            _ if !is_batchable(record) || !self.needs_record(&record.id) => return,
+            _ if is_template_edit(record) && !is_recent(self.broadcast.edit_time) => return,
+            (Topic::Template, _)
+                if !is_template_edit(record) && is_recent(self.broadcast.publication_time) =>
+            {
+                Urgency::Normal
+            }
+            (_, urgency) => urgency,
         };
-        let is_flooded = record.header.urgency == Urgency::Immediate
-            && predecessor_time.is_none_or(|time| time.elapsed() > BUDGET_WINDOW);
-        if is_batchable(record) && !is_flooded && self.needs_record(&record.id) {
-            let is_lazy = record.header.urgency == Urgency::Lazy;
-            self.schedule_submission(record.id, is_lazy, Duration::ZERO);
-        }
+        self.schedule_submission(record.id, urgency, Duration::ZERO);
     }
 
     /// Withholds a publication that this box confirms, and submits it later in case its origin fails.
     pub(super) fn withhold_replica(&mut self, announcement: Announcement) {
         if self.needs_record(&announcement.id) {
-            self.schedule_submission(announcement.id, false, RESUBMISSION_INTERVAL);
+            self.schedule_submission(announcement.id, Urgency::Normal, RESUBMISSION_INTERVAL);
         }
     }
 
-    fn schedule_submission(&mut self, id: RecordId, is_lazy: bool, delay: Duration) {
+    fn schedule_submission(&mut self, id: RecordId, urgency: Urgency, delay: Duration) {
         let withheld_records = &mut self.broadcast.withheld_records;
         let backlog_bytes: usize = (withheld_records.entries.iter())
             .filter(|(_, entry)| entry.deadlines.is_some())
@@ -149,7 +144,7 @@ impl State {
             .sum();
         // Other members' records may take half of the budget.
         let backlog_duration = 2 * compute_paced_duration(backlog_bytes / CHUNK_BYTES);
-        if let Some(entry) = withheld_records.get_or_insert_entry(id, is_lazy) {
+        if let Some(entry) = withheld_records.get_or_insert_entry(id, urgency) {
             entry.deadlines.get_or_insert(Deadlines {
                 submission_time: Instant::now() + delay,
                 release_time: Instant::now() + WITHHOLDING_TIMEOUT + backlog_duration,
@@ -174,25 +169,24 @@ impl State {
             relayed_ids,
         } = &mut broadcast.withheld_records;
         let is_batched = entries.contains_key(&record.id) || relayed_ids.contains(&record.id);
+        if record.header.key.topic == Topic::Template {
+            broadcast.publication_time = Some(Instant::now());
+        }
         if is_template_edit(record) {
             broadcast.edit_time = Some(Instant::now());
         }
-        if record.header.urgency == Urgency::Immediate {
-            broadcast.immediate_record_time = Some(Instant::now());
-            if !is_batched {
-                let chunk_count = record.encoded.len().div_ceil(MAX_CHUNK_BYTES);
-                (broadcast.budget).charge_unpaced(FLOOD_PACKET_COUNT + 2 * chunk_count);
-            }
+        if record.header.urgency == Urgency::Immediate && !is_batched {
+            let chunk_count = record.encoded.len().div_ceil(MAX_CHUNK_BYTES);
+            (broadcast.budget).charge_unpaced(FLOOD_PACKET_COUNT + 2 * chunk_count);
         }
-
         let replaced_entry = (removed_records.iter())
             .find(|removed| removed.header.key == record.header.key)
             .and_then(|removed| entries.get(&removed.id))
-            .map(|entry| (entry.start_time, entry.is_lazy));
+            .map(|entry| (entry.start_time, entry.urgency));
         if let Some(entry) = entries.get_mut(&record.id) {
             // A lazy update must not delay a record that no box has seen yet.
-            if let Some((start_time, false)) = replaced_entry {
-                (entry.start_time, entry.is_lazy) = (start_time, false);
+            if let Some((start_time, urgency)) = replaced_entry {
+                (entry.start_time, entry.urgency) = (start_time, urgency.min(entry.urgency));
             }
             if let Some(deadlines) = &mut entry.deadlines
                 && is_template_edit(record)
