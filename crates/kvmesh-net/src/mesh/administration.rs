@@ -124,8 +124,8 @@ impl Mesh {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
         let mut interval = POLL_INTERVAL;
         for record in records {
-            let is_withheld = self.lock_state().is_withheld(&record.id);
-            let request = if is_withheld && self.transport().is_legacy_peer(&peer) == Some(false) {
+            let is_batched = self.lock_state().is_batched(&record.id);
+            let request = if is_batched && self.transport().is_legacy_peer(&peer) == Some(false) {
                 BroadcastRequest::ConfirmWithheld(record.as_ref().into()).into()
             } else {
                 Request::Confirm(record.as_ref().into())

@@ -79,6 +79,8 @@ fn overlapping_publications_on_slow_links_are_confirmed_and_paced_behind_an_edit
     run_simulation(async {
         let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
         cluster.publish_template(0, "first").await.unwrap();
+        // Builds the tree.
+        publish_advertisement(&cluster, 0, 320, Urgency::Normal);
         cluster.network.apply_fault(&LinkFault::Degrade {
             nodes: (0..BOX_COUNT).collect(),
             mbps: 2.0,

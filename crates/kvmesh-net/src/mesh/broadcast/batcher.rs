@@ -1,5 +1,6 @@
 //! Selects the records of the next batch, and starts its broadcast when the budget allows.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use super::relay::{BATCH_LIFETIME, REPETITION_DELAY};
 use super::tree::Epoch;
 use super::withheld::Entry;
 use crate::mesh::protocol::MAX_ANNOUNCEMENT_COUNT;
-use crate::mesh::record::Record;
+use crate::mesh::record::{Record, RecordId};
 use crate::mesh::state::State;
 use crate::mesh::{Mesh, Urgency};
 
@@ -47,6 +48,16 @@ impl BroadcastState {
         }
     }
 
+    pub(super) fn needs_tree(&self) -> bool {
+        (self.tree.as_ref())
+            .is_none_or(|tree| tree.is_broken || tree.creation_time.elapsed() > MAX_TREE_AGE)
+    }
+
+    pub(super) fn is_in_flight(&self, record_id: &RecordId) -> bool {
+        (self.recent_records.iter())
+            .any(|(id, time)| id == record_id && time.elapsed() < BATCH_LIFETIME)
+    }
+
     /// Returns the time until a broken tree may be replaced.
     fn compute_tree_delay(&self) -> Duration {
         (self.tree.as_ref().filter(|tree| tree.is_broken)).map_or(Duration::ZERO, |tree| {
@@ -70,25 +81,36 @@ impl State {
             .filter_map(|(id, entry)| Some((entry, self.records.get_by_id(id)?)))
     }
 
+    /// The records that were submitted to this box.
+    fn iter_queued_records(&self) -> impl Iterator<Item = (&Entry, &Arc<Record>)> {
+        (self.iter_withheld_records()).filter(|(entry, _)| entry.submitter.is_some())
+    }
+
     /// Returns the time until the next paced batch, or `None` if no record waits for one.
     fn compute_batch_delay(&self) -> Option<Duration> {
-        let record_delay = (self.iter_withheld_records())
-            .filter(|(entry, _)| entry.submitter.is_some())
-            .map(|(entry, _)| {
-                (u32::from(entry.urgency == Urgency::Lazy) * LAZY_BATCH_DELAY)
-                    .saturating_sub(entry.start_time.elapsed())
-            })
-            .min()?;
-        Some(record_delay.max(self.broadcast.budget.compute_pacing_delay()))
+        let (mut record_delay, mut size_bytes) = (None::<Duration>, 0);
+        for (entry, record) in self.iter_queued_records() {
+            let delay = if entry.urgency == Urgency::Lazy {
+                LAZY_BATCH_DELAY.saturating_sub(entry.start_time.elapsed())
+            } else {
+                size_bytes += record.encoded.len();
+                Duration::ZERO
+            };
+            record_delay = Some(record_delay.unwrap_or(delay).min(delay));
+        }
+        let is_full = size_bytes >= TARGET_BATCH_BYTES;
+        Some(record_delay?.max(self.broadcast.budget.compute_pacing_delay(is_full)))
     }
 
     /// Urgent records go first, and lazy ones last. Within a class, the submitters take turns.
     fn select_paced_records(&self) -> Vec<Arc<Record>> {
-        let mut queue: Vec<_> = (self.iter_withheld_records())
-            .filter(|(entry, _)| entry.submitter.is_some())
+        let mut queue: Vec<_> = self
+            .iter_queued_records()
             .map(|(entry, record)| (0, entry, record))
             .collect();
-        queue.sort_by_key(|(_, entry, _)| (entry.urgency, entry.start_time));
+        queue.sort_by_key(|(_, entry, _)| {
+            (entry.urgency, Reverse(entry.priority), entry.start_time)
+        });
         let mut record_counts = BTreeMap::new();
         for (round_number, entry, _) in &mut queue {
             let record_count = record_counts.entry(entry.submitter).or_insert(0);
@@ -152,9 +174,7 @@ impl Mesh {
     }
 
     async fn start_batch(&self, records: &[Arc<Record>], is_paced: bool) {
-        let needs_tree = (self.lock_state().broadcast.tree.as_ref())
-            .is_none_or(|tree| tree.is_broken || tree.creation_time.elapsed() > MAX_TREE_AGE);
-        if needs_tree {
+        if self.lock_state().broadcast.needs_tree() {
             self.build_tree();
         }
         let (id, batch) = {

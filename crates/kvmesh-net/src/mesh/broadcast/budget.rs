@@ -11,12 +11,30 @@ const MAX_PACKET_COUNT: usize = 32;
 /// Paced batches get this many packets per window, however many the others take.
 const MIN_PACED_PACKET_COUNT: usize = MAX_PACKET_COUNT / 6;
 
-/// Counts packets per box.
+/// The packets per box of recent broadcasts, oldest first.
+#[derive(Default)]
+struct CostLog(VecDeque<(Instant, usize)>);
+
+impl CostLog {
+    fn add_cost(&mut self, packet_count: usize) {
+        // Each entry costs at least a packet, so older ones cannot change a result.
+        if self.0.len() == MAX_PACKET_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back((Instant::now(), packet_count));
+    }
+
+    fn sum_window(&self) -> usize {
+        let costs = (self.0.iter()).filter(|(time, _)| time.elapsed() < BUDGET_WINDOW);
+        costs.map(|(_, packet_count)| packet_count).sum()
+    }
+}
+
 #[derive(Default)]
 pub struct PacketBudget {
-    /// Of floods, tree constructions and urgent batches, oldest first.
-    unpaced_costs: VecDeque<(Instant, usize)>,
-    last_paced_cost: Option<(Instant, usize)>,
+    paced_costs: CostLog,
+    /// Of floods, tree constructions and urgent batches.
+    unpaced_costs: CostLog,
 }
 
 /// Returns how long paced batches of `packet_count` packets take if they have the whole budget.
@@ -26,33 +44,33 @@ pub fn compute_paced_duration(packet_count: usize) -> Duration {
 
 impl PacketBudget {
     pub fn charge_unpaced(&mut self, packet_count: usize) {
-        // Each entry costs at least a packet, so older ones cannot change a result.
-        if self.unpaced_costs.len() == MAX_PACKET_COUNT {
-            self.unpaced_costs.pop_front();
-        }
-        self.unpaced_costs.push_back((Instant::now(), packet_count));
+        self.unpaced_costs.add_cost(packet_count);
     }
 
     pub fn charge_paced(&mut self, packet_count: usize) {
-        self.last_paced_cost = Some((Instant::now(), packet_count));
+        self.paced_costs.add_cost(packet_count);
     }
 
-    fn count_remaining_packets(&self) -> usize {
-        let costs = (self.unpaced_costs.iter()).filter(|(time, _)| time.elapsed() < BUDGET_WINDOW);
-        MAX_PACKET_COUNT.saturating_sub(costs.map(|(_, packet_count)| packet_count).sum())
+    /// Returns the packets per window that remain for paced batches.
+    fn compute_paced_limit(&self) -> usize {
+        (MAX_PACKET_COUNT.saturating_sub(self.unpaced_costs.sum_window()))
+            .max(MIN_PACED_PACKET_COUNT)
     }
 
     pub fn allows_urgent_batch(&self) -> bool {
-        self.count_remaining_packets() > MIN_PACED_PACKET_COUNT
+        self.compute_paced_limit() > MIN_PACED_PACKET_COUNT
     }
 
-    /// Returns the time until the next paced batch. It can shrink as unpaced costs expire.
-    pub fn compute_pacing_delay(&self) -> Duration {
-        let available_count = self.count_remaining_packets().max(MIN_PACED_PACKET_COUNT);
-        self.last_paced_cost
-            .map_or(Duration::ZERO, |(time, packet_count)| {
-                (BUDGET_WINDOW.mul_f64(packet_count as f64 / available_count as f64))
-                    .saturating_sub(time.elapsed())
-            })
+    /// Returns an upper bound on the time until the next paced batch. A full one would gain nothing
+    /// by waiting for more records, so it may use up the window at once.
+    pub fn compute_pacing_delay(&self, is_batch_full: bool) -> Duration {
+        let limit = self.compute_paced_limit();
+        match self.paced_costs.0.back() {
+            _ if self.paced_costs.sum_window() >= limit => BUDGET_WINDOW,
+            Some((time, packet_count)) if !is_batch_full => (BUDGET_WINDOW
+                .mul_f64(*packet_count as f64 / limit as f64))
+            .saturating_sub(time.elapsed()),
+            _ => Duration::ZERO,
+        }
     }
 }

@@ -64,8 +64,6 @@ pub struct BroadcastState {
     recent_records: VecDeque<(RecordId, Instant)>,
     /// When this box last accepted a record of a published template.
     publication_time: Option<Instant>,
-    /// The same for an edit or removal.
-    edit_time: Option<Instant>,
     /// When this box last was the source of a batch.
     own_batch_time: Option<Instant>,
     /// Whether that batch may have missed many boxes.

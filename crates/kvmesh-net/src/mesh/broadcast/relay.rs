@@ -11,16 +11,19 @@ use super::BroadcastRequest;
 use super::batch::{Batch, BatchId, CHUNK_BYTES, Chunk, ChunkResponse};
 use super::tree::Epoch;
 use crate::mesh::Mesh;
-use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy};
+use crate::mesh::protocol::{
+    Announcement, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy, encode_message,
+};
 use crate::mesh::record::{Record, RecordId};
 use crate::timing::add_jitter;
+use crate::transport::Service;
 
 /// By then a batch has crossed the mesh, or a failure has been reported.
 pub const BATCH_LIFETIME: Duration = Duration::from_secs(60);
 /// An unacknowledged batch is sent again after this time, unless a later one announced its records.
 pub const REPETITION_DELAY: Duration = Duration::from_secs(120);
 /// Longer than a batch takes to reach both ends of a nearby link.
-const FALLBACK_PUSH_DELAY: Duration = Duration::from_secs(8);
+const FALLBACK_PUSH_DELAY: Duration = Duration::from_secs(4);
 /// Chunks per acknowledgement.
 const WINDOW_SIZE: usize = 8;
 /// How long a batch waits for the download of the earlier records that it announces.
@@ -30,6 +33,7 @@ pub struct RelayedBatch {
     id: BatchId,
     source: NodeId,
     is_reliable: bool,
+    is_paced: bool,
     compressed: Bytes,
     arrival_time: Instant,
 }
@@ -82,6 +86,7 @@ impl Mesh {
         let relayed_batch = Arc::new(RelayedBatch {
             id,
             source: batch.source,
+            is_paced: batch.is_paced,
             is_reliable: batch.is_reliable || compressed.len() > CHUNK_BYTES,
             compressed,
             arrival_time: Instant::now(),
@@ -217,14 +222,27 @@ impl Mesh {
         while let [leading @ .., (last_index, last)] = &requests[..requests.len().min(WINDOW_SIZE)]
         {
             for (_, request) in leading {
-                self.send_expedited(peer, request).await;
+                if batch.is_paced {
+                    self.send_expedited(peer, request).await;
+                } else {
+                    // The tree has no path around a busy box, so only the whole window waits for a turn.
+                    (self.transport()).send(peer, Service::Records, &encode_message(request));
+                }
             }
             if !needs_response {
                 self.send_expedited(peer, last).await;
                 break;
             }
-            let call = self.call_peer::<Option<ChunkResponse>>(peer, last, RetryPolicy::EXPEDITED);
-            let response = call.await??;
+            let policy = RetryPolicy::EXPEDITED.with_urgency(!batch.is_paced);
+            let Some(response) = self
+                .call_peer::<Option<ChunkResponse>>(peer, last, policy)
+                .await
+            else {
+                self.lock_state().record_failure(&peer);
+                return None;
+            };
+            self.lock_state().sync_if_recovered(&peer);
+            let response = response?;
             if (self.lock_state().get_tree(epoch)?).update_edge(peer, response.status) {
                 return None;
             }

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::BroadcastRequest;
 use super::batch::CHUNK_BYTES;
-use super::relay::BATCH_LIFETIME;
+
 use super::withheld::is_batchable;
 use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_BYTES, RetryPolicy};
 use crate::mesh::state::State;
@@ -23,8 +23,8 @@ const BATCHER_CANDIDATE_COUNT: usize = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Submission {
-    /// Each with its urgency in the queue.
-    announcements: Vec<(Announcement, Urgency)>,
+    /// Each with its urgency and priority in the queue.
+    announcements: Vec<(Announcement, Urgency, u16)>,
     /// Some of the announced records. The batcher downloads the others.
     records: Bytes,
 }
@@ -36,7 +36,7 @@ impl State {
         let now = Instant::now();
         for (id, entry) in &mut self.broadcast.withheld_records.entries {
             let size_bytes =
-                records.len() + (announcements.len() + 1) * (MAX_ANNOUNCEMENT_BYTES + 1);
+                records.len() + (announcements.len() + 1) * (MAX_ANNOUNCEMENT_BYTES + 4);
             if size_bytes > CHUNK_BYTES {
                 break;
             }
@@ -53,7 +53,7 @@ impl State {
                     age.clamp(RESUBMISSION_INTERVAL, MAX_RESUBMISSION_INTERVAL)
                 };
             if let Some(record) = self.records.get_by_id(id) {
-                announcements.push((record.as_ref().into(), entry.urgency));
+                announcements.push((record.as_ref().into(), entry.urgency, entry.priority));
                 if age < RESUBMISSION_INTERVAL && size_bytes + record.encoded.len() <= CHUNK_BYTES {
                     records.extend_from_slice(&record.encoded);
                 }
@@ -125,16 +125,16 @@ impl Mesh {
     pub(super) fn receive_submission(&self, peer: NodeId, submission: &Submission) {
         let mut state = self.lock_state();
         let mut announcements = Vec::new();
-        for &(announcement, urgency) in &submission.announcements {
-            let is_in_flight = (state.broadcast.recent_records.iter())
-                .any(|(id, time)| *id == announcement.id && time.elapsed() < BATCH_LIFETIME);
-            if !is_in_flight
+        for &(announcement, urgency, priority) in &submission.announcements {
+            if !state.broadcast.is_in_flight(&announcement.id)
                 && (state.records.get_by_id(&announcement.id))
                     .is_none_or(|record| is_batchable(record))
                 && let Some(entry) =
                     (state.broadcast.withheld_records).get_or_insert_entry(announcement.id, urgency)
             {
-                entry.submitter.get_or_insert(peer);
+                if *entry.submitter.get_or_insert(peer) == peer {
+                    entry.priority = priority;
+                }
                 announcements.push(announcement);
             }
         }

@@ -13,7 +13,7 @@ use super::budget::{BUDGET_WINDOW, compute_paced_duration};
 use super::submission::RESUBMISSION_INTERVAL;
 use crate::mesh::protocol::{Announcement, MAX_CHUNK_BYTES};
 use crate::mesh::push::MIN_GOSSIP_MEMBER_COUNT;
-use crate::mesh::record::{Record, RecordId, Topic};
+use crate::mesh::record::{Record, RecordId, RecordKey, Topic};
 use crate::mesh::state::State;
 use crate::mesh::{MemberTopic, Mesh, Urgency};
 
@@ -32,6 +32,8 @@ pub struct Entry {
     pub start_time: Instant,
     /// `Immediate` bypasses the pacing, and `Lazy` waits for a batch that other records cause.
     pub urgency: Urgency,
+    /// Orders records of equal urgency, highest first.
+    pub priority: u16,
     /// Present on the boxes that must get the record broadcast.
     pub deadlines: Option<Deadlines>,
     /// Present on the batcher.
@@ -63,6 +65,7 @@ impl WithheldRecords {
             self.entries.entry(id).or_insert(Entry {
                 start_time: Instant::now(),
                 urgency,
+                priority: 0,
                 deadlines: None,
                 submitter: None,
             })
@@ -93,6 +96,22 @@ fn is_template_edit(record: &Record) -> bool {
 }
 
 impl Mesh {
+    /// Call after publishing this box's advertisement `slot`. While the packet budget of a large mesh
+    /// is exhausted, those with the highest `priority` are broadcast first. The default is 0.
+    pub fn set_advertisement_priority(&self, slot: u16, priority: u16) {
+        let key = RecordKey {
+            topic: Topic::Member(MemberTopic::TemplateAdvertisement),
+            signer: self.local_id(),
+            slot: slot.into(),
+        };
+        let state = &mut *self.lock_state();
+        if let Some(record) = state.records.get_by_key(&key)
+            && let Some(entry) = state.broadcast.withheld_records.entries.get_mut(&record.id)
+        {
+            entry.priority = priority;
+        }
+    }
+
     /// Whether records that originate here may wait for a batch. Boxes before 0.5.0 push every
     /// record over all links, so a batch would gain nothing near them.
     pub(in crate::mesh) fn may_withhold_records(&self) -> bool {
@@ -111,22 +130,29 @@ impl State {
         self.broadcast.withheld_records.entries.contains_key(id)
     }
 
-    /// Call before inserting a `record` that originates here. An edit without a recent predecessor
-    /// is not withheld: boxes answer with the earlier text until they have it, so it takes every link.
+    /// Whether a batch will carry the record `id`, or is carrying it.
+    pub(in crate::mesh) fn is_batched(&self, id: &RecordId) -> bool {
+        self.is_withheld(id) || self.broadcast.is_in_flight(id)
+    }
+
+    /// Call before inserting a `record` that originates here.
     pub(in crate::mesh) fn withhold_new_record(&mut self, record: &Record) {
-        let is_recent =
-            |time: Option<Instant>| time.is_some_and(|time| time.elapsed() < BUDGET_WINDOW);
-        let urgency = match (record.header.key.topic, record.header.urgency) {
-            _ if !is_batchable(record) || !self.needs_record(&record.id) => return,
-            _ if is_template_edit(record) && !is_recent(self.broadcast.edit_time) => return,
-            (Topic::Template, _)
-                if !is_template_edit(record) && is_recent(self.broadcast.publication_time) =>
-            {
-                Urgency::Normal
-            }
-            (_, urgency) => urgency,
+        let broadcast = &self.broadcast;
+        let is_in_publication_burst = record.header.key.topic == Topic::Template
+            && !is_template_edit(record)
+            && (broadcast.publication_time).is_some_and(|time| time.elapsed() < BUDGET_WINDOW);
+        let urgency = if is_in_publication_burst {
+            Urgency::Normal
+        } else {
+            record.header.urgency
         };
-        self.schedule_submission(record.id, urgency, Duration::ZERO);
+        // A flood is faster than the construction of a tree.
+        let is_flooded = urgency == Urgency::Immediate
+            && broadcast.needs_tree()
+            && broadcast.budget.allows_urgent_batch();
+        if is_batchable(record) && !is_flooded && self.needs_record(&record.id) {
+            self.schedule_submission(record.id, urgency, Duration::ZERO);
+        }
     }
 
     /// Withholds a publication that this box confirms, and submits it later in case its origin fails.
@@ -172,9 +198,7 @@ impl State {
         if record.header.key.topic == Topic::Template {
             broadcast.publication_time = Some(Instant::now());
         }
-        if is_template_edit(record) {
-            broadcast.edit_time = Some(Instant::now());
-        }
+
         if record.header.urgency == Urgency::Immediate && !is_batched {
             let chunk_count = record.encoded.len().div_ceil(MAX_CHUNK_BYTES);
             (broadcast.budget).charge_unpaced(FLOOD_PACKET_COUNT + 2 * chunk_count);
