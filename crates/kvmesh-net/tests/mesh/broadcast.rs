@@ -7,7 +7,7 @@ use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, has_template_text, sleep_seconds};
 use crate::scale::set_nearest_peers;
@@ -89,6 +89,7 @@ fn overlapping_publications_on_slow_links_are_confirmed_and_paced_behind_an_edit
         });
         sleep_seconds(600).await;
         cluster.network.take_counters();
+        let window_end_time = Instant::now() + Duration::from_secs(300);
         let publish_text = async |index: usize| {
             sleep(Duration::from_millis(100 * index as u64)).await;
             let mut rng = StdRng::seed_from_u64(index as u64);
@@ -100,7 +101,7 @@ fn overlapping_publications_on_slow_links_are_confirmed_and_paced_behind_an_edit
         cluster.publish_template(0, "second").await.unwrap();
         let has_edit = |mesh: &Mesh| has_template_text(mesh, "second");
         cluster.wait_until(0..BOX_COUNT, 30, has_edit).await;
-        sleep_seconds(270).await;
+        sleep_until(window_end_time).await;
         assert!(take_packets_per_box(&cluster) < MAX_PACKET_COUNT);
         let has_all = |mesh: &Mesh| mesh.get_published_templates().len() > PUBLICATION_COUNT;
         cluster.wait_until(0..BOX_COUNT, 900, has_all).await;

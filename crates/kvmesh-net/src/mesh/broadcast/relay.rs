@@ -24,6 +24,8 @@ pub const BATCH_LIFETIME: Duration = Duration::from_secs(60);
 pub const REPETITION_DELAY: Duration = Duration::from_secs(120);
 /// Longer than a batch takes to reach both ends of a nearby link.
 const FALLBACK_PUSH_DELAY: Duration = Duration::from_secs(4);
+/// Per box.
+const FALLBACK_PACKET_COUNT: usize = 3;
 /// Chunks per acknowledgement.
 const WINDOW_SIZE: usize = 8;
 /// How long a batch waits for the download of the earlier records that it announces.
@@ -121,7 +123,9 @@ impl Mesh {
             broadcast.batcher_failure_time = None;
             broadcast.budget.charge_paced(packet_count);
         } else {
-            broadcast.budget.charge_unpaced(packet_count);
+            broadcast
+                .budget
+                .charge_unpaced(packet_count + FALLBACK_PACKET_COUNT);
         }
         ids
     }
