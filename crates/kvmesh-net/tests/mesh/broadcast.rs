@@ -45,10 +45,16 @@ async fn wait_for_records(
     println!("{record_count} records after {delay:.1?}");
 }
 
+/// Returns the 90th percentile, which omits the few boxes that confirm a publication.
 fn take_packets_per_box(cluster: &Cluster) -> u64 {
-    let packet_count = cluster.network.take_counters().count_packets() / BOX_COUNT as u64;
-    println!("{packet_count} packets per box");
-    packet_count
+    let nodes = cluster.network.take_counters().nodes;
+    let mut counts: Vec<_> = nodes.iter().map(|node| node.received[0].packets).collect();
+    counts.sort();
+    println!(
+        "the highest packet counts are {:?}",
+        &counts[BOX_COUNT * 9 / 10..]
+    );
+    counts[BOX_COUNT * 9 / 10]
 }
 
 /// The first are the candidates for the batcher.
