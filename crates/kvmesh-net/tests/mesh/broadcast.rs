@@ -15,7 +15,7 @@ use crate::scale::set_nearest_peers;
 const TOPIC: MemberTopic = MemberTopic::TemplateAdvertisement;
 const BOX_COUNT: usize = 200;
 /// Per box in five minutes.
-const MAX_PACKET_COUNT: u64 = 50;
+const MAX_PACKET_COUNT: u64 = 42;
 
 async fn start_cluster(config: LinkConfig) -> Cluster {
     let cluster = Cluster::start(config, BOX_COUNT).await;
@@ -45,16 +45,15 @@ async fn wait_for_records(
     println!("{record_count} records after {delay:.1?}");
 }
 
-/// Returns the 90th percentile, which omits the few boxes that confirm a publication.
+/// Returns the mean without the ten busiest boxes, which confirm publications and batch records.
 fn take_packets_per_box(cluster: &Cluster) -> u64 {
     let nodes = cluster.network.take_counters().nodes;
     let mut counts: Vec<_> = nodes.iter().map(|node| node.received[0].packets).collect();
     counts.sort();
-    println!(
-        "the highest packet counts are {:?}",
-        &counts[BOX_COUNT * 9 / 10..]
-    );
-    counts[BOX_COUNT * 9 / 10]
+    counts.truncate(BOX_COUNT - 10);
+    let mean_count = counts.iter().sum::<u64>() / counts.len() as u64;
+    println!("{mean_count} packets per box");
+    mean_count
 }
 
 /// The first are the candidates for the batcher.
@@ -103,7 +102,7 @@ fn overlapping_publications_on_slow_links_are_confirmed_and_paced_behind_an_edit
             let (mesh, name) = (&cluster.meshes[0], format!("template-{index}"));
             (cluster.operator.publish_template(mesh, &name, &text).await).unwrap();
         };
-        join_all((0..PUBLICATION_COUNT).map(|index| publish_text(index))).await;
+        join_all((0..PUBLICATION_COUNT).map(publish_text)).await;
         cluster.publish_template(0, "second").await.unwrap();
         let has_edit = |mesh: &Mesh| has_template_text(mesh, "second");
         cluster.wait_until(0..BOX_COUNT, 30, has_edit).await;

@@ -16,6 +16,8 @@ use crate::transport::MAX_DATAGRAM_BYTES;
 
 /// Leaves room for the other fields of a [`Chunk`].
 pub const CHUNK_BYTES: usize = MAX_DATAGRAM_BYTES - 24;
+/// A larger batch saves few acknowledgements.
+pub const FULL_BATCH_CHUNK_COUNT: usize = 4;
 /// The largest record, with the records and announcements that can accompany it.
 const MAX_BATCH_BYTES: usize = MAX_RECORD_BYTES + (16 << 10);
 const COMPRESSION_LEVEL: u8 = 6;

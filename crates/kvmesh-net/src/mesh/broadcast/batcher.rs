@@ -9,7 +9,7 @@ use rand::RngExt;
 use tokio::time::{Instant, timeout};
 
 use super::BroadcastState;
-use super::batch::{Batch, BatchId, CHUNK_BYTES};
+use super::batch::{Batch, BatchId, CHUNK_BYTES, FULL_BATCH_CHUNK_COUNT};
 use super::relay::{BATCH_LIFETIME, REPETITION_DELAY};
 use super::tree::Epoch;
 use super::withheld::Entry;
@@ -18,9 +18,9 @@ use crate::mesh::record::{Record, RecordId};
 use crate::mesh::state::State;
 use crate::mesh::{Mesh, Urgency};
 
-/// A batch ends with the record that reaches this size. A larger one saves few acknowledgements,
-/// and delays the next for longer.
-const TARGET_BATCH_BYTES: usize = 4 * CHUNK_BYTES;
+/// Of a batch without its records.
+const BATCH_OVERHEAD_BYTES: usize = 128;
+const FULL_BATCH_BYTES: usize = FULL_BATCH_CHUNK_COUNT * CHUNK_BYTES;
 /// A leaf may have missed an unacknowledged batch, which has few records.
 const ANNOUNCED_RECORD_COUNT: usize = 8;
 const LAZY_BATCH_DELAY: Duration = Duration::from_secs(3600);
@@ -66,13 +66,23 @@ impl BroadcastState {
     }
 }
 
-fn fill_batch<'a>(records: impl Iterator<Item = &'a Arc<Record>>) -> Vec<Arc<Record>> {
-    let mut size_bytes = 0;
-    let has_room = |record: &&Arc<Record>| {
+/// Takes the first of `records`, and the next ones that fit. One that is paired with `true` only
+/// fills a chunk that others have begun.
+fn fill_batch<'a>(records: impl Iterator<Item = (&'a Arc<Record>, bool)>) -> Vec<Arc<Record>> {
+    let (mut batch, mut size_bytes) = (Vec::new(), BATCH_OVERHEAD_BYTES);
+    for (record, is_filler) in records {
+        let max_bytes = if is_filler {
+            size_bytes.next_multiple_of(CHUNK_BYTES)
+        } else {
+            FULL_BATCH_BYTES
+        };
+        if !batch.is_empty() && size_bytes + record.encoded.len() > max_bytes {
+            break;
+        }
         size_bytes += record.encoded.len();
-        size_bytes - record.encoded.len() < TARGET_BATCH_BYTES
-    };
-    records.take_while(has_room).cloned().collect()
+        batch.push(record.clone());
+    }
+    batch
 }
 
 impl State {
@@ -98,7 +108,7 @@ impl State {
             };
             record_delay = Some(record_delay.unwrap_or(delay).min(delay));
         }
-        let is_full = size_bytes >= TARGET_BATCH_BYTES;
+        let is_full = size_bytes >= FULL_BATCH_BYTES;
         Some(record_delay?.max(self.broadcast.budget.compute_pacing_delay(is_full)))
     }
 
@@ -118,7 +128,15 @@ impl State {
             *round_number = *record_count;
         }
         queue.sort_by_key(|(round_number, entry, _)| (entry.urgency, *round_number));
-        fill_batch(queue.into_iter().map(|(.., record)| record))
+        let allows_lazy_records = self.broadcast.budget.allows_lazy_records();
+        fill_batch((queue.into_iter()).map(|(_, entry, record)| {
+            (
+                record,
+                entry.urgency == Urgency::Lazy
+                    && !allows_lazy_records
+                    && entry.start_time.elapsed() < LAZY_BATCH_DELAY,
+            )
+        }))
     }
 
     /// Returns the urgent records that are due for submission, if the budget allows them.
@@ -127,7 +145,7 @@ impl State {
             && self.broadcast.compute_tree_delay().is_zero();
         let records = self.iter_withheld_records().filter_map(|(entry, record)| {
             let is_due = entry.deadlines.as_ref()?.submission_time <= Instant::now();
-            (is_allowed && is_due && entry.urgency == Urgency::Immediate).then_some(record)
+            (is_allowed && is_due && entry.urgency == Urgency::Immediate).then_some((record, false))
         });
         fill_batch(records)
     }

@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::batch::FULL_BATCH_CHUNK_COUNT;
+
 pub const BUDGET_WINDOW: Duration = Duration::from_secs(300);
-/// Per box and window. One batch may exceed it, and path MTU probes and losses add about a sixth.
+/// Per box and window. A very large record may exceed it. Path MTU probes, losses and
+/// submissions add about a quarter.
 const MAX_PACKET_COUNT: usize = 32;
 /// Paced batches get this many packets per window, however many the others take.
-const MIN_PACED_PACKET_COUNT: usize = MAX_PACKET_COUNT / 6;
+const FULL_BATCH_PACKET_COUNT: usize = FULL_BATCH_CHUNK_COUNT + 1;
 
 /// The packets per box of recent broadcasts, oldest first.
 #[derive(Default)]
@@ -54,11 +57,15 @@ impl PacketBudget {
     /// Returns the packets per window that remain for paced batches.
     fn compute_paced_limit(&self) -> usize {
         (MAX_PACKET_COUNT.saturating_sub(self.unpaced_costs.sum_window()))
-            .max(MIN_PACED_PACKET_COUNT)
+            .max(FULL_BATCH_PACKET_COUNT)
+    }
+
+    pub fn allows_lazy_records(&self) -> bool {
+        self.paced_costs.sum_window() + self.unpaced_costs.sum_window() < MAX_PACKET_COUNT / 4
     }
 
     pub fn allows_urgent_batch(&self) -> bool {
-        self.compute_paced_limit() > MIN_PACED_PACKET_COUNT
+        self.compute_paced_limit() > FULL_BATCH_PACKET_COUNT
     }
 
     /// Returns an upper bound on the time until the next paced batch. A full one would gain nothing
@@ -66,7 +73,7 @@ impl PacketBudget {
     pub fn compute_pacing_delay(&self, is_batch_full: bool) -> Duration {
         let limit = self.compute_paced_limit();
         match self.paced_costs.0.back() {
-            _ if self.paced_costs.sum_window() >= limit => BUDGET_WINDOW,
+            _ if self.paced_costs.sum_window() + FULL_BATCH_PACKET_COUNT > limit => BUDGET_WINDOW,
             Some((time, packet_count)) if !is_batch_full => (BUDGET_WINDOW
                 .mul_f64(*packet_count as f64 / limit as f64))
             .saturating_sub(time.elapsed()),

@@ -25,6 +25,7 @@ const BATCHER_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 /// The same for an edit or removal of a template, whose earlier text is still in use.
 const EDIT_WITHHOLDING_TIMEOUT: Duration = BUDGET_WINDOW;
+const PUBLICATION_PRIORITY: u16 = 1;
 /// Per box: the announcements of a flooded record, and their acknowledgements.
 const FLOOD_PACKET_COUNT: usize = 6;
 
@@ -97,7 +98,8 @@ fn is_template_edit(record: &Record) -> bool {
 
 impl Mesh {
     /// Call after publishing this box's advertisement `slot`. While the packet budget of a large mesh
-    /// is exhausted, those with the highest `priority` are broadcast first. The default is 0.
+    /// is exhausted, those with the highest `priority` are broadcast first. The default is 0, and a
+    /// publication has 1.
     pub fn set_advertisement_priority(&self, slot: u16, priority: u16) {
         let key = RecordKey {
             topic: Topic::Member(MemberTopic::TemplateAdvertisement),
@@ -211,6 +213,9 @@ impl State {
             // A lazy update must not delay a record that no box has seen yet.
             if let Some((start_time, urgency)) = replaced_entry {
                 (entry.start_time, entry.urgency) = (start_time, urgency.min(entry.urgency));
+            }
+            if record.header.key.topic == Topic::Template {
+                entry.priority = PUBLICATION_PRIORITY;
             }
             if let Some(deadlines) = &mut entry.deadlines
                 && is_template_edit(record)
