@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -11,6 +12,7 @@ from typing import TypeVar
 
 import pytest
 from harness.lab_mesh import MODEL_PATH, run_process
+from playwright.sync_api import Page, expect, sync_playwright
 
 REPOSITORY = Path(__file__).parent.parent
 BINARY_DIRECTORY = Path(os.environ.get("KVMESH_BINARY_DIRECTORY", REPOSITORY / "target/debug"))
@@ -18,6 +20,8 @@ API_KEY = "key-of-the-client-tests"
 TIMEOUT_S = 120
 
 T = TypeVar("T")
+
+expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
 def wait_until(poll_condition: Callable[[], T | None]) -> T:
@@ -59,3 +63,17 @@ def model_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
     settings = f'model = {{ path = "{MODEL_PATH}", name = "assistant", thread_count = 1 }}'
     with run_box(tmp_path_factory.mktemp("model") / "data", settings) as url:
         yield url
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    """A page that fails the test on a script error or on a request to another host."""
+    executable_path = os.environ.get("CHROMIUM") or shutil.which("chromium")
+    assert executable_path, "install chromium, or set CHROMIUM to its path"
+    failures: list[str] = []
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=executable_path).new_page()
+        page.on("pageerror", lambda error: failures.append(error.message))
+        page.on("request", lambda request: None if "//127.0.0.1:" in request.url else failures.append(request.url))
+        yield page
+    assert failures == []

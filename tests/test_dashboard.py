@@ -3,7 +3,6 @@
 import json
 import os
 import re
-import shutil
 import signal
 import socket
 import subprocess
@@ -13,9 +12,9 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
-from conftest import API_KEY, BINARY_DIRECTORY, TIMEOUT_S, run_box, wait_until
+from conftest import API_KEY, BINARY_DIRECTORY, run_box, wait_until
 from harness.lab_mesh import MODEL_PATH, Node, read_url, run_mesh
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, expect
 
 MARKUP_LABEL = "<img src=x onerror=alert(1)>"
 LABELS = ["1A", MARKUP_LABEL, "2B"]
@@ -24,8 +23,6 @@ HOUSE_TEXT = " ".join(f"Rule {index}: the laundry room closes at ten." for index
 # New blocks reach the neighbors' catalogs within this time.
 CATALOG_DELAY_S = 30
 PHONE_WIDTH_PX = 390
-
-expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
 def run_command(directory: Path, *arguments: str) -> str:
@@ -64,20 +61,6 @@ def mesh_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
         (directory / "house.txt").write_text(" ".join(f"rule{index}" for index in range(600)))
         run_command(directory, "template", "publish", "house.txt", "--yes", key_option)
         yield directory
-
-
-@pytest.fixture
-def page() -> Iterator[Page]:
-    """A page that fails the test on a script error or on a request to another host."""
-    executable_path = os.environ.get("CHROMIUM") or shutil.which("chromium")
-    assert executable_path, "install chromium, or set CHROMIUM to its path"
-    failures: list[str] = []
-    with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=executable_path).new_page()
-        page.on("pageerror", lambda error: failures.append(error.message))
-        page.on("request", lambda request: None if "//127.0.0.1:" in request.url else failures.append(request.url))
-        yield page
-    assert failures == []
 
 
 @pytest.fixture(scope="module")

@@ -124,11 +124,16 @@ class Node:
 
 @contextmanager
 def run_mesh(
-    binary_directory: Path, output_directory: Path, *options: str, policy: str = "no-replication"
+    binary_directory: Path,
+    output_directory: Path,
+    *options: str,
+    policy: str = "no-replication",
+    model_path: Path | None = MODEL_PATH,
 ) -> Iterator[list[Node]]:
-    """Run nodes with the real model. Replication is off by default, so that an unseen prefix stays unseen."""
+    """Run nodes with model_path, or else the stand-in. By default, only a verifier computes a copy."""
     command = [str(binary_directory / "kvmesh-lab"), "up", "--output-directory", str(output_directory)]
-    command += ["--model", str(MODEL_PATH), "--policy", policy, *options]
+    command += ["--model", str(model_path)] if model_path else []
+    command += ["--policy", policy, *options]
     cluster_path = output_directory / "cluster.json"
     with ExitStack() as exit_stack:
         lab = exit_stack.enter_context(run_process(command))

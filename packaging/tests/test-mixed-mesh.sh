@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs one mesh of boxes of two releases, with the stand-in engine, and changes it with both programs.
-# Usage: packaging/tests/test-mixed-mesh.sh OLD_PROGRAM NEW_PROGRAM. Needs jq, and about four minutes.
+# Usage: packaging/tests/test-mixed-mesh.sh OLD_PROGRAM NEW_PROGRAM. Needs jq, curl and about six minutes.
 set -euo pipefail
 # shellcheck source=packaging/tests/main-job.sh
 source "$(dirname "$0")/main-job.sh"
@@ -9,7 +9,6 @@ HOME=$(mktemp -d)
 cd "$HOME"
 trap 'kill "${process_ids[@]}" || true; wait; rm -rf "$HOME"' EXIT
 printf '[lab.stand_in]\ndecode_time_s = 0.0\n' >kvmesh.toml
-printf '[lab.stand_in]\nprefill_tokens_per_s = 4.0\n' >slow.toml
 # The stand-in makes 4 tokens of a sentence.
 sentence_count=160 sentence_tokens=4
 export KVMESH_CONFIG=$HOME/kvmesh.toml
@@ -19,6 +18,7 @@ boxes=(old1 new1 old2 new2 old3 new3)
 run_on() {
     KVMESH_OPERATOR_KEY=$1.key KVMESH_DATA_DIRECTORY=$2 "${programs[$1]}" "${@:3}"
 }
+print_version() { "${programs[$1]}" --version | cut --delimiter ' ' --fields 2; }
 old2() { run_on old old2 "$@"; }
 new2() { run_on new new2 "$@"; }
 
@@ -70,18 +70,44 @@ check_edits() {
     check_text "$name rolls back" "second text, by $name"
 }
 
-# Usage: check_published_fetch RELEASE BOX OTHER_RELEASE OTHER_BOX. BOX vouches for the state.
-check_published_fetch() {
+# Usage: check_published_answer RELEASE BOX OTHER_RELEASE OTHER_BOX. BOX vouches for the state.
+check_published_answer() {
     local ask=(ask --json --max-tokens 8 --template "$2" "Which one is open?") expected
-    # The other box must not compute the text by itself in the meantime.
-    stop_box "$4"
-    KVMESH_CONFIG=slow.toml start_box "$3" "$4"
     print_text "$2" "$sentence_count" >"$2.txt"
     run_on "$1" "$2" template publish "$2.txt" --yes >/dev/null 2>&1
     expected=$(run_on "$1" "$2" "${ask[@]}" 2>/dev/null | jq .answer)
+    wait_until has_json "$4" '.text != null' template show "$2"
+    assert_json "$4 answers with a template of $2" "$(run_on "$3" "$4" "${ask[@]}" 2>/dev/null)" \
+        ".answer == $expected"
+}
+
+# Prints the control packets that all boxes have sent.
+count_packets() {
+    for box in "${boxes[@]}"; do
+        curl --silent --fail --noproxy '*' "$(jq --raw-output .url "$box/endpoint.json")/metrics"
+    done | awk '/^kvmesh_control_sent_packets_total/ { count += $2 } END { print count }'
+}
+
+# A named template passes through the old boxes alone, and the mesh is quiet afterwards.
+check_named_template() {
+    local name packet_count
+    stop_box new2
+    stop_box new3
+    print_text Dish 400 >recipes.txt
+    name=$(run_on new new1 template name recipes.txt --yes --json | jq --raw-output .name)
+    sleep 10
+    stop_box new1
+    start_box new new2
+    wait_until has_json new2 '.text != null' template show "$name"
+    echo "ok: old boxes forward a named template"
+    start_box new new1
+    start_box new new3
+    run_on new new1 template remove "$name" --yes >/dev/null
+    wait_until has_json new2 "all(.name != \"$name\")" template list --named
     sleep $catalog_delay_s
-    assert_json "$4 fetches a template of $2" "$(run_on "$3" "$4" "${ask[@]}" 2>/dev/null)" \
-        ".answer == $expected and .kvmesh.fetched_tokens > 0"
+    packet_count=$(count_packets)
+    sleep $catalog_delay_s
+    assert_json "idle packets in $catalog_delay_s s" $(($(count_packets) - packet_count)) '. < 60'
 }
 
 for index in "${!boxes[@]}"; do
@@ -101,22 +127,28 @@ done
 check_all_boxes "every box lists all" 'length == 6' members
 
 check_edits old new1
-check_edits new old1
-run_on old old1 template rollback house --yes >/dev/null 2>&1
-check_text "the old program undoes the new one's rollback" "third text"
+# The new program edits only through a box that retains revisions.
+check_edits new new1
+run_on old old1 template rollback house --yes >/dev/null 2>&1 && fail_test "the old program rolled back without the history"
+check_text "the old program refuses to undo the new one's rollback" "second text, by the new program through new1"
 run_on new new1 template rollback house --yes >/dev/null 2>&1
-check_text "the new program undoes the old one's rollback" "second text, by the new program through old1"
+check_text "the new program undoes its rollback" "third text"
 
 wait_until has_json old2 'any(.neighbors[]; .label == "new2")' status
-check_fetch old2 new2 Hall
+# The old release cannot give the two signatures that the new one requires.
+check_computation old2 Hall
+sleep $catalog_delay_s
+assert_json "new2 computes too" "$(ask_shared_text new2 Hall)" ".answer == $expected_answer and .kvmesh.fetched_tokens == 0"
 expected_hall_answer=$expected_answer
-check_fetch new2 old2 Shed
-check_published_fetch old old1 new new3
-check_published_fetch new new1 old old3
+check_computation new2 Shed
+check_fetch old2 Shed
+check_published_answer old old1 new new3
+check_published_answer new new1 old old3
+check_named_template
 for release in old new; do
     assert_json "the building view of ${release}1" \
         "$(run_on $release ${release}1 status --building --json | jq --compact-output '[.boxes[].report.version]')" \
-        'all(. != null) and (unique | length == 2)'
+        "unique == ([\"$(print_version old)\", \"$(print_version new)\"] | unique)"
 done
 
 stop_box new2
@@ -133,7 +165,8 @@ check_all_boxes "a closure spreads" 'map(select(.is_invitation_closed)) | length
 
 stop_box new2
 start_box old new2
-check_cache_hit new2 Shed
+# The old release cannot read the new block files.
+assert_json "new2 answers after a downgrade" "$(ask_box new2 "$(<Shed.txt)")" ".answer == $expected_answer"
 stop_box old2
 start_box new old2
 expected_answer=$expected_hall_answer

@@ -203,6 +203,11 @@ impl Node {
         Ok(())
     }
 
+    /// Stops serving a marked `text` and its state, until a prompt of this box marks it again.
+    pub fn withdraw_text(&self, text: &str) {
+        self.0.withdraw_text(text);
+    }
+
     /// Returns whether the texts, certificates and withdrawals of this box are on flash.
     pub async fn save_templates(&self) -> bool {
         self.0.library.save_changes(&*self.0.platform.disk).await

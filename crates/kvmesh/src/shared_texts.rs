@@ -65,13 +65,7 @@ impl SharedTexts {
                     (1..=MAX_NAME_BYTES).contains(&name.len()),
                     "the name must have 1 to {MAX_NAME_BYTES} bytes"
                 );
-                ensure!(
-                    (1..=MAX_TEMPLATE_TEXT_BYTES).contains(&text.len()),
-                    "the text has {} bytes, but must have 1 to {MAX_TEMPLATE_TEXT_BYTES}",
-                    text.len()
-                );
-                let tokens = self.node.tokenizer().encode_template(&text)?;
-                check_context(tokens.len(), self.node.model_info())?;
+                check_shareable_text(&self.node, &text)?;
                 texts.insert(name, text);
                 ensure!(
                     texts.len() <= MAX_TEXT_COUNT,
@@ -91,13 +85,29 @@ impl SharedTexts {
         .await
         .with_context(|| format!("cannot save {FILE_PATH}"))?;
         apply_texts(&self.node, current_texts.insert(texts));
-        ensure!(
-            self.node.save_templates().await,
-            "cannot write to the directory {}, so a restart could serve an unshared text again; check the card",
-            kvmesh_node::TEMPLATE_DIRECTORY
-        );
-        Ok(())
+        save_withdrawals(&self.node).await
     }
+}
+
+/// Fails unless other boxes can receive `text`, and the model can process it.
+pub fn check_shareable_text(node: &Node, text: &str) -> anyhow::Result<()> {
+    ensure!(
+        (1..=MAX_TEMPLATE_TEXT_BYTES).contains(&text.len()),
+        "the text has {} bytes, but must have 1 to {MAX_TEMPLATE_TEXT_BYTES}",
+        text.len()
+    );
+    let tokens = node.tokenizer().encode_template(text)?;
+    check_context(tokens.len(), node.model_info())?;
+    Ok(())
+}
+
+pub async fn save_withdrawals(node: &Node) -> anyhow::Result<()> {
+    ensure!(
+        node.save_templates().await,
+        "cannot write to the directory {}, so a restart could serve an unshared text again; check the card",
+        kvmesh_node::TEMPLATE_DIRECTORY
+    );
+    Ok(())
 }
 
 async fn read_texts(disk: &dyn Disk) -> anyhow::Result<TextsByName> {

@@ -17,33 +17,31 @@ pub fn normalize_text(text: &str) -> String {
         .replace('\r', "\n")
 }
 
-/// Reads a template, which is the same with any line ending and with final whitespace, which
-/// Home Assistant strips from its prompt.
 pub fn read_template_file(path: &Path) -> anyhow::Result<String> {
     // CRLF and UTF-16 can each double the size.
-    let text = normalize_text(&read_text_file(path, 4 * MAX_TEMPLATE_BYTES as u64)?);
-    ensure!(
-        !text.trim().is_empty(),
-        "{} contains no text",
-        path.display()
-    );
+    let text = read_text_file(path, 4 * MAX_TEMPLATE_BYTES as u64)?;
+    prepare_template_text(&text, &path.display().to_string())
+}
+
+/// Returns the template of `text`, which is the same with any line ending and with final whitespace,
+/// which Home Assistant strips from its prompt. Errors start with `source_name`.
+pub fn prepare_template_text(text: &str, source_name: &str) -> anyhow::Result<String> {
+    let text = normalize_text(text);
+    ensure!(!text.trim().is_empty(), "{source_name} contains no text");
     // What boxes have received cannot be recalled.
     ensure!(
         !SECRET_HEADERS.iter().any(|header| text.contains(header)),
-        "{} contains the operator's key or an invitation, which must stay secret",
-        path.display()
+        "{source_name} contains the operator's key or an invitation, which must stay secret"
     );
     let has_api_key =
         toml::from_str::<Config>(&text).is_ok_and(|config| config.http.api_key.is_some());
     ensure!(
         !has_api_key && serde_json::from_str::<Endpoint>(&text).is_err(),
-        "{} contains a box's API key or owner token, which must stay secret",
-        path.display()
+        "{source_name} contains a box's API key or owner token, which must stay secret"
     );
     ensure!(
         !text.starts_with("{\\rtf") && !text.starts_with("%PDF-"),
-        "{} is a formatted document; save it as plain text",
-        path.display()
+        "{source_name} is a formatted document; save it as plain text"
     );
     Ok(text.trim_end().to_owned())
 }

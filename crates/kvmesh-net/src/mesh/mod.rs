@@ -14,6 +14,7 @@ mod join;
 mod join_schedule;
 mod known_members;
 mod links;
+mod named_templates;
 mod operator;
 mod peer_search;
 mod protocol;
@@ -55,6 +56,7 @@ pub use administration::REPLICA_COUNT;
 pub use admission::MAX_BOXES_PER_OPEN_INVITATION;
 pub use credentials::{Credentials, Invitation, MAX_LABEL_BYTES};
 pub use known_members::KnownMembers;
+pub use named_templates::{NAME_SEPARATOR, NamedTemplate, NamedTemplateEntry};
 pub use operator::{Operator, SignedChange, TemplateEdit};
 use record::{Content, Topic};
 pub use record::{MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, RecordError};
@@ -114,7 +116,8 @@ pub enum MemberTopic {
     /// Signed and read only by releases before 0.5.0. A box stores the same ones as they do, from
     /// trusted boxes only, because every sync in a mixed mesh would otherwise list the difference.
     DigestList,
-    /// A marked template that several boxes have used. 32 slots of 64 KB, 128 KB in all.
+    /// A marked template that several boxes have used. 24 slots of 64 KB, 128 KB in all. Each
+    /// [`NamedTemplate`] has one of 8 further slots.
     TemplateAdvertisement,
     /// Proof that a box signed wrong state. 4 slots of 2 KB.
     Evidence,
@@ -171,6 +174,8 @@ pub enum MeshError {
     Refused(#[from] InsertError),
     #[error("invalid template: {0}")]
     InvalidTemplate(String),
+    #[error("{0}")]
+    Naming(String),
     #[error(
         "a concurrent change replaced this one; check the current state and repeat the command"
     )]

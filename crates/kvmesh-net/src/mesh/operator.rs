@@ -207,8 +207,11 @@ impl Operator {
     }
 }
 
+pub(super) fn is_name_byte(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || b"-_.".contains(&byte)
+}
+
 fn validate_edit(name: &str, edit: &TemplateEdit) -> Result<(), MeshError> {
-    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
     if !(1..=MAX_TEMPLATE_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_name_byte) {
         return Err(MeshError::InvalidTemplate(format!(
             "name {name:?} must have 1 to {MAX_TEMPLATE_NAME_BYTES} ASCII letters, digits, '-', '_' or '.'; pass another with --name"

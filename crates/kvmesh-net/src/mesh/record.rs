@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::credentials::Certificate;
+use super::named_templates::{self, NamedTemplate, is_named_slot};
 use super::{Member, MemberRecord, MemberTopic, PublishedTemplate, TemplateRevision, Urgency};
 
 pub const MAX_MEMBER_COUNT: usize = 4096;
@@ -65,7 +66,10 @@ pub struct TopicLimits {
 impl MemberTopic {
     /// The number of records of this topic that one member may hold.
     pub const fn get_slot_count(self) -> u16 {
-        self.get_limits().slot_count as u16
+        match self {
+            Self::TemplateAdvertisement => named_templates::SLOTS.start as u16,
+            _ => self.get_limits().slot_count as u16,
+        }
     }
 
     pub(super) const fn get_limits(self) -> TopicLimits {
@@ -131,6 +135,7 @@ pub enum Content {
     TemplateHistory(TemplateRevision),
     Membership(Arc<Member>),
     Member(MemberRecord),
+    NamedTemplate(NamedTemplate),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -305,6 +310,11 @@ fn decode_content(
                     limits.slot_count,
                     limits.body_bytes
                 )));
+            }
+            if is_named_slot(&header.key)
+                && let Some(template) = NamedTemplate::decode(body)
+            {
+                return Ok(Content::NamedTemplate(template));
             }
             Ok(Content::Member(MemberRecord {
                 topic,

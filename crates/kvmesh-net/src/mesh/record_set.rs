@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use kvmesh_core::identity::{NodeId, PublicKey};
 
+use super::named_templates::{self, is_named_slot};
 use super::quota::Quota;
 use super::record::{Content, MAX_MEMBER_COUNT, Record, RecordId, RecordKey, Topic, derive_slot};
 use super::superseded::SupersededRecords;
@@ -54,6 +55,7 @@ pub struct RecordSet {
     /// For each closed invitation, the boxes that all its closures list, in ID order.
     admitted_boxes: BTreeMap<PublicKey, Vec<NodeId>>,
     quotas: BTreeMap<MemberTopic, Quota>,
+    named_template_quota: Quota,
     bucket_digests: [u64; BUCKET_COUNT],
     members: BTreeMap<NodeId, Arc<Member>>,
     member_list: OnceLock<Arc<[Arc<Member>]>>,
@@ -72,6 +74,7 @@ impl RecordSet {
             trust_counts: BTreeMap::new(),
             admitted_boxes: BTreeMap::new(),
             quotas: BTreeMap::new(),
+            named_template_quota: Quota::new(named_templates::LIMITS),
             bucket_digests: [0; BUCKET_COUNT],
             members: BTreeMap::new(),
             member_list: OnceLock::new(),
@@ -201,10 +204,10 @@ impl RecordSet {
             .filter(|record| !self.is_authorized(record))
             .map(|record| record.header.key)
             .collect();
-        if let Topic::Member(topic) = topic {
-            let quota = self.get_quota(topic);
-            keys.iter()
-                .for_each(|key| quota.free_slot(key.signer, key.slot));
+        for key in &keys {
+            if let Some(quota) = self.get_quota(key) {
+                quota.free_slot(key.signer, key.slot);
+            }
         }
         removed.extend(keys.iter().filter_map(|key| self.remove(key)));
     }
@@ -228,6 +231,7 @@ impl RecordSet {
     fn is_authorized(&self, record: &Record) -> bool {
         match &record.content {
             Content::Membership(member) => self.is_admitted(&member.id, &member.invitation),
+            Content::NamedTemplate(_) => self.members.contains_key(&record.header.key.signer),
             Content::Member(record) => {
                 self.members.contains_key(&record.signer)
                     && (record.topic != MemberTopic::DigestList
@@ -242,12 +246,10 @@ impl RecordSet {
         let key = record.header.key;
         let is_full =
             self.members.len() >= MAX_MEMBER_COUNT && !self.members.contains_key(&key.signer);
-        let slots = match key.topic {
-            Topic::Membership if is_full => None,
-            Topic::Member(topic) => {
-                (self.get_quota(topic)).allocate_slot(key.signer, key.slot, record.body.len())
-            }
-            _ => Some(Vec::new()),
+        let slots = match self.get_quota(&key) {
+            Some(quota) => quota.allocate_slot(key.signer, key.slot, record.body.len()),
+            None if key.topic == Topic::Membership && is_full => None,
+            None => Some(Vec::new()),
         };
         let slots = slots.ok_or(InsertError::QuotaExceeded)?.into_iter();
         Ok(slots
@@ -259,8 +261,15 @@ impl RecordSet {
             .collect())
     }
 
-    fn get_quota(&mut self, topic: MemberTopic) -> &mut Quota {
-        (self.quotas.entry(topic)).or_insert_with(|| Quota::new(topic.get_limits()))
+    /// Returns `None` unless `key` has a member's topic.
+    pub fn get_quota(&mut self, key: &RecordKey) -> Option<&mut Quota> {
+        let Topic::Member(topic) = key.topic else {
+            return None;
+        };
+        if is_named_slot(key) {
+            return Some(&mut self.named_template_quota);
+        }
+        Some((self.quotas.entry(topic)).or_insert_with(|| Quota::new(topic.get_limits())))
     }
 
     /// Whether a box with a valid certificate of `invitation` is a member.

@@ -270,7 +270,7 @@ impl State {
             }
             Content::Member(record) => self.notify_subscribers(MeshChange::Record(record.clone())),
             Content::Template(_) => self.notify_subscribers(MeshChange::PublishedTemplates),
-            Content::TemplateHistory(_) => {}
+            Content::TemplateHistory(_) | Content::NamedTemplate(_) => {}
             Content::Revocation(_) | Content::InvitationClosure(_) => {
                 self.link_table.record_revocation(&mut self.rng);
                 self.revocation_wakeup.notify_one();

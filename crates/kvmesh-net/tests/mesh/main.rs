@@ -9,6 +9,7 @@ mod freshness;
 mod lossy_join;
 mod lost_records;
 mod merging;
+mod named_templates;
 mod partitions;
 mod renumbering;
 mod revocation_priority;

@@ -7,6 +7,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use kvmesh_engine::{Message, OutputFormat, Prompt, Role, split_answer_prefix};
+use kvmesh_net::mesh::{Mesh, NamedTemplate};
 use kvmesh_node::CompletionRequest;
 
 use super::json_limits::SchemaBudget;
@@ -19,11 +20,24 @@ use crate::template_file::normalize_text;
 
 const SHARED_PREFIX_HEADER: &str = "Kvmesh-Shared-Prefix-Bytes";
 
-/// The loaded model, by itself or with a published template.
+/// The loaded model, by itself or with a published or named template.
 pub struct NamedModel {
     pub name: String,
     pub template_text: Option<Arc<str>>,
     pub template_version: Option<u64>,
+    /// Whether selecting the model marks its text as shareable. A published text needs no mark.
+    marks_text: bool,
+}
+
+impl From<&NamedTemplate> for NamedModel {
+    fn from(template: &NamedTemplate) -> Self {
+        Self {
+            name: template.name().to_owned(),
+            template_text: Some(template.text().into()),
+            template_version: None,
+            marks_text: true,
+        }
+    }
 }
 
 pub struct Generation {
@@ -53,6 +67,26 @@ pub(super) async fn measure_wait(
 impl Server {
     /// The base model first.
     pub(super) fn list_models(&self) -> Vec<NamedModel> {
+        let mut models = self.list_base_and_published_models();
+        models.extend(self.list_named_templates().iter().map(NamedModel::from));
+        models
+    }
+
+    /// Each usable name once.
+    fn list_named_templates(&self) -> Vec<NamedTemplate> {
+        let mut templates: Vec<_> = (self
+            .node
+            .mesh()
+            .into_iter()
+            .flat_map(Mesh::list_named_templates))
+        .filter(|entry| !entry.is_removed)
+        .map(|entry| entry.template)
+        .collect();
+        templates.dedup_by(|left, right| left.name() == right.name());
+        templates
+    }
+
+    fn list_base_and_published_models(&self) -> Vec<NamedModel> {
         let base_name = &self.node.model_info().name;
         let templates = self
             .node
@@ -66,11 +100,13 @@ impl Server {
                 name: template.name,
                 template_text: template.text,
                 template_version: Some(template.version),
+                marks_text: false,
             });
         std::iter::once(NamedModel {
             name: base_name.clone(),
             template_text: None,
             template_version: None,
+            marks_text: false,
         })
         .chain(template_models)
         .collect()
@@ -89,10 +125,18 @@ impl Server {
         {
             mesh.wait_for_first_sync().await;
         }
-        let mut models = self.list_models();
-        let index = models.iter().position(|model| is_requested(&model.name));
-        index.map(|index| models.swap_remove(index)).ok_or_else(|| {
-            let names: Vec<&str> = models.iter().map(|model| model.name.as_str()).collect();
+        let mut models = self.list_base_and_published_models();
+        if let Some(index) = models.iter().position(|model| is_requested(&model.name)) {
+            return Ok(models.swap_remove(index));
+        }
+        let templates = self.list_named_templates();
+        let template = templates
+            .iter()
+            .find(|template| is_requested(template.name()));
+        template.map(NamedModel::from).ok_or_else(|| {
+            let names: Vec<&str> = (models.iter().map(|model| model.name.as_str()))
+                .chain(templates.iter().map(NamedTemplate::name))
+                .collect();
             let message = format!(
                 "model {name:?} not found; this box has: {}",
                 names.join(", ")
@@ -135,6 +179,8 @@ impl Server {
                     let inserted_bytes = insert_template(messages, text);
                     if shared_prefix_bytes > 0 {
                         shared_prefix_bytes += inserted_bytes;
+                    } else if model.marks_text {
+                        shared_prefix_bytes = text.len();
                     }
                 }
                 sampling.tools = list_callable_tools(tools, &tool_choice, &mut budget)?;

@@ -11,6 +11,7 @@ mod json_limits;
 mod management;
 mod messages;
 mod metrics;
+pub(crate) mod named_templates;
 mod ollama;
 mod openai;
 mod records;
@@ -107,6 +108,7 @@ pub async fn create_router(
         .merge(ollama::create_router())
         .merge(dashboard::create_router())
         .merge(management::create_router())
+        .merge(named_templates::create_router())
         .merge(records::create_router())
         .with_state(server);
     router

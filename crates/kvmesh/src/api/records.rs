@@ -26,7 +26,7 @@ pub fn create_router() -> Router<Arc<Server>> {
         .route(PREVIEW_PATH, post(preview_edit))
 }
 
-fn get_mesh(server: &Server) -> Result<&Mesh, ApiError> {
+pub(super) fn get_mesh(server: &Server) -> Result<&Mesh, ApiError> {
     let message = "this box is not enrolled; stop it, run `kvmesh join`, and start it again";
     server
         .node
@@ -34,7 +34,7 @@ fn get_mesh(server: &Server) -> Result<&Mesh, ApiError> {
         .ok_or_else(|| ApiError::new(StatusCode::CONFLICT, message))
 }
 
-fn convert_error(error: MeshError) -> ApiError {
+pub(super) fn convert_error(error: MeshError) -> ApiError {
     let status = match error {
         MeshError::Io(_) | MeshError::NoQuorum { .. } => StatusCode::SERVICE_UNAVAILABLE,
         MeshError::Superseded => StatusCode::CONFLICT,

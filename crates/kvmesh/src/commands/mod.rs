@@ -4,6 +4,7 @@ pub mod ask;
 pub mod config;
 pub mod dashboard;
 pub mod doctor;
+pub mod naming;
 pub mod reset;
 pub mod share;
 pub mod status;

@@ -50,6 +50,6 @@ pub fn reset_box(options: ResetOptions, output: Output) -> anyhow::Result<()> {
     }
     output.print_result(
         serde_json::json!({"erased_directories": ERASED_DIRECTORIES}),
-        "Erased the cache, statistics and shared texts. The box keeps its enrolment.",
+        "Erased the cache, statistics and shared texts. The box keeps its enrolment and its named templates.",
     )
 }

@@ -35,17 +35,7 @@ pub fn share_text(options: ShareOptions, output: Output) -> anyhow::Result<()> {
     let text = read_template_file(&options.file)?;
     let name = choose_template_name(options.name, &options.file);
     let client = options.client_options.connect()?;
-    if !options.confirmation.is_given {
-        // A control character could hide part of the text from the preview.
-        for line in text.lines() {
-            eprintln!("{}", sanitize_line(line));
-        }
-        eprintln!(
-            "\nEvery member of the building will be able to read these {} bytes, and to keep a copy.",
-            text.len()
-        );
-    }
-    options.confirmation.require_answer("Share this text?")?;
+    confirm_sharing(&text, options.confirmation)?;
     let change = SharedTextChange {
         name: name.clone(),
         text: Some(text),
@@ -59,6 +49,20 @@ pub fn share_text(options: ShareOptions, output: Output) -> anyhow::Result<()> {
         &format!("Shared {name:?}. Prompts whose system message starts with it may use the neighbors' state. \
              It is not a model name: your application still sends the text. `kvmesh template list` lists it."),
     )
+}
+
+pub(super) fn confirm_sharing(text: &str, confirmation: Confirmation) -> anyhow::Result<()> {
+    if !confirmation.is_given {
+        // A control character could hide part of the text from the preview.
+        for line in text.lines() {
+            eprintln!("{}", sanitize_line(line));
+        }
+        eprintln!(
+            "\nEvery member of the building will be able to read these {} bytes, and to keep a copy.",
+            text.len()
+        );
+    }
+    confirmation.require_answer("Share this text?")
 }
 
 pub fn unshare_text(options: UnshareOptions, output: Output) -> anyhow::Result<()> {

@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Subcommand;
-use kvmesh_net::mesh::{MeshView, RevisionId, TemplateHistory, ViewScope};
+use kvmesh_net::mesh::{MeshView, NAME_SEPARATOR, RevisionId, TemplateHistory, ViewScope};
 use serde_json::json;
 
 use super::requests::fetch_view;
-use super::template_edit::{EditOptions, edit_template, republish_templates};
+use super::template_edit::{
+    EditOptions, edit_template, remove_named_template, republish_templates,
+};
 use super::template_plan::Action;
 use super::template_view::TemplateView;
 use crate::client::ClientOptions;
-use crate::commands::share;
+use crate::commands::{naming, share};
 use crate::template_file::{choose_template_name, read_template_file};
 use crate::terminal::{Output, format_table};
 use crate::viewer::ViewerOptions;
@@ -40,7 +42,7 @@ pub enum Command {
         #[command(flatten)]
         options: EditOptions,
     },
-    /// List the published templates and, on a box, the texts that you share
+    /// List the published and named templates and, on a box, the texts that you share
     List {
         /// Poll every box, and count those that have received and computed each text
         #[arg(long)]
@@ -48,6 +50,9 @@ pub enum Command {
         /// Include the texts that you share in the output of --json too
         #[arg(long)]
         shared: bool,
+        /// Include the residents' named templates in the output of --json too
+        #[arg(long)]
+        named: bool,
         #[command(flatten)]
         options: ViewerOptions,
     },
@@ -77,7 +82,7 @@ pub enum Command {
         #[command(flatten)]
         options: EditOptions,
     },
-    /// Withdraw a template; `rollback` restores it
+    /// Withdraw a published template, which `rollback` restores, or remove a resident's named one for good
     Remove {
         /// The template's name
         name: String,
@@ -90,6 +95,10 @@ pub enum Command {
     Share(share::ShareOptions),
     /// Stop sharing a text of your own
     Unshare(share::UnshareOptions),
+    /// Offer a text of your own as a model on every box; needs no operator key
+    Name(naming::NameOptions),
+    /// Stop offering a text that you named
+    Withdraw(naming::WithdrawOptions),
 }
 
 pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
@@ -114,13 +123,17 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Rollback { name, to, options } => {
             edit_template(&name, Action::Rollback(to), &options, output)
         }
+        Command::Remove { name, options } if name.contains(NAME_SEPARATOR) => {
+            remove_named_template(&name, &options, output)
+        }
         Command::Remove { name, options } => edit_template(&name, Action::Remove, &options, output),
         Command::Republish(options) => republish_templates(&options, output),
         Command::List {
             adoption,
             shared,
+            named,
             options,
-        } => list_templates(adoption, shared, &options, output),
+        } => list_templates(adoption, shared, named, &options, output),
         Command::Show {
             name,
             shared: true,
@@ -139,6 +152,8 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
             options,
             ..
         } => show_template(&name, staged, at, &options, output),
+        Command::Name(options) => naming::name_template(options, output),
+        Command::Withdraw(options) => naming::withdraw_template(options, output),
         Command::Share(options) => share::share_text(options, output),
         Command::Unshare(options) => share::unshare_text(options, output),
     }
@@ -147,6 +162,7 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
 fn list_templates(
     counts_adoption: bool,
     includes_shared_json: bool,
+    includes_named_json: bool,
     options: &ViewerOptions,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -202,6 +218,17 @@ fn list_templates(
         entries.push(entry);
     }
     table.extend(view.iter().flat_map(list_removed_rows));
+    for template in naming::fetch_templates(&client)? {
+        if !template.is_removed {
+            table.push(vec![
+                template.name.clone(),
+                "-".to_owned(),
+                format!("named by {}", template.author_label),
+                template.size_bytes.to_string(),
+            ]);
+        }
+        entries.extend(includes_named_json.then(|| json!(template)));
+    }
     for (name, text) in shared_texts {
         // Programs written for 0.1.0 expect every entry to be a published template.
         if includes_shared_json {
@@ -256,6 +283,9 @@ fn show_template(
         && (!client.is_enrolled()? || fetch_template()?.get_template().is_none())
     {
         return print_shared_text(name, text, output);
+    }
+    if !shows_staged && name.contains(NAME_SEPARATOR) {
+        return naming::show_template(name, options, output);
     }
     let view = fetch_template()?;
     view.print_concurrent_edits();

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use kvmesh_net::mesh::{SignedChange, TemplateEdit, ViewScope};
 use serde::Serialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::journal::{UnconfirmedEdit, warn_if_unsaved};
 use super::messages::Preview;
@@ -15,6 +15,7 @@ use super::session::{ChangeOptions, Session};
 use super::template_plan::Action;
 use super::template_preview::{format_diff, preview_adoption, preview_cost};
 use super::template_view::TemplateView;
+use crate::commands::naming;
 use crate::status::building::TemplateAdoption;
 use crate::terminal::Output;
 
@@ -53,6 +54,33 @@ pub fn edit_template(
     let session = Session::open(&options.change_options, true)?;
     let result = apply_action(&session, name, &action, options)?;
     output.print_result(&result, &result.message)
+}
+
+pub fn remove_named_template(
+    name: &str,
+    options: &EditOptions,
+    output: Output,
+) -> anyhow::Result<()> {
+    let session = Session::open(&options.change_options, true)?;
+    // An unconfirmed removal can be repeated.
+    ensure!(
+        (naming::fetch_templates(&session.client)?.iter()).any(|template| template.name == name)
+            || fetch_view(&session.client, ViewScope::Template(name.into()))?
+                .get_template_version(name)
+                > 0,
+        "no resident's template is named {name:?}; `kvmesh template list` lists them"
+    );
+    let result = json!({"name": name, "action": "remove", "is_confirmed": !options.dry_run});
+    if options.dry_run {
+        return output.print_result(result, &format!("Would remove {name} permanently."));
+    }
+    let question = format!("Remove {name} from every box permanently?");
+    options
+        .change_options
+        .confirmation
+        .require_answer(&question)?;
+    session.submit_change(&session.operator.sign_named_template_removal(name)?, None)?;
+    output.print_result(result, &format!("Removed {name}."))
 }
 
 pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Result<()> {

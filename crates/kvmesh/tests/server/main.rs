@@ -15,6 +15,7 @@ mod doctor;
 mod harness;
 mod known_faults;
 mod limits;
+mod named_templates;
 mod operator_commands;
 mod signals;
 mod template_races;

@@ -1,6 +1,7 @@
 // The resident's view of this box.
 
 import { renderModels } from "./ask.js";
+import { isNamedTemplate, refreshNamedTemplates } from "./named-templates.js";
 import {
   createElement, createMessage, fetchJson, formatBytes, formatDuration, formatTemplateName, getElement,
   renderChildren, renderTable, renderTotals,
@@ -18,7 +19,7 @@ function listDisclosures({ membership, report, node }) {
   const memberDisclosures = [
     ["Membership: its label, network address, public key and invitation", "Every box"],
     ["Health: version, model, uptime, cache limit, whether it shares, neighbor count, cached published templates, and whether its card is full or a save or audit has failed", "Any box that asks"],
-    ["Copies of the member list and of the operator's records", "Every box"],
+    ["Copies of the member list, the operator's records and residents' templates, including yours until you withdraw them", "Every box"],
   ];
   if (!report.is_sharing) return memberDisclosures;
   return [
@@ -66,6 +67,7 @@ export async function refreshBox() {
     neighbor.has_same_fingerprint ? "Yes" : "No",
   ]));
   const names = models.data.map((model) => model.id);
-  // The first name is the bare model, and the others are templates.
-  renderModels(names, names[1] ?? names[0]);
+  // The first name is the bare model. Another resident's text is used only if this one selects it.
+  renderModels(names, names.slice(1).find((name) => !isNamedTemplate(name)) ?? names[0]);
+  await refreshNamedTemplates(status);
 }

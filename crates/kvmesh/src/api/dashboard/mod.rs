@@ -10,13 +10,14 @@ use super::Server;
 
 /// Path, content type and content.
 #[rustfmt::skip]
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/dashboard.css", "text/css; charset=utf-8", include_str!("dashboard.css")),
     ("/dashboard.js", JAVASCRIPT_TYPE, include_str!("dashboard.js")),
     ("/ask.js", JAVASCRIPT_TYPE, include_str!("ask.js")),
     ("/page.js", JAVASCRIPT_TYPE, include_str!("page.js")),
     ("/box.js", JAVASCRIPT_TYPE, include_str!("box.js")),
+    ("/named-templates.js", JAVASCRIPT_TYPE, include_str!("named-templates.js")),
     ("/building.js", JAVASCRIPT_TYPE, include_str!("building.js")),
 ];
 const JAVASCRIPT_TYPE: &str = "text/javascript; charset=utf-8";

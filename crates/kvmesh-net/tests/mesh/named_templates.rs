@@ -1,0 +1,267 @@
+//! Residents' named templates: immutability, quotas, durability and traffic.
+
+use kvmesh_net::mesh::{MemberTopic, Mesh, MeshError, Urgency};
+use kvmesh_platform::Disk;
+use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+
+use crate::cluster::{Cluster, sleep_seconds};
+
+const TOPIC: MemberTopic = MemberTopic::TemplateAdvertisement;
+const FIRST_NAMED_SLOT: u16 = TOPIC.get_slot_count();
+
+fn find_text(mesh: &Mesh, name: &str) -> Option<String> {
+    let entries = mesh.list_named_templates();
+    let entry = entries
+        .iter()
+        .find(|entry| !entry.is_removed && entry.template.name() == name)?;
+    Some(entry.template.text().to_owned())
+}
+
+async fn name_text(mesh: &Mesh, title: &str, text: &str) -> String {
+    mesh.name_template(title, text)
+        .await
+        .unwrap()
+        .name()
+        .to_owned()
+}
+
+async fn assert_refused(mesh: &Mesh, title: &str, text: &str, expected_message: &str) {
+    let message = mesh
+        .name_template(title, text)
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(message.contains(expected_message), "{message}");
+}
+
+async fn wait_for_entries(cluster: &Cluster, expected_count: usize) {
+    let has_entries = |mesh: &Mesh| mesh.list_named_templates().len() == expected_count;
+    cluster
+        .wait_until(0..cluster.meshes.len(), 60, has_entries)
+        .await;
+}
+
+#[test]
+fn one_title_on_both_sides_of_a_partition_gives_two_names() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(6), 6).await;
+        cluster
+            .network
+            .apply_fault(&LinkFault::Partition(vec![0, 1, 2]));
+        let (soup_name, cake_name) = futures::join!(
+            name_text(&cluster.meshes[0], "recipes", "soup"),
+            name_text(&cluster.meshes[5], "recipes", "cake")
+        );
+        cluster.network.apply_fault(&LinkFault::Heal);
+        cluster
+            .wait_until(0..6, 3600, |mesh| mesh.list_named_templates().len() == 2)
+            .await;
+        for mesh in &cluster.meshes {
+            assert_eq!(find_text(mesh, &soup_name).unwrap(), "soup");
+            assert_eq!(find_text(mesh, &cake_name).unwrap(), "cake");
+        }
+    });
+}
+
+#[test]
+fn rewritten_record_cannot_give_a_name_another_text() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        let name = name_text(&cluster.meshes[0], "recipes", "soup").await;
+        let cases: [(Vec<u8>, usize); 5] = [
+            ("recipes\nother".into(), 1),
+            (format!("{name}\nother").into(), 0),
+            ("<b>\nother".into(), 0),
+            ("recipes\n".into(), 0),
+            (b"recipes\n\xff".into(), 0),
+        ];
+        for (content, expected_count) in cases {
+            let body = [b"kvmesh named template 1\n", &content[..]].concat().into();
+            (cluster.meshes[0].publish_record(TOPIC, FIRST_NAMED_SLOT, body, Urgency::Immediate))
+                .unwrap();
+            sleep_seconds(30).await;
+            for mesh in &cluster.meshes {
+                assert_eq!(find_text(mesh, &name), None);
+                assert_eq!(mesh.list_named_templates().len(), expected_count);
+            }
+        }
+    });
+}
+
+#[test]
+fn quota_refuses_a_name_and_neither_evicts_nor_yields_to_advertisements() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        let mesh = &cluster.meshes[0];
+        let name = name_text(mesh, "large", &"a".repeat(60_000)).await;
+        assert_refused(mesh, "second", &"b".repeat(6000), "65536 bytes").await;
+        for index in 0..7 {
+            name_text(mesh, "small", &index.to_string()).await;
+        }
+        assert_refused(mesh, "ninth", "text", "at most 8 texts").await;
+        // A repeated request needs no further slot.
+        name_text(mesh, "small", "0").await;
+        for slot in 0..2 {
+            (mesh.publish_record(TOPIC, slot, vec![1; 64 << 10].into(), Urgency::Immediate))
+                .unwrap();
+        }
+        cluster
+            .wait_until(0..3, 60, |mesh| mesh.get_records(TOPIC).len() == 2)
+            .await;
+        wait_for_entries(&cluster, 8).await;
+
+        assert!(
+            cluster.meshes[1]
+                .withdraw_named_template(&name)
+                .await
+                .is_err()
+        );
+        mesh.withdraw_named_template(&name).await.unwrap();
+        wait_for_entries(&cluster, 7).await;
+        name_text(mesh, "ninth", "text").await;
+        wait_for_entries(&cluster, 8).await;
+    });
+}
+
+#[test]
+fn full_building_refuses_a_name_and_keeps_the_others() {
+    const TEXT_COUNT: usize = 127;
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3 + TEXT_COUNT), 3).await;
+        cluster.set_nearby_groups(3);
+        let text = "a".repeat(65_000);
+        for text_count in 1..=TEXT_COUNT {
+            let index = 2 + text_count;
+            cluster.start_box(index).await;
+            cluster
+                .wait_until([index], 600, |mesh| {
+                    mesh.get_member(&mesh.local_id()).is_some()
+                })
+                .await;
+            let body = format!("kvmesh named template 1\nlarge\n{text}").into();
+            (cluster.meshes[index].publish_record(
+                TOPIC,
+                FIRST_NAMED_SLOT,
+                body,
+                Urgency::Immediate,
+            ))
+            .unwrap();
+            cluster
+                .wait_until([0], 600, |mesh| {
+                    mesh.list_named_templates().len() == text_count
+                })
+                .await;
+            // Copies on all boxes would take 1 GB of packets.
+            cluster.network.kill_node(index);
+        }
+        assert_refused(&cluster.meshes[0], "last", &text, "the building's").await;
+        assert_eq!(cluster.meshes[0].list_named_templates().len(), TEXT_COUNT);
+    });
+}
+
+#[test]
+fn names_survive_a_power_cut_and_the_loss_of_their_authors_records() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        let first_name = name_text(&cluster.meshes[3], "first", "text").await;
+        for index in 0..4 {
+            cluster.network.power_off_node(index);
+        }
+        for index in 0..4 {
+            cluster.start_box(index).await;
+        }
+        wait_for_entries(&cluster, 1).await;
+
+        cluster.network.kill_node(3);
+        let disk = cluster.network.get_disk(3);
+        for path in disk.list_paths("records/") {
+            disk.remove(&path).await.unwrap();
+        }
+        cluster.network.apply_fault(&LinkFault::Partition(vec![3]));
+        cluster.start_box(3).await;
+        let result = cluster.meshes[3].name_template("second", "text").await;
+        assert!(
+            matches!(result, Err(MeshError::NoQuorum { .. })),
+            "{result:?}"
+        );
+        cluster.network.apply_fault(&LinkFault::Heal);
+        cluster.network.kill_node(3);
+        cluster.start_box(3).await;
+        name_text(&cluster.meshes[3], "second", "text").await;
+        wait_for_entries(&cluster, 2).await;
+        assert!(find_text(&cluster.meshes[0], &first_name).is_some());
+    });
+}
+
+#[test]
+fn removal_is_permanent_and_a_revocation_ends_its_boxs_names() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        let removed_name = name_text(&cluster.meshes[1], "removed", "text").await;
+        let revoked_name = name_text(&cluster.meshes[3], "revoked", "text").await;
+        wait_for_entries(&cluster, 2).await;
+        let removal = cluster
+            .operator
+            .sign_named_template_removal(&removed_name)
+            .unwrap();
+        cluster.meshes[0]
+            .submit_change(&removal.encoded)
+            .await
+            .unwrap();
+        cluster.revoke_box(0, 3).await;
+        for name in [removed_name, revoked_name] {
+            cluster
+                .wait_until(0..3, 60, |mesh| find_text(mesh, &name).is_none())
+                .await;
+        }
+        assert_refused(
+            &cluster.meshes[2],
+            "removed",
+            "text",
+            "the operator has removed",
+        )
+        .await;
+    });
+}
+
+#[test]
+fn packets_of_a_naming_depend_on_its_size_and_not_on_the_other_names() {
+    const BOX_COUNT: usize = 100;
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(BOX_COUNT), BOX_COUNT).await;
+        cluster.set_nearby_groups(20);
+        let measure_packets_per_box = async |text: String| {
+            sleep_seconds(300).await;
+            cluster.network.take_counters();
+            let name = name_text(&cluster.meshes[0], "measured", &text).await;
+            let delay = cluster
+                .wait_until(0..BOX_COUNT, 60, |mesh| find_text(mesh, &name).is_some())
+                .await;
+            sleep_seconds(30).await;
+            let packet_count = cluster.network.take_counters().count_packets();
+            println!(
+                "{} bytes: {packet_count} packets, on all boxes after {delay:?}",
+                text.len()
+            );
+            packet_count as f64 / BOX_COUNT as f64
+        };
+        assert!(measure_packets_per_box("a".repeat(300)).await < 8.0);
+        let first_count = measure_packets_per_box("a".repeat(7000)).await;
+        for (index, mesh) in cluster
+            .meshes
+            .iter()
+            .enumerate()
+            .cycle()
+            .take(3 * BOX_COUNT)
+        {
+            let text = format!("{index} {}", mesh.list_named_templates().len());
+            name_text(mesh, "other", &text).await;
+            sleep_seconds(5).await;
+        }
+        let later_count = measure_packets_per_box("b".repeat(7000)).await;
+        assert!(
+            first_count < 30.0 && later_count < 1.2 * first_count,
+            "{first_count}, {later_count}"
+        );
+    });
+}

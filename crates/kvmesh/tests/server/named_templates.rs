@@ -1,0 +1,167 @@
+//! The commands and routes of residents' named templates.
+
+use kvmesh_core::key::Scope;
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{CHAT_PATH, TestBox, create_chat_request, create_text, wait_until};
+
+const NAMING_PATH: &str = "/admin/named-templates";
+
+fn name_text(test_box: &TestBox, text: &str) -> String {
+    let path = test_box.write_file("recipes.txt", text);
+    let result = test_box.run_json_command(&["template", "name", &path, "--yes"]);
+    result["name"].as_str().unwrap().to_owned()
+}
+
+fn wait_for_entries(test_box: &TestBox, expected_count: usize) {
+    wait_until("the box lists the named templates", || {
+        (test_box.get_json(NAMING_PATH).as_array()?.len() == expected_count).then_some(())
+    });
+}
+
+#[test]
+fn commands_name_list_show_withdraw_and_remove_a_template() {
+    let office = TestBox::start_member("office", None);
+    let mut resident = TestBox::start_member("1B", Some(&office));
+    let name = name_text(&resident, "Cook.\x1b[2J\r\nBe brief.\r\n");
+    resident.stop_process(Signal::KILL);
+    resident.start_process();
+    wait_for_entries(&office, 1);
+    let (table, _) = office.run_text_command(&["template", "list"]);
+    assert!(
+        table.contains(&name) && table.contains("named by 1B"),
+        "{table}"
+    );
+    assert_eq!(office.run_json_command(&["template", "list"]), json!([]));
+    assert_eq!(
+        office.run_json_command(&["template", "list", "--named"])[0]["name"],
+        name
+    );
+    let text = "Cook.\x1b[2J\nBe brief.";
+    assert_eq!(
+        office.run_json_command(&["template", "show", &name])["text"],
+        text
+    );
+    assert_eq!(
+        office.run_text_command(&["template", "show", &name]).0,
+        "Cook.\u{fffd}[2J\nBe brief.\n"
+    );
+    office.assert_failure(&["template", "withdraw", &name], "has shared no text");
+
+    // The name lasts while any of its authors offers it.
+    assert_eq!(name_text(&office, text), name);
+    wait_for_entries(&resident, 2);
+    assert_eq!(
+        resident.get_json("/v1/models")["data"]
+            .as_array()
+            .unwrap()
+            .len(),
+        2
+    );
+    resident.run_json_command(&["template", "withdraw", &name]);
+    wait_for_entries(&office, 1);
+    let ask_arguments = ["ask", "--max-tokens", "1", "--template", &name, "question"];
+    let key_option = office.write_operator_key();
+    office.run_json_command(&["template", "remove", &name, "--dry-run", &key_option]);
+    resident.run_json_command(&ask_arguments);
+
+    office.assert_failure(
+        &["template", "remove", "recipes:0", "--yes", &key_option],
+        "no resident's template",
+    );
+    for _ in 0..2 {
+        office.run_json_command(&["template", "remove", &name, "--yes", &key_option]);
+    }
+    resident.assert_failure(&ask_arguments, "not found");
+    assert_eq!(office.get_json(NAMING_PATH)[0]["is_removed"], true);
+    assert!(
+        !office
+            .run_command(&["template", "rollback", &name, "--yes", &key_option])
+            .status
+            .success()
+    );
+}
+
+#[test]
+fn selection_marks_only_the_named_text_and_a_withdrawal_ends_that() {
+    let test_box = TestBox::start_member("1A", None);
+    let [text, private_text] = ["rule", "secret"].map(|topic| create_text(topic, 300));
+    let name = name_text(&test_box, &text);
+    let mut request = create_chat_request(&private_text, "question");
+    request["model"] = json!(name);
+    assert_eq!(
+        test_box.post_json(CHAT_PATH, &request).parse_json()["choices"][0]["message"]["content"],
+        test_box.compute_expected_answer(&format!("{text}\n{private_text}"), "question")
+    );
+    let shared_blocks = test_box
+        .wait_until_saved(512)
+        .into_iter()
+        .filter(|id| id.scope == Scope::Shared);
+    let shared_end = shared_blocks.map(|id| id.token_range().end).max();
+    assert!(
+        matches!(shared_end, Some(256..=301)),
+        "shared_end is {shared_end:?}"
+    );
+    assert_eq!(test_box.get_json("/status")["marked_texts"], json!([text]));
+
+    test_box.run_json_command(&["template", "withdraw", &name]);
+    assert_eq!(test_box.get_json("/status")["marked_texts"], json!([]));
+    assert_eq!(test_box.post_json(CHAT_PATH, &request).status, 404);
+}
+
+#[test]
+fn invalid_or_unauthorized_naming_is_refused() {
+    let mut test_box = TestBox::start_member("1A", None);
+    let key_path = test_box.write_operator_key();
+    let operator_key = std::fs::read_to_string(key_path.split_once('=').unwrap().1).unwrap();
+    for (title, text, expected_message) in [
+        ("", "text", "1 to 31"),
+        ("two words", "text", "1 to 31"),
+        ("a\nb", "text", "1 to 31"),
+        ("a:b", "text", "1 to 31"),
+        ("-a", "text", "1 to 31"),
+        (&"a".repeat(32), "text", "1 to 31"),
+        ("a", " \n", "contains no text"),
+        ("a", &"a".repeat(60_001), "60000"),
+        ("a", &"a ".repeat(9000), "8192"),
+        ("a", &operator_key, "must stay secret"),
+    ] {
+        let response = test_box.post_json(NAMING_PATH, &json!({"title": title, "text": text}));
+        assert_eq!(response.status, 400, "title is {title:?}");
+        assert!(
+            response.text.contains(expected_message),
+            "{}",
+            response.text
+        );
+    }
+    let request = json!({"title": "a", "text": "text"});
+    let headers = [("Origin", "http://other.example")];
+    assert_eq!(
+        test_box
+            .send_request("POST", NAMING_PATH, &headers, request.to_string())
+            .status,
+        403
+    );
+    assert_eq!(
+        TestBox::start_default()
+            .post_json(NAMING_PATH, &request)
+            .status,
+        409
+    );
+
+    test_box.stop_process(Signal::TERM);
+    test_box.config.mesh.sharing = false;
+    test_box.config.http.api_key = Some("key-of-the-naming-test".into());
+    test_box.start_process();
+    assert_eq!(test_box.post_json(NAMING_PATH, &request).status, 401);
+    let path = test_box.write_file("recipes.txt", "text");
+    test_box.assert_failure(
+        &["template", "name", &path, "--yes"],
+        "mesh.sharing is false",
+    );
+    assert_eq!(
+        test_box.run_json_command(&["template", "list", "--named"]),
+        json!([])
+    );
+}
