@@ -163,7 +163,7 @@ impl Mesh {
                 LIMITS.total_bytes
             )));
         }
-        state.publish(TOPIC, slot, body, Urgency::Immediate)
+        state.publish(TOPIC, slot, body, Urgency::Immediate, false)
     }
 
     /// Empties this box's record of `name`. Resolves once that is on this box's flash.
@@ -173,7 +173,7 @@ impl Mesh {
             let entry = iter_entries(&state.records)
                 .find(|entry| entry.author.id == self.local_id() && entry.template.name() == name)
                 .ok_or_else(|| MeshError::Naming("this box has shared no text under that name; pass the whole name, with its digest".into()))?;
-            state.publish(TOPIC, entry.slot, Bytes::new(), Urgency::Immediate)?;
+            state.publish(TOPIC, entry.slot, Bytes::new(), Urgency::Immediate, false)?;
             entry
         };
         self.save_records().await?;
