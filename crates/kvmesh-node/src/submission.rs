@@ -115,17 +115,20 @@ fn find_tool_offset(shared: &Shared, prompt: &Prompt, marked_text: &str) -> usiz
         _ => None,
     };
     let Some(message) = message else { return 0 };
-    let base = shared.published.lock().find_base(&message.content);
-    let offset = marked_text
-        .len()
-        .max(base.map_or(0, |base| base.text.len()));
+    // Staged texts count, so that a prefix that was rebuilt on one is unchanged by its activation.
+    let texts = shared.get_published_texts();
+    let offset = (texts.iter())
+        .filter(|published| message.content.starts_with(&*published.text))
+        .fold(marked_text.len(), |offset, published| {
+            offset.max(published.text.len())
+        });
     // An edited copy of a published text still shares its leading blocks.
     let shares_more = |published: &Arc<PublishedText>| {
         let prefix = published.text.as_bytes().get(..offset + BLOCK_TOKENS);
         !published.is_staged
             && prefix.is_some_and(|prefix| message.content.as_bytes().starts_with(prefix))
     };
-    if shared.get_published_texts().iter().any(shares_more) {
+    if texts.iter().any(shares_more) {
         usize::MAX
     } else {
         offset

@@ -145,6 +145,12 @@ fn another_room_recomputes_no_tools_and_the_answer_does_not_depend_on_the_cache(
             assert!(warm.sources.computed_tokens < 10, "{warm:?}");
             assert_eq!(warm.text, ask(2, base, "hall").await.text);
         }
+        let staged = create_text("staged", 600) + "\n";
+        mesh.stage_template("house", &staged).await;
+        sleep_seconds(90).await;
+        mesh.publish_template("house", &staged).await;
+        sleep_seconds(5).await;
+        assert!(ask(1, &staged, "hall").await.sources.computed_tokens < 10);
         let edited_copy = house.replace("house599", "edited");
         assert!(ask(0, &edited_copy, "hall").await.sources.local_tokens >= 512);
     });
