@@ -31,7 +31,7 @@ BASE_REQUESTS: dict[str, Fields] = {
     SHOW: {},
     PULL: {},
 }
-VARYING_KEYS = {"id", "created", "created_at", "kvmesh", "prompt_tokens_details"}
+VARYING_KEYS = {"id", "created", "created_at", "kvmesh", "kvmesh_wait", "prompt_tokens_details"}
 
 # Each row has the routes, and fields with a value each.
 EFFECTIVE: list[tuple[list[str], Fields]] = [
