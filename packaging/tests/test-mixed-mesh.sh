@@ -165,10 +165,9 @@ check_all_boxes "a closure spreads" 'map(select(.is_invitation_closed)) | length
 
 stop_box new2
 start_box old new2
-# The old release cannot read the new block files.
 assert_json "new2 answers after a downgrade" "$(ask_box new2 "$(<Shed.txt)")" ".answer == $expected_answer"
 stop_box old2
 start_box new old2
-expected_answer=$expected_hall_answer
-check_cache_hit old2 Hall
+# The new release does not use old block files that may rest on another box's state.
+assert_json "old2 answers after an upgrade" "$(ask_box old2 "$(<Hall.txt)")" ".answer == $expected_hall_answer"
 check_edits new old2
