@@ -51,3 +51,10 @@ Simulator, 100 boxes in one radio cell, one seed: `cargo test --workspace --test
 | 300 bytes | 0 | 411 | 0.4 s |
 | 7,000 bytes | 1 | 1,620 | 0.75 s |
 | 7,000 bytes | 302 | 1,583 | 0.75 s |
+
+From 200 boxes on, a naming shares the packet budget of [record broadcasts](record-broadcast.md). Ten texts of 7 KB, 10 s
+apart on 200 simulated boxes, took 31,420 packets as floods and had all arrived 10 s after the last. In batches they took
+16,738 packets, and the last arrived after 450 s. The budget won, because a flood delays other households' fetches.
+
+With three real processes of 0.4.0 and three new ones, a name travelled through the old boxes alone. After its removal,
+the six sent 4 control packets in 30 s.

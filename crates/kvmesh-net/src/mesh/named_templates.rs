@@ -126,6 +126,7 @@ impl Mesh {
     }
 
     fn publish_named_template(&self, name: &str, body: Bytes) -> Result<(), MeshError> {
+        let may_withhold = self.may_withhold_records();
         let (mut state, signer) = (self.lock_state(), self.local_id());
         if state.records.get_template_version(name) > 0 {
             return Err(MeshError::Naming(format!(
@@ -163,7 +164,7 @@ impl Mesh {
                 LIMITS.total_bytes
             )));
         }
-        state.publish(TOPIC, slot, body, Urgency::Immediate, false)
+        state.publish(TOPIC, slot, body, Urgency::Immediate, may_withhold)
     }
 
     /// Empties this box's record of `name`. Resolves once that is on this box's flash.
@@ -173,6 +174,7 @@ impl Mesh {
             let entry = iter_entries(&state.records)
                 .find(|entry| entry.author.id == self.local_id() && entry.template.name() == name)
                 .ok_or_else(|| MeshError::Naming("this box has shared no text under that name; pass the whole name, with its digest".into()))?;
+            // An empty record is cheap, so it does not wait for the packet budget.
             state.publish(TOPIC, entry.slot, Bytes::new(), Urgency::Immediate, false)?;
             entry
         };

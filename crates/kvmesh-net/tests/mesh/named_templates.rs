@@ -265,3 +265,28 @@ fn packets_of_a_naming_depend_on_its_size_and_not_on_the_other_names() {
         );
     });
 }
+
+#[test]
+fn burst_of_namings_in_a_large_mesh_travels_in_batches() {
+    const BOX_COUNT: usize = 200;
+    const NAME_COUNT: usize = 10;
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(BOX_COUNT), BOX_COUNT).await;
+        cluster.set_nearby_groups(20);
+        sleep_seconds(300).await;
+        cluster.network.take_counters();
+        for index in 0..NAME_COUNT {
+            // Hexadecimal digits compress about as well as prose.
+            let text: String = (0..110)
+                .map(|part| blake3::hash(&[index as u8, part]).to_string())
+                .collect();
+            name_text(&cluster.meshes[20 * index], "burst", &text).await;
+            sleep_seconds(10).await;
+        }
+        let has_all = |mesh: &Mesh| mesh.list_named_templates().len() == NAME_COUNT;
+        let delay = cluster.wait_until(0..BOX_COUNT, 1800, has_all).await;
+        let packet_count = cluster.network.take_counters().count_packets() as usize;
+        println!("{packet_count} packets, on all boxes after {delay:?}");
+        assert!(packet_count < 12 * NAME_COUNT * BOX_COUNT);
+    });
+}
