@@ -152,7 +152,8 @@ fn get_wait_end_s(prompt: &PromptEvidence) -> f64 {
 
 /// Returns the start and the total length of the parts of `prompt`'s wait from `start_s` on that no
 /// other prompt explains. Another one explains the time from its submission to its end or, if it is
-/// unfinished at `prompt`'s first token, to the node's last suspension before that.
+/// unfinished at `prompt`'s first token, to the node's last suspension before that. One that
+/// preempts `prompt` explains nothing before that suspension, or both would be excused until then.
 fn measure_own_wait(
     run: &Run,
     prompts: &[&PromptEvidence],
@@ -160,11 +161,13 @@ fn measure_own_wait(
     mut start_s: f64,
 ) -> (f64, f64) {
     let end_s = get_wait_end_s(prompt);
-    let suspension_s = (run.evidence.traces[prompt.node].iter())
+    let suspension_times_s: Vec<f64> = (run.evidence.traces[prompt.node].iter())
         .filter(|event| {
             matches!(event.value, Event::PromptSuspended { .. }) && event.time_s <= end_s
         })
-        .fold(f64::NEG_INFINITY, |time_s, event| time_s.max(event.time_s));
+        .map(|event| event.time_s)
+        .collect();
+    let suspension_s = (suspension_times_s.iter().copied()).fold(f64::NEG_INFINITY, f64::max);
     let (mut position_s, mut own_time_s) = (start_s, 0.0);
     for other in prompts.iter().filter(|other| other.line != prompt.line) {
         let other_end_s = if other.finished_s <= end_s {
@@ -173,7 +176,12 @@ fn measure_own_wait(
             suspension_s
         };
         if other.sent_s <= other_end_s {
-            own_time_s += (other.sent_s - position_s).max(0.0);
+            if other.sent_s > position_s {
+                let preemption_s = (suspension_times_s.iter().copied())
+                    .filter(|time_s| (other.sent_s..=other_end_s).contains(time_s))
+                    .reduce(f64::min);
+                own_time_s += preemption_s.unwrap_or(other.sent_s) - position_s;
+            }
             position_s = position_s.max(other_end_s);
             if own_time_s == 0.0 {
                 start_s = position_s;

@@ -302,6 +302,8 @@ fn a_reported_suspension_excuses_a_wait_only_while_another_prompt_ran() {
     fixture.assert_violations(&[SlowFallback]);
     let other = &mut fixture.evidence.prompts[1];
     (other.at_s, other.sent_s) = (102.0, 102.0);
+    fixture.assert_violations(&[SlowFallback]);
+    fixture.add_event(102.1, REQUESTER, Event::PromptSuspended { lookup_id: 7 });
     fixture.assert_violations(&[]);
 }
 
