@@ -231,6 +231,32 @@ With attestation, seed 1 passes with 40 and 100 nodes, but on 147 and 218 KB, so
 The audit's `two_users` check ended with the rule that a marked text waits for its second user. `private_state` still requires
 every shared block to be of a marked or published text.
 
+### Changes of tests for 0.5.0
+
+A model that wrote none of these changes read their diffs. It did not plant bugs to measure their strictness.
+
+| Commit | Change | Decision |
+| --- | --- | --- |
+| `aee277b` | Two tests of the two-step edit became tests of a lost box and of a box that lacks the last edit; `confirm_backup` and the test of aborted edits are gone | **As strict.** An edit is one record, so half an edit cannot exist. The first test now loses a disk, and the property test still generates 0.4.0's aborted edits |
+| | `show --at` and `surviving_change` | **Stricter** |
+| | The history property covers the last 9 versions instead of all versions of the last 8 texts | **Weaker; partly restored.** It asserted nothing about a rollback across more versions. Now that text must still be stored, and the result must be right or a refusal. The refusal is new behavior: after more stagings in a row than the history holds, `rollback` needs `--to` |
+| | The mesh fuzz scenario no longer exposes `TemplateRevision` | **Weaker; accepted.** Only the operator signs it, and the fixtures of four releases decode it |
+| `1d895f4` | `trust.rs` became three files | **Stricter** in its goal: no wrong answer, where it had required one. **Three losses, restored:** the audit of an empty answer was dropped unlisted; the digest list's test had also bounded the time to fetchable state by 35 s; and the prompt after an overflow waited 20 s instead of being queued |
+| | Fetch tests choose the third box as verifier; a template spreads from its first use; false trending templates leave budget for attestations | **As strict** for the new rules |
+| | False advertisements use slots 16 to 31 | As strict then. **Partly vacuous after `eea924c`,** which gave slots 24 to 31 to named templates: half of them, and the only false record of `only_a_rendezvous_box_replaces_an_advertisement`, never reached a node. Restored, and the helper refuses such slots |
+| `92180d8`, `756dbe9` | No `two_users`; the soak's two new checks; a dishonest node's own answers are exempt | **Accepted.** Other nodes are exempt only while two dishonest ones are unrevoked, which needs `--collusion` |
+| `24d6cee`, `41e64a9` | The connection limit with busy connections; `max_tokens` 0; a tool result after the calls | **As strict:** the same limits, and all 256 requests must finish |
+| `5ff81fe` | Store tests list only `blocks/` | **Weaker; restored.** They no longer noticed a stray file elsewhere. The power-cut and model tests now exempt only the key and its temporary file |
+| `de3477a` | `holder_failure`, `known_faults` and the guess test run without replication, with a verifier | **As strict.** Both holders fail, and the requester must have no local state. The guess test in the simulator keeps the default policy |
+| | The marked template's test, the demo, `test_real_model.py`, `test-binary.sh` | **Stricter or equal** |
+| | The building view's test waits for its states | **Accepted:** it tests order and visibility, not time |
+| | `systemd-guest.sh` checks a verifier's copy instead of a fetch | **Weaker; open.** No block transfer runs under the unit's sandbox. That needs a third box, and neither version was run |
+| `12d09fa` | Two advertisers exhaust 5,700 s; the dishonest box loses its blocklist; no churn meter | **As strict.** With its blocklist, that box served nothing in 3 of 6 runs, and the test failed |
+| `09e7054`, `1359560` | The checker excuses a wait while another prompt runs | **Too wide; narrowed.** Between a prompt's arrival and the suspension that it caused, both prompts were excused. The running one is now charged. Of seeds 0 to 299, 285 then exceeds `prompt_delay` (0.94 s); 140 does so under both rules (0.6 s). Both resume a prompt on slow flash |
+| | No preload in `large_cache`; 1 s before a queued prompt; a planted bug moved | **As strict:** each restores the situation that its test needs |
+| `d578ce8` | The rebuild's privacy test compares with `rebuilds_prefixes = false` | **Accepted** for the rebuild. It no longer shows that the private prompts themselves leave later save times unchanged; the threat model lists that effect |
+| `eea924c` | The mixed mesh asserts equal answers where it had fetches or a hit | **Accepted:** those cannot work between the releases, and the new box must fetch nothing from an old one |
+
 ## Can the checker fail?
 
 A build that ignored slice digests and shared 16 tokens too many gave 13 wrong answers in 349, and 10 bad

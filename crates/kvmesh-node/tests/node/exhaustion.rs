@@ -14,6 +14,7 @@ use kvmesh_sim::run_simulation;
 use crate::harness::*;
 
 const DISHONEST: usize = 0;
+const LAST_SLOT: u16 = MemberTopic::TemplateAdvertisement.get_slot_count() - 1;
 
 /// Has the dishonest box advertise `text`, which no other box used, with the highest count.
 fn advertise_text(mesh: &TestMesh, slot: u16, text: &str, is_trending: bool) {
@@ -118,7 +119,7 @@ fn false_advertisements_take_at_most_half_of_the_flash() {
             // The dishonest box can then serve the text.
             mesh.ask(DISHONEST, create_marked_request(&text)).await;
             // Its node uses the lower slots as a rendezvous box.
-            advertise_text(&mesh, 16 + slot, &text, false);
+            advertise_text(&mesh, LAST_SLOT - slot, &text, false);
             sleep_seconds(3600).await;
         }
         for node in &mesh.nodes[1..] {
@@ -255,7 +256,7 @@ fn only_a_rendezvous_box_replaces_an_advertisement() {
         advertisement.use_count = 1e-9;
         publish_advertisement(
             get_mesh(rank_verifier_indexes(6, &text)[5]),
-            31,
+            LAST_SLOT,
             &advertisement,
         );
         sleep_seconds(600).await;

@@ -93,6 +93,10 @@ pub fn create_advertisement(text: &str, is_trending: bool) -> Advertisement {
 
 pub fn publish_advertisement(mesh: &Mesh, slot: u16, advertisement: &Advertisement) {
     let (topic, body) = (MemberTopic::TemplateAdvertisement, encode(advertisement));
+    assert!(
+        slot < topic.get_slot_count(),
+        "slot {slot} is reserved for named templates"
+    );
     mesh.publish_record(topic, slot, body.into(), Urgency::Immediate)
         .unwrap();
 }
