@@ -150,7 +150,9 @@ fn another_room_recomputes_no_tools_and_the_answer_does_not_depend_on_the_cache(
         sleep_seconds(90).await;
         mesh.publish_template("house", &staged).await;
         sleep_seconds(5).await;
-        assert!(ask(1, &staged, "hall").await.sources.computed_tokens < 10);
+        // The stable part ends 12 tokens into a block, which is too short to be cached.
+        let answer = ask(1, &staged, "hall").await;
+        assert_eq!(answer.sources.computed_tokens, 12 + 2 + QUESTION_TOKENS);
         let edited_copy = house.replace("house599", "edited");
         assert!(ask(0, &edited_copy, "hall").await.sources.local_tokens >= 512);
     });
