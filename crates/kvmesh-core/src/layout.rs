@@ -1,8 +1,12 @@
 //! Divides a token sequence into shared and private blocks. This is where the privacy rule lives:
 //! only blocks that end within a template get a key that another box can derive.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use crate::Token;
 use crate::digest::Fingerprint;
+use crate::identity::KeyPair;
 use crate::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash, PrivateSalt, Scope};
 
 /// What, besides tokens, determines a box's block keys.
@@ -10,8 +14,29 @@ use crate::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash, PrivateSalt, Scope};
 pub struct KeySpace {
     pub fingerprint: Fingerprint,
     pub salt: PrivateSalt,
+    pub legacy_keys: Option<Arc<LegacyKeys>>,
     /// Blocks end only at multiples of this, where the engine can resume.
     pub alignment_tokens: usize,
+}
+
+/// Keeps the private blocks of releases up to 0.4.0 usable. Their salt survives a reset, so it is
+/// used only for a block whose key is among `saved_keys`.
+pub struct LegacyKeys {
+    salt: PrivateSalt,
+    saved_keys: BTreeSet<BlockKey>,
+}
+
+impl LegacyKeys {
+    /// Returns `None` if none of `saved_ids` is private.
+    pub fn new(key_pair: &KeyPair, saved_ids: impl Iterator<Item = BlockId>) -> Option<Self> {
+        // An evicted parent must get its old key again, or its children would be unreachable.
+        let saved_keys: BTreeSet<_> = saved_ids
+            .filter(|id| id.scope == Scope::Private)
+            .flat_map(|id| [id.key, id.parent])
+            .collect();
+        let salt = PrivateSalt(key_pair.derive_secret("kvmesh private block salt 1"));
+        (!saved_keys.is_empty()).then_some(Self { salt, saved_keys })
+    }
 }
 
 impl KeySpace {
@@ -85,13 +110,21 @@ impl Layout {
     /// The block whose last token is at `end - 1`.
     pub fn derive_block(&self, end: usize) -> BlockId {
         let index = (end - 1) / BLOCK_TOKENS;
-        let salt = (end > self.boundaries.count_shared_tokens()).then_some(&self.key_space.salt);
-        BlockId::derive(
+        let (parent, tokens) = (
             self.get_parent(end - 1),
-            index,
             &self.tokens[index * BLOCK_TOKENS..end],
-            salt,
-        )
+        );
+        let derive_id = |salt| BlockId::derive(parent, index, tokens, salt);
+        if end <= self.boundaries.count_shared_tokens() {
+            return derive_id(None);
+        }
+        if let Some(legacy_keys) = &self.key_space.legacy_keys
+            && let id = derive_id(Some(&legacy_keys.salt))
+            && legacy_keys.saved_keys.contains(&id.key)
+        {
+            return id;
+        }
+        derive_id(Some(&self.key_space.salt))
     }
 
     /// The blocks worth caching, in order of their ends: all full blocks, and a partial block at
@@ -170,6 +203,7 @@ mod tests {
 
     fn create_layout(salt: u8, alignment_tokens: usize, boundaries: Boundaries) -> Layout {
         let key_space = KeySpace {
+            legacy_keys: None,
             fingerprint: Fingerprint([1; 32]),
             salt: PrivateSalt([salt; 32]),
             alignment_tokens,
@@ -204,6 +238,24 @@ mod tests {
             (900, Private),
         ];
         assert_eq!(list_ends(&create_layout(1, 1, BOUNDARIES)), expected);
+    }
+
+    #[test]
+    fn only_saved_blocks_and_their_parents_keep_the_legacy_salt() {
+        let key_pair = KeyPair::from_seed([1; 32]);
+        let list_blocks = |key_space: &KeySpace| {
+            Layout::new(key_space, (0..700).collect(), Boundaries::default()).list_blocks()
+        };
+        let mut key_space = create_layout(1, 1, BOUNDARIES).key_space;
+        let legacy_ids = list_blocks(&KeySpace {
+            salt: PrivateSalt(key_pair.derive_secret("kvmesh private block salt 1")),
+            ..key_space.clone()
+        });
+        key_space.legacy_keys =
+            LegacyKeys::new(&key_pair, [legacy_ids[1]].into_iter()).map(Arc::new);
+        let ids = list_blocks(&key_space);
+        assert_eq!(ids[..2], legacy_ids[..2]);
+        assert_ne!(ids[2], legacy_ids[2]);
     }
 
     #[test]

@@ -41,6 +41,7 @@ fn list_blocks(
     boundaries: Boundaries,
 ) -> Vec<BlockId> {
     let key_space = KeySpace {
+        legacy_keys: None,
         fingerprint: FINGERPRINT,
         salt: PrivateSalt([salt; 32]),
         alignment_tokens,

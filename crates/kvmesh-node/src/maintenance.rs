@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_platform::{HeaderOrder, Platform, StateFile};
+use kvmesh_platform::{HeaderOrder, StateFile};
+use kvmesh_store::Store;
 use rand::RngExt;
 
 use crate::cache::CacheHistory;
@@ -21,8 +22,11 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1800);
 const START_DELAY_RANGE_S: std::ops::Range<u64> = 120..600;
 
 /// The uptime in seconds, and the tables that refer to it.
-pub async fn load_node_state(platform: &Platform) -> (f64, CacheHistory, RendezvousTable) {
-    let state: (f64, CacheHistory, _) = STATE_FILE.load(&*platform.disk).await.unwrap_or_default();
+pub async fn load_node_state(store: &Store) -> (f64, CacheHistory, RendezvousTable) {
+    let state: (f64, CacheHistory, _) = store
+        .load_private_state(&STATE_FILE)
+        .await
+        .unwrap_or_default();
     let (uptime_s, history, _) = &state;
     if Duration::try_from_secs_f64(*uptime_s).is_ok() && history.usage.is_consistent() {
         state
@@ -39,8 +43,8 @@ impl Shared {
     pub async fn save_node_state(&self) {
         let _writer = self.state_writer.lock().await;
         self.blocklist.save(&*self.platform.disk).await;
-        let save = STATE_FILE.save(
-            &*self.platform.disk,
+        let save = self.store.save_private_state(
+            &STATE_FILE,
             &(
                 self.get_uptime_s(),
                 &*self.cache.history.lock(),

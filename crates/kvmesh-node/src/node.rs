@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, PrivateSalt, Scope};
-use kvmesh_core::layout::KeySpace;
+use kvmesh_core::layout::{KeySpace, LegacyKeys};
 use kvmesh_core::trace::LookupId;
 use kvmesh_engine::{Model, ModelInfo, PromptError, StateReuse, Tokenizer};
 use kvmesh_net::mesh::Mesh;
@@ -96,8 +96,9 @@ impl Node {
             padding_bytes_per_token: info.padding_bytes_per_token,
         };
         let store = Store::open(platform, store_config).await;
-        let earlier_salt = PrivateSalt(key_pair.derive_secret("kvmesh private block salt 1"));
-        let salt = store.load_private_salt(earlier_salt).await;
+        let salt = store.load_private_salt().await;
+        let legacy_keys =
+            LegacyKeys::new(&key_pair, store.list_blocks().iter().map(|block| block.id));
         let peers = match mesh.clone().filter(|_| policy.uses_peers) {
             Some(mesh) => {
                 let neighbors = Neighbors::start(platform, &mesh, neighbors).await;
@@ -110,7 +111,7 @@ impl Node {
             }
             None => None,
         };
-        let (previous_uptime_s, cache_history, rendezvous_table) = load_node_state(platform).await;
+        let (previous_uptime_s, cache_history, rendezvous_table) = load_node_state(&store).await;
         let (cache, offers) = Cache::new(
             cache_budget_bytes,
             info.padding_bytes_per_token,
@@ -121,7 +122,7 @@ impl Node {
         let shared = Arc::new(Shared {
             platform: platform.clone(),
             policy,
-            key_space: create_key_space(&info, salt, policy),
+            key_space: create_key_space(&info, salt, legacy_keys, policy),
             key_pair,
             model_info: info,
             tokenizer,
@@ -299,7 +300,12 @@ impl Node {
     }
 }
 
-fn create_key_space(info: &ModelInfo, salt: PrivateSalt, policy: Policy) -> KeySpace {
+fn create_key_space(
+    info: &ModelInfo,
+    salt: PrivateSalt,
+    legacy_keys: Option<LegacyKeys>,
+    policy: Policy,
+) -> KeySpace {
     let engine_alignment = match info.state_reuse {
         StateReuse::AnyPosition => 1,
         StateReuse::Aligned { tokens, .. } => tokens,
@@ -308,6 +314,7 @@ fn create_key_space(info: &ModelInfo, salt: PrivateSalt, policy: Policy) -> KeyS
     KeySpace {
         fingerprint: info.fingerprint,
         salt,
+        legacy_keys: legacy_keys.map(Arc::new),
         alignment_tokens: engine_alignment.max(if policy.uses_partial_blocks {
             1
         } else {

@@ -4,7 +4,6 @@ use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use tokio::sync::OwnedMutexGuard;
 
 /// Files with this suffix are incomplete writes. Their owner deletes them at start.
@@ -17,8 +16,6 @@ pub struct FileEntry {
     /// 0 if the file's metadata is unreadable.
     pub size_bytes: u64,
 }
-
-pub type Erasure = BoxFuture<'static, io::Result<()>>;
 
 /// Paths are `directory/name`, relative to the data directory. Nothing survives a power cut until
 /// it is synced, so that the simulator can expose a missing sync.
@@ -40,10 +37,10 @@ pub trait Disk: Send + Sync {
     /// Lists files in name order. A missing directory is empty.
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>>;
 
-    /// Opens `path`. The result overwrites that file with zeros, even after another has replaced it.
+    /// Durably replaces the content of `path` with zeros, in the sectors that it occupies.
     /// A disk that keeps no deleted content has nothing to overwrite.
-    async fn prepare_erasure(&self, _path: &str) -> io::Result<Erasure> {
-        Ok(Box::pin(async { Ok(()) }))
+    async fn overwrite_file(&self, _path: &str) -> io::Result<()> {
+        Ok(())
     }
 
     /// Excludes other commits in `directory`. A disk without concurrent users needs no lock.

@@ -148,8 +148,8 @@ impl<T> Drop for OperationInFlight<'_, T> {
 
 #[async_trait]
 impl Disk for DiskScheduler {
-    async fn prepare_erasure(&self, path: &str) -> io::Result<crate::disk::Erasure> {
-        self.device.prepare_erasure(path).await
+    async fn overwrite_file(&self, path: &str) -> io::Result<()> {
+        self.device.overwrite_file(path).await
     }
 
     async fn read(&self, path: &str) -> io::Result<Bytes> {

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
@@ -58,17 +59,29 @@ impl StateFile<'_> {
 
     /// Fails if the file may exist but is unreadable.
     pub async fn try_load<T: DeserializeOwned>(&self, disk: &dyn Disk) -> io::Result<Option<T>> {
+        let content = self.read_content(disk).await?;
+        Ok(content.and_then(|content| self.decode_content(&content)))
+    }
+
+    pub fn decode_content<T: DeserializeOwned>(&self, content: &[u8]) -> Option<T> {
+        let value = self.header_order.decode_file(content);
+        if value.is_none() {
+            tracing::warn!("ignoring {}, which is damaged or newer", self.path);
+        }
+        value
+    }
+
+    pub fn encode_content(&self, value: &impl Serialize) -> Vec<u8> {
+        self.header_order.encode_file(value)
+    }
+
+    /// Returns `None` if the file is missing.
+    pub async fn read_content(&self, disk: &dyn Disk) -> io::Result<Option<Bytes>> {
         let mut read_count = 0;
         loop {
             read_count += 1;
             match disk.read(self.path).await {
-                Ok(bytes) => {
-                    let value = self.header_order.decode_file(&bytes);
-                    if value.is_none() {
-                        tracing::warn!("ignoring {}, which is damaged or newer", self.path);
-                    }
-                    return Ok(value);
-                }
+                Ok(content) => return Ok(Some(content)),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
                 Err(error) if read_count >= self.max_read_count => return Err(error),
                 Err(_) => {}
@@ -82,7 +95,7 @@ impl StateFile<'_> {
         disk: &'a dyn Disk,
         value: &impl Serialize,
     ) -> BoxFuture<'a, io::Result<()>> {
-        let content = self.header_order.encode_file(value);
+        let content = self.encode_content(value);
         let path = self.path.to_owned();
         Box::pin(async move { commit_file(disk, &path, vec![content.into()]).await })
     }

@@ -10,6 +10,8 @@ use kvmesh_platform::{Disk, HeaderOrder, Platform, StateFile};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use crate::migration::ignore_missing_file;
+
 /// Relative to the data directory.
 pub const KEY_DIRECTORY: &str = "keys";
 /// An encrypted file is this, the nonce, the ciphertext and its tag.
@@ -23,44 +25,52 @@ const KEY_FILE: StateFile = StateFile {
     max_read_count: 3,
 };
 
+/// The name of the key between the two renames of [`Cipher::repeat_commit`].
+const RENAMED_KEY_FILE: StateFile = StateFile {
+    path: "keys/private-state.renamed",
+    ..KEY_FILE
+};
+
 #[derive(Serialize, Deserialize)]
 pub struct Cipher {
     key: [u8; 32],
-    /// `None` if private blocks preceded the key. Their names depend on the box's identity.
-    salt: Option<[u8; 32]>,
+    salt: [u8; 32],
 }
 
 impl Cipher {
     /// Returns `None` if the key is missing or damaged.
     pub async fn load(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        KEY_FILE.try_load(disk).await
+        match KEY_FILE.try_load(disk).await? {
+            Some(cipher) => Ok(Some(cipher)),
+            None => RENAMED_KEY_FILE.try_load(disk).await,
+        }
     }
 
-    pub(crate) async fn load_or_create(
-        platform: &Platform,
-        has_private_blocks: bool,
-    ) -> io::Result<Self> {
-        let disk = &*platform.disk;
-        if let Some(cipher) = Self::load(disk).await? {
-            // Only a block proves that the key's commit succeeded. After a failure, no sync repairs it.
-            if !has_private_blocks {
-                let erasure = disk.prepare_erasure(KEY_FILE.path).await?;
-                KEY_FILE.save(disk, &cipher).await?;
-                erasure.await?;
-            }
-            return Ok(cipher);
-        }
-        let mut rng = platform.fork_rng();
+    /// A failure can leave the new key in free sectors, but nothing is ever encrypted with that key.
+    pub(crate) async fn create(platform: &Platform) -> io::Result<Self> {
+        let (disk, mut rng) = (&*platform.disk, platform.fork_rng());
         let cipher = Self {
             key: rng.random(),
-            salt: (!has_private_blocks).then(|| rng.random()),
+            salt: rng.random(),
         };
+        // A damaged file still holds most of the previous key.
+        for file in [KEY_FILE, RENAMED_KEY_FILE] {
+            ignore_missing_file(disk.overwrite_file(file.path).await)?;
+        }
         KEY_FILE.save(disk, &cipher).await?;
         Ok(cipher)
     }
 
-    pub(crate) fn get_salt(&self) -> Option<PrivateSalt> {
-        self.salt.map(PrivateSalt)
+    /// Makes the key's name durable. Its first sync may have failed, which another sync repairs only
+    /// if the name is new. Writing the file again would leave a copy of the key in free sectors.
+    pub(crate) async fn repeat_commit(disk: &dyn Disk) -> io::Result<()> {
+        ignore_missing_file(disk.rename(KEY_FILE.path, RENAMED_KEY_FILE.path).await)?;
+        disk.rename(RENAMED_KEY_FILE.path, KEY_FILE.path).await?;
+        disk.sync_directory(KEY_DIRECTORY).await
+    }
+
+    pub(crate) fn get_salt(&self) -> PrivateSalt {
+        PrivateSalt(self.salt)
     }
 
     pub(crate) fn encrypt(&self, platform: &Platform, plaintext: &[u8]) -> Vec<bytes::Bytes> {

@@ -5,6 +5,7 @@
 mod cipher;
 pub mod format;
 mod index;
+mod migration;
 mod recovery;
 mod store;
 mod suspension;

@@ -1,17 +1,17 @@
 //! Rebuilds the index after a restart, and deletes the files that it lacks.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use kvmesh_core::key::{BlockKey, Scope};
+use kvmesh_core::key::{BlockId, BlockKey, Scope};
 use kvmesh_core::trace::Event;
 use kvmesh_platform::{Disk, FileEntry, TEMPORARY_SUFFIX};
 use tokio::time::sleep;
 
 use crate::StoredBlock;
-use crate::format::{BLOCK_DIRECTORY, FileName, MAGIC};
+use crate::format::{BLOCK_DIRECTORY, FileName};
+use crate::migration::COPY_SUFFIX;
 use crate::store::Shared;
 
 /// Leaves a failing disk time to recover.
@@ -25,7 +25,14 @@ pub(crate) async fn start_recovery(store: &Arc<Shared>) {
         store.index.lock().is_complete = true;
         store.platform.spawn(sweep_on_request(store.clone()));
     }
-    let (mut blocks, mut stale_paths) = classify_files(store, files.unwrap_or_default());
+    let files = files.unwrap_or_default();
+    let paths = files
+        .iter()
+        .map(|file| format!("{BLOCK_DIRECTORY}/{}", file.name));
+    *store.unchecked_paths.lock() = paths
+        .filter(|path| parse_block_id(path).is_some_and(|id| id.scope == Scope::Private))
+        .collect();
+    let (mut blocks, mut stale_paths) = classify_files(store, files);
     // A lowered budget then keeps prefixes usable.
     blocks.sort_by_key(|block| (block.id.index, block.id.scope));
     let mut kept_ids = Vec::new();
@@ -105,7 +112,8 @@ fn classify_files(store: &Shared, files: Vec<FileEntry>) -> (Vec<StoredBlock>, V
                     size_bytes: store.add_padding(file.size_bytes, &name.id),
                 });
             }
-            None if !file.name.ends_with(TEMPORARY_SUFFIX) => {}
+            None if !file.name.ends_with(TEMPORARY_SUFFIX) && !file.name.ends_with(COPY_SUFFIX) => {
+            }
             _ => stale_paths.push(format!("{BLOCK_DIRECTORY}/{}", file.name)),
         }
     }
@@ -118,29 +126,33 @@ async fn remove_stale_files(store: &Arc<Shared>, paths: Vec<String>) {
     }
 }
 
-/// Removes `path` unless it is the file of an indexed block, as it is after a new save.
-pub(crate) async fn remove_stale_file(store: Arc<Shared>, path: String) {
+/// `path` is a block's file, its copy, or the temporary file of either.
+fn parse_block_id(path: &str) -> Option<BlockId> {
     let name = path[BLOCK_DIRECTORY.len() + 1..].trim_end_matches(TEMPORARY_SUFFIX);
-    let id = FileName::parse(name).map(|name| name.id);
-    let key = id.map_or_else(BlockKey::default, |id| id.key);
-    let _guard = store.lock_file(&key).await;
-    let entry = store.get_entry(&key);
-    if entry.is_none_or(|entry| store.get_path(entry.block.id) != path) {
-        // Recovery encrypts the private files that it keeps.
-        if id.is_some_and(|id| id.scope == Scope::Private)
-            && !store.recovery_finished.is_cancelled()
-            && let Err(error) = overwrite_plaintext(&*store.platform.disk, &path).await
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!(%error, "cannot overwrite a private block file");
-        }
-        store.remove_file(&path).await;
-    }
+    Some(FileName::parse(name.trim_end_matches(COPY_SUFFIX))?.id)
 }
 
-async fn overwrite_plaintext(disk: &dyn Disk, path: &str) -> io::Result<()> {
-    if disk.read(path).await?.starts_with(&MAGIC) {
-        disk.prepare_erasure(path).await?.await?;
+/// Removes `path` unless an indexed block needs it, as it does after a new save.
+pub(crate) async fn remove_stale_file(store: Arc<Shared>, path: String) {
+    let id = parse_block_id(&path);
+    let key = id.map_or_else(BlockKey::default, |id| id.key);
+    let _guard = store.lock_file(&key).await;
+    if let Some(entry) = store.get_entry(&key) {
+        let block_path = store.get_path(entry.block.id);
+        match path.strip_prefix(&block_path) {
+            Some("") => return,
+            Some(COPY_SUFFIX) if store.may_be_plaintext(&block_path) => {
+                return store.sweep_request.notify_one();
+            }
+            _ => {}
+        }
     }
-    Ok(())
+    if id.is_some_and(|id| id.scope == Scope::Private) && store.may_be_plaintext(&path) {
+        if let Err(error) = store.overwrite_plaintext(&path).await {
+            tracing::warn!(%error, "cannot overwrite a private block file");
+            return store.sweep_request.notify_one();
+        }
+        store.remove_file(&format!("{path}{COPY_SUFFIX}")).await;
+    }
+    store.remove_file(&path).await;
 }

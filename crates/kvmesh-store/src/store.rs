@@ -1,16 +1,20 @@
 //! Saving, reading and removing blocks.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash, PrivateSalt, Scope};
 use kvmesh_core::trace::Event;
-use kvmesh_platform::{Deferral, Disk, LockMap, Platform, ReadPriority, commit_file};
+use kvmesh_platform::{Deferral, Disk, LockMap, Platform, ReadPriority, StateFile, commit_file};
 use parking_lot::Mutex;
 use rand::RngExt;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, OnceCell, OwnedMutexGuard, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
@@ -49,6 +53,10 @@ pub(crate) struct Shared {
     /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
     file_locks: LockMap<BlockKey>,
     cipher: OnceCell<Cipher>,
+    /// Set once the cipher's key is known to survive a power cut.
+    key_commit: OnceCell<()>,
+    /// The private files that `open` found, until each is known to hold no plaintext.
+    pub unchecked_paths: Mutex<BTreeSet<String>>,
     pub verifier: Verifier,
     pub retry_queue: RetryQueue,
     /// Cancelled once recovery has finished.
@@ -67,6 +75,8 @@ impl Store {
             index: Mutex::default(),
             file_locks: Default::default(),
             cipher: OnceCell::new(),
+            key_commit: OnceCell::new(),
+            unchecked_paths: Mutex::default(),
             verifier: Verifier::default(),
             retry_queue: RetryQueue::default(),
             recovery_finished: CancellationToken::new(),
@@ -77,26 +87,48 @@ impl Store {
         Self(shared)
     }
 
-    /// The salt of private keys, which a reset destroys with the cipher's key. A store that had private
-    /// blocks before that key keeps `earlier_salt`. Without a usable disk, the salt lasts for this run.
-    pub async fn load_private_salt(&self, earlier_salt: PrivateSalt) -> PrivateSalt {
+    /// The salt of private keys, which a reset destroys with the cipher's key. Without a usable disk,
+    /// the salt lasts for this run.
+    pub async fn load_private_salt(&self) -> PrivateSalt {
         match self.0.get_cipher().await {
-            Ok(cipher) => cipher.get_salt().unwrap_or(earlier_salt),
+            Ok(cipher) => cipher.get_salt(),
             Err(_) => PrivateSalt(self.0.platform.fork_rng().random()),
         }
     }
 
     /// Returns the parts of a file that is as private as a private block.
     pub async fn encrypt(&self, plaintext: &[u8]) -> io::Result<Vec<Bytes>> {
-        Ok(self
-            .0
-            .get_cipher()
-            .await?
-            .encrypt(&self.0.platform, plaintext))
+        self.0.encrypt_content(plaintext).await
     }
 
     pub async fn decrypt(&self, content: &[u8]) -> Option<Vec<u8>> {
-        self.0.get_cipher().await.ok()?.decrypt(content)
+        self.0.decrypt_content(content).await.ok()
+    }
+
+    /// Like [`StateFile::load`], for a file that is encrypted or was saved by an earlier release.
+    pub async fn load_private_state<T: DeserializeOwned>(&self, file: &StateFile<'_>) -> Option<T> {
+        let mut content = file.read_content(&*self.0.platform.disk).await.ok()??;
+        if content.starts_with(&ENCRYPTED_MAGIC) {
+            content = self.decrypt(&content).await.unwrap_or_default().into();
+        }
+        file.decode_content(&content)
+    }
+
+    /// Like [`StateFile::save`], but encrypts the file.
+    pub fn save_private_state<'a>(
+        &'a self,
+        file: &StateFile<'a>,
+        value: &impl Serialize,
+    ) -> BoxFuture<'a, io::Result<()>> {
+        let (path, plaintext) = (file.path, file.encode_content(value));
+        Box::pin(async move {
+            commit_file(
+                &*self.0.platform.disk,
+                path,
+                self.encrypt(&plaintext).await?,
+            )
+            .await
+        })
     }
 
     /// Returns `None` for a suspended block.
@@ -194,41 +226,42 @@ impl Store {
 }
 
 impl Shared {
-    fn may_have_private_blocks(&self) -> bool {
-        let index = self.index.lock();
-        !index.is_complete
-            || index
-                .list_blocks()
-                .iter()
-                .any(|block| block.id.scope == Scope::Private)
-    }
-
     pub async fn get_cipher(&self) -> io::Result<&Cipher> {
-        let load = || Cipher::load_or_create(&self.platform, self.may_have_private_blocks());
-        self.cipher.get_or_try_init(load).await
+        let load_or_create = async || {
+            if let Some(cipher) = Cipher::load(&*self.platform.disk).await? {
+                return Ok(cipher);
+            }
+            let cipher = Cipher::create(&self.platform).await?;
+            let _ = self.key_commit.set(());
+            Ok(cipher)
+        };
+        self.cipher.get_or_try_init(load_or_create).await
     }
 
-    async fn write_file(&self, block: &VerifiedBlock) -> io::Result<()> {
-        let mut parts = encode_block_file(block);
-        if block.id().scope == Scope::Private {
-            parts = self
-                .get_cipher()
-                .await?
-                .encrypt(&self.platform, &parts.concat());
-        }
-        commit_file(&*self.platform.disk, &self.get_path(*block.id()), parts).await
+    pub async fn encrypt_content(&self, plaintext: &[u8]) -> io::Result<Vec<Bytes>> {
+        let cipher = self.get_cipher().await?;
+        (self
+            .key_commit
+            .get_or_try_init(|| Cipher::repeat_commit(&*self.platform.disk)))
+        .await?;
+        Ok(cipher.encrypt(&self.platform, plaintext))
     }
 
-    /// Replaces the plaintext file of a private block, and then overwrites the sectors of that file.
-    async fn encrypt_file(self: Arc<Self>, block: VerifiedBlock) -> io::Result<()> {
-        let _guard = self.lock_file(&block.id().key).await;
-        let erasure = self
-            .platform
-            .disk
-            .prepare_erasure(&self.get_path(*block.id()))
-            .await?;
-        self.write_file(&block).await?;
-        erasure.await
+    async fn decrypt_content(&self, content: &[u8]) -> Result<Vec<u8>, ReadError> {
+        let plaintext = self.get_cipher().await?.decrypt(content);
+        let plaintext = plaintext.ok_or(FormatError::Undecryptable)?;
+        // Nothing is encrypted before the key's commit has succeeded.
+        let _ = self.key_commit.set(());
+        Ok(plaintext)
+    }
+
+    pub async fn decrypt_block(
+        &self,
+        id: BlockId,
+        content: &[u8],
+    ) -> Result<VerifiedBlock, ReadError> {
+        let plaintext = self.decrypt_content(content).await?.into();
+        Ok(decode_block_file(plaintext, &self.config.fingerprint, &id)?)
     }
 
     pub fn get_entry(&self, key: &BlockKey) -> Option<Entry> {
@@ -254,7 +287,7 @@ impl Shared {
     /// Starts `operation` as a task, which runs even if the result is dropped. A cancelled caller
     /// then cannot release a file lock while a disk operation is in flight, or leave a file that
     /// the index lacks.
-    fn run_to_completion<T: Send + 'static>(
+    pub fn run_to_completion<T: Send + 'static>(
         &self,
         operation: impl Future<Output = T> + Send + 'static,
     ) -> impl Future<Output = io::Result<T>> {
@@ -276,11 +309,19 @@ impl Shared {
         let added_bytes = size_bytes.saturating_sub(previous_bytes);
         self.reserve_bytes(added_bytes)?;
         let path = self.get_path(id);
-        let result = self.write_file(block).await;
+        let result = match id.scope {
+            Scope::Shared => {
+                commit_file(&*self.platform.disk, &path, encode_block_file(block)).await
+            }
+            Scope::Private => self.write_private_file(block).await,
+        };
         if result.is_err() {
             // The rename may have succeeded, and no budget accounts for that file. But the file of
-            // a suspended or unlisted block was reported as saved.
-            if previous_entry.is_none() && self.index.lock().is_complete {
+            // a suspended or unlisted block was reported as saved, and the sweep overwrites plaintext.
+            if previous_entry.is_none()
+                && self.index.lock().is_complete
+                && !self.may_be_plaintext(&path)
+            {
                 self.remove_file(&path).await;
             }
             // A temporary file may remain too.
@@ -330,28 +371,16 @@ impl Shared {
         entry: &Entry,
         priority: ReadPriority,
     ) -> Result<VerifiedBlock, ReadError> {
-        let (id, disk) = (entry.block.id, &self.platform.disk);
-        let content = (disk.read_with_priority(&self.get_path(id), priority)).await?;
-        if content.starts_with(&ENCRYPTED_MAGIC) {
-            let plaintext = self.get_cipher().await?.decrypt(&content);
-            let plaintext = plaintext.ok_or(FormatError::Undecryptable)?;
-            return Ok(decode_block_file(
-                plaintext.into(),
-                &self.config.fingerprint,
-                &id,
-            )?);
+        let (id, path) = (entry.block.id, self.get_path(entry.block.id));
+        let content = (self.platform.disk.read_with_priority(&path, priority)).await?;
+        if id.scope == Scope::Shared {
+            Ok(decode_block_file(content, &self.config.fingerprint, &id)?)
+        } else if content.starts_with(&ENCRYPTED_MAGIC) {
+            self.unchecked_paths.lock().remove(&path);
+            self.decrypt_block(id, &content).await
+        } else {
+            self.migrate_block(id, content, priority).await
         }
-        let block = decode_block_file(content, &self.config.fingerprint, &id)?;
-        if id.scope == Scope::Private {
-            let encryption = (self.clone().encrypt_file(block.clone()))
-                .unwrap_or_else(|error| tracing::warn!(%error, "cannot encrypt a private block"));
-            let completion = self.run_to_completion(encryption);
-            // Keeps the verification after a start from holding all such blocks in memory.
-            if priority != ReadPriority::Prompt {
-                completion.await?;
-            }
-        }
-        Ok(block)
     }
 
     fn suspend_entry(&self, entry: &Entry, error: &ReadError) {

@@ -17,6 +17,7 @@ const HOLDER: NodeId = PublicKey([0; 32]);
 /// Each neighbor holds all `token_count` tokens. The first is `HOLDER`.
 fn create_plan(model: CostModel, token_count: usize, rates: &[f64]) -> Plan {
     let key_space = KeySpace {
+        legacy_keys: None,
         fingerprint: Fingerprint::default(),
         salt: PrivateSalt([0; 32]),
         alignment_tokens: 1,

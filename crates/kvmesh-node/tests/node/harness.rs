@@ -69,6 +69,7 @@ pub fn create_advertisement(text: &str, is_trending: bool) -> Advertisement {
     let key_space = KeySpace {
         fingerprint: model.info.fingerprint,
         salt: PrivateSalt([0; 32]),
+        legacy_keys: None,
         alignment_tokens: 1,
     };
     let tokens = model.tokenizer.encode_template(text).unwrap();

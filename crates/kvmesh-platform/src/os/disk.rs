@@ -12,7 +12,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::add_path;
-use crate::disk::Erasure;
 use crate::{Disk, FileEntry};
 
 /// Above the largest block file (64 MiB of state), so that a stray file cannot exhaust memory.
@@ -88,13 +87,11 @@ impl Disk for OsDisk {
         self.run_blocking(directory, list_files).await
     }
 
-    async fn prepare_erasure(&self, path: &str) -> io::Result<Erasure> {
-        let file = self
-            .run_blocking(path, |path| OpenOptions::new().write(true).open(path))
-            .await?;
-        Ok(Box::pin(async {
-            tokio::task::spawn_blocking(|| overwrite_file(file)).await?
-        }))
+    async fn overwrite_file(&self, path: &str) -> io::Result<()> {
+        self.run_blocking(path, |path| {
+            overwrite_file(OpenOptions::new().write(true).open(path)?)
+        })
+        .await
     }
 }
 

@@ -1,6 +1,7 @@
 //! The store on a simulated disk, in virtual time.
 
 mod crashes;
+mod erasure;
 mod format;
 mod model;
 mod read_errors;

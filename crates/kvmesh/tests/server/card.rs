@@ -1,6 +1,6 @@
 //! What the holder of a box's card can read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use rustix::process::Signal;
 
 use crate::harness::{TestBox, create_text, wait_until};
+
+const FIXTURE_DIRECTORY: &str = "tests/compatibility/0.3.0/standalone/blocks";
 
 /// An open file keeps its sectors after its deletion, as a card does.
 fn open_files(directory: &Path, name_part: &str) -> BTreeMap<PathBuf, File> {
@@ -81,8 +83,7 @@ fn private_state_is_encrypted_and_reset_destroys_its_key_and_its_salt() {
 
 #[test]
 fn plaintext_files_of_an_earlier_release_are_overwritten_by_a_start_or_a_reset() {
-    let fixture =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/compatibility/0.3.0/standalone/blocks");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(FIXTURE_DIRECTORY);
     for resets in [false, true] {
         let mut test_box = TestBox::start_with(|_| {});
         test_box.stop_process(Signal::TERM);
@@ -106,4 +107,34 @@ fn plaintext_files_of_an_earlier_release_are_overwritten_by_a_start_or_a_reset()
         }
         assert_overwritten(files);
     }
+}
+
+#[test]
+fn upgraded_box_writes_neither_names_nor_statistics_that_outlive_its_key() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(FIXTURE_DIRECTORY);
+    let mut test_box = TestBox::start_with(|test_box| test_box.enrol_box("1A", None));
+    test_box.stop_process(Signal::TERM);
+    let directory = test_box.config.data_directory.clone();
+    let block_directory = directory.join("blocks");
+    let list_paths = || BTreeSet::from_iter(open_files(&block_directory, "-private-").into_keys());
+    let mut upgrade_and_save = || {
+        test_box.run_json_command(&["reset", "--yes"]);
+        fs::create_dir_all(&block_directory).unwrap();
+        let (path, _) = open_files(&fixture, "-private-").pop_first().unwrap();
+        fs::copy(&path, block_directory.join(path.file_name().unwrap())).unwrap();
+        let earlier_paths = list_paths();
+        test_box.start_process();
+        test_box.check_answer(&create_text("secret", 600), "question", false);
+        test_box.wait_until_saved(600);
+        test_box.stop_process(Signal::TERM);
+        &list_paths() - &earlier_paths
+    };
+    let (first_paths, second_paths) = (upgrade_and_save(), upgrade_and_save());
+    assert!(!first_paths.is_empty() && !second_paths.is_empty());
+    assert!(first_paths.is_disjoint(&second_paths));
+    assert!(
+        fs::read(directory.join("state/node"))
+            .unwrap()
+            .starts_with(b"KVME")
+    );
 }
