@@ -1,6 +1,7 @@
 //! Whether this box may lack a published template, after a start or a pause, and the wait of a
 //! request that inserts one. See journal/template-freshness.md.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvmesh_core::budget::BudgetLimit;
@@ -8,20 +9,20 @@ use kvmesh_core::identity::NodeId;
 use tokio::time::{Instant, sleep};
 
 use super::Mesh;
-use super::protocol::{ListResponse, TemplateQuery, TemplateResponse};
+use super::protocol::{
+    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, encode_message,
+};
 use super::record::Topic;
 use super::state::State;
 use crate::rate_limiter::RateLimiter;
+use crate::transport::Service;
 
 /// This long after its first sync, the links of a box have brought it what the mesh holds.
 const CONVERGENCE_PERIOD: Duration = Duration::from_secs(60);
-/// How long after the start of a check requests wait for it, unless it is downloading, has a
-/// coordinator, or is slowed by congestion.
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A push takes about as long to reach a running box.
-const MIN_PAUSE: Duration = Duration::from_millis(750);
+pub const MIN_PAUSE: Duration = Duration::from_millis(750);
 /// Per peer, for the checks that it delegates to this box.
 const DELEGATION_LIMIT: BudgetLimit = BudgetLimit {
     burst: 3.0,
@@ -52,11 +53,11 @@ pub struct Freshness {
     pub first_sync_time: Option<Instant>,
     heartbeat_time: Option<Instant>,
     running_check: Option<CheckTimes>,
-    /// The peers from which the running check is downloading.
-    pub download_count: usize,
-    /// Whether a peer has accepted the delegation of the running check.
-    pub has_coordinator: bool,
     delegation_limiter: RateLimiter<NodeId>,
+    /// The peers that wait for the running check.
+    delegating_peers: BTreeSet<NodeId>,
+    /// The peers that have reported the end of a check since this box last queried them.
+    pub finished_peers: BTreeSet<NodeId>,
 }
 
 impl Freshness {
@@ -68,9 +69,9 @@ impl Freshness {
             first_sync_time: None,
             heartbeat_time: None,
             running_check: None,
-            download_count: 0,
-            has_coordinator: false,
             delegation_limiter: RateLimiter::new(DELEGATION_LIMIT),
+            delegating_peers: BTreeSet::new(),
+            finished_peers: BTreeSet::new(),
         }
     }
 
@@ -95,7 +96,7 @@ impl Freshness {
     }
 
     fn finish_check(&mut self, check: CheckTimes, result: CheckResult) {
-        (self.running_check, self.has_coordinator) = (None, false);
+        self.running_check = None;
         if self.was_paused_since(check.start_time) {
             return;
         }
@@ -141,23 +142,18 @@ impl Mesh {
         if is_isolated && !self.has_heard_member_since(required_time) {
             return false;
         }
-        let is_congested = self.transport().was_recently_congested();
-        let state = &mut *self.lock_state();
-        let check = self.start_template_check(state, required_time);
-        check.start_time.max(required_time).elapsed() < REQUEST_TIMEOUT
-            || state.freshness.download_count > 0
-            || state.freshness.has_coordinator
-            || is_congested
+        self.start_template_check(&mut self.lock_state(), required_time);
+        true
     }
 
     pub(super) fn has_heard_member_since(&self, time: Instant) -> bool {
         !self.transport().list_senders_since(time).is_empty()
     }
 
-    /// Returns the check that is running already, or else a new one.
-    fn start_template_check(&self, state: &mut State, required_time: Instant) -> CheckTimes {
-        if let Some(check) = state.freshness.running_check {
-            return check;
+    /// Does nothing if a check is running.
+    fn start_template_check(&self, state: &mut State, required_time: Instant) {
+        if state.freshness.running_check.is_some() {
+            return;
         }
         let own_time = state.freshness.required_time;
         let check = CheckTimes {
@@ -172,9 +168,16 @@ impl Mesh {
         let mesh = self.clone();
         self.inner.platform.spawn(async move {
             let result = mesh.check_templates(check).await;
-            mesh.lock_state().freshness.finish_check(check, result);
+            let delegating_peers = {
+                let freshness = &mut mesh.lock_state().freshness;
+                freshness.finish_check(check, result);
+                std::mem::take(&mut freshness.delegating_peers)
+            };
+            let payload = encode_message(&Request::TemplateCheckEnded);
+            for peer in delegating_peers {
+                mesh.transport().send(peer, Service::Records, &payload);
+            }
         });
-        check
     }
 
     pub(super) fn answer_template_query(
@@ -187,18 +190,24 @@ impl Mesh {
         let required_time =
             Instant::now() - Duration::from_millis(query.max_age_ms).min(running_time);
         let is_verified = state.freshness.verified_time >= Some(required_time);
-        if query.is_delegation
+        if query.delegation == Delegation::Start
             && !is_verified
             && state.freshness.running_check.is_none()
             && state.freshness.delegation_limiter.try_spend(peer, 1.0)
         {
             self.start_template_check(state, required_time);
         }
+        let is_checking = state.freshness.running_check.is_some();
+        if query.delegation != Delegation::None && is_checking {
+            state.freshness.delegating_peers.insert(peer);
+        }
         let is_different = query.digest != state.compute_template_digest();
         let templates = (state.records.iter_topic(Topic::Template)).filter(|_| is_different);
         TemplateResponse {
             is_current: state.freshness.is_current(),
-            is_verified,
+            verified_age_ms: (state.freshness.verified_time)
+                .map(|time| time.elapsed().as_millis() as u64),
+            is_checking,
             member_count: state.records.members().len() as u32,
             page: (state.is_cleared(&peer)).then(|| ListResponse::create_page(templates)),
         }

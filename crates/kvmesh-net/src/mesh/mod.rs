@@ -36,6 +36,7 @@ mod superseded_sync;
 mod survey;
 mod sync;
 mod template_check;
+mod template_download;
 mod template_history;
 mod view;
 

@@ -89,6 +89,8 @@ pub enum Request {
     },
     /// The response is a [`TemplateResponse`]. Boxes before 0.5.0 do not respond.
     QueryTemplates(TemplateQuery),
+    /// Makes a box that delegated its check repeat its query now. No response.
+    TemplateCheckEnded,
     /// Asks for a later page of a [`TemplateResponse`]. The response is a [`ListResponse`].
     ListTemplates {
         cursor: Option<RecordKey>,
@@ -110,16 +112,26 @@ pub struct TemplateQuery {
     pub digest: u64,
     /// The time since the sender's start or pause. An older check says nothing about what it missed.
     pub max_age_ms: u64,
-    /// Asks the receiver to run a check, unless it is verified.
-    pub is_delegation: bool,
+    pub delegation: Delegation,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delegation {
+    None,
+    /// As `Subscribe`, but an idle receiver starts a check unless it is verified.
+    Start,
+    /// Asks for [`Request::TemplateCheckEnded`], if the receiver is running a check.
+    Subscribe,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct TemplateResponse {
     /// Whether the sender has had links for so long that pushes keep it up to date.
     pub is_current: bool,
-    /// Whether the sender completed a check that is no older than `max_age_ms`.
-    pub is_verified: bool,
+    /// The sender holds the templates that the reachable boxes held this long ago.
+    pub verified_age_ms: Option<u64>,
+    /// Whether the sender is running a check.
+    pub is_checking: bool,
     pub member_count: u32,
     /// Empty if the digests are equal. `None` until the sender has a witness.
     pub page: Option<ListResponse>,

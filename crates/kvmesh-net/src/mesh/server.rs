@@ -37,7 +37,9 @@ impl Mesh {
             // A box that has not caught up sends these requests, and would refuse a sync.
             if !matches!(
                 request,
-                Request::ListRevocations { .. } | Request::QueryTemplates(_)
+                Request::ListRevocations { .. }
+                    | Request::QueryTemplates(_)
+                    | Request::TemplateCheckEnded
             ) {
                 self.lock_state().sync_if_recovered(&peer);
             }
@@ -169,6 +171,10 @@ impl Mesh {
             }
             Request::ListRevocations { digest, cursor } => {
                 encode_message(&self.lock_state().list_revocations(&peer, digest, cursor))
+            }
+            Request::TemplateCheckEnded => {
+                self.lock_state().freshness.finished_peers.insert(peer);
+                encode_message(&())
             }
             Request::QueryTemplates(query) => {
                 encode_message(&self.answer_template_query(peer, query))

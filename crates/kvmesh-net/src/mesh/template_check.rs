@@ -2,10 +2,11 @@
 //!
 //! The box queries a sample of members. If most are current, the mesh was up and they have every
 //! template. Otherwise any three boxes may be the only holders, so all members must be queried. The
-//! reachable boxes with the lowest IDs, the coordinators, do that for all others.
+//! box delegates that to two coordinators with lower IDs, which do the same, so only the two lowest
+//! reachable IDs query all. In a large mesh, most coordinators are neighbors.
 //! See journal/template-freshness.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -13,24 +14,25 @@ use futures::stream::FuturesUnordered;
 use kvmesh_core::identity::NodeId;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use super::freshness::{CheckResult, CheckTimes, POLL_INTERVAL, REQUEST_TIMEOUT};
+use super::administration::REPLICA_COUNT;
+use super::freshness::{CheckResult, CheckTimes, MIN_PAUSE, POLL_INTERVAL};
 use super::protocol::{
-    ListResponse, Request, RetryPolicy, TemplateQuery, TemplateResponse, decode_message,
+    Delegation, Request, RetryPolicy, TemplateQuery, TemplateResponse, decode_message,
     encode_message,
 };
-use super::record::RecordId;
+use super::template_download::TemplateDownloader;
 use super::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
-use crate::transport::Service;
+use crate::transport::{Priority, Service};
 
 /// Half are neighbors, which are cheap, and half random members, which rarely share their outage.
 const SAMPLE_SIZE: usize = 8;
 /// With two, no single box can withhold a template.
 const COORDINATOR_COUNT: usize = 2;
-/// In a large mesh, only this many of the lowest IDs can be coordinators. Congested relays look like
-/// dead coordinators, and the queries of all their replacements would keep the relays congested.
-const MAX_CANDIDATE_COUNT: usize = 5;
+/// The unreachable lower IDs that are queried again while coordinators are lacking. Congested relays
+/// look like dead coordinators, and a query of all members would keep the relays congested.
+const MAX_RETRIED_COUNT: usize = 5;
 /// The concurrent queries after the sample. Each one that leaves the window widens it by one.
 const MIN_WINDOW_SIZE: usize = 3;
 const MAX_WINDOW_SIZE: usize = 32;
@@ -40,12 +42,12 @@ const ATTEMPT_COUNT: u32 = 3;
 /// For all attempts of a query, on an idle channel.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// Between two queries of a coordinator that will report the end of its check, unless it fails.
+const COORDINATOR_POLL_INTERVAL: Duration = Duration::from_secs(4);
 /// A starting peer withholds its templates until it has a witness, and may never get one.
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long one slow holder keeps the box from downloading the same template from another.
-const DOWNLOAD_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
-/// Per record. Every stale peer lists the same outdated version, which this box does not store.
-const MAX_DOWNLOAD_COUNT: usize = 2;
+/// Until then, a check that has enough reports still waits for its downloads.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a power cut, a download can take half a minute.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
@@ -54,15 +56,22 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Default)]
 struct PeerReport {
     is_current: bool,
-    is_verified: bool,
+    verified_time: Option<Instant>,
+    is_checking: bool,
     member_count: usize,
 }
 
 struct PeerProgress {
-    /// When the first query leaves the window.
+    /// When the query leaves the window. Those of a peer that has reported are not in it.
     window_deadline: Instant,
     /// Whether the peer answered its last query, even if only to withhold its templates.
     is_responsive: bool,
+    /// Whether it answered any query.
+    has_responded: bool,
+    /// Whether the last query ended without the templates of the peer.
+    has_failed: bool,
+    /// The start of the last query that has ended, unless it was the first.
+    retry_time: Option<Instant>,
     /// `None` while a query is running.
     repeat_time: Option<Instant>,
     /// `None` until the first query has ended.
@@ -73,8 +82,10 @@ struct TemplateCheck<'a> {
     mesh: &'a Mesh,
     times: CheckTimes,
     peers: Mutex<BTreeMap<NodeId, PeerProgress>>,
-    download_lock: tokio::sync::Mutex<()>,
-    download_counts: Mutex<BTreeMap<RecordId, usize>>,
+    downloader: TemplateDownloader,
+    downloading_peers: Mutex<BTreeSet<NodeId>>,
+    /// When a peer last responded after its query had failed.
+    recovery_time: Mutex<Option<Instant>>,
 }
 
 impl Mesh {
@@ -83,13 +94,21 @@ impl Mesh {
             mesh: self,
             times,
             peers: Mutex::default(),
-            download_counts: Mutex::default(),
-            download_lock: tokio::sync::Mutex::default(),
+            downloader: TemplateDownloader::default(),
+            downloading_peers: Mutex::default(),
+            recovery_time: Mutex::default(),
         };
         let mut queries = FuturesUnordered::new();
+        let neighbors = check.list_neighbors().into_iter().take(SAMPLE_SIZE / 2);
+        queries.extend(neighbors.map(|peer| check.start_query(peer)));
+        let mut is_sample_complete = false;
         loop {
             if let Some(result) = check.evaluate_reports() {
                 return result;
+            }
+            if !is_sample_complete && let Some(peers) = check.complete_sample() {
+                is_sample_complete = true;
+                queries.extend(peers.into_iter().map(|peer| check.start_query(peer)));
             }
             queries.extend((check.select_peers().into_iter()).map(|peer| check.start_query(peer)));
             tokio::select! {
@@ -109,8 +128,46 @@ impl TemplateCheck<'_> {
         ids.filter(|id| *id != self.mesh.local_id()).collect()
     }
 
+    /// In ID order.
+    fn list_neighbors(&self) -> Vec<NodeId> {
+        let state = self.mesh.lock_state();
+        let mut neighbors = state.link_table.get_nearby_peers();
+        neighbors.retain(|id| state.records.members().contains_key(id));
+        neighbors.sort();
+        neighbors
+    }
+
+    /// Returns the other members, the preferred coordinators first.
+    fn list_candidates(&self) -> Vec<NodeId> {
+        let (mut neighbors, mut members) = (self.list_neighbors(), self.list_other_members());
+        let is_large_mesh = self.is_large_mesh();
+        if self.mesh.has_heard_member_since(self.times.required_time) {
+            neighbors.retain(|id| is_large_mesh && *id < self.mesh.local_id());
+        }
+        members.retain(|id| neighbors.binary_search(id).is_err());
+        [neighbors, members].concat()
+    }
+
+    /// Whether the peer's last check covers what this box missed.
+    fn is_verified(&self, report: &PeerReport) -> bool {
+        (report.verified_time).is_some_and(|time| time + MIN_PAUSE >= self.times.required_time)
+    }
+
     fn is_large_mesh(&self) -> bool {
         self.mesh.get_members().len() >= MIN_CONGESTING_MEMBER_COUNT
+    }
+
+    /// Returns the failed peers that may be running, if they could be all the holders of a template.
+    /// Congested relays lose most queries, so these are repeated until no more peers respond.
+    fn list_uncertain_failures(&self, peers: &BTreeMap<NodeId, PeerProgress>) -> Vec<NodeId> {
+        let failures = peers.iter().filter(|(_, peer)| peer.has_failed);
+        if !self.is_large_mesh() || failures.clone().count() < REPLICA_COUNT {
+            return Vec::new();
+        }
+        let recovery_time = *self.recovery_time.lock();
+        failures
+            .filter_map(|(id, peer)| (peer.retry_time <= recovery_time).then_some(*id))
+            .collect()
     }
 
     /// Returns `None` while the check must continue.
@@ -121,84 +178,107 @@ impl TemplateCheck<'_> {
         } = self.times;
         let is_isolated = !self.mesh.has_heard_member_since(required_time);
         let (members, peers) = (self.list_other_members(), self.peers.lock());
+        let has_uncertain_failure = !self.list_uncertain_failures(&peers).is_empty();
         let state = self.mesh.lock_state();
         let iter_reports = || peers.values().filter_map(|peer| peer.report);
         let lists_all_members = state.has_synced
             || (!state.clearance.has_yet_to_join(&state.records)
                 && iter_reports().all(|report| report.member_count <= members.len() + 1));
         let has_report = |id| peers.get(id).is_some_and(|peer| peer.report.is_some());
-        let has_queried_all = lists_all_members && members.iter().all(has_report);
+        let has_queried_all =
+            lists_all_members && members.iter().all(has_report) && !has_uncertain_failure;
         let current_count = iter_reports().filter(|report| report.is_current).count();
-        let verified_count = iter_reports().filter(|report| report.is_verified).count();
+        let mut verified_times: Vec<_> = iter_reports()
+            .filter(|report| self.is_verified(report))
+            .filter_map(|report| report.verified_time)
+            .collect();
+        verified_times.sort();
 
         if start_time.elapsed() >= CHECK_TIMEOUT || state.freshness.was_paused_since(start_time) {
             Some(CheckResult::TimedOut)
         } else if is_isolated {
             (has_queried_all || start_time.elapsed() >= ISOLATION_TIMEOUT)
                 .then_some(CheckResult::Isolated)
-        } else if state.freshness.download_count > 0 && start_time.elapsed() < REQUEST_TIMEOUT {
+        } else if !self.downloading_peers.lock().is_empty()
+            && start_time.elapsed() < DOWNLOAD_TIMEOUT
+        {
             None
         } else if has_queried_all || 2 * current_count > peers.len().max(SAMPLE_SIZE / 2) {
             Some(CheckResult::Verified(start_time))
         } else {
-            (verified_count >= COORDINATOR_COUNT).then_some(CheckResult::Verified(required_time))
+            (verified_times.into_iter().nth_back(COORDINATOR_COUNT - 1)).map(CheckResult::Verified)
         }
     }
 
-    fn select_sample(&self, members: &[NodeId]) -> Vec<NodeId> {
-        let mut state = self.mesh.lock_state();
-        let mut sample = state.link_table.get_nearby_peers();
-        sample.retain(|id| members.contains(id));
-        sample.truncate(SAMPLE_SIZE / 2);
-        let others = members.iter().copied().filter(|id| !sample.contains(id));
-        sample.extend(others.sample(&mut state.rng, SAMPLE_SIZE - sample.len()));
-        sample
+    /// Returns the random members of the sample, once they could make a majority of it current.
+    fn complete_sample(&self) -> Option<Vec<NodeId>> {
+        let peers = self.peers.lock();
+        let mut reports = peers.values().filter_map(|peer| peer.report);
+        (peers.len() < SAMPLE_SIZE / 2 || reports.any(|report| report.is_current)).then(|| {
+            let others =
+                (self.list_other_members().into_iter()).filter(|id| !peers.contains_key(id));
+            let count = SAMPLE_SIZE - peers.len().min(SAMPLE_SIZE / 2);
+            others.sample(&mut self.mesh.lock_state().rng, count)
+        })
     }
 
-    /// Returns the peers to query now: the sample, then members in ID order until the coordinators
-    /// are found, and then those repeatedly.
+    /// Returns the peers to query after the sample: candidates until the coordinators are found, and
+    /// then those repeatedly.
     fn select_peers(&self) -> Vec<NodeId> {
-        let (mut members, peers, now) =
-            (self.list_other_members(), self.peers.lock(), Instant::now());
-        if peers.is_empty() {
-            return self.select_sample(&members);
-        }
+        let (peers, now) = (self.peers.lock(), Instant::now());
         let pending_count = (peers.values())
-            .filter(|peer| peer.report.is_none() && now < peer.window_deadline)
+            .filter(|peer| {
+                (peer.report.is_none() || peer.has_failed)
+                    && peer.repeat_time.is_none()
+                    && now < peer.window_deadline
+            })
             .count();
         if pending_count > 0 && peers.len() <= SAMPLE_SIZE {
             return Vec::new();
         }
-        let is_excluded = self.is_large_mesh()
-            && members.partition_point(|id| *id < self.mesh.local_id()) >= MAX_CANDIDATE_COUNT
-            && self.mesh.has_heard_member_since(self.times.required_time);
-        if is_excluded {
-            members.truncate(MAX_CANDIDATE_COUNT);
-        }
-        let (mut coordinators, mut unqueried_peers) = (Vec::new(), Vec::new());
-        for id in members {
+        let (mut coordinators, mut failed_peers, mut unqueried_peers) =
+            (Vec::new(), Vec::new(), Vec::new());
+        for id in self.list_candidates() {
             match peers.get(&id) {
                 _ if coordinators.len() == COORDINATOR_COUNT => break,
-                Some(peer) if peer.is_responsive && id < self.mesh.local_id() => {
-                    coordinators.push(id);
+                None => unqueried_peers.push(id),
+                Some(_) if id > self.mesh.local_id() => {}
+                Some(peer) if peer.is_responsive => coordinators.push(id),
+                Some(peer) if peer.has_failed && failed_peers.len() < MAX_RETRIED_COUNT => {
+                    failed_peers.push(id)
                 }
                 Some(_) => {}
-                None => unqueried_peers.push(id),
             }
         }
-        let growth = (peers.len() - pending_count).saturating_sub(SAMPLE_SIZE);
-        let window_size = MAX_WINDOW_SIZE.min(MIN_WINDOW_SIZE + growth);
-        if (coordinators.len() < COORDINATOR_COUNT && !is_excluded)
+        let is_due = |id: &NodeId| {
+            let has_finished = self.mesh.lock_state().freshness.finished_peers.contains(id);
+            peers[id]
+                .repeat_time
+                .is_some_and(|time| time <= now || has_finished)
+                && peers[id]
+                    .report
+                    .is_some_and(|report| !self.is_verified(&report))
+        };
+        if coordinators.len() < COORDINATOR_COUNT
             || !unqueried_peers.is_empty()
             || pending_count > 0
         {
-            unqueried_peers.truncate(window_size.saturating_sub(pending_count));
-            return unqueried_peers;
+            let growth = (peers.len() - pending_count).saturating_sub(SAMPLE_SIZE);
+            let window_size = if self.mesh.has_heard_member_since(self.times.required_time) {
+                MAX_WINDOW_SIZE.min(MIN_WINDOW_SIZE + growth)
+            } else {
+                // All neighbors must be queried before `ISOLATION_TIMEOUT`.
+                MAX_WINDOW_SIZE
+            };
+            let mut selection: Vec<_> = failed_peers.into_iter().filter(is_due).collect();
+            let mut uncertain_peers = self.list_uncertain_failures(&peers);
+            uncertain_peers.retain(|id| peers[id].repeat_time.is_some() && !selection.contains(id));
+            uncertain_peers.sort_by_key(|id| peers[id].retry_time);
+            selection.extend(unqueried_peers.into_iter().chain(uncertain_peers));
+            selection.truncate(window_size.saturating_sub(pending_count));
+            return selection;
         }
-        coordinators.retain(|id| {
-            peers[id].repeat_time.is_some_and(|time| time <= now)
-                && peers[id].report.is_some_and(|report| !report.is_verified)
-        });
+        coordinators.retain(is_due);
         coordinators
     }
 
@@ -209,19 +289,45 @@ impl TemplateCheck<'_> {
     /// A repeated query of `peer` delegates the check to it.
     fn start_query(&self, peer: NodeId) -> impl Future<Output = ()> {
         let window_timeout = WINDOW_TIMEOUT.max(self.mesh.transport().get_loss_timeout(&peer));
-        let mut peers = self.peers.lock();
+        let (mut peers, start_time) = (self.peers.lock(), Instant::now());
         let progress = peers.entry(peer).or_insert(PeerProgress {
-            window_deadline: Instant::now() + window_timeout,
+            window_deadline: start_time,
             is_responsive: false,
+            has_responded: false,
+            has_failed: false,
+            retry_time: None,
             repeat_time: None,
             report: None,
         });
-        let is_delegation = progress.repeat_time.take().is_some();
+        progress.window_deadline = start_time + window_timeout;
+        progress.repeat_time = None;
+        let delegation = match progress.report {
+            None => Delegation::None,
+            // The result of a check that was running at the last query may suffice.
+            Some(report) if report.is_checking || progress.has_failed => Delegation::Subscribe,
+            Some(_) => Delegation::Start,
+        };
+        self.mesh
+            .lock_state()
+            .freshness
+            .finished_peers
+            .remove(&peer);
         async move {
-            let report = self.fetch_templates(peer, is_delegation).await;
-            self.mesh.lock_state().freshness.has_coordinator |= is_delegation && report.is_some();
-            let delay = self.compute_repeat_interval() * u32::from(is_delegation);
+            let report = self.fetch_templates(peer, delegation).await;
+            self.downloading_peers.lock().remove(&peer);
+            let delay = match (delegation, report.map(|report| report.is_checking)) {
+                (Delegation::None, Some(_)) | (Delegation::Subscribe, Some(false)) => {
+                    Duration::ZERO
+                }
+                (_, Some(true)) => COORDINATOR_POLL_INTERVAL,
+                _ => self.compute_repeat_interval(),
+            };
             self.peers.lock().entry(peer).and_modify(|progress| {
+                if progress.has_failed && report.is_some() {
+                    *self.recovery_time.lock() = Some(Instant::now());
+                }
+                progress.retry_time = progress.report.is_some().then_some(start_time);
+                progress.has_failed = report.is_none();
                 progress.report = Some(report.unwrap_or_default());
                 progress.repeat_time = Some(Instant::now() + delay);
             });
@@ -229,28 +335,46 @@ impl TemplateCheck<'_> {
     }
 
     /// Downloads the templates of `peer` that this box lacks, for as long as `peer` responds.
-    async fn fetch_templates(&self, peer: NodeId, is_delegation: bool) -> Option<PeerReport> {
+    async fn fetch_templates(&self, peer: NodeId, delegation: Delegation) -> Option<PeerReport> {
         let (mesh, start_time) = (self.mesh, Instant::now());
-        let mut download = None;
+        let mut has_synced = false;
         loop {
-            let Some(response) = self.send_query(peer, is_delegation).await else {
+            let Some(response) = self.send_query(peer, delegation).await else {
+                if has_synced {
+                    // No candidate may be upgraded yet, so the sample must suffice.
+                    return Some(PeerReport {
+                        is_current: true,
+                        ..PeerReport::default()
+                    });
+                }
                 // A box before 0.5.0 completes the handshake, but answers only a full sync.
-                mesh.transport().has_session(&peer).then_some(())?;
+                (mesh.transport().has_session(&peer) && !self.peers.lock()[&peer].has_responded)
+                    .then_some(())?;
                 (mesh
                     .sync_with_peer(peer, RetryPolicy::PROBE.with_urgency(true))
                     .await)?;
-                // In a large mesh, no candidate may be upgraded yet, so the sample must suffice.
-                return Some(PeerReport {
-                    is_current: self.is_large_mesh(),
-                    ..PeerReport::default()
-                });
+                if !self.is_large_mesh() {
+                    return Some(PeerReport::default());
+                }
+                // An upgraded peer whose query was lost must not count as current.
+                has_synced = true;
+                continue;
             };
             if let Some(page) = response.page {
-                download.get_or_insert_with(|| DownloadGuard::new(mesh));
-                if self.download_pages(peer, page).await.is_some() {
+                // Too late by the response's time in transit, which also delays every push.
+                let verified_time = (response.verified_age_ms)
+                    .and_then(|age_ms| Instant::now().checked_sub(Duration::from_millis(age_ms)));
+                self.downloading_peers.lock().insert(peer);
+                if self
+                    .downloader
+                    .download_pages(mesh, peer, page)
+                    .await
+                    .is_some()
+                {
                     return Some(PeerReport {
                         is_current: response.is_current,
-                        is_verified: response.is_verified,
+                        verified_time,
+                        is_checking: response.is_checking,
                         member_count: response.member_count as usize,
                     });
                 }
@@ -262,63 +386,26 @@ impl TemplateCheck<'_> {
         }
     }
 
-    async fn download_pages(&self, peer: NodeId, mut page: ListResponse) -> Option<()> {
-        loop {
-            for announcement in page.announcements {
-                let is_missing = || {
-                    self.download_counts.lock().get(&announcement.id) < Some(&MAX_DOWNLOAD_COUNT)
-                        && self.mesh.lock_state().needs_record(&announcement.id)
-                };
-                if is_missing() {
-                    let _guard = timeout(DOWNLOAD_LOCK_TIMEOUT, self.download_lock.lock()).await;
-                    if is_missing() {
-                        self.mesh.download_urgently(peer, announcement).await?;
-                        *self
-                            .download_counts
-                            .lock()
-                            .entry(announcement.id)
-                            .or_default() += 1;
-                    }
-                }
-            }
-            let cursor @ Some(_) = page.next_cursor else {
-                return Some(());
-            };
-            let (request, policy) = (Request::ListTemplates { cursor }, RetryPolicy::NORMAL);
-            page = self
-                .mesh
-                .call_peer(peer, &request, policy.with_urgency(true))
-                .await?;
-        }
-    }
-
-    async fn send_query(&self, peer: NodeId, is_delegation: bool) -> Option<TemplateResponse> {
+    async fn send_query(&self, peer: NodeId, delegation: Delegation) -> Option<TemplateResponse> {
         let payload = encode_message(&Request::QueryTemplates(TemplateQuery {
             digest: self.mesh.lock_state().compute_template_digest(),
             max_age_ms: self.times.required_time.elapsed().as_millis() as u64,
-            is_delegation,
+            delegation,
         }));
         let transport = self.mesh.transport();
-        let timeout = QUERY_TIMEOUT.max(ATTEMPT_COUNT * transport.get_loss_timeout(&peer));
-        let call = transport.call(peer, Service::Records, &payload, ATTEMPT_COUNT, timeout);
-        let response = call.await.ok().and_then(|payload| decode_message(&payload));
-        (self.peers.lock().entry(peer)).and_modify(|peer| peer.is_responsive = response.is_some());
+        let call = transport.call_with_priority(
+            peer,
+            Service::Records,
+            &payload,
+            ATTEMPT_COUNT,
+            QUERY_TIMEOUT,
+            Priority::Immediate,
+        );
+        let response = call.await.and_then(|payload| decode_message(&payload));
+        (self.peers.lock().entry(peer)).and_modify(|peer| {
+            peer.is_responsive = response.is_some();
+            peer.has_responded |= peer.is_responsive;
+        });
         response
-    }
-}
-
-/// Counts one download in `Freshness::download_count`, until it is dropped.
-struct DownloadGuard<'a>(&'a Mesh);
-
-impl<'a> DownloadGuard<'a> {
-    fn new(mesh: &'a Mesh) -> Self {
-        mesh.lock_state().freshness.download_count += 1;
-        Self(mesh)
-    }
-}
-
-impl Drop for DownloadGuard<'_> {
-    fn drop(&mut self) {
-        self.0.lock_state().freshness.download_count -= 1;
     }
 }

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
-use tokio::time::{Instant, sleep};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
-use crate::scale::set_nearest_peers;
+use crate::scale::{list_nearest_peers, set_nearest_peers};
 
 /// Every box has the text "old" on flash, and has run for `running_time_s`.
 async fn start_cluster(seed: u64, box_count: usize, running_time_s: u64) -> Cluster {
@@ -161,51 +164,113 @@ fn running_box_neither_waits_nor_sends() {
     });
 }
 
-fn measure_outage(running_count: usize, request_count: usize) {
+/// An outage of the boxes from `running_count` on, in a building of 600.
+#[derive(Clone, Copy, Debug)]
+struct Outage {
+    seed: u64,
+    running_count: usize,
+    /// The boxes that get a request at the instant of their start.
+    request_count: usize,
+    /// The starts are spread evenly over this time.
+    start_period_s: u32,
+    /// The boxes that do not start again.
+    dead_count: usize,
+}
+
+/// Returns the number of requests that get the old text, and the longest wait.
+fn measure_outage(outage: Outage) -> (usize, Duration) {
     const BOX_COUNT: usize = 600;
     run_simulation(async {
-        let mut cluster = Cluster::start(LinkConfig::building(BOX_COUNT), BOX_COUNT).await;
+        let config = LinkConfig {
+            seed: outage.seed,
+            ..LinkConfig::building(BOX_COUNT)
+        };
+        let mut cluster = Cluster::start(config, BOX_COUNT).await;
         set_nearest_peers(&cluster);
         sleep_seconds(120).await;
-        let restarted_indices = running_count..BOX_COUNT;
         // With no running box, only the first 20 get the text.
-        (running_count.max(20)..BOX_COUNT).for_each(|index| cluster.network.kill_node(index));
+        (outage.running_count.max(20)..BOX_COUNT)
+            .for_each(|index| cluster.network.kill_node(index));
         (cluster.publish_template(0, &create_new_text()).await).unwrap();
-        for index in restarted_indices.clone() {
-            cluster.start_box(index).await;
-        }
-        set_nearest_peers(&cluster);
+        let mut restarted_indices = Vec::from_iter(outage.running_count..BOX_COUNT);
+        (restarted_indices.iter()).for_each(|index| cluster.network.kill_node(*index));
+        restarted_indices.shuffle(&mut StdRng::seed_from_u64(outage.seed));
+        restarted_indices.truncate(restarted_indices.len() - outage.dead_count);
+        let start_interval =
+            Duration::from_secs(outage.start_period_s.into()) / restarted_indices.len() as u32;
         cluster.network.take_counters();
-        let start_time = Instant::now();
-        let requests = (0..request_count).map(async |request_index| {
-            let offset = request_index * restarted_indices.len() / request_count;
-            let mesh = &cluster.meshes[running_count + offset];
-            mesh.wait_for_first_sync().await;
-            (
-                start_time.elapsed(),
-                has_template_text(mesh, &create_new_text()),
-            )
-        });
-        let (mut results, ()) = tokio::join!(join_all(requests), sleep_seconds(61));
+        let (first_start_time, mut requests) = (Instant::now(), Vec::new());
+        for (start_index, index) in (0..).zip(restarted_indices) {
+            sleep_until(first_start_time + start_interval * start_index).await;
+            cluster.start_box(index).await;
+            let (mesh, start_time) = (cluster.meshes[index].clone(), Instant::now());
+            mesh.set_nearby_peers(list_nearest_peers(&cluster, index));
+            if requests.len() < outage.request_count {
+                requests.push(tokio::spawn(async move {
+                    mesh.wait_for_first_sync().await;
+                    (
+                        start_time.elapsed(),
+                        has_template_text(&mesh, &create_new_text()),
+                    )
+                }));
+            }
+        }
+        let mut results = try_join_all(requests).await.unwrap();
+        sleep_until(first_start_time + Duration::from_secs(61)).await;
         results.sort();
+        let stale_count = results.iter().filter(|(_, has_text)| !has_text).count();
+        let (max_wait, _) = results.last().copied().unwrap_or_default();
         println!(
-            "running_count {running_count}, request_count {request_count}: {} stale, median {:?}, maximum {:?}, {} packets",
-            results.iter().filter(|(_, has_text)| !has_text).count(),
-            results.get(request_count / 2).map(|(wait, _)| wait),
-            results.last().map(|(wait, _)| wait),
+            "{outage:?}: {stale_count} stale, median {:.1?}, maximum {max_wait:.1?}, {} packets",
+            results
+                .get(results.len() / 2)
+                .copied()
+                .unwrap_or_default()
+                .0,
             cluster.network.take_counters().count_packets()
         );
-    });
+        (stale_count, max_wait)
+    })
 }
 
 #[test]
-#[ignore = "a benchmark"]
+fn requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text() {
+    let (stale_count, max_wait) = measure_outage(Outage {
+        seed: 1,
+        running_count: 0,
+        request_count: 600,
+        start_period_s: 0,
+        dead_count: 0,
+    });
+    assert_eq!(stale_count, 0);
+    assert!(
+        max_wait < Duration::from_secs(30),
+        "max_wait is {max_wait:?}"
+    );
+}
+
+#[test]
+#[ignore = "a benchmark; the variable SEED selects its seed"]
 fn measure_waits_after_an_outage_of_a_building() {
+    let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
     std::thread::scope(|scope| {
-        for (running_count, request_count) in
-            [(480, 60), (160, 60), (0, 0), (0, 60), (0, 200), (0, 600)]
-        {
-            scope.spawn(move || measure_outage(running_count, request_count));
+        for (running_count, request_count, start_period_s, dead_count) in [
+            (480, 60, 0, 0),
+            (160, 60, 0, 0),
+            (0, 60, 0, 0),
+            (0, 200, 0, 0),
+            (0, 600, 0, 0),
+            (0, 600, 20, 0),
+            (0, 500, 0, 100),
+        ] {
+            let outage = Outage {
+                seed,
+                running_count,
+                request_count,
+                start_period_s,
+                dead_count,
+            };
+            scope.spawn(move || measure_outage(outage));
         }
     });
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
 use kvmesh_sim::{LinkConfig, run_simulation};
 
@@ -28,22 +29,18 @@ fn compute_squared_distance(left: usize, right: usize) -> usize {
     pairs.map(|(left, right)| left.abs_diff(right).pow(2)).sum()
 }
 
+pub fn list_nearest_peers(cluster: &Cluster, index: usize) -> Vec<NodeId> {
+    let mut peers: Vec<_> = (0..cluster.meshes.len())
+        .filter(|peer| *peer != index)
+        .map(|peer| (compute_squared_distance(index, peer), cluster.get_id(peer)))
+        .collect();
+    peers.sort();
+    peers[..NEIGHBOR_COUNT].iter().map(|(_, id)| *id).collect()
+}
+
 pub fn set_nearest_peers(cluster: &Cluster) {
-    let box_count = cluster.meshes.len();
     for (index, mesh) in cluster.meshes.iter().enumerate() {
-        let mut peers: Vec<_> = (0..box_count).filter(|peer| *peer != index).collect();
-        peers.sort_by_key(|peer| {
-            (
-                compute_squared_distance(index, *peer),
-                cluster.get_id(*peer),
-            )
-        });
-        mesh.set_nearby_peers(
-            peers[..NEIGHBOR_COUNT]
-                .iter()
-                .map(|peer| cluster.get_id(*peer))
-                .collect(),
-        );
+        mesh.set_nearby_peers(list_nearest_peers(cluster, index));
     }
 }
 

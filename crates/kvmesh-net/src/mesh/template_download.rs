@@ -1,0 +1,78 @@
+//! Downloads the templates that the peers of one check list, each from few of them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::Mesh;
+use super::freshness::POLL_INTERVAL;
+use super::protocol::{Announcement, ListResponse, Request, RetryPolicy};
+use super::record::RecordId;
+
+/// How long one slow holder keeps the box from downloading the same template from another.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Per record. Every stale peer lists the same outdated version, which this box does not store.
+const MAX_DOWNLOAD_COUNT: usize = 2;
+
+#[derive(Default)]
+pub struct TemplateDownloader {
+    /// For distant holders, and for neighbors, which need not wait for those.
+    locks: [tokio::sync::Mutex<()>; 2],
+    download_counts: Mutex<BTreeMap<RecordId, usize>>,
+}
+
+impl TemplateDownloader {
+    /// Downloads the missing records of `page` and of the later pages. Returns `None` if `peer` fails.
+    pub async fn download_pages(
+        &self,
+        mesh: &Mesh,
+        peer: NodeId,
+        mut page: ListResponse,
+    ) -> Option<()> {
+        loop {
+            for announcement in page.announcements {
+                self.download_record(mesh, peer, announcement).await?;
+            }
+            let cursor @ Some(_) = page.next_cursor else {
+                return Some(());
+            };
+            let (request, policy) = (Request::ListTemplates { cursor }, RetryPolicy::NORMAL);
+            page = (mesh.call_peer(peer, &request, policy.with_urgency(true))).await?;
+        }
+    }
+
+    async fn download_record(
+        &self,
+        mesh: &Mesh,
+        peer: NodeId,
+        announcement: Announcement,
+    ) -> Option<()> {
+        let id = announcement.id;
+        let is_missing = || {
+            self.download_counts.lock().get(&id) < Some(&MAX_DOWNLOAD_COUNT)
+                && mesh.lock_state().needs_record(&id)
+        };
+        let wait_until_present = async {
+            while is_missing() {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let download = async {
+            let is_neighbor = (mesh.lock_state().link_table.get_nearby_peers()).contains(&peer);
+            let _guard = timeout(LOCK_TIMEOUT, self.locks[usize::from(is_neighbor)].lock()).await;
+            if is_missing() {
+                mesh.download_urgently(peer, announcement).await?;
+                *self.download_counts.lock().entry(id).or_default() += 1;
+            }
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            () = wait_until_present => Some(()),
+            result = download => result,
+        }
+    }
+}
