@@ -44,6 +44,15 @@ build_binary() {
     CARGO_ENCODED_RUSTFLAGS='' cargo build --release --locked -p kvmesh "${options[@]}"
 }
 
+# A binary requires the glibc of the system that built it. Raspberry Pi OS 12 has 2.36.
+box_glibc=${KVMESH_BOX_GLIBC:-2.36}
+host_glibc=$(getconf GNU_LIBC_VERSION | cut -d' ' -f2)
+if [ "${1:-}" = "$platform" ] && dpkg --compare-versions "$host_glibc" gt "$box_glibc"; then
+    echo "error: this system has glibc $host_glibc, so its package may not install on boxes with $box_glibc." \
+        "Build on Debian 12, or set KVMESH_BOX_GLIBC to the boxes' version; see docs/install.md" >&2
+    exit 1
+fi
+
 scripts/install-prerequisites.sh --package "$cpu" >&2
 [ -n "$binary" ] || build_binary >&2
 
