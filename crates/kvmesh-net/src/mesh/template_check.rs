@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use kvmesh_core::identity::NodeId;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::administration::REPLICA_COUNT;
 use super::freshness::{CheckResult, CheckTimes, MIN_PAUSE, POLL_INTERVAL};
@@ -48,6 +48,8 @@ const COORDINATOR_POLL_INTERVAL: Duration = Duration::from_secs(4);
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Until then, a check that has enough reports still waits for its downloads.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// In a large mesh, current boxes have a publication this long after its confirmation.
+const PROPAGATION_TIME: Duration = Duration::from_secs(4);
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a power cut, a download can take half a minute.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
@@ -90,6 +92,16 @@ struct TemplateCheck<'a> {
 
 impl Mesh {
     pub(super) async fn check_templates(&self, times: CheckTimes) -> CheckResult {
+        loop {
+            if let Some(result) = self.attempt_template_check(times).await {
+                return result;
+            }
+            sleep_until(times.required_time + PROPAGATION_TIME).await;
+        }
+    }
+
+    /// Returns `None` if a peer is current, but may have yet to receive what this box missed.
+    async fn attempt_template_check(&self, times: CheckTimes) -> Option<CheckResult> {
         let check = TemplateCheck {
             mesh: self,
             times,
@@ -101,9 +113,13 @@ impl Mesh {
         let mut queries = FuturesUnordered::new();
         let neighbors = check.list_neighbors().into_iter().take(SAMPLE_SIZE / 2);
         queries.extend(neighbors.map(|peer| check.start_query(peer)));
+        let is_early = check.is_large_mesh() && times.required_time.elapsed() < PROPAGATION_TIME;
         let mut is_sample_complete = false;
         loop {
-            if let Some(result) = check.evaluate_reports() {
+            if is_early && check.has_current_peer() {
+                return None;
+            }
+            if let result @ Some(_) = check.evaluate_reports() {
                 return result;
             }
             if !is_sample_complete && let Some(peers) = check.complete_sample() {
@@ -151,6 +167,10 @@ impl TemplateCheck<'_> {
     /// Whether the peer's last check covers what this box missed.
     fn is_verified(&self, report: &PeerReport) -> bool {
         (report.verified_time).is_some_and(|time| time + MIN_PAUSE >= self.times.required_time)
+    }
+
+    fn has_current_peer(&self) -> bool {
+        (self.peers.lock().values()).any(|peer| peer.report.is_some_and(|report| report.is_current))
     }
 
     fn is_large_mesh(&self) -> bool {
@@ -212,9 +232,8 @@ impl TemplateCheck<'_> {
 
     /// Returns the random members of the sample, once they could make a majority of it current.
     fn complete_sample(&self) -> Option<Vec<NodeId>> {
-        let peers = self.peers.lock();
-        let mut reports = peers.values().filter_map(|peer| peer.report);
-        (peers.len() < SAMPLE_SIZE / 2 || reports.any(|report| report.is_current)).then(|| {
+        let (has_current_peer, peers) = (self.has_current_peer(), self.peers.lock());
+        (peers.len() < SAMPLE_SIZE / 2 || has_current_peer).then(|| {
             let others =
                 (self.list_other_members().into_iter()).filter(|id| !peers.contains_key(id));
             let count = SAMPLE_SIZE - peers.len().min(SAMPLE_SIZE / 2);

@@ -250,6 +250,18 @@ fn requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text() {
 }
 
 #[test]
+fn boxes_that_start_while_a_publication_propagates_get_the_new_text() {
+    let (stale_count, _) = measure_outage(Outage {
+        seed: 3,
+        running_count: 480,
+        request_count: 60,
+        start_period_s: 0,
+        dead_count: 0,
+    });
+    assert_eq!(stale_count, 0);
+}
+
+#[test]
 #[ignore = "a benchmark; the variable SEED selects its seed"]
 fn measure_waits_after_an_outage_of_a_building() {
     let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
