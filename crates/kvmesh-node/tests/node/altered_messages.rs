@@ -9,7 +9,7 @@ use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_core::key::{BlockKey, derive_shared_chain};
 use kvmesh_core::path::Position;
-use kvmesh_core::template::{TemplateText, TemplateVersion};
+use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
 use kvmesh_net::transport::{Service, Stream};
 use kvmesh_node::Policy;
 use kvmesh_sim::run_simulation;
@@ -337,4 +337,37 @@ fn verifications_of_short_suffixes_are_charged_for_their_long_bases() {
         println!("background compute: {compute_s:.0} s");
         assert!((100.0..740.0).contains(&compute_s));
     });
+}
+
+#[test]
+fn altered_advertisements_change_no_answer_and_prevent_no_attestation() {
+    let alterations: [fn(&mut Advertisement); 9] = [
+        |record| record.use_count = f32::NAN,
+        |record| record.use_count = f32::MIN_POSITIVE,
+        |record| record.token_count = u32::MAX,
+        |record| record.published_token_count = 255,
+        |record| record.published_token_count = record.token_count + 1,
+        |record| record.key_hashes.fill(record.version.anchor),
+        |record| record.base = Some(record.version.anchor),
+        |record| record.attestations = vec![sign_digests(0, &Vec::new()); 2],
+        |record| record.trending_text = create_advertisement("other text", true).trending_text,
+    ];
+    for (index, alter_record) in alterations.into_iter().enumerate() {
+        run_simulation(async {
+            let mesh = TestMesh::start(NODE_COUNT, Settings::default()).await;
+            let text = create_text("word", 1200);
+            let others = list_unqualified_indexes(&text);
+            let mut advertisement = create_advertisement(&text, false);
+            alter_record(&mut advertisement);
+            publish_advertisement(mesh.get_mesh(others[0]), 0, &advertisement);
+            sleep_seconds(60).await;
+            mesh.ask(others[1], create_marked_request(&text)).await;
+            sleep_seconds(120).await;
+            let answer = mesh.ask(others[2], create_marked_request(&text)).await;
+            assert!(
+                answer.sources.count_cached_tokens() > 600,
+                "alteration {index}: {answer:?}"
+            );
+        });
+    }
 }
