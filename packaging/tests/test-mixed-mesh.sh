@@ -169,5 +169,8 @@ assert_json "new2 answers after a downgrade" "$(ask_box new2 "$(<Shed.txt)")" ".
 stop_box old2
 start_box new old2
 # The new release does not use old block files that may rest on another box's state.
-assert_json "old2 answers after an upgrade" "$(ask_box old2 "$(<Hall.txt)")" ".answer == $expected_hall_answer"
+expected_answer=$expected_hall_answer
+assert_json "old2 recomputes after an upgrade" "$(ask_box old2 "$(<Hall.txt)")" \
+    ".answer == $expected_answer and .kvmesh.local_tokens < $sentence_count"
+check_cache_hit old2 Hall
 check_edits new old2
