@@ -30,6 +30,8 @@ fn simulate_profile(directory: &Path, state_bytes_per_token: usize) -> Output {
     std::fs::write(directory.join("input.jsonl"), WORKLOAD).unwrap();
     (create_lab_command("simulate").current_dir(directory))
         .args(["input.jsonl", "--policy", "textbook"])
+        // A preloaded prefix would cost the prompt no read and no import.
+        .args(["--set", "preloads_prefix=false"])
         .args(["--engine-profile", "profile.json"])
         .args(["--output-directory", "."])
         .output()
@@ -44,7 +46,8 @@ fn profile_charges_prefill_flash_reads_imports_and_airtime() {
     let local_hit: Value = serde_json::from_str(prompts.lines().nth(2).unwrap()).unwrap();
     assert_eq!(local_hit["local_tokens"], 512);
     let prefill_s = local_hit["computed_tokens"].as_f64().unwrap() / 20.0;
-    let expected_ttft_s = 512.0 * (10_001.0 / 10e6 + 0.002) + prefill_s + 0.1;
+    // The second block is read during the import of the first.
+    let expected_ttft_s = 256.0 * 10_001.0 / 10e6 + 512.0 * 0.002 + prefill_s + 0.1;
     let actual_ttft_s = local_hit["ttft_s"].as_f64().unwrap();
     assert!(
         (actual_ttft_s - expected_ttft_s).abs() < 0.05,
