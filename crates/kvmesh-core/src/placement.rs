@@ -1,13 +1,13 @@
 //! Predicts what a copy of a block saves this box and its neighbors. See journal/planner.md.
 
 /// A holder is on average further from this box's neighbors than from this box.
-const NEIGHBOR_RATE_FACTOR: f64 = 0.85;
+const NEIGHBOR_RATE_FACTOR: f64 = 1.0;
 /// Neighbors are modeled in groups of this many, by link rate.
 const GROUP_SIZE: usize = 8;
 
 /// Convex, so that one long wait outweighs several short ones, and without a scale of its own.
 pub fn compute_wait_cost(wait_s: f64) -> f64 {
-    wait_s.powi(3)
+    wait_s.powi(5)
 }
 
 /// The shares of this box's prompts, and of each neighbor's, that use a template.

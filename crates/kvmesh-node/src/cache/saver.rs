@@ -23,9 +23,13 @@ const MAX_JITTER_INTERVALS: f64 = 0.5;
 
 pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
     shared.platform.spawn(save_staged_groups(shared.clone()));
-    while let Some(offer) = offers.recv().await {
+    while let Some(mut offer) = offers.recv().await {
         let payload_bytes =
             count_payload_bytes(&offer.blocks, shared.cache.padding_bytes_per_token);
+        // A prompt that uses a staged copy, perhaps before private text, does not hasten its delta.
+        offer
+            .blocks
+            .retain(|block| !shared.cache.memory.lock().is_staged(block.id()));
         // Staged copies share the delta that this save causes anyway.
         if shared.save_blocks(offer.blocks, offer.is_background).await {
             shared.save_staged_blocks().await;

@@ -139,10 +139,11 @@ impl<'a> Valuation<'a> {
 
     /// The value per token of each of `blocks`, if this box holds them all.
     pub fn evaluate_held_blocks(&self, blocks: &[BlockId]) -> BTreeMap<KeyHash, f64> {
-        let key_hashes: BTreeSet<_> = blocks.iter().map(|id| id.key.to_key_hash()).collect();
-        let is_valued = |key_hash: &KeyHash| {
-            key_hashes.contains(key_hash) && !self.pinned_blocks.contains(key_hash)
-        };
+        let key_hashes: BTreeSet<_> = (blocks.iter().map(|id| id.key.to_key_hash()))
+            .filter(|key_hash| !self.pinned_blocks.contains(key_hash))
+            .map(|key_hash| u64::from_le_bytes(key_hash.0))
+            .collect();
+        let is_valued = |key_hash: &KeyHash| key_hashes.contains(&u64::from_le_bytes(key_hash.0));
         let mut values = BTreeMap::new();
         for template in self
             .shared

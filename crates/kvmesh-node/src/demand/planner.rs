@@ -11,6 +11,7 @@ use kvmesh_core::eviction::compute_price;
 use kvmesh_core::key::{BLOCK_TOKENS, KeyHash};
 use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::background::{BackgroundJob, Purpose};
@@ -26,6 +27,8 @@ const COPY_OVERHEAD_TOKENS: f64 = 256.0;
 const STAGE_FACTOR: f64 = 1.5;
 /// In delta intervals. A copy that waits for its delta keeps no neighbor from making it too.
 const SCARCE_CREDIT_INTERVALS: f64 = 0.3;
+/// Bounds the time for which a review occupies the thread that also serves prompts.
+const MAX_REVIEWED_TEMPLATE_COUNT: usize = 256;
 const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Candidate {
@@ -139,7 +142,14 @@ impl Planner {
         }
         shared.queue_published_jobs(false);
         self.update_price();
-        self.review_templates(shared.list_advertisements(|_| true));
+        let templates = shared.list_advertisements(|_| true);
+        if templates.len() > MAX_REVIEWED_TEMPLATE_COUNT {
+            self.reviewed_state = None;
+        }
+        let sample = (templates.sample(&mut *shared.rng.lock(), MAX_REVIEWED_TEMPLATE_COUNT))
+            .cloned()
+            .collect();
+        self.review_templates(sample);
         self.attempt_counts.retain(|version, _| {
             self.candidates.contains_key(version)
                 || shared
@@ -277,9 +287,15 @@ impl Planner {
         for member in members {
             shared.admit_member_job(member, token_count);
         }
-        let template = template?;
+        let template = template.filter(|template| {
+            Advertisement::new(version, template.base, &template.layout).key_hashes
+                == advertisement.key_hashes
+        })?;
         shared.run_job(Purpose::Replica, template).await;
-        self.update_price();
+        // One copy hardly changes the price in a large cache.
+        if self.price == 0.0 || size_bytes as u64 > shared.cache.budget_bytes / 64 {
+            self.update_price();
+        }
         Some(())
     }
 }

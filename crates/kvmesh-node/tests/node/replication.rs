@@ -1,5 +1,7 @@
 //! Computing templates ahead of demand.
 
+use kvmesh_core::trace::Event;
+use kvmesh_net::mesh::MemberTopic;
 use kvmesh_sim::run_simulation;
 
 use crate::harness::*;
@@ -69,5 +71,112 @@ fn background_work_yields_to_a_prompt() {
         sleep_seconds(10).await;
         assert!(mesh.ask(1, create_request("second", 0)).await.ttft_s <= idle_ttft_s + 0.2);
         assert!(mesh.nodes[1].get_status().background_compute_s > 5.0);
+    });
+}
+
+#[test]
+fn large_caches_get_every_template_of_both_kinds_and_then_fall_silent() {
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(12, settings).await;
+        let mut requests = Vec::new();
+        for index in 0..12 {
+            let text = create_text(&format!("p{index}x"), 700);
+            mesh.publish_template(&format!("name-{index}"), &text).await;
+            let marked_request = create_marked_request(&create_text(&format!("m{index}x"), 700));
+            mesh.ask(index, marked_request.clone()).await;
+            requests.extend([create_request(&text, 0), marked_request]);
+        }
+        sleep_seconds(900).await;
+        mesh.network.take_events();
+        sleep_seconds(600).await;
+        assert!(mesh.network.take_events().is_empty());
+        for (index, request) in requests.into_iter().enumerate() {
+            let answer = mesh.ask((index + 5) % 12, request).await;
+            assert!(
+                answer.sources.local_tokens >= 700,
+                "request {index}: {answer:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn small_caches_divide_a_published_library() {
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 12_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(16, settings).await;
+        let texts: Vec<_> = (0..20)
+            .map(|index| create_text(&format!("p{index}x"), 1000))
+            .collect();
+        for (index, text) in texts.iter().enumerate() {
+            mesh.publish_template(&format!("name-{index}"), text).await;
+        }
+        sleep_seconds(3600).await;
+        for (index, text) in texts.iter().enumerate() {
+            let answer = mesh.ask(index % 16, create_request(text, 0)).await;
+            assert!(
+                answer.sources.count_cached_tokens() > 450,
+                "text {index}: {answer:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn copies_share_summary_deltas() {
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(50, settings).await;
+        mesh.network.take_events();
+        let ask_node = |index| {
+            mesh.ask(
+                index,
+                create_marked_request(&create_text(&format!("m{index}x"), 300)),
+            )
+        };
+        futures::future::join_all((0..40).map(ask_node)).await;
+        sleep_seconds(1200).await;
+        assert!(
+            mesh.nodes
+                .iter()
+                .all(|node| node.get_status().shared_block_count == 80)
+        );
+        let update_count = (mesh.network.take_events().iter())
+            .filter(|traced| matches!(traced.event, Event::SummaryUpdated { .. }))
+            .count();
+        assert!(
+            update_count < 50 * 24 * 40 / 4,
+            "update_count is {update_count}"
+        );
+    });
+}
+
+#[test]
+fn text_that_ends_with_the_current_minute_is_advertised_once() {
+    run_simulation(async {
+        let mesh = TestMesh::start(6, Settings::default()).await;
+        for minute in 0..20 {
+            let text = format!("{}minute{minute} ", create_text("word", 700));
+            for index in [minute % 6, (minute + 3) % 6] {
+                mesh.ask(index, create_marked_request(&text)).await;
+                sleep_seconds(20).await;
+            }
+        }
+        assert_eq!(
+            mesh.get_mesh(0)
+                .get_records(MemberTopic::TemplateAdvertisement)
+                .len(),
+            1
+        );
     });
 }

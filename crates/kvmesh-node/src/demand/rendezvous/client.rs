@@ -15,6 +15,8 @@ use kvmesh_net::transport::{Priority, Service};
 use super::{FORMAT_VERSION, Hint, RENDEZVOUS_BOX_COUNT, Reply, Request, RequestKind};
 use crate::shared::Shared;
 
+/// A requester computes the front anyway, but a shorter copy would waste one of its three contacts.
+const MIN_HELD_SHARE: f64 = 0.5;
 /// Gives a count within about 12 %.
 const SAMPLE_SIZE: u64 = 64;
 const ATTEMPT_COUNT: u32 = 4;
@@ -23,7 +25,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Names what a lookup is for, within one datagram.
 const MAX_LOOKUP_KEY_COUNT: usize = 32;
 
-/// Whether this box had all blocks of an advertised template on flash.
+/// Whether this box was a holder of an advertised template.
 pub struct Holding {
     pub template: Arc<Advertisement>,
     was_holder: bool,
@@ -77,8 +79,7 @@ impl Shared {
         Some(hints)
     }
 
-    /// Tells the rendezvous boxes, in the background, about a use and whether this box holds the whole
-    /// template. A hint of a partial copy would waste one of a lookup's three contacts.
+    /// Tells the rendezvous boxes, in the background, about a use and whether this box is a holder.
     pub fn report_use(self: &Arc<Self>, version: TemplateVersion, lookup_id: LookupId) {
         if self.get_sample_weight(version, lookup_id) == 0 {
             return;
@@ -127,10 +128,18 @@ impl Shared {
     }
 
     fn is_holder(&self, template: &Advertisement) -> bool {
-        template
-            .key_hashes
+        let blocks: Vec<_> = template.iter_blocks().collect();
+        let held_blocks = blocks
             .iter()
-            .all(|key_hash| self.store.contains_hash(*key_hash))
+            .rev()
+            .take_while(|(key_hash, ..)| self.store.contains_hash(*key_hash));
+        let held_token_count: usize = held_blocks.map(|(_, token_count, _)| token_count).sum();
+        let pinned_blocks = self.cache.pinned_blocks.lock();
+        let needed_blocks = blocks
+            .iter()
+            .filter(|(key_hash, ..)| !pinned_blocks.contains(key_hash));
+        let token_count: usize = needed_blocks.map(|(_, token_count, _)| token_count).sum();
+        held_token_count as f64 > MIN_HELD_SHARE * token_count as f64
     }
 
     /// The advertised templates that contain one of `keys`. Call this before the store changes.

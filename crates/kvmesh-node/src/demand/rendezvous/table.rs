@@ -107,7 +107,7 @@ impl RendezvousTable {
         {
             entry
                 .uses
-                .raise_count(use_count.min(MAX_USE_COUNT.into()), now_s);
+                .raise_count(use_count.clamp(0.0, MAX_USE_COUNT.into()), now_s);
         }
     }
 
