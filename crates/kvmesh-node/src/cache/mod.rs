@@ -179,13 +179,13 @@ impl Shared {
 
     /// Removes a block that rests on a signer that is no longer trusted.
     pub async fn read_cached_block(
-        &self,
+        self: &Arc<Self>,
         id: &BlockId,
         priority: ReadPriority,
     ) -> Option<VerifiedBlock> {
         let stored_block = self.store.read_with_priority(&id.key, priority).await;
         let block = stored_block.or_else(|| self.cache.memory.lock().get(&id.key))?;
-        if self.is_block_trusted(&block) {
+        if self.check_block(&block) {
             return Some(block);
         }
         // The first poll updates the index. The deletion queues behind the prompt that is reading.

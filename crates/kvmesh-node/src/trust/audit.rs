@@ -49,6 +49,10 @@ impl Blocklist {
         self.0.lock().signers.contains(id)
     }
 
+    pub fn insert_unrecorded_source(&self) {
+        self.0.lock().has_unrecorded_source = true;
+    }
+
     pub fn intersects(&self, provenance: &Provenance) -> bool {
         self.0.lock().intersects(provenance)
     }

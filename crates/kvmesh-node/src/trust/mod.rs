@@ -3,6 +3,8 @@
 mod audit;
 mod certification;
 
+use std::sync::Arc;
+
 use kvmesh_core::attestation::{Certificate, Provenance, rank_verifiers, select_signers};
 use kvmesh_core::block::{VerifiedBlock, VerifiedHeader};
 use kvmesh_core::identity::NodeId;
@@ -45,14 +47,20 @@ impl Shared {
                 || self
                     .mesh
                     .as_ref()
-                    .is_none_or(Mesh::has_trusted_no_other_box))
+                    .is_none_or(Mesh::has_trusted_only_members))
     }
 
-    /// Also rejects a block without recorded source from an earlier identity, whose mesh is unknown.
-    pub fn is_block_trusted(&self, block: &VerifiedBlock) -> bool {
+    /// A block without recorded source under another box's header proves that this box did use such
+    /// state, so it rejects all those blocks from then on.
+    pub fn check_block(self: &Arc<Self>, block: &VerifiedBlock) -> bool {
         let provenance = block.provenance();
+        if provenance.has_unrecorded_source && block.header().producer != self.local_id() {
+            self.blocklist.insert_unrecorded_source();
+            let shared = self.clone();
+            self.platform
+                .spawn(async move { shared.save_node_state().await });
+        }
         self.is_trusted(provenance)
-            && (!provenance.has_unrecorded_source || block.header().producer == self.local_id())
     }
 
     /// The boxes that the operator trusts as origins of the text that `certificate` covers, or

@@ -70,7 +70,7 @@ fn wrong_state_of_a_published_text_does_not_survive_the_upgrade() {
 }
 
 #[test]
-fn sole_trusted_box_uses_its_version_1_blocks() {
+fn version_1_blocks_are_used_while_every_trusted_box_is_a_member() {
     run_simulation(async {
         let mut mesh = TestMesh::start(3, Settings::default()).await;
         let text = create_text("house", 700);
@@ -82,10 +82,10 @@ fn sole_trusted_box_uses_its_version_1_blocks() {
             edit_house_template(&mesh, 0, edit).await;
         }
         let request = create_request(&(text + &create_text("own", 400)), 0);
-        mesh.ask(0, request.clone()).await;
+        mesh.ask(1, request.clone()).await;
         sleep_seconds(60).await;
-        downgrade_files(&mut mesh, 0, false).await;
-        let answer = mesh.ask(0, request).await;
+        downgrade_files(&mut mesh, 1, false).await;
+        let answer = mesh.ask(1, request).await;
         assert!(answer.sources.computed_tokens < 16, "{answer:?}");
     });
 }

@@ -5,7 +5,6 @@
 mod common;
 mod real_model;
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
@@ -82,7 +81,6 @@ impl Building {
         let mut config = Config::load(&config_path).unwrap();
         config.mesh.listen_address.set_port(self.mesh_port);
         config.lab.relay_port = Some(self.mesh_port);
-        config.lab.stand_in.as_mut().unwrap().prefill_tokens_per_s = Some(5000.0);
         fs::write(config_path, config.to_toml().unwrap()).unwrap();
         let mut command = self.create_command(box_name);
         command.stderr(fs::File::create(self.get_log_path(box_name)).unwrap());
@@ -172,21 +170,11 @@ fn check_recorded_commands(fixture_directory: &Path) {
         building.start_box(box_name);
         for command in commands.iter().filter(|other| other.box_name == box_name) {
             let actual = building.run_command(box_name, &command.arguments);
-            let mut expected = command.output.clone();
-            // Any block of this box can rest on the signature of `office` alone.
-            if box_name == "flat" && command.arguments[0] == "ask" {
-                expected["kvmesh"] = json!({"fetched_tokens": 0});
-            }
             assert!(
-                contains_value(&actual, &expected),
-                "{}, {box_name}: expected {expected}, actual {actual}",
+                contains_value(&actual, &command.output),
+                "{}, {box_name}: expected {}, actual {actual}",
                 fixture_directory.display(),
-            );
-        }
-        if box_name == "flat" {
-            wait_for_replaced_blocks(
-                &fixture_directory.join("flat/blocks"),
-                &building.get_path("flat/blocks"),
+                command.output
             );
         }
         building.kill_boxes();
@@ -196,26 +184,6 @@ fn check_recorded_commands(fixture_directory: &Path) {
     let cached_answers = (commands.iter())
         .filter(|command| command.output["kvmesh"]["local_tokens"].as_u64() >= Some(300));
     assert_eq!(cached_answers.count(), 5);
-}
-
-/// Equal file names prove that the private salt and the registration of a shared text are unchanged.
-/// Encryption alone replaces a private file, but another salt would add a name.
-fn wait_for_replaced_blocks(recorded_directory: &Path, directory: &Path) {
-    let read_full_blocks = |directory| -> BTreeMap<_, _> {
-        (fs::read_dir(directory).unwrap().map(Result::unwrap))
-            .filter(|entry| entry.file_name().to_string_lossy().contains("-256-"))
-            .filter_map(|entry| Some((entry.file_name(), fs::read(entry.path()).ok()?)))
-            .collect()
-    };
-    let recorded = read_full_blocks(recorded_directory);
-    wait_until("recomputed blocks replace the recorded ones", || {
-        let actual = read_full_blocks(directory);
-        let is_replaced = actual.keys().eq(recorded.keys())
-            && actual
-                .iter()
-                .all(|(name, content)| *content != recorded[name]);
-        is_replaced.then_some(())
-    });
 }
 
 #[test]

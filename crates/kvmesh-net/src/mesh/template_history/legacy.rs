@@ -76,12 +76,13 @@ impl LegacyHistory {
 }
 
 impl Mesh {
-    /// Whether the records prove that no template has ever trusted another box.
+    /// Whether the records prove that every box that a template has ever trusted is still a member.
     ///
     /// An edit inherits the trusted boxes, revoked ones included, unless it follows a removal. So
-    /// every version that could be a removal must be stored, as a record or as a backup.
-    pub fn has_trusted_no_other_box(&self) -> bool {
-        let (local_id, records) = (self.local_id(), &self.lock_state().records);
+    /// after a revocation, every version that could be a removal must be stored.
+    pub fn has_trusted_only_members(&self) -> bool {
+        let records = &self.lock_state().records;
+        let has_revocation = records.iter_topic(Topic::Revocation).next().is_some();
         let backups: BTreeSet<_> = (records.iter_topic(Topic::TemplateHistory))
             .filter_map(|record| match &record.content {
                 Content::TemplateHistory(body) => Some((derive_slot(&body.name), body.version)),
@@ -96,8 +97,12 @@ impl Mesh {
             };
             let mut templates =
                 (records.iter_versions(latest)).filter_map(|record| record.decode_template());
-            templates.all(|template| template.trusted_boxes == [local_id])
-                && (2..latest.header.version).all(is_stored)
+            templates.all(|template| {
+                template
+                    .trusted_boxes
+                    .iter()
+                    .all(|id| records.members().contains_key(id))
+            }) && (!has_revocation || (2..latest.header.version).all(is_stored))
         })
     }
 }
