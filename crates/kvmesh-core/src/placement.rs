@@ -1,7 +1,5 @@
 //! Predicts what a copy of a block saves this box and its neighbors. See journal/planner.md.
 
-/// A holder is on average further from this box's neighbors than from this box.
-const NEIGHBOR_RATE_FACTOR: f64 = 1.0;
 /// Neighbors are modeled in groups of this many, by link rate.
 const GROUP_SIZE: usize = 8;
 
@@ -114,8 +112,7 @@ impl Neighborhood {
     fn estimate_cost(&self, blocks: &[BlockSupply], demand: TemplateDemand) -> f64 {
         let estimate_cost_at = |local_tokens_per_s: f64| {
             let get_rate = |block: &BlockSupply| {
-                let rate = (block.neighbor_tokens_per_s * NEIGHBOR_RATE_FACTOR)
-                    .max(self.distant_tokens_per_s);
+                let rate = block.neighbor_tokens_per_s.max(self.distant_tokens_per_s);
                 if block.is_local {
                     rate.max(local_tokens_per_s)
                 } else {

@@ -52,6 +52,7 @@ pub async fn follow_mesh_changes(
                     shared.attest_publications(&names);
                     shared.invalidate_prefixes(&names);
                     shared.hand_over_templates(Some(&names));
+                    shared.rebase_advertisements();
                 }
             }
             MeshChange::Record(record) if record.topic == MemberTopic::TemplateAdvertisement => {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::{BlockId, KeyHash};
+use kvmesh_core::key::{BLOCK_TOKENS, BlockId, KeyHash};
 use kvmesh_core::placement::{BlockSupply, Neighborhood, TemplateDemand, compute_wait_cost};
 use kvmesh_core::template::Advertisement;
 
@@ -13,10 +13,10 @@ use super::usage::BlockRole;
 use crate::FetchMode;
 use crate::shared::Shared;
 
-/// Rendezvous boxes name only complete copies, and distant transfers contend the most.
-const DISTANT_RATE_FACTOR: f64 = 0.5;
 /// A template is known only once it was used, and its count is advertised in steps.
 const PRIOR_USE_COUNT: f64 = 1.0;
+/// The share of a rare template's later uses that depend on its only user's copy.
+const RESERVE_FACTOR: f64 = 0.2;
 /// Blocks that were used only once keep their value up to this share of the budget, newest first.
 const PROBATION_BUDGET_SHARE: f64 = 0.4;
 /// The probability that the latest conversation continues, relative to a repeat of its preamble.
@@ -60,7 +60,7 @@ impl<'a> Valuation<'a> {
             neighborhood: Neighborhood::new(
                 shared.get_prefill_tokens_per_s(),
                 &rates,
-                shared.convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)) * DISTANT_RATE_FACTOR,
+                shared.convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)),
             ),
             neighbor_rates,
             total_use_count: shared.demand.advertisements.lock().total_use_count + prior_use_count,
@@ -149,8 +149,9 @@ impl<'a> Valuation<'a> {
             .shared
             .list_advertisements(|template| template.key_hashes.iter().any(is_valued))
         {
+            let reserve_value = self.evaluate_reserve(&template);
             for (key_hash, _, value) in self.evaluate_template(&template, is_valued) {
-                *values.entry(key_hash).or_default() += value;
+                *values.entry(key_hash).or_default() += value + reserve_value;
             }
         }
         let other_blocks = blocks
@@ -159,6 +160,23 @@ impl<'a> Valuation<'a> {
         let own_values = self.evaluate_own_use(other_blocks);
         values.extend(own_values);
         values
+    }
+
+    /// The value per token of a user's complete copy, which rendezvous boxes name to the whole mesh.
+    /// Neighborhoods count on such copies, and keep only the back of a rare template.
+    fn evaluate_reserve(&self, template: &Advertisement) -> f64 {
+        let history = self.shared.cache.history.lock();
+        let usage = template
+            .key_hashes
+            .last()
+            .and_then(|key_hash| history.usage.get(key_hash));
+        let front_tokens = 2.0 * BLOCK_TOKENS as f64;
+        let saving =
+            compute_wait_cost(front_tokens / self.shared.get_prefill_tokens_per_s()) / front_tokens;
+        // The demand grows with the count, but the other users' copies serve most of it.
+        let use_count = f64::from(template.use_count) + PRIOR_USE_COUNT;
+        let share = self.shared.count_members() as f64 / self.total_use_count / use_count;
+        usage.map_or(0.0, |_| RESERVE_FACTOR * share * saving)
     }
 
     /// The value per token of blocks that no other box can supply.

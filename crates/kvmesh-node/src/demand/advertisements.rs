@@ -150,6 +150,38 @@ impl Shared {
         })
     }
 
+    /// After an edit, moves the advertisements of the texts that this box has to the new base. It can
+    /// then recompute its copies at once, while the new advertisements wait for airtime.
+    pub fn rebase_advertisements(&self) {
+        let entries: Vec<_> = self
+            .demand
+            .advertisements
+            .lock()
+            .by_template
+            .values()
+            .cloned()
+            .collect();
+        for (slot, previous) in entries {
+            if previous.is_marked()
+                && !self.is_current(&previous)
+                && let Some(text) = self.library.get_text(&previous.version.id)
+                && let Some(template) = self.resolve_template(text)
+                && self.get_advertisement(&template.version).is_none()
+            {
+                let advertisement = Advertisement {
+                    use_count: previous.use_count,
+                    sponsor: previous.sponsor,
+                    ..Advertisement::new(template.version, template.base, &template.layout)
+                };
+                self.demand
+                    .advertisements
+                    .lock()
+                    .set_slot(slot, Some(advertisement));
+                self.handle_advertisement(template.version, None);
+            }
+        }
+    }
+
     /// A current advertisement, and its signer.
     pub fn get_advertisement(
         &self,

@@ -97,6 +97,10 @@ pub async fn run_planner(shared: Arc<Shared>) {
             planner.review_all_templates();
         }
         let versions = std::mem::take(&mut *shared.demand.changed_versions.lock());
+        // Several at once follow an edit, which has made stored blocks worthless.
+        if versions.len() > 1 {
+            planner.update_price();
+        }
         let templates: Vec<_> = versions
             .iter()
             .filter_map(|version| shared.get_advertisement(version))
@@ -212,7 +216,8 @@ impl Planner {
             let draw_due_time = || {
                 let compute_s = token_count as f64 / shared.get_prefill_tokens_per_s();
                 // With flash for everything, all boxes copy. A few go first, to supply the text.
-                let duration_s = if shared.is_flash_scarce() {
+                // Without signatures, only the earlier holders know the template on its new base.
+                let duration_s = if shared.is_flash_scarce() && !template.attestations.is_empty() {
                     compute_s * STAGE_FACTOR
                 } else {
                     0.0
@@ -291,7 +296,10 @@ impl Planner {
             Advertisement::new(version, template.base, &template.layout).key_hashes
                 == advertisement.key_hashes
         })?;
-        shared.run_job(Purpose::Replica, template).await;
+        shared.run_job(Purpose::Replica, template.clone()).await;
+        if advertisement.attestations.is_empty() && shared.library.has_certificate(version) {
+            shared.start_certification(template);
+        }
         // One copy hardly changes the price in a large cache.
         if self.price == 0.0 || size_bytes as u64 > shared.cache.budget_bytes / 64 {
             self.update_price();

@@ -112,6 +112,9 @@ impl Shared {
         };
         let topic = MemberTopic::TemplateAdvertisement;
         self.publish_record(topic, assignment.slot, encode(&advertisement), urgency);
+        self.mesh
+            .as_ref()?
+            .set_advertisement_priority(assignment.slot, (assignment.use_count - 0.5) as u16);
         Some(())
     }
 

@@ -16,7 +16,7 @@ use super::{FORMAT_VERSION, Hint, RENDEZVOUS_BOX_COUNT, Reply, Request, RequestK
 use crate::shared::Shared;
 
 /// A requester computes the front anyway, but a shorter copy would waste one of its three contacts.
-const MIN_HELD_SHARE: f64 = 0.5;
+const MIN_HELD_SHARE: f64 = 0.72;
 /// Gives a count within about 12 %.
 const SAMPLE_SIZE: u64 = 64;
 const ATTEMPT_COUNT: u32 = 4;
