@@ -251,6 +251,7 @@ impl Mesh {
         platform.spawn(mesh.clone().run_batcher());
         platform.spawn(mesh.clone().submit_withheld_records());
         platform.spawn(mesh.clone().keep_joined());
+        platform.spawn(mesh.clone().retry_unread_segments());
         platform.spawn(mesh.clone().find_peers());
         platform.spawn(mesh.clone().spread_revocations());
         platform.spawn(mesh.clone().catch_up_after_pauses());

@@ -4,11 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_platform::{Disk, TEMPORARY_SUFFIX, commit_file};
 
+use super::Mesh;
 use super::record::{Record, RecordId};
 use super::seed_members::SeedMembers;
 
@@ -16,6 +18,8 @@ const DIRECTORY: &str = "records";
 pub(super) const FORMAT_HEADER: &[u8] = b"kvmesh records 1\n";
 const SMALL_SEGMENT_BYTES: usize = 64 << 10;
 const MAX_SMALL_SEGMENT_COUNT: usize = 16;
+const INITIAL_READ_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_READ_RETRY_DELAY: Duration = Duration::from_secs(15);
 
 struct Segment {
     ids: Vec<RecordId>,
@@ -28,6 +32,8 @@ struct Segment {
 pub struct Storage {
     segments: BTreeMap<u64, Segment>,
     next_segment_index: u64,
+    /// The segments whose read failed at the start.
+    unread_indexes: Vec<u64>,
     pub(super) seed_members: SeedMembers,
 }
 
@@ -64,28 +70,41 @@ impl Storage {
                 continue;
             };
             storage.next_segment_index = storage.next_segment_index.max(index.saturating_add(1));
-            let content = disk.read(&path).await.unwrap_or_default();
-            let Some(encoded) = content.strip_prefix(FORMAT_HEADER) else {
-                tracing::warn!(path, "skipping an unreadable record segment");
-                continue;
-            };
-            let intact: Vec<_> = Record::verify_all(operator, encoded).flatten().collect();
-            warn_if_damaged(&path, &content, &intact);
-            let ids = intact.iter().map(|record| record.id).collect();
-            storage.segments.insert(
-                index,
-                Segment {
-                    ids,
-                    size_bytes: encoded.len(),
-                    next_check_removed_bytes: 0,
-                },
-            );
-            records.extend(intact);
+            match disk.read(&path).await {
+                Ok(content) => records.extend(storage.add_segment(index, &content, operator)),
+                Err(error) => {
+                    tracing::warn!(path, %error, "cannot read a record segment; retrying");
+                    storage.unread_indexes.push(index);
+                }
+            }
         }
         storage.seed_members = SeedMembers::load(disk, operator).await;
         records.extend(storage.seed_members.0.iter().cloned());
         records.sort_by_key(|record| (record.header.key, std::cmp::Reverse(record.header.version)));
         Ok((storage, records))
+    }
+
+    /// Returns the intact records of `content`.
+    fn add_segment(
+        &mut self,
+        index: u64,
+        content: &[u8],
+        operator: &PublicKey,
+    ) -> Vec<Arc<Record>> {
+        let path = format_path(index);
+        let Some(encoded) = content.strip_prefix(FORMAT_HEADER) else {
+            tracing::warn!(path, "skipping an unreadable record segment");
+            return Vec::new();
+        };
+        let intact: Vec<_> = Record::verify_all(operator, encoded).flatten().collect();
+        warn_if_damaged(&path, content, &intact);
+        let segment = Segment {
+            ids: intact.iter().map(|record| record.id).collect(),
+            size_bytes: encoded.len(),
+            next_check_removed_bytes: 0,
+        };
+        self.segments.insert(index, segment);
+        intact
     }
 
     /// Returns the segments that the next save should replace, and the records in them for which
@@ -152,5 +171,32 @@ impl Storage {
             let _ = disk.remove(&format_path(*index)).await;
         }
         Ok(())
+    }
+}
+
+impl Mesh {
+    /// A segment may hold the last copy of a confirmed change, so a read error must not hide it.
+    pub(super) async fn retry_unread_segments(self) {
+        let mut indexes = std::mem::take(&mut self.inner.storage.lock().await.unread_indexes);
+        let mut delay = INITIAL_READ_RETRY_DELAY;
+        while !indexes.is_empty() {
+            tokio::time::sleep(delay).await;
+            delay = (2 * delay).min(MAX_READ_RETRY_DELAY);
+            for index in std::mem::take(&mut indexes) {
+                let Ok(content) = self.inner.platform.disk.read(&format_path(index)).await else {
+                    indexes.push(index);
+                    continue;
+                };
+                // A compaction must not see the segment before its records are current.
+                let mut storage = self.inner.storage.lock().await;
+                let mut records = storage.add_segment(index, &content, &self.operator_key());
+                records.sort_by_key(|record| record.header.key);
+                let encoded: Vec<u8> = records
+                    .iter()
+                    .flat_map(|record| record.encoded.clone())
+                    .collect();
+                self.lock_state().receive_records(self.local_id(), &encoded);
+            }
+        }
     }
 }
