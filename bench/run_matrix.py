@@ -18,8 +18,9 @@ from pathlib import Path
 from typing import Any
 
 from harness.lab_mesh import BINARY_DIRECTORY
-from workload.reference import write_workloads
+from workload.reference import BUILDERS, write_workloads
 from workload.scoring import score_runs
+from workload.variants import VARIANT_BUILDERS
 
 # kvmesh-lab's exit code for a run that could not be made or is invalid.
 ERROR_EXIT_CODE = 2
@@ -154,7 +155,7 @@ def main() -> int:
         if not (arguments.resume and (run.output_directory / "report.json").exists())
     ]
     for seed in {run.seed for run in pending_runs if not run.workload_path.exists()}:
-        write_workloads(get_workload_directory(root_directory, seed), seed)
+        write_workloads(get_workload_directory(root_directory, seed), seed, [*BUILDERS, *VARIANT_BUILDERS])
     lab_options = [f"--engine-profile={arguments.engine_profile}"] if arguments.engine_profile else []
     with ThreadPoolExecutor(arguments.jobs) as threads:
         exit_codes = list(threads.map(lambda run: simulate_run(run, arguments.lab, lab_options), pending_runs))

@@ -1,6 +1,6 @@
 """The reference workloads of docs/workloads.md."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from workload.generator import MEAN_PROMPTS_PER_HOUR, PEAK_PROMPTS_PER_HOUR, Workload
@@ -188,11 +188,13 @@ BUILDERS: list[Callable[[int, str], Workload]] = [
 ]
 
 
-def write_workloads(output_directory: Path, seed: int) -> list[Path]:
+def write_workloads(
+    output_directory: Path, seed: int, builders: Sequence[Callable[[int, str], Workload]] = BUILDERS
+) -> list[Path]:
     """Write each workload in both topologies, and return the paths."""
     output_directory.mkdir(parents=True, exist_ok=True)
     paths = []
-    for build_workload in BUILDERS:
+    for build_workload in builders:
         for topology in ("building", "flat"):
             workload = build_workload(seed, topology)
             paths.append(output_directory / f"{workload.scenario['name']}.jsonl")

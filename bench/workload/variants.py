@@ -1,4 +1,4 @@
-"""Variants of the peak that create many mesh-wide records. They are not reference workloads."""
+"""Variants of the peak: many mesh-wide records, other libraries and higher loads. They are not reference workloads."""
 
 from collections.abc import Iterator
 
@@ -50,3 +50,49 @@ def build_minute_suffix(seed: int, topology: str) -> Workload:
         if prompt["instructions"] not in ([], ["house"]):
             prompt["instructions"] = [*prompt["instructions"], suffixes[int(start_s // 60)]]
     return workload
+
+
+def build_long_templates(seed: int, topology: str) -> Workload:
+    """Forty templates of 3,000 to 6,500 tokens, with 250 MB per box."""
+    workload = Workload("long-templates", seed, topology, node_count=400, template_count=40, flash_mb=250)
+    for text in workload.texts[1:]:
+        text["tokens"] = workload.rng.randint(3000, 6500)
+    workload.add_traffic(PEAK_PROMPTS_PER_HOUR * 2 // 3)
+    return workload
+
+
+def build_favorites(seed: int, topology: str) -> Workload:
+    """Each box takes four in five of its templates from three favorites, and has 16 MB."""
+    workload = Workload("favorites", seed, topology, flash_mb=16)
+    workload.add_traffic(PEAK_PROMPTS_PER_HOUR)
+    favorites = [workload.rng.sample(workload.templates, 3) for _ in range(workload.node_count)]
+    for event in workload.events:
+        if event.get("tag") == "template" and "conversation" not in event and workload.rng.random() < 0.8:
+            event["instructions"] = workload.rng.choice(favorites[event["node"]])
+    return workload
+
+
+def build_shifting_demand(seed: int, topology: str) -> Workload:
+    """At the peak, 500 templates change their ranks and have a flatter skew. A box has 150 MB."""
+    workload = Workload("shifting-demand", seed, topology, template_count=500, flash_mb=150)
+    workload.template_weights = [rank**-0.6 for rank in workload.rng.sample(range(1, 501), 500)]
+    workload.add_traffic(PEAK_PROMPTS_PER_HOUR)
+    return workload
+
+
+def build_high_load(seed: int, topology: str) -> Workload:
+    """1,000 boxes with the default cache, at 30,000 prompts an hour."""
+    workload = Workload("high-load", seed, topology, node_count=1000, flash_mb=1000, duration_s=600)
+    workload.add_traffic(30_000)
+    return workload
+
+
+VARIANT_BUILDERS = [
+    build_publication_burst,
+    build_repeated_edits,
+    build_minute_suffix,
+    build_long_templates,
+    build_favorites,
+    build_shifting_demand,
+    build_high_load,
+]
