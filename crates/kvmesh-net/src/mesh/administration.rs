@@ -9,7 +9,6 @@ use kvmesh_core::identity::NodeId;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::broadcast::BroadcastRequest;
 use super::protocol::{Request, RetryPolicy};
 use super::record::{Record, RecordError, Topic};
 use super::record_set::InsertError;
@@ -124,11 +123,12 @@ impl Mesh {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
         let mut interval = POLL_INTERVAL;
         for record in records {
-            let is_batched = self.lock_state().is_batched(&record.id);
-            let request = if is_batched && self.transport().is_legacy_peer(&peer) == Some(false) {
-                BroadcastRequest::ConfirmWithheld(record.as_ref().into()).into()
-            } else {
-                Request::Confirm(record.as_ref().into())
+            let request = self.lock_state().create_withheld_confirmation(record);
+            let request = match request {
+                Some(request) if self.transport().is_legacy_peer(&peer) == Some(false) => {
+                    request.into()
+                }
+                _ => Request::Confirm(record.as_ref().into()),
             };
             while !self
                 .call_peer::<bool>(peer, &request, RetryPolicy::NORMAL.with_urgency(true))

@@ -139,15 +139,11 @@ impl State {
         }))
     }
 
-    /// Returns the urgent records that are due for submission, if the budget allows them.
-    fn select_urgent_records(&self) -> Vec<Arc<Record>> {
-        let is_allowed = self.broadcast.budget.allows_urgent_batch()
-            && self.broadcast.compute_tree_delay().is_zero();
-        let records = self.iter_withheld_records().filter_map(|(entry, record)| {
-            let is_due = entry.deadlines.as_ref()?.submission_time <= Instant::now();
-            (is_allowed && is_due && entry.urgency == Urgency::Immediate).then_some((record, false))
-        });
-        fill_batch(records)
+    fn select_direct_records(&self) -> Vec<Arc<Record>> {
+        let records = self
+            .iter_withheld_records()
+            .filter(|(entry, _)| entry.is_direct);
+        fill_batch(records.map(|(_, record)| (record, false)))
     }
 }
 
@@ -155,6 +151,11 @@ impl Mesh {
     pub(in crate::mesh) async fn run_batcher(self) {
         let wakeup = self.lock_state().broadcast.batcher_wakeup.clone();
         loop {
+            let direct_records = self.lock_state().select_direct_records();
+            if !direct_records.is_empty() {
+                self.start_batch(&direct_records, false).await;
+                continue;
+            }
             let (batch_delay, needs_repair_batch, tree_delay) = {
                 let mut state = self.lock_state();
                 state.prune_withheld_records();
@@ -177,17 +178,6 @@ impl Mesh {
                 let records = self.lock_state().select_paced_records();
                 self.start_batch(&records, true).await;
             }
-        }
-    }
-
-    /// Broadcasts from this box, which saves the transfer to the batcher and its pacing delay.
-    pub(super) async fn broadcast_urgent_records(&self) {
-        loop {
-            let records = self.lock_state().select_urgent_records();
-            if records.is_empty() {
-                return;
-            }
-            self.start_batch(&records, false).await;
         }
     }
 

@@ -43,8 +43,12 @@ pub enum BroadcastRequest {
     ReportBrokenTree(Epoch),
     /// Asks the batcher to broadcast records. The response is `()`.
     Submit(Submission),
-    /// Like [`Request::Confirm`], but the receiver withholds the record too.
-    ConfirmWithheld(Announcement),
+    /// Like [`Request::Confirm`], but the receiver withholds the record too, only briefly if its
+    /// batch is in flight already.
+    ConfirmWithheld {
+        announcement: Announcement,
+        is_in_flight: bool,
+    },
 }
 
 impl From<BroadcastRequest> for Request {
@@ -62,8 +66,8 @@ pub struct BroadcastState {
     reassembler: Reassembler,
     /// The records of the latest batches with their arrival times, newest first.
     recent_records: VecDeque<(RecordId, Instant)>,
-    /// When this box last accepted a record of a published template.
-    publication_time: Option<Instant>,
+    /// When this box accepted the latest new templates, newest first.
+    publication_times: VecDeque<Instant>,
     /// When this box last was the source of a batch.
     own_batch_time: Option<Instant>,
     /// Whether that batch may have missed many boxes.
@@ -96,8 +100,12 @@ impl Mesh {
                 self.lock_state().broadcast.record_broken_tree(epoch);
             }
             BroadcastRequest::Submit(submission) => self.receive_submission(peer, &submission),
-            BroadcastRequest::ConfirmWithheld(announcement) => {
-                self.lock_state().withhold_replica(announcement);
+            BroadcastRequest::ConfirmWithheld {
+                announcement,
+                is_in_flight,
+            } => {
+                self.lock_state()
+                    .withhold_replica(announcement.id, is_in_flight);
                 return encode_message(&self.confirm_record(peer, announcement));
             }
         }

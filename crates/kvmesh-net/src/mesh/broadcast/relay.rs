@@ -14,7 +14,7 @@ use crate::mesh::Mesh;
 use crate::mesh::protocol::{
     Announcement, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy, encode_message,
 };
-use crate::mesh::record::{Record, RecordId};
+use crate::mesh::record::{Record, RecordId, Topic};
 use crate::timing::add_jitter;
 use crate::transport::Service;
 
@@ -23,9 +23,11 @@ pub const BATCH_LIFETIME: Duration = Duration::from_secs(60);
 /// An unacknowledged batch is sent again after this time, unless a later one announced its records.
 pub const REPETITION_DELAY: Duration = Duration::from_secs(120);
 /// Longer than a batch takes to reach both ends of a nearby link.
-const FALLBACK_PUSH_DELAY: Duration = Duration::from_secs(4);
-/// Per box.
-const FALLBACK_PACKET_COUNT: usize = 3;
+const URGENT_FALLBACK_DELAY: Duration = Duration::from_secs(4);
+/// Spreads the pushes on distant links, and lets several batches share one.
+const FALLBACK_DELAY: Duration = Duration::from_secs(30);
+/// Per box. Paced batches of templates follow each other closely, and share their pushes.
+const FALLBACK_PACKET_COUNT: usize = 4;
 /// Chunks per acknowledgement.
 const WINDOW_SIZE: usize = 8;
 /// How long a batch waits for the download of the earlier records that it announces.
@@ -37,6 +39,7 @@ pub struct RelayedBatch {
     is_reliable: bool,
     is_paced: bool,
     compressed: Bytes,
+    record_ids: Vec<RecordId>,
     arrival_time: Instant,
 }
 
@@ -80,9 +83,7 @@ impl Mesh {
     ) {
         let record_ids = self.store_batch(sender, batch, compressed.len().div_ceil(CHUNK_BYTES));
         self.push_to_legacy_peers(&record_ids);
-        if !batch.is_paced {
-            self.schedule_fallback_pushes(&record_ids);
-        }
+        self.schedule_fallback_pushes(sender, &record_ids, batch.is_paced);
         self.download_missed_records(sender, &batch.announcements)
             .await;
         let relayed_batch = Arc::new(RelayedBatch {
@@ -91,6 +92,7 @@ impl Mesh {
             is_paced: batch.is_paced,
             is_reliable: batch.is_reliable || compressed.len() > CHUNK_BYTES,
             compressed,
+            record_ids,
             arrival_time: Instant::now(),
         });
         if let Some(tree) = &mut self.lock_state().broadcast.tree {
@@ -136,28 +138,39 @@ impl Mesh {
             .map(|announcement| announcement.id)
             .collect();
         let mut missing_ids = ids.clone();
-        missing_ids.retain(|id| self.lock_state().needs_record(id));
+        missing_ids.retain(|id| {
+            let state = self.lock_state();
+            state.needs_record(id) || state.is_withheld(id)
+        });
         (self.lock_state().broadcast.withheld_records).begin_relay(&ids);
         self.receive_announcements(sender, announcements);
         let _ = timeout(DOWNLOAD_TIMEOUT, self.wait_for_downloads(&missing_ids)).await;
         self.lock_state().broadcast.withheld_records.end_relay(&ids);
         self.push_to_legacy_peers(&missing_ids);
+        self.schedule_fallback_pushes(sender, &missing_ids, true);
     }
 
-    /// Offers urgent records over the nearby links outside the tree, so that they bypass a dead box.
-    fn schedule_fallback_pushes(&self, ids: &[RecordId]) {
+    /// Queues delayed pushes, which a peer's acknowledgement or push cancels. A trending text then
+    /// bypasses a dead box over nearby links, and a template reaches every link as in a flood.
+    fn schedule_fallback_pushes(&self, sender: NodeId, ids: &[RecordId], is_paced: bool) {
         let state = &mut *self.lock_state();
-        let is_edge = |peer| {
-            (state.broadcast.tree.as_ref()).is_some_and(|tree| tree.edges.contains_key(peer))
-        };
-        let peers: Vec<_> = (state.link_table.links.keys())
-            .filter(|peer| state.link_table.is_nearby(peer) && !is_edge(*peer))
-            .copied()
-            .collect();
-        for peer in peers {
-            let delay = add_jitter(FALLBACK_PUSH_DELAY, &mut state.rng);
+        let peers: Vec<_> = state.link_table.links.keys().copied().collect();
+        for peer in peers.iter().filter(|peer| **peer != sender) {
+            let is_urgent = !is_paced && state.link_table.is_nearby(peer);
+            let delay = add_jitter(
+                if is_urgent {
+                    URGENT_FALLBACK_DELAY
+                } else {
+                    FALLBACK_DELAY
+                },
+                &mut state.rng,
+            );
             for id in ids {
-                state.queue_push(&peer, *id, delay);
+                if (state.records.get_by_id(id))
+                    .is_some_and(|record| is_urgent || record.header.key.topic == Topic::Template)
+                {
+                    state.queue_push(peer, *id, delay);
+                }
             }
         }
         state.scheduler_wakeup.notify_one();
@@ -186,6 +199,12 @@ impl Mesh {
             .unwrap_or(true);
         let needs_response = batch.is_reliable || !is_leaf;
         let result = self.send_chunks(peer, epoch, &batch, needs_response).await;
+        if result.is_some() && needs_response {
+            let mut state = self.lock_state();
+            for id in &batch.record_ids {
+                state.cancel_push(&peer, id);
+            }
+        }
         if result.is_none() && !is_leaf && self.lock_state().get_tree(epoch).is_some() {
             self.report_broken_tree(batch.source, epoch).await;
         }

@@ -85,7 +85,6 @@ impl Mesh {
     pub(in crate::mesh) async fn submit_withheld_records(self) {
         let wakeup = self.lock_state().broadcast.submission_wakeup.clone();
         loop {
-            self.broadcast_urgent_records().await;
             let (submission, deadline) = {
                 let mut state = self.lock_state();
                 state.prune_withheld_records();

@@ -8,10 +8,11 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use tokio::time::Instant;
 
+use super::BroadcastRequest;
 use super::batch::CHUNK_BYTES;
 use super::budget::{BUDGET_WINDOW, compute_paced_duration};
 use super::submission::RESUBMISSION_INTERVAL;
-use crate::mesh::protocol::{Announcement, MAX_CHUNK_BYTES};
+use crate::mesh::protocol::MAX_CHUNK_BYTES;
 use crate::mesh::push::MIN_GOSSIP_MEMBER_COUNT;
 use crate::mesh::record::{Record, RecordId, RecordKey, Topic};
 use crate::mesh::state::State;
@@ -23,15 +24,19 @@ const MAX_ENTRY_COUNT: usize = 8192;
 const BATCHER_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 /// Bounds the delay that a dishonest batcher can cause. The box's own backlog adds to it.
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
-/// The same for an edit or removal of a template, whose earlier text is still in use.
-const EDIT_WITHHOLDING_TIMEOUT: Duration = BUDGET_WINDOW;
+/// The same for a record whose batch is in flight.
+const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
+/// New templates per window that bypass the pacing.
+const MAX_URGENT_PUBLICATION_COUNT: usize = 2;
 const PUBLICATION_PRIORITY: u16 = 1;
 /// Per box: the announcements of a flooded record, and their acknowledgements.
 const FLOOD_PACKET_COUNT: usize = 6;
 
 pub struct Entry {
     pub start_time: Instant,
-    /// `Immediate` bypasses the pacing, and `Lazy` waits for a batch that other records cause.
+    /// Whether this box broadcasts the record at once, without the batcher.
+    pub is_direct: bool,
+    /// `Lazy` waits for a batch that other records cause.
     pub urgency: Urgency,
     /// Orders records of equal urgency, highest first.
     pub priority: u16,
@@ -67,6 +72,7 @@ impl WithheldRecords {
                 start_time: Instant::now(),
                 urgency,
                 priority: 0,
+                is_direct: false,
                 deadlines: None,
                 submitter: None,
             })
@@ -92,8 +98,8 @@ pub fn is_batchable(record: &Record) -> bool {
     )
 }
 
-fn is_template_edit(record: &Record) -> bool {
-    record.header.key.topic == Topic::Template && record.header.version > 1
+fn is_new_template(record: &Record) -> bool {
+    record.header.key.topic == Topic::Template && record.header.version == 1
 }
 
 impl Mesh {
@@ -132,35 +138,63 @@ impl State {
         self.broadcast.withheld_records.entries.contains_key(id)
     }
 
-    /// Whether a batch will carry the record `id`, or is carrying it.
-    pub(in crate::mesh) fn is_batched(&self, id: &RecordId) -> bool {
-        self.is_withheld(id) || self.broadcast.is_in_flight(id)
+    /// Returns `None` unless a batch will carry `record`, or is carrying it.
+    pub(in crate::mesh) fn create_withheld_confirmation(
+        &self,
+        record: &Record,
+    ) -> Option<BroadcastRequest> {
+        let entry = self.broadcast.withheld_records.entries.get(&record.id);
+        (entry.is_some() || self.broadcast.is_in_flight(&record.id)).then(|| {
+            BroadcastRequest::ConfirmWithheld {
+                announcement: record.into(),
+                is_in_flight: entry.is_none_or(|entry| entry.is_direct),
+            }
+        })
     }
 
     /// Call before inserting a `record` that originates here.
     pub(in crate::mesh) fn withhold_new_record(&mut self, record: &Record) {
-        let broadcast = &self.broadcast;
-        let is_in_publication_burst = record.header.key.topic == Topic::Template
-            && !is_template_edit(record)
-            && (broadcast.publication_time).is_some_and(|time| time.elapsed() < BUDGET_WINDOW);
-        let urgency = if is_in_publication_burst {
-            Urgency::Normal
-        } else {
-            record.header.urgency
+        if !is_batchable(record) || !self.needs_record(&record.id) {
+            return;
+        }
+        let broadcast = &mut self.broadcast;
+        let is_publication_burst = (broadcast
+            .publication_times
+            .get(MAX_URGENT_PUBLICATION_COUNT - 1))
+        .is_some_and(|time| time.elapsed() < BUDGET_WINDOW);
+        let queued_urgency = match (record.header.key.topic, record.header.urgency) {
+            // An edit never waits for the budget: boxes answer with the earlier text until they have it.
+            (Topic::Template, _) => {
+                (is_new_template(record) && is_publication_burst).then_some(Urgency::Normal)
+            }
+            (_, Urgency::Immediate) if broadcast.budget.allows_urgent_batch() => None,
+            (_, urgency) => Some(urgency),
         };
-        // A flood is faster than the construction of a tree.
-        let is_flooded = urgency == Urgency::Immediate
-            && broadcast.needs_tree()
-            && broadcast.budget.allows_urgent_batch();
-        if is_batchable(record) && !is_flooded && self.needs_record(&record.id) {
-            self.schedule_submission(record.id, urgency, Duration::ZERO);
+        match queued_urgency {
+            Some(urgency) => self.schedule_submission(record.id, urgency, Duration::ZERO),
+            // A flood is faster than the construction of a tree.
+            None if broadcast.needs_tree() => {}
+            None => {
+                if let Some(entry) =
+                    (broadcast.withheld_records).get_or_insert_entry(record.id, Urgency::Immediate)
+                {
+                    entry.is_direct = true;
+                }
+            }
         }
     }
 
-    /// Withholds a publication that this box confirms, and submits it later in case its origin fails.
-    pub(super) fn withhold_replica(&mut self, announcement: Announcement) {
-        if self.needs_record(&announcement.id) {
-            self.schedule_submission(announcement.id, Urgency::Normal, RESUBMISSION_INTERVAL);
+    /// Withholds a publication that this box confirms, and spreads it later in case its origin fails.
+    pub(super) fn withhold_replica(&mut self, id: RecordId, is_in_flight: bool) {
+        if !self.needs_record(&id) {
+            return;
+        }
+        self.schedule_submission(id, Urgency::Normal, RESUBMISSION_INTERVAL);
+        if let Some(entry) = self.broadcast.withheld_records.entries.get_mut(&id)
+            && let Some(deadlines) = &mut entry.deadlines
+            && is_in_flight
+        {
+            deadlines.release_time = Instant::now() + IN_FLIGHT_TIMEOUT;
         }
     }
 
@@ -197,8 +231,11 @@ impl State {
             relayed_ids,
         } = &mut broadcast.withheld_records;
         let is_batched = entries.contains_key(&record.id) || relayed_ids.contains(&record.id);
-        if record.header.key.topic == Topic::Template {
-            broadcast.publication_time = Some(Instant::now());
+        if is_new_template(record) {
+            broadcast.publication_times.push_front(Instant::now());
+            broadcast
+                .publication_times
+                .truncate(MAX_URGENT_PUBLICATION_COUNT);
         }
 
         if record.header.urgency == Urgency::Immediate && !is_batched {
@@ -216,11 +253,6 @@ impl State {
             }
             if record.header.key.topic == Topic::Template {
                 entry.priority = PUBLICATION_PRIORITY;
-            }
-            if let Some(deadlines) = &mut entry.deadlines
-                && is_template_edit(record)
-            {
-                deadlines.release_time = Instant::now() + EDIT_WITHHOLDING_TIMEOUT;
             }
             broadcast.batcher_wakeup.notify_one();
             broadcast.submission_wakeup.notify_one();
