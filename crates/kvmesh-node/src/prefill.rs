@@ -124,7 +124,7 @@ impl<'a> Prefill<'a> {
     /// Restores at least the tokens before `end`, whose sources were counted in an earlier run.
     async fn restore_omitted_prefix(&mut self, end: usize) -> Result<(), EngineError> {
         let sources = self.sources;
-        self.restore_prefix().await?;
+        self.restore_prefix_until(end).await?;
         while self.get_position() < end && !self.interrupt.is_cancelled() {
             let step_end = (self.get_position() + 1)
                 .next_multiple_of(BLOCK_TOKENS)
@@ -136,7 +136,7 @@ impl<'a> Prefill<'a> {
                     self.interrupt,
                 )
                 .await?;
-            self.import_cached_blocks().await?;
+            self.import_cached_blocks(end).await?;
         }
         self.sources = sources;
         Ok(())
@@ -144,11 +144,15 @@ impl<'a> Prefill<'a> {
 
     /// Keeps and imports the leading tokens that need no computing.
     pub async fn restore_prefix(&mut self) -> Result<(), EngineError> {
+        self.restore_prefix_until(usize::MAX).await
+    }
+
+    async fn restore_prefix_until(&mut self, end: usize) -> Result<(), EngineError> {
         self.context
             .keep_prefix(self.shared, self.layout, self.goal.is_template())
             .await?;
         self.sources.local_tokens = self.truncate_to_import_limit().await?;
-        self.import_cached_blocks().await?;
+        self.import_cached_blocks(end).await?;
         Ok(())
     }
 
@@ -157,7 +161,7 @@ impl<'a> Prefill<'a> {
         while self.get_position() < self.layout.tokens().len() && !self.interrupt.is_cancelled() {
             // Inside a block that is being computed, the cache has nothing new.
             let may_be_cached = !is_computing || self.get_position().is_multiple_of(BLOCK_TOKENS);
-            if (may_be_cached && self.import_cached_blocks().await?)
+            if (may_be_cached && self.import_cached_blocks(usize::MAX).await?)
                 || self.import_fetched_slices(inbox).await?
             {
                 is_computing = false;
@@ -183,8 +187,9 @@ impl<'a> Prefill<'a> {
         }
     }
 
-    /// Returns whether it imported any. A prompt has the disk to itself until the last of them.
-    async fn import_cached_blocks(&mut self) -> Result<bool, EngineError> {
+    /// Imports blocks until position `end` is reached, and returns whether there were any.
+    /// A prompt has the disk to itself until the last of them.
+    async fn import_cached_blocks(&mut self, end: usize) -> Result<bool, EngineError> {
         let disk = &self.shared.platform.disk;
         let _deferral = (self.disk_deferral.take()).or_else(|| {
             self.goal
@@ -193,7 +198,7 @@ impl<'a> Prefill<'a> {
         });
         let mut has_imported = false;
         let (shared, layout, interrupt) = (self.shared, self.layout, self.interrupt);
-        let import_limit = self.get_import_limit();
+        let import_limit = self.get_import_limit().min(end);
         let priority = match self.goal.as_prompt() {
             Some(_) => ReadPriority::Prompt,
             None => ReadPriority::Background,

@@ -153,7 +153,7 @@ fn another_room_recomputes_no_tools_and_the_answer_does_not_depend_on_the_cache(
         // The stable part ends 12 tokens into a block, which is too short to be cached.
         let answer = ask(1, &staged, "hall").await;
         assert_eq!(answer.sources.computed_tokens, 12 + 2 + QUESTION_TOKENS);
-        let edited_copy = house.replace("house599", "edited");
+        let edited_copy = staged.replace("staged599", "edited");
         assert!(ask(0, &edited_copy, "hall").await.sources.local_tokens >= 512);
     });
 }
