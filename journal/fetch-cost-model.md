@@ -66,3 +66,39 @@ RMS / p99 on `peak`. No variant is clearly better, so the derived formula stayed
 
 The stand-in's p99 is 0.5 worse than before, while its p95 fell from 9.8 to 8.0: a threshold just under the p99 sacrifices every
 shorter wait to that one percentile. `faults-building` went from 5.24 / 19.4 to 5.08 / 18.8. No run had a violation.
+
+## With the planner
+
+The same comparison on two early builds of the planner of idle copies, as RMS / p99. The later one ran seeds 1 to 6.
+
+| Rule | Profile | Stand-in |
+| --- | --- | --- |
+| First build: 11 s | 2.83 / 10.2 | 3.71 / 11.9 |
+| **The formula** | 2.72 / 9.1 | 3.63 / 12.1 |
+| The fourth power | 2.72 / 8.8 | 3.64 / 11.5 |
+| Never yield | 2.71 / 9.0 | |
+| Later build: **the formula** | 2.86 / 9.2 | 3.79 / 11.4 |
+| The fifth power, ignoring a share above 0.8 | 2.88 / 9.1 | 3.87 / 12.1 |
+
+The fourth power looked like a gain, and the fifth did not confirm it. A high power would also end transfers on an idle mesh whenever
+a link estimate is a little too high. At this load, yielding itself gains nothing: what mattered was to stop yielding at 11 s.
+Never yielding was not run in a stampede.
+
+## Stampedes and catalogs
+
+Mean TTFT, by the burst's length.
+
+| | 5 s | 60 s | 300 s | No lead |
+| --- | --- | --- | --- | --- |
+| Before | 27.6 | 8.7 | 2.5 | 8.7 |
+| After | 27.6 | 8.6 | 2.5 | 9.1 |
+| After, without link estimates | 27.6 | 8.6 | 2.5 | 8.8 |
+| With the planner | 27.6 | 8.6 | 2.5 | 8.8 |
+| With the planner, without link estimates | 27.6 | 8.6 | 2.5 | 8.7 |
+
+The 9.1 comes from about three seeds of eight, each up to 1.4 s worse, and I did not find its cause. Those prompts fetch 3 tokens on average. Two guesses
+were wrong: ignoring the rates of a fetch that met a refusal or a failure, and keeping the estimates out of the order of the links for records, each left it at 9.1.
+
+600 small fuzz seeds passed, and 10 of the 11 large saved cases. `surveys-grow-while-a-closure-is-downloaded` had a catalog after 31.8 s.
+Over 16 link seeds, its worst delay averaged 24.2 s before (19.6 to 31.9, one above 30) and 25.6 s after (20.9 to 35.0, three above 30).
+The difference is about one standard error, and the two builds differ in other commits too.
