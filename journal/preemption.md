@@ -1,0 +1,61 @@
+# Preempting a long prompt
+
+Figures are raw TTFT in seconds from the simulator, unless stated otherwise. "Profile" is a provisional engine profile of
+the coded state: 39.9 tokens/s, 0.94 ms per imported and 0.275 ms per exported or suspended token. The profile that was
+measured later imports more slowly (1.16 ms) and exports far faster; it was not run. With one to three seeds, these are
+no headline figures.
+
+**Problem.** Prompts ran in order of arrival. With the real model, a voice command waited up to 138 s behind an answer.
+
+## What a suspended prompt keeps
+
+| Option | Verdict |
+| --- | --- |
+| Nothing: prefill the answer so far | Wrong. A prefill does not reproduce the state of generated tokens |
+| A second sequence in llama.cpp's cache | Not tried. The cells' order would depend on the other sequence, and with it the order of attention's sums |
+| A raw copy of the cells that are not on flash, with the sampler and the grammar | Built first, and kept for answers. For prefills, 9 of 300 fuzz seeds were up to 7 s slower than computing locally, mostly by the time of one block |
+| The same, but a prefill omits only what exceeds half of the free snapshot memory | Chosen: none of those 300 seeds failed |
+
+A later fuzz run found a resumed prompt 0.6 s late on slow flash. A resume imported cached blocks beyond the start of its
+snapshot, and then discarded them; it now stops there.
+
+Snapshots hold at most 90 MiB together, one default context. A snapshot names the signers of the whole sequence, because
+its state derives from the omitted prefix. With the real model at full speed, a prefill that nearly fills the context was
+interrupted three times in its last 40 %: each command began after 0.13 to 0.19 s, and peak RSS rose from 359 to 457 MB.
+
+## Who interrupts whom
+
+The rules are in `priority.rs`. Rejected by reasoning:
+
+- Any prompt interrupts an answer. That lowers TTFT, but stalls an answer that someone is reading for a whole prefill.
+- An old prompt becomes uninterruptible. Three queued background tasks age enough to block a voice command.
+  A quantum of 1 % of the wait prevents starvation too.
+- A suspended answer waits until the other one ends. A spoken answer would then pause for a whole chat answer.
+
+My first version let every answer produce 8 tokens before an interruption. That added up to 0.7 s, which the fuzzer's
+`prompt_delay` check reported. The checker itself had assumed the order of arrival, and now reads `PromptSuspended` events.
+
+## Result
+
+p50 / p99 on `household-building`. "After" includes the [idle preparation](idle-preparation.md).
+
+| Engine, seeds | Version | `voice` | `chat` | `task` |
+| --- | --- | --- | --- | --- |
+| Stand-in, 1 to 3 | Before | 19.3 / 90.2 | 7.0 / 128 | 38 / 126 |
+| | After, first version | 0.59 / 1.97 | 0.69 / 3.73 | 35 / 149 |
+| Stand-in, 11 | After, with the copy planner | 0.60 / 1.88 | 0.72 / 1.93 | 33 / 141 |
+| Profile, 1 and 2 | Before | 21.1 / 111 | 22.0 / 163 | 53 / 162 |
+| Profile, 1 | After, first version | 0.68 / 5.25 | 6.1 / 64.5 | 51 / 186 |
+| Profile, 12 | After, with the copy planner | 1.85 / 4.77 | 4.7 / 26.4 | 44 / 200 |
+| Profile, 11 | After, with the copy planner | 1.91 / 5.38 | 5.0 / 65.2 | 45 / 173 |
+| | That, with `preempts=false` | 1.76 / 51.9 | 12.1 / 81.8 | 43 / 122 |
+| | That, with `rebuilds_prefixes=false` instead | 15.9 / 180 | 4.9 / 90.2 | 52 / 177 |
+
+Without the rebuild, `voice`'s p99 is worse than before: a long prefill now yields to other prompts. The switches
+`prepares_next_turn` and `preloads_prefix` were not measured by themselves.
+
+Tasks pay for the others' gain. With the profile, a next turn that arrives during the tasks must still prefill the last
+answer. Doing that ahead of the tasks would delay real prompts for a guess, and was not built.
+
+p99 excess TTFT on `peak-building`, with the stand-in: 11.70 before and 11.51 after the first version (seeds 1 to 3).
+With the copy planner, it is 10.08 with `preempts=false` and 9.45 by default (seeds 11 to 13).
