@@ -1,5 +1,7 @@
 # Placement and eviction
 
+[planner.md](planner.md) has the design that replaced this one.
+
 All figures are from the simulator with the stand-in engine. "p99" is p99 excess TTFT in seconds.
 Tuning used seeds 1 to 4; docs/performance.md uses seeds 11 to 15. With four seeds, p99 rests on 50
 prompts, and differences under about 0.6 s are noise.
