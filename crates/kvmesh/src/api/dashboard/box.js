@@ -18,15 +18,17 @@ function listDisclosures({ membership, report, node }) {
   if (!membership) return [];
   const memberDisclosures = [
     ["Membership: its label, network address, public key and invitation", "Every box"],
-    ["Health: version, model, uptime, cache limit, whether it shares, neighbor count, cached published templates, and whether its card is full or a save or audit has failed", "Any box that asks"],
+    ["Health: version, model, uptime, cache limit, whether it shares and can reuse state, neighbor count, cached published templates, and whether its card is full or a save or audit has failed", "Any box that asks"],
     ["Copies of the member list, the operator's records and residents' templates, including yours until you withdraw them", "Every box"],
   ];
   if (!report.is_sharing) return memberDisclosures;
   return [
     ...memberDisclosures,
-    ["Texts that you or your applications marked as shareable, from their first use", "Every box"],
+    ["Texts that you or your applications marked as shareable, from their first use, with this box as their source while no other uses them", "Every box"],
+    ["Its nearest boxes, and the speed of its links to them", "Any box that asks"],
     [`Which templates it holds, and their state (${formatBytes(node.shared_bytes)})`, "Any box that asks"],
     ["Which template a prompt uses or you select on this page, and when", "Boxes that supply, verify or count that template"],
+    ["That it was used, and roughly for how much text, when a prompt evicts a template or delays an upload or a copy", "Neighbors, and boxes that fetch or count that template"],
     ["Signatures on template state that it computed, and evidence of wrong state", "Every box"],
     ["Usage: number of prompts, the latest 100 waits, how many were abandoned and what caused the slowest, time saved, cache size, free flash, and data sent and fetched", "The operator, through the box that shows the building view"],
   ];
