@@ -7,7 +7,7 @@ whether that was the whole reason, or whether real UDP, the tunnels or starved p
 ## Method
 
 A temporary patch counted every packet by service and message type, in real processes and in the simulator.
-41 virtual machines of one core ran 612 boxes, with the links of [the manual](../docs/machines.md#612-boxes).
+41 virtual machines of one core ran 612 boxes, with the links of [the final run](runs-before-0.5.md#612-boxes).
 The simulator replayed the same prompts on `flat`, on a mesh that had finished discovery. All figures are
 packets/s of single runs of seed 1.
 
@@ -66,7 +66,7 @@ Three events stand out on machines:
 
 A mesh that starts on the final commit cannot fill its caches within a run of half an hour. So the mesh of
 `4b38d30` kept running, and restarted on its own disks with `0cf5bf2` and then `fe0fb04`. A separate run of
-8 minutes measured how a new mesh of `fe0fb04` forms. [The manual](../docs/machines.md#612-boxes) has both.
+8 minutes measured how a new mesh of `fe0fb04` forms. [The record of earlier runs](runs-before-0.5.md#612-boxes) has both.
 
 | Peak load, by the age of the mesh | Minutes 15 to 25 | 31 to 41 | 42 to 47 | 47 to 57 |
 | --- | --- | --- | --- | --- |

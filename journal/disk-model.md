@@ -52,7 +52,7 @@ The cost is small. Over the same 1,200 seeds, prompts that abandoned a fetch wen
 | Deadlock | None: locks are taken in the order file, directory, queue, and a prompt's read takes none |
 | Priority inversion | After a background job of over 24 MB, a new prompt defers the saves that it waits for. The wait ends after 0.2 s, and the remaining blocks stay unsaved. Not changed |
 
-Real processes on a virtual disk show [no difference from 0.3.0](../docs/storage.md#tests-and-speed) beyond the spread of the runs, with a load average
+Real processes on a virtual disk show [no difference from 0.3.0](runs-before-0.5.md#block-store) beyond the spread of the runs, with a load average
 of 8 to 11 from other work. The slowest prompt took 55 ms with both. That disk is too fast to show the gain.
 
 ## Failed syncs

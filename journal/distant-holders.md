@@ -12,7 +12,7 @@ are worth fetching. The target is to find 90 % within 3 contacts.
 
 ## Results
 
-[docs/lookup.md](../docs/lookup.md) has the table, definitions and commands: simulator, `peak`, one
+[The record of earlier runs](runs-before-0.5.md#recall) has the table, definitions and commands: simulator, `peak`, one
 seed, `no-replication`. The runs with 24 neighbors used commit f6a544e, and those with 100 used
 ae88070 plus the `--neighbor-count` option.
 

@@ -35,7 +35,7 @@ rarely lived long enough to finish discovery. This run tests durability, not the
 
 ## 51 machines, and 612 boxes
 
-[The manual](../docs/machines.md) has the method and the latest runs, and
+[The manual](../docs/testing.md#separate-machines) has the method, [the runs before 0.5.0](runs-before-0.5.md#power-losses) the results, and
 [another entry](control-traffic-on-machines.md) explains their control traffic. The first run had left three
 gaps: no fetches, no revocations, and scripts that were not kept.
 

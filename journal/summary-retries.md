@@ -59,7 +59,7 @@ Rejected on paper:
 | Late responses count as samples, with waits of up to 15 s | 5 of about 2,500 | The end of a pause looked like congestion, and boxes then waited for 30 s on an idle channel |
 | Samples last 8 s; summaries have a floor, while pulls and probes yield | Not completed | My new test stayed congested for ever |
 | 16 pending handshakes per peer instead of 3 | 1 of 4,000 | The lost member list |
-| Slower distant pushes, random handshake eviction, the sync with a peer that answered | 0 of 5,400, over three consecutive versions | The final sweep is in `docs/promises.md` |
+| Slower distant pushes, random handshake eviction, the sync with a peer that answered | 0 of 5,400, over three consecutive versions | The final sweep is in [the runs before 0.5.0](runs-before-0.5.md#promises) |
 
 Sweeps that I stopped early have approximate counts, and the rows use different seeds.
 

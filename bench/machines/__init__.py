@@ -1,1 +1,1 @@
-"""Runs boxes on separate machines, records what they do, and checks the records. See docs/machines.md."""
+"""Runs boxes on separate machines, records what they do, and checks the records. See docs/testing.md."""

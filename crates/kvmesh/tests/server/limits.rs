@@ -1,4 +1,4 @@
-//! Input at each limit of docs/limits.md is accepted, and input just past it is refused.
+//! Input at each limit of docs/configuration.md is accepted, and input just past it is refused.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, TcpStream, UdpSocket};

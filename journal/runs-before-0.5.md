@@ -1,0 +1,352 @@
+# Runs before 0.5.0
+
+These measurements stood in the manual of 0.4.0. They describe the commits and releases that they name, and were not repeated for 0.5.0, which
+changed signatures, replication, the fetch path and the spreading of records. "Still" and "current" refer to 0.4.0.
+[Testing](../docs/testing.md) has the methods, and [performance](../docs/performance.md) today's figures.
+
+## Promises
+
+In the last run of each test, no answer differed from local computation, no saved block or confirmed change was lost, and no private text
+left its box. **The deadlines of catalogs and revocations were kept in all random runs, but missed in four 600-box runs
+that were selected as the hardest.** The table marks these
+and other failures in bold, and [some promises are not tested](../docs/guarantees.md#not-tested).
+
+| Test | Runs on | Commit |
+| --- | --- | --- |
+| [Audit](../docs/testing.md#the-audit) | Real processes with faults: 7 runs with the stand-in engine, 2 with a real model | `13734e8` |
+| [Fuzz](../docs/emulator.md#random-faults) | The simulator with random faults: 10,000 small seeds, and 160 large ones of 600 nodes. Also 10 large ones that were selected as the hardest | `13734e8` |
+| [Soak](../docs/emulator.md#the-soak) | The simulator: 7 days with 40 to 600 nodes, and 60 days with 40. The one with 600 ran at `71cf983`; five of up to 200 were repeated at `13734e8` | `fe0fb04` |
+| [Machines](../docs/testing.md#separate-machines) | Virtual machines with power losses: one run of 101 boxes, one of 612. A third, with 61 boxes, ran at `13734e8` | `fe0fb04` |
+| A name in code font | `cargo test --workspace NAME`, unless it is a script | The current one |
+
+The only later change of behavior is the longer wait for a first sync, `2a6c218`. Four audits of it had no violation: 2,090 answers of
+the stand-in, and 97 of the real model.
+All tests use the stand-in engine unless a real model is named. Figures are from a shared 32 vCPU AMD EPYC VM, except those of Machines.
+Audit figures cover both engines unless the row names one.
+
+| Promise | Test | Trials | Result |
+| --- | --- | --- | --- |
+| **1. Identical answers** | | | |
+| With deterministic decoding, an answer equals one computed without a cache | Audit, stand-in | 4,630 answers, 824 with fetched state; 41 cut off by a kill | Kept |
+| | Audit, real model | 209 answers, 87 with fetched state | Kept |
+| | `tests/test_real_model.py` | 50 prompts: cold, warm, fetched and restarted | Kept |
+| | Fuzz; Machines | 829,762; 3,187 answers | Kept |
+| State of another model or tokenizer is never used | Fuzz; `state_of_other_weights`, `state_of_a_member_with_other_weights` | All seeds; 2 tests | Kept |
+| Damaged state is never used | Audit; `every_flipped_byte` | 675 damaged files, and corrupted packets; each byte and length of a file | Kept |
+| No member can change an unmarked prompt's answer | `wrong_state_of_a_published`, `overflow_from` | 4 tests | Kept |
+| Wrong state of a marked template is confined and reported | `wrong_state_of_a_marked`, `answer_is_audited`, `state_that_the_engine_refuses` | 5 tests | Kept. [Marked answers can be wrong until then](../docs/threat-model.md#wrong-state) |
+| **2. Every prompt is answered** | | | |
+| A running box answers every prompt | Audit; Fuzz; Machines | 4,824 prompts; all seeds; all runs | Kept. A box with a blank card that reaches no member refuses template names |
+| Computing starts within 2 s of abandoning a fetch | Audit; Fuzz | 172; 44,842 fetches | Kept |
+| A prompt is at most 0.5 s slower than with a local cache alone, even if its holder fails | Fuzz; [Failing holders](../docs/emulator.md#failing-holders) | Every answer; 360 trials, and 356 prompts under `faults` | Kept, in the simulator |
+| A flash read that hangs delays a prompt by at most 5 s | `prompt_is_computed_when_flash_reads_hang` | 1 test | Kept |
+| Background work yields within 0.2 s | `background_work_yields_to_a_prompt` | 1 test | Kept |
+| **3. Few contacts** | | | |
+| A block lookup contacts at most 3 peers | Audit; Fuzz | 6,139 blocks; 299,798 lookups | Kept. Reports of use to the two rendezvous boxes do not count |
+| There are no broadcasts or forwarded lookups, and a box addresses only members | Audit, broadcasts and addresses; Fuzz | 2.4 million packets and 240,786 system calls; all seeds | Kept |
+| A marked text spreads only after two boxes have used it, and expires unused | Audit; `template_spreads_only_after`, `expires_unused` | 2,348 block files; 2 tests | Kept. [Its rendezvous boxes can read it earlier](../docs/threat-model.md#what-others-learn) |
+| **4. Saved means durable** | | | |
+| A saved block survives a crash or a power loss | Machines | 559 power losses, 240,781 block checks | Kept |
+| | Audit; Fuzz | 21,412; 3.6 million block checks | Kept |
+| A transient read error loses no block, and a hung read blocks no save or upload | `read_errors::`, `a_hung_read` | 8 tests | Kept |
+| A block is reported only after both fsyncs, also when calls fail | `bench/audit_disk.py` | 719 saves, 192 failed system calls | Kept |
+| **5. Current catalogs** | | | |
+| New blocks reach neighbors' catalogs within 30 s, and old ones within 60 s of a power cut to the building | Fuzz | 56 million deadlines | Kept in all random seeds. **Broken** in 2 of the 10 hardest, [by up to 17 s](../docs/emulator.md#results) |
+| | Audit | 29,598 deadlines | Kept: at most 9.2 s |
+| The same after a restart with a large cache | `large_cache::` | 30,000 blocks, on a simulated card of 20 MB/s | Kept for new blocks and the most valuable ones. **Broken** for [what the card cannot read in 20 s](../docs/architecture.md#verification-after-a-restart) |
+| Summaries do not drift from stores | Soak | 137 days | Kept |
+| Under 1 % of lookups hit falsely | `false_hit_rate_holds` | 1 test | Kept |
+| **6. Privacy** | | | |
+| Private text reaches no other box | Audit: the memory of the other boxes | 1,015 processes | Kept |
+| Private text is in no file, log or metric | Audit, with debug logging; `logs_metrics_and_files` | 9,142 files; 1 test | Kept |
+| Private state, keys and summary bits stay on their box | Audit | 3,335 block files, 6,139 requested keys, 35,086 summaries | Kept |
+| | Fuzz | All seeds | Kept |
+| A listener can read neither text nor state | Audit | All packets | Kept |
+| A guess of a private prompt cannot be confirmed, by traffic or by timing | `correct_guess`, `takes_no_less_time` | 4 tests | Kept. Evictions can reveal [that a box was used](../docs/threat-model.md#what-others-learn) |
+| Only the operator sees a box's usage | `usage_and_free_flash`, `dashboard_link_expires` | 2 tests | Kept |
+| Only the service's user can read keys and blocks | Audit | 5,319 files | Kept |
+| With sharing off, a box serves nothing; `reset` erases its use | `box_with_sharing_off`, `reset_erases_use` | 2 tests | Kept |
+| **Operator changes** | | | |
+| A confirmed change is on three boxes, and survives power losses and old or empty disks | Audit | 313 publications; 18 kills of the whole mesh, with two of the copies wiped | Kept |
+| | Fuzz; Machines | 55,928 changes; 451 publications and 52 revocations | Kept |
+| A publication, activation or rollback puts the intended text into effect, and loses no earlier text | Audit; `template_races::` | 78 edits, of which 26 were rollbacks from a second computer; 10 tests | Kept. Two computers in different partitions [can both be confirmed](../docs/membership.md#limits) |
+| A box inserts a template's current text, also after a start on an old disk | Audit; `old_disk_catches_up`, `slow_first_sync` | 67 answers; 2 tests | Kept if it reaches a member within 10 s of its start, and syncs within 60 s. At `13734e8`, which waited only 10 s, **one other answer had the previous text** |
+| A box catches up after a pause, and answers no stale request | `bench/audit_pause.py`; `resumed_box`, `pauses::` | 4 pauses of real processes; 4 tests | Kept |
+| A new box joins over a path that loses 90 %, and a probe is amplified at most threefold | `lossy_join::`, `repetition::` | All their tests | Kept |
+| A revocation reaches every connected box within a minute | Fuzz | 82,738 deadlines | Kept in all random seeds. **Broken** in 2 of the 10 hardest, for boxes in their first join over a path that loses 95 % |
+| | Audit; Machines; [simulated peaks](../docs/threat-model.md#non-members-and-revoked-boxes) and [partitions](../docs/membership.md#measurements) | 9; 11; 56 and 35 revocations | Kept, with [limits in partitions](../docs/membership.md#limits) |
+| A non-member or revoked box receives nothing, even from a box with an old or empty disk | Audit; Fuzz; `non_member_gets_no_data`, `revocation_ends_open_streams`, `catch_up::` | 164 publications, 167 prompts and 91 neighbors; all seeds; 6 tests | Kept, **except by [a box that reaches none with the revocation](../docs/threat-model.md#non-members-and-revoked-boxes)** |
+| The operator's guide works, command by command | `--test operator_guide` | 8 tests | Kept |
+| Files of 0.1.0, 0.2.0 and 0.3.0 open whole | `--test compatibility` | 3 data directories of each | Kept |
+| Old and new boxes share members and templates | `packaging/tests/test-mixed-mesh.sh`; Audit | 6 boxes, with each release; 1 run that upgrades from 0.3.0 | Kept |
+| The packages install, upgrade and answer identically | [Package tests](../docs/testing.md#test-suites), real model | `amd64` at `fe0fb04`: 1 run unpacked, 1 under systemd. `arm64`: 1 run of 0.2.0 under QEMU | Kept |
+| **Resources** | | | |
+| A box needs less than 512 MB of RAM | Audit, real model | 87 processes | Kept: at most 369 MB |
+| The cache stays within its budget | Audit | 1,015 listings | Kept |
+| One-off prompts do not evict popular blocks | `one_off_prompts`, `prompts_with_timestamps` | 2 tests | Kept |
+| Memory stays flat | Soak | 12 runs | Kept: under the limit of 2 % a day. With 600 nodes the heap still grew by 1.4 % a day when the week ended |
+| Background work takes at most 10 % of CPU and airtime, and 1 GB of writes a day | Soak | 137 days | Kept |
+| Control traffic stays within its budgets | [Simulated workloads](../docs/performance.md) | 5 seeds per workload | Kept on `peak`, `faults` and `idle` |
+| | Machines | 612 boxes | Kept at the peak and under faults. **Missed** [while a new mesh settles and fills its caches](#limits-of-these-runs), and during a series of operator changes |
+| The building view costs no airtime while closed | `members_are_polled_only_while` | 1 test | Kept |
+| No member exhausts another's memory, flash, CPU or airtime | [Exhaustion tests](../docs/threat-model.md#exhaustion) | 11 kinds of abuse | Kept at each box. An open invitation can enrol many members |
+| No input causes a panic, a hang or an unbounded allocation | [Parser fuzzing](../docs/testing.md#input-fuzzing) at `fe0fb04` | 32 million inputs to 18 targets | Kept |
+| **Clients** | | | |
+| A response is complete or visibly cut off, and its token counts add up | Audit: OpenAI and Ollama, streamed and not | 5,825 responses | Kept |
+| The official clients work | `tests/test_openai_client.py`, `tests/test_ollama_client.py` | 19 tests | Kept |
+| A prompt is never truncated | `prompt_beyond_the_context` | 1 test | Kept |
+| A disconnect cancels its request | `disconnect_cancels`, `disconnect_frees_the_engine` | 2 tests | Kept |
+| Other origins and hosts, and callers without the API key, are refused | `access::` | 3 tests | Kept |
+
+The nine runs of `audit_promises.py` had 6,428 requests and 2,499 faults: seeds 1 to 6, seed 7 with an upgrade from 0.3.0, and seeds 1 and 2 with the real model.
+
+`audit_pause.py` stops 4 of 12 loaded boxes in turn for 20 s, and edits a template meanwhile. Each discarded the request that had
+queued up, and had the edit within 0.3 s and current catalogs within 6.3 s. All 219 answers were right.
+
+## Packages
+
+The `amd64` package passes the systemd test, upgrading from 0.2.0. The `arm64` package of 0.2.0 passed the first test under
+`qemu-aarch64 -cpu cortex-a53`, with `KVMESH_TEST_SENTENCE_COUNT=12` and `KVMESH_TEST_TIMEOUT_S=1500`.
+No package has run on ARM hardware, and no image has been written to a real card.
+
+## Home Assistant
+
+Home Assistant Core 2027.1.0 was driven once through its Python API, against kvmesh 0.1.0 and with 15 exposed entities,
+which made prompts of 1,600 to 1,700 tokens. With both integrations, the set-up flow, questions with device control, a
+structured AI task, a scripted tool call and a failure in mid-stream worked. Its web interface and voice pipeline were
+not used. The [client tests](../docs/testing.md#test-suites) send requests of the same shapes.
+
+## The building view
+
+Measured with 0.2.0, in Chromium against 1,000 real processes with the stand-in engine (shared 32 vCPU AMD EPYC VM),
+once the new mesh had found its neighbors:
+
+```sh
+target/release/kvmesh-lab up --nodes 1000 --output-directory runs/up &
+python3 bench/measure_dashboard.py runs/up/cluster.json --node 500    # needs playwright
+```
+
+| The view is | For | Mesh packets/s | Mesh KB/s | To the browser, KB/s |
+| --- | --- | --- | --- | --- |
+| Not yet open | 200 s | 1.8 | 0.1 | 0 |
+| Filling; its first rows appear after 0.3 s | 37 s | 57 | 13.3 | 5.4 |
+| Open | 200 s | 14 | 1.4 | 4.8 |
+| Closed again | 200 s | 1.6 | 0.1 | 0 |
+
+The first and the last row are the idle mesh's own traffic.
+
+## Input fuzzing
+
+No target failed in `fuzz/run 240`, on a shared 32 vCPU AMD EPYC VM, from the corpus of an earlier run of 60 s.
+Edges are those of the workspace's crates. The `real_` targets use a real model, and the others
+the stand-in or no engine.
+
+| Target | Input | Executions | Edges |
+| --- | --- | --- | --- |
+| `messages` | Handshake payloads, every service's messages, records, block headers, state files | 1,427 | 36,172 |
+| `packets` | Mutated, truncated and replayed UDP payloads | 656 | 32,945 |
+| `member_traffic` | A member's arbitrary packets, messages, frames and records | 26,896 | 21,552 |
+| `http_requests` | Requests of both APIs and the management routes | 48,380 | 17,495 |
+| `stored_files` | Names and contents of a data directory's files | 56,312 | 15,874 |
+| `local_files` | Templates, keys, invitations, labels, credentials | 840,411 | 2,415 |
+| `configuration` | The TOML file | 2,113,620 | 1,398 |
+| `configuration_edits` | The assignments of `kvmesh config set` | 1,718,665 | 1,137 |
+| `records` | Signed records and views | 381,960 | 1,471 |
+| `block_file` | Block files and their names | 3,130,957 | 932 |
+| `summary_updates` | Snapshots and deltas | 3,493,084 | 322 |
+| `answer_text` | Stop sequences and tool calls | 158,639 | 1,029 |
+| `chat_template` | A model's chat template | 833,824 | 1,040 |
+| `chat_messages` | Messages and tools for a chat template | 1,843,003 | 1,395 |
+| `state_layout` | llama.cpp's state and a peer's slices | 11,661,003 | 194 |
+| `real_tokenizer` | Prompt and template text | 65,275 | 563 |
+| `real_json_schema` | Schemas for constrained output | 118,002 | 2,007 |
+| `workload` | Workloads and saved cases | 5,097,214 | 2,691 |
+
+## Block store
+
+In the simulator, with 24 neighbors and a card that does one operation at a time in 50 ms, which is a block
+of 1 MB at 20 MB/s. No real card was measured.
+
+```sh
+cargo test -p kvmesh-node --test node large_cache -- --nocapture
+```
+
+| A restart with 30,000 blocks | Result |
+| --- | --- |
+| In all catalogs after 30 s | All 8 blocks that prompts had used, and 389 others |
+| All blocks verified after | 1,501 s; the card needs 1,500 s |
+| Summary updates per neighbor; packets in all | 9; 8,646 |
+| Slowest of 255 blocks saved meanwhile, until it was in all catalogs | 7.9 s |
+| Added to the TTFT of a prompt that reads 8 blocks (1,500 blocks, one neighbor) | 0.04 s |
+
+`cargo test -p kvmesh-store` runs on a simulated disk that tears unsynced content and the write in flight,
+and reverts unsynced directory entries.
+
+| Test | Trials | Check |
+| --- | --- | --- |
+| Power cuts during overlapping saves and removals, half with failing writes and fsyncs | 600 | Every block reported saved is intact, and no committed file is damaged |
+| Random overlapping saves, reads, removals and damage during recovery | 256 | Index, announcements, budget and files agree |
+| One flipped bit in each byte, and each truncation, of a file | All | The file is rejected |
+
+`TMPDIR=/dev/shm cargo run --release -p kvmesh-store --example open_benchmark` measures a store of 32,000 blocks
+on tmpfs, on a shared 32 vCPU AMD EPYC VM. An SD card was not measured.
+
+| Measure | Range of 3 runs |
+| --- | --- |
+| Open | 0.23 to 0.28 s |
+| Derive and look up the 8 keys of a 2,048-token prompt | 29 to 32 µs |
+| Peak RSS of the process | 18 MB |
+
+`bench/compare_cache_speed.py OLD NEW --output-directory runs/cache` alternates two programs as real processes, with the stand-in
+engine and 3,600 blocks (3.6 GB) on the same VM's virtual disk. A prompt reads 8 blocks. Ranges are of 3 runs.
+
+| Measure | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| Start and verification, with an empty page cache | 2.6 to 3.2 s | 2.9 to 3.2 s |
+| Median TTFT, idle | 4.5 to 5.3 ms | 4.8 to 5.8 ms |
+| Median TTFT, right after a prompt whose blocks are saved | 17 to 22 ms | 17 to 22 ms |
+| Median TTFT, during verification | 6.7 to 10.7 ms | 7.4 to 10.4 ms |
+
+## Separate machines
+
+A run of `b74b300` with `fsync` disabled fails `saved_blocks`, `publications` and `revocations`.
+
+One run each of commit `fe0fb04`, with the calibrated stand-in engine, on virtual machines with one AMD EPYC
+core and an MTU of 1,500. Traffic between machines passes through tunnels, and their processors' speeds can
+differ by a factor of 2. A power loss kills the processes and drops unsynced writes; it tears no 4 KiB page.
+The journal has the earlier runs of [power losses](power-loss.md) and
+[612 boxes](control-traffic-on-machines.md).
+
+### Power losses
+
+Workload options: `--boxes 51 --templates 60 --flash-mb 24 --duration-s 660 --prompts-per-hour 3500 --seed 11`.
+51 machines each run one of these boxes, and ten run five more each, to be revoked. A machine has 2, 4 or 8 Mbps,
+3 to 15 ms of delay and 1 or 2 % loss. Disks allow 40 operations a second, or 150 on those ten. From another
+machine, the operator publishes every 1.5 s and revokes every 13 s, through two boxes.
+
+All 51 machines lost power five times. The last time was 0.3 s after a confirmed revocation, and both of the
+operator's boxes were then replaced by empty machines. There were also three partitions, one of them one-way, pauses
+of 15 to 45 s on every machine, and clocks that were wrong by an hour or by 57 years on half of the machines.
+No check failed.
+
+| Measure | Result |
+| --- | --- |
+| Power losses of machines with boxes | 255 |
+| Within 2 s of a block's save; of a confirmed publication; of a confirmed revocation | 190; 204; 196 |
+| Saved blocks, counted at each restart; missing or damaged | 101,940; 0 |
+| Confirmed publications; revocations; lost | 302; 33; 0 |
+| Changes that were refused or timed out after 60 s, and so were not confirmed | 156 |
+| Answers; wrong; unanswered on a running box | 573; 0; 0 |
+| Answers with fetched state, of the 532 that no pause affected | 110 |
+
+A shorter run at `13734e8` had the workload options `--duration-s 260 --prompts-per-hour 7000`, ten boxes to revoke, links of 4 Mbps with
+2 % loss, one partition and one pause. No check failed in its 255 power losses, with 26,394 saved blocks, 137 confirmed publications, 8 confirmed
+revocations and 302 answers. Another 41 changes were not confirmed.
+
+### 612 boxes
+
+Workload options: `--boxes 600 --warm-up-s 840 --duration-s 3340 --seed 1`, which is 4,500 prompts an hour after
+3,500 prompts of warm-up. 40 machines run 15 boxes each, and the operator's runs 12 that are revoked. A machine's
+boxes share 8 Mbps with 3 to 5 ms of delay and 2 % loss, and each sends to the others on its machine at 2 to 8 Mbps.
+
+The mesh formed and filled its caches for 41 minutes on `4b38d30` and `0cf5bf2`, and restarted on `fe0fb04` at 1,562 s.
+From then on no check failed, with 2,312 answers, 112,447 saved blocks, 12 publications and 11 revocations.
+The largest RSS was 48 MB.
+
+| Period | From (s) | Events |
+| --- | --- | --- |
+| Peak | 1,900 | None |
+| Faults | 2,500 | 120 boxes lose power for 200 s, 45 pause for 117 s, 45 share links of 1 Mbps with 20 % loss for 250 s, and 150 are partitioned for 150 s |
+| Changes | 3,100 | The operator publishes and revokes every 20 s |
+| Both | 3,180 | The changes continue. 150 boxes are partitioned for 35 s and get wrong clocks, and then all boxes lose power |
+
+| | Peak | Faults | Changes | Both |
+| --- | --- | --- | --- | --- |
+| Answers; with fetched state | 842; 221 | 688; 169 | 104; 26 | 228; 75 |
+| TTFT p50 / p95 / p99 (s) | 0.8 / 8.8 / 11.8 | 0.8 / 10.6 / 12.7 | 0.7 / 7.8 / 11.4 | 0.8 / 11.5 / 13.3 |
+| p99 excess TTFT (s) | 11.0 | 12.2 | 10.3 | 12.8 |
+| Control packets/s | 82 | 172 | 2,027 | 2,607 |
+| The same in the simulator, with the same prompts on `flat` | 105 | 169 | - | - |
+| Budget | 125 | 250 | - | - |
+| Longest time until a publication; a revocation reaches the last running box (s) | - | - | 4.5; 3.6 | 30.4; 20.4 |
+
+Every box computes and saves each publication, which costs about 30,000 packets. Times of changes count from the
+start of the command, include partitions, and have a resolution of 1 s.
+
+### Time to settle
+
+612 boxes start at once with empty disks, 12 on each of 51 machines with the same links. The same warm-up, at
+15,000 prompts an hour, begins in the first minute. The run was stopped after 8 minutes, with 1,851 answers and
+none wrong. Every box listed all members after 51 s (median 19 s).
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Neighbors per box at its end, minimum / median | 1 / 1 | 1 / 2 | 4 / 18 | 9 / 24 | 10 / 24 | 11 / 24 | 11 / 24 | 11 / 24 |
+| Control packets/s | 5,516 | 2,056 | 1,462 | 1,177 | 1,394 | 1,489 | 863 | 704 |
+
+### Limits of these runs
+
+- The budgets hold for the mean of ten minutes on a mesh with filled caches. The busiest minute had 161 packets/s at
+  the peak, and 459 under faults. While the caches fill, the peak's budget is missed: on the earlier commits,
+  minutes 15 to 25 had 148, and minutes 31 to 41 had 137.
+- The faults are milder than those of the `faults` workload, which also wipes disks, corrupts blocks and changes models.
+  Seed 1 is one of the seeds that were used for tuning.
+- Boxes on one machine reach each other without delay or loss, which favors TTFT. There is no shared radio channel.
+- The records do not show the age of catalogs, so these runs do not test the 30 s promise.
+- Each p99 rests on the slowest two to nine prompts of one run.
+
+## Recall
+
+All figures are from a shared, heavily loaded 32 vCPU AMD EPYC VM.
+
+The target is to find 90 % of the blocks that a lookup with complete knowledge would usefully fetch,
+within 3 contacts. A block is **eligible** if the prompt's box lacks it, another box has it on flash
+when the prompt arrives, and the prompt's eligible blocks take at least 5 s to compute. **Recall** is
+the share of eligible blocks that were requested from a true holder before the first token.
+
+Simulator, 600 boxes, seed 11 of `peak` only: 1,173 prompts and about 1,300 eligible blocks per run.
+The policy is `no-replication`, so that no background compute puts copies nearby. The figures are from
+the code of 0.1.0, and no run violated a promise.
+
+| Topology | Lookup | Recall | p99 excess TTFT | Control packets/s | Control KB/s |
+| --- | --- | --- | --- | --- | --- |
+| `building` | 24 neighbors and rendezvous hints | **98.4 %** | 19.6 s | 59 | 20.9 |
+| | 100 neighbors | 82.7 % | 26.3 s | 79 | 8.4 |
+| | 24 neighbors | 55.2 % | 34.4 s | 19 | 1.9 |
+| `flat` | 24 neighbors and rendezvous hints | **99.5 %** | 9.8 s | 56 | 20.8 |
+| | 100 neighbors | 82.2 % | 24.1 s | 78 | 8.3 |
+| | 24 neighbors | 58.5 % | 31.3 s | 19 | 1.9 |
+
+```sh
+python3 bench/generate_workloads.py workloads --seed 11
+# Without hints, add --set uses_rendezvous=false. For the larger catalog, also --neighbor-count 100.
+kvmesh-lab simulate workloads/peak-building.jsonl --policy no-replication --write-trace \
+  --output-directory results
+python3 bench/measure_recall.py results
+python3 bench/score_runs.py results
+```
+
+- Recall counts requests, not completed transfers. The holder may be busy, or the path too slow.
+- The trace does not distinguish a request for hints from one for blocks, so a rendezvous box that
+  holds the block counts as a holder that was found.
+- With hints, 1 prompt in `building` and 6 in `flat` are left out, because the script could not
+  identify their template's blocks in the trace.
+
+## A node with 32,000 blocks
+
+```sh
+TMPDIR=/dev/shm cargo run --release -p kvmesh-node --example lookup_benchmark
+```
+
+A whole `Node` in a real process, without the HTTP server. It has 32,000 small block files on tmpfs,
+and receives 24 summaries of 32,000 keys over loopback UDP. The engine is the compact stand-in without
+delay. An SD card was not measured. Ranges cover three runs, each with one first start and two restarts.
+
+| Measure | Target | Result |
+| --- | --- | --- |
+| From the start of `main` to the first answer, for an uncached prompt | 2 s | 0.24 to 0.32 s |
+| Derive a 2,000-token prompt's 8 keys and find them in the store and all summaries | 1 ms | p50 34 to 63 µs, p99 93 to 149 µs |
+| Peak RSS | 64 MB | 29 to 36 MB |
+| From the start until all blocks are verified, and so advertised | 30 s | 4.2 to 7.7 s |
+
+With full-size blocks, [verification](../docs/architecture.md#verification-after-a-restart) is bound by the card.
