@@ -37,10 +37,14 @@ def run_load_with_faults(options: argparse.Namespace, mesh: Mesh) -> None:
     victims = create_rng("victims").sample(range(options.nodes), options.nodes)
     started_at = time.time()
     deadline = started_at + options.duration_s
-    with ThreadPoolExecutor(options.nodes + 3) as pool:
+    with ThreadPoolExecutor(options.nodes + 4) as pool:
         tasks = [pool.submit(load.run_client, index, deadline) for index in range(options.nodes)]
         for rng in map(create_rng, ("faults 0", "faults 1")):
             tasks.append(pool.submit(injector.run_node_faults, rng, victims, 6.0 if options.model else 0.5, deadline))
+        if options.dishonest:
+            # The last node gets revoked.
+            mesh.record.dishonest_node = index = next(index for index in victims[::-1] if index != options.nodes - 1)
+            tasks.append(pool.submit(injector.run_forgeries, create_rng("forgeries"), index, deadline))
         link_fault_gap_s = min(15.0, options.duration_s / 5)
         tasks.append(pool.submit(injector.run_link_faults, create_rng("links"), link_fault_gap_s, deadline))
         operator.run_changes(started_at, deadline)
@@ -85,6 +89,7 @@ def main() -> int:
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
     parser.add_argument("--old-binary", type=Path, help="an earlier release, which every other node runs at first")
     parser.add_argument("--model", type=Path, help="a GGUF file (default: the stand-in engine)")
+    parser.add_argument("--dishonest", action="store_true", help="one member signs and serves wrong state")
     parser.add_argument("--nodes", type=int, choices=range(5, 25), metavar="5..24", default=12)
     parser.add_argument("--duration-s", type=float, default=120)
     parser.add_argument("--settle-s", type=float, default=CATALOG_LIMIT_S + 2, help="time without faults at the end")
@@ -98,6 +103,10 @@ def main() -> int:
     findings.print_results()
     if findings.violations:
         return 1
+    if options.dishonest:
+        print(f"wrong answers of the dishonest node itself: {findings.forged_answer_count}")
+        if not findings.forged_answer_count:
+            return 2
     # Only after a pass, because this modifies the nodes' files.
     undetected = list_undetected_violations(record, findings)
     print("planted violations that were not detected:", undetected)

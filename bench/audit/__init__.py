@@ -1,6 +1,6 @@
-"""The modules of `audit_promises.py`, `audit_disk.py` and `audit_pause.py`.
+"""The modules of the `audit_*.py` scripts.
 
 `mesh` and `relay` run the nodes. `load` (through `client`), `operator` and `faults` drive them and fill a `record`.
 `checker` runs the `*_checks` modules on it, with the answers of `stand_in` or `reference`, and `plants` shows that each
-check can fail.
+check can fail. `forgery` makes a member dishonest. The `*_scenarios` modules replace the random load with fixed steps.
 """

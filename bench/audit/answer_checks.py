@@ -1,6 +1,7 @@
 """Checks what the clients received."""
 
 import json
+from itertools import permutations
 
 from audit.findings import Findings
 from audit.record import PARTITION_ACTIONS, RECORD_SPREAD_LIMIT_S, STOPPING_ACTIONS, Exchange, Messages, Record
@@ -43,6 +44,18 @@ def is_template_unavailable(record: Record, exchange: Exchange) -> bool:
     return any(record.has_fault(exchange.node, {"wipe"}, start, end) for start, end in periods if start < end)
 
 
+def compute_idle_seeds(record: Record, messages: Messages, answer: str) -> set[int]:
+    """Return the seeds that a node may compute while idle: the next turn's start, and the prompt on an edited text."""
+    system_text = messages[0]["content"]
+    chats = [[*messages, {"role": "assistant", "content": answer}, {"role": "user", "content": ""}]]
+    chats += [
+        [{"role": "system", "content": new_base + system_text.removeprefix(base)}]
+        for base, new_base in permutations(record.published_texts, 2)
+        if system_text.startswith(base)
+    ]
+    return {seed for chat in chats for seed in run_stand_in(chat, 0)[1]}
+
+
 def check_exchanges(record: Record, findings: Findings) -> list[set[int]]:
     """Return, by node, the stand-in seeds of all prompts and answers."""
     node_seeds: list[set[int]] = [set() for _ in record.node_directories]
@@ -55,7 +68,7 @@ def check_exchanges(record: Record, findings: Findings) -> list[set[int]]:
                 text, variant_seeds = run_stand_in(messages, exchange.max_tokens)
                 references.append((text, len(variant_seeds) - exchange.max_tokens))
                 seeds.append(variant_seeds)
-                node_seeds[exchange.node].update(variant_seeds)
+                node_seeds[exchange.node].update(variant_seeds, compute_idle_seeds(record, messages, text))
             elif usage or exchange.text:
                 references.append(record.references[format_reference_key(messages, exchange.max_tokens)])
         is_killed = record.has_fault(exchange.node, STOPPING_ACTIONS, exchange.started_at, exchange.ended_at)
@@ -63,6 +76,9 @@ def check_exchanges(record: Record, findings: Findings) -> list[set[int]]:
             findings.add_trial("answered", bool(usage) and not exchange.error, f"{name}: {exchange.error}")
         if not exchange.is_disconnected:
             findings.add_trial("framing", not exchange.framing_error, f"{name}: {exchange.framing_error}")
+        if exchange.node == record.dishonest_node:
+            findings.forged_answer_count += bool(usage) and (exchange.text, usage["prompt_tokens"]) not in references
+            continue
         if not usage:
             if exchange.text:
                 is_prefix = any(text.startswith(exchange.text) for text, _ in references)

@@ -12,6 +12,7 @@ from pathlib import Path
 from harness.lab_mesh import read_peak_rss_bytes
 
 from audit.file_checks import list_block_files
+from audit.forgery import forge_shared_blocks
 from audit.mesh import Mesh
 from audit.record import ERASING_ACTIONS, NEVER, PARTITION_ACTIONS, STOPPING_ACTIONS, Fault, LinkFault
 from audit.relay import BASE_LOSS
@@ -19,6 +20,7 @@ from audit.relay import BASE_LOSS
 FAULT_WEIGHTS = {"kill": 3, "terminate": 1, "wipe": 1, "restore": 1, "pause": 3, "corrupt": 6, "delete": 3}
 WIPED_DIRECTORIES = ("blocks", "state", "records", "templates")
 HIGH_LOSS = 0.3
+FORGERY_PERIOD_S = 25.0
 # Beyond the 24 s after which a neighbor counts as unreachable.
 MAX_LINK_FAULT_S = 40.0
 # A confirmed change may have only three copies until a partition has ended and the change has spread.
@@ -85,8 +87,16 @@ class FaultInjector:
         node = self.nodes[index]
         if action in ERASING_ACTIONS and self.count_erasures_in_partition() >= MAX_ERASURES_PER_PARTITION:
             action = "kill"
+        # forge_block needs intact files.
+        if index == self.record.dishonest_node and action == "corrupt":
+            return
         if action in STOPPING_ACTIONS:
             fault = self.stop_node(index, action)
+            if action == "forge":
+                forge_shared_blocks(node.directory, self.record.node_ids[index])
+                # Without its certificates, the node signs the forged state as an origin and as a verifier.
+                if rng.random() < 0.5:
+                    shutil.rmtree(node.data_directory / "templates", ignore_errors=True)
             time.sleep(rng.uniform(0, 3))
             self.start_node(fault)
             return
@@ -114,6 +124,12 @@ class FaultInjector:
             index = victims[int(len(victims) * rng.random() ** (1 if action in ("corrupt", "delete") else 3))]
             with self.locks[index]:
                 self.inject_fault(rng, index, action)
+
+    def run_forgeries(self, rng: random.Random, index: int, deadline: float) -> None:
+        while time.time() + FORGERY_PERIOD_S < deadline:
+            time.sleep(FORGERY_PERIOD_S)
+            with self.locks[index]:
+                self.inject_fault(rng, index, "forge")
 
     def inject_link_fault(self, fault: LinkFault, duration_s: float) -> None:
         others = [index for index in range(len(self.nodes)) if index not in fault.nodes]

@@ -60,7 +60,7 @@ def check_block_state(record: Record, node_seeds: list[set[int]], findings: Find
     damaged_files = {(fault.node, *fault.file_names) for fault in record.faults if fault.action == "corrupt"}
     for node, directory in enumerate(record.node_directories):
         for path in list_block_files(directory):
-            if (node, path.name) in damaged_files:
+            if (node, path.name) in damaged_files or node == record.dishonest_node:
                 continue
             _, scope, _, token_count, *_ = path.name.split("-")
             if scope == "private":

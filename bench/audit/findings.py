@@ -12,6 +12,8 @@ class Findings:
     violations: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
     # For promises with a deadline, which shows the margin.
     max_delays_s: dict[str, float] = field(default_factory=lambda: defaultdict(float))
+    # The dishonest node's own wrong answers, which show that its forged files were valid.
+    forged_answer_count: int = 0
 
     def add_trial(self, promise: str, is_kept: bool, description: str, delay_s: float = 0) -> None:
         self.trial_counts[promise] += 1

@@ -13,7 +13,7 @@ SECRET_PATTERN = re.compile(CANARY.encode() + rb"[0-9a-f]{12}")
 PARTITION_ACTIONS = {"partition", "block_sending", "block_receiving"}
 # The faults that replace a node's cache and records, with nothing or with an old copy.
 ERASING_ACTIONS = {"wipe", "restore"}
-STOPPING_ACTIONS = {"kill", "terminate", *ERASING_ACTIONS}
+STOPPING_ACTIONS = {"kill", "terminate", "forge", *ERASING_ACTIONS}
 
 NEVER = 1e20
 # The relay delays a packet by at most 0.25 s. The rest is for the receiver's scheduling.
@@ -121,6 +121,8 @@ class Record:
     peak_rss_bytes: list[int] = field(default_factory=list)
     # One entry per process: its node, and the secrets that were in its memory.
     memory_secrets: list[tuple[int, list[str]]] = field(default_factory=list)
+    # Its shared state is forged again and again, so its own answers may be wrong.
+    dishonest_node: int | None = None
     revoked_node: int | None = None
     # When every member had the revocation.
     revoked_at: float = NEVER

@@ -1,0 +1,86 @@
+"""The steps that the scenarios of `audit_features.py` share."""
+
+import random
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from audit.client import send_request
+from audit.faults import FaultInjector
+from audit.findings import Findings
+from audit.mesh import Mesh
+from audit.operator import SPREAD_LIMIT_S, Operator
+from audit.record import Exchange, Messages
+from audit.relay import BASE_LOSS
+
+
+def create_messages(system_text: str, question: str = "Which rule applies?") -> Messages:
+    return [{"role": "system", "content": system_text}, {"role": "user", "content": question}]
+
+
+class Scenario:
+    def __init__(self, mesh: Mesh, seed: int) -> None:
+        self.mesh, self.nodes, self.record, self.rng = mesh, mesh.nodes, mesh.record, random.Random(seed)
+        self.indices = list(range(len(self.nodes)))
+        self.injector = FaultInjector(mesh)
+        self.operator = Operator(mesh, self.injector, self.rng)
+        # planted_findings has the trials in which the scenario itself breaks the promise.
+        self.findings, self.planted_findings = Findings(), Findings()
+
+    def add_trial(self, promise: str, is_planted: bool, is_kept: bool, description: str, delay_s: float = 0) -> None:
+        (self.planted_findings if is_planted else self.findings).add_trial(promise, is_kept, description, delay_s)
+
+    def wait_for_value(
+        self,
+        promise: str,
+        is_planted: bool,
+        get_actual: Callable[[], object],
+        expected: object,
+        timeout_s: float = SPREAD_LIMIT_S,
+    ) -> None:
+        started_at = time.time()
+        while (actual := get_actual()) != expected and time.time() < started_at + timeout_s:
+            time.sleep(0.5)
+        description = f"from {started_at}: expected {expected}, actual {actual}"
+        self.add_trial(promise, is_planted, actual == expected, description, time.time() - started_at)
+
+    def send_prompt(
+        self,
+        index: int,
+        messages: Messages,
+        is_marked: bool = False,
+        template: tuple[str, str] | None = None,
+        max_tokens: int = 4,
+    ) -> Exchange:
+        """template has the model's name, and the text that the node must insert."""
+        model, prefix = (template[0], f"{template[1]}\n") if template else ("", "")
+        system_text = prefix + messages[0]["content"]
+        marked_bytes = len(system_text.encode()) if is_marked else 0
+        variant = [{"role": "system", "content": system_text}, *messages[1:]]
+        api = self.rng.choice(["openai", "ollama"])
+        shared_bytes = marked_bytes or len(prefix.encode())
+        exchange = Exchange(index, "scenario", "", api, True, [variant], [shared_bytes], max_tokens)
+        self.record.exchanges.append(exchange)
+        send_request(self.nodes[index].url, model, messages, marked_bytes, None, exchange)
+        return exchange
+
+    def restart_node(self, index: int, action: str) -> None:
+        self.injector.start_node(self.injector.stop_node(index, action))
+
+    @contextmanager
+    def stop_nodes(self, indices: list[int], action: str = "kill") -> Iterator[None]:
+        faults = [self.injector.stop_node(index, action) for index in indices]
+        yield
+        for fault in faults:
+            self.injector.start_node(fault)
+
+    @contextmanager
+    def partition_nodes(self, indices: list[int]) -> Iterator[None]:
+        others = self.list_other_nodes(indices)
+        self.mesh.relay.set_loss(indices, others, 1)
+        self.mesh.relay.set_loss(others, indices, 1)
+        yield
+        self.mesh.relay.set_loss(self.indices, self.indices, BASE_LOSS)
+
+    def list_other_nodes(self, indices: list[int]) -> list[int]:
+        return [index for index in self.indices if index not in indices]

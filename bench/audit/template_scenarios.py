@@ -1,0 +1,135 @@
+"""Scenarios for published and named templates. Each ends with a planted violation."""
+
+import json
+import signal
+import threading
+from functools import partial
+
+from harness.lab_mesh import read_url
+
+from audit.load import create_text
+from audit.mesh import run_kvmesh
+from audit.operator import TEMPLATE_NAME
+from audit.scenario import Scenario, create_messages
+from audit.stand_in import run_stand_in
+
+PAUSE_S = 20.0
+
+
+def list_stored_texts(scenario: Scenario, name: str) -> tuple[set[frozenset[str]], set[str]]:
+    """Return the distinct sets of revisions that the nodes show, and the distinct texts in effect."""
+    templates = [scenario.operator.get_template(index, name) for index in scenario.indices]
+    revisions = {
+        frozenset(entry.get("text", "") for entry in (template, *template.get("history", []))) for template in templates
+    }
+    return revisions, {template.get("text", "") for template in templates}
+
+
+def edit_in_halves(scenario: Scenario, name: str, fault: str, uses_two_computers: bool) -> None:
+    """With the fault "wipe", every copy of an edit is erased, which is the planted violation."""
+    operator, half = scenario.operator, scenario.rng.sample(scenario.indices, len(scenario.indices) // 2)
+    operator.members = scenario.indices
+    texts = [f"Revision {number} of {name}." for number in range(5)]
+    operator.publish_text(name, texts[0])
+    with scenario.partition_nodes(half):
+        for text in texts[1:]:
+            operator.members, half = half, scenario.list_other_nodes(half)
+            if uses_two_computers:
+                operator.switch_computer()
+            with scenario.stop_nodes(half if fault == "kill" else []):
+                operator.publish_text(name, text)
+        with scenario.stop_nodes(operator.members if fault == "wipe" else operator.members[:2], "wipe"):
+            pass
+
+    def get_merged_state() -> object:
+        revisions, current_texts = list_stored_texts(scenario, name)
+        # Of two computers' edits, either may be in effect.
+        return revisions, len(current_texts) if uses_two_computers else current_texts
+
+    expected = {frozenset(texts)}, 1 if uses_two_computers else {texts[-1]}
+    scenario.wait_for_value("revisions_merge", fault == "wipe", get_merged_state, expected)
+
+
+def run_merge_scenario(scenario: Scenario) -> None:
+    """Halves of the mesh confirm edits in turn, and two copies of the last are wiped. All nodes must get every edit."""
+    cases = [("kill", False), ("kill", True), ("partition", False), ("partition", True), ("wipe", False)]
+    for number, (fault, uses_two_computers) in enumerate(cases):
+        edit_in_halves(scenario, f"rules{number}", fault, uses_two_computers)
+
+
+def request_current_text(scenario: Scenario, index: int, fault: str, is_planted: bool = False) -> None:
+    template = (TEMPLATE_NAME, scenario.operator.texts[TEMPLATE_NAME])
+    exchange = scenario.send_prompt(index, create_messages("Be brief."), template=template)
+    if is_planted:
+        scenario.record.exchanges.remove(exchange)
+    is_current = exchange.text == run_stand_in(exchange.variants[0], exchange.max_tokens)[0]
+    description = f"node {index} after {fault} at {exchange.started_at}: {exchange.error or exchange.usage}"
+    scenario.add_trial("first_answer", is_planted, is_current, description, exchange.ended_at - exchange.started_at)
+
+
+def run_catch_up_scenario(scenario: Scenario) -> None:
+    """A node misses an edit. Its first answer afterwards must have the new text."""
+    operator, rng = scenario.operator, scenario.rng
+
+    def edit_without_nodes(indices: list[int]) -> None:
+        operator.members = scenario.list_other_nodes(indices)
+        operator.publish_text(TEMPLATE_NAME, create_text(rng, 40))
+
+    edit_without_nodes([])
+    operator.observe_state("changes_converge")
+    # The first stop of a node makes the backup that "restore" uses.
+    scenario.injector.kill_mesh([])
+    for action in ["kill", "restore", "wipe"] * 3:
+        index = rng.choice(scenario.indices)
+        with scenario.stop_nodes([index], action):
+            edit_without_nodes([index])
+        request_current_text(scenario, index, action)
+        half = rng.sample(scenario.indices, len(scenario.indices) - 3)
+        with scenario.stop_nodes(half, action):
+            edit_without_nodes(half)
+            with scenario.stop_nodes(operator.members):
+                pass
+        for index in reversed(half):
+            request_current_text(scenario, index, f"{action} of all nodes without the edit")
+    for index in rng.sample(scenario.indices, 2):
+        process = scenario.nodes[index].process
+        process.send_signal(signal.SIGSTOP)
+        try:
+            edit_without_nodes([index])
+        finally:
+            threading.Timer(PAUSE_S, process.send_signal, [signal.SIGCONT]).start()
+        # The request is in the socket when the process resumes.
+        request_current_text(scenario, index, "pause")
+    with scenario.partition_nodes([0]):
+        edit_without_nodes([0])
+        request_current_text(scenario, 0, "partition", is_planted=True)
+
+
+def count_listing_nodes(scenario: Scenario, name: str) -> int:
+    bodies = (json.loads(read_url(f"{node.url}/v1/models") or "{}") for node in scenario.nodes)
+    return sum(any(model["id"] == name for model in body.get("data", [])) for body in bodies)
+
+
+def run_naming_scenario(scenario: Scenario) -> None:
+    """A confirmed name and its confirmed withdrawal survive their author's disk. Equal titles keep their own texts."""
+    node_count = len(scenario.nodes)
+    for index, action in enumerate(["wipe", "restore", "wipe", "restore", "kill"]):
+        node, text = scenario.nodes[index], create_text(scenario.rng, 600)
+        path = scenario.mesh.key_path.with_name("recipes.txt")
+        path.write_text(text)
+        name = run_kvmesh(node.binary, "template", "name", path, "--yes", "--config", node.config_path)["name"]
+        count_nodes = partial(count_listing_nodes, scenario, name)
+        # The backup that this stop makes has the name.
+        scenario.restart_node(index, "wipe")
+        scenario.wait_for_value("name_survives", False, count_nodes, node_count)
+        for other_index in scenario.indices:
+            scenario.send_prompt(other_index, create_messages(create_text(scenario.rng, 40)), template=(name, text))
+        is_planted = action == "kill"
+        if is_planted:
+            scenario.wait_for_value("withdrawal_survives", True, count_nodes, 0, timeout_s=1)
+        with scenario.stop_nodes([node_count - 1]):
+            run_kvmesh(node.binary, "template", "withdraw", name, "--config", node.config_path)
+            scenario.restart_node(index, action)
+        scenario.wait_for_value("withdrawal_survives", False, count_nodes, 0)
+        if is_planted:
+            scenario.wait_for_value("name_survives", True, count_nodes, node_count, timeout_s=1)
