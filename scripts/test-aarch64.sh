@@ -8,7 +8,7 @@ export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch64-linux-gnu"
 # Emulation computes under one token of the real model per second.
 export KVMESH_TEST_PROMPT_TOKENS=100
-test_command=(cargo test --locked -p kvmesh-llama --lib --target aarch64-unknown-linux-gnu)
-"${test_command[@]}" -- invariance
+test_command=(cargo test --locked -p kvmesh-codec -p kvmesh-llama --lib --target aarch64-unknown-linux-gnu)
+"${test_command[@]}" -- kernel codec invariance
 # On one core, the test does not repeat itself for other thread counts.
 taskset -c 0 "${test_command[@]}" -- --ignored invariance

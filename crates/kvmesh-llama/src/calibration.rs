@@ -8,11 +8,11 @@ use kvmesh_codec::Codec;
 
 /// For the file of `scripts/get-model.sh`. It is built in, so that boxes need no setup, and all
 /// have the same one: a calibration's floating-point results differ between machines.
-pub static BUILT_IN_CALIBRATION: &[u8] =
+static BUILT_IN_CALIBRATION: &[u8] =
     include_bytes!("../calibrations/SmolLM2-135M-Instruct-Q8_0.gguf.calibration");
 
 /// Returns the codec and the digest of its calibration. A file beside the model has precedence.
-pub(crate) fn load_codec(
+pub fn load_codec(
     model_path: &Path,
     model_digest: &blake3::Hash,
 ) -> Result<(Codec, blake3::Hash), String> {

@@ -3,7 +3,7 @@
 //! All `unsafe` code is in [`ffi`]. A [`session::Session`] is the synchronous engine, and
 //! [`worker`] runs it on its own thread.
 
-pub mod calibration;
+mod calibration;
 pub mod chat_template;
 mod coded_state;
 mod ffi;

@@ -4,10 +4,11 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use kvmesh_codec::{Codec, Encoder, MAX_MAGNITUDE, split_records};
-use kvmesh_llama::calibration::BUILT_IN_CALIBRATION;
 
+/// One layer of 16 channels. With the real model's, the fuzzer ran only 4 inputs a second.
+const CALIBRATION: &[u8] = include_bytes!("../../seeds/calibration/transform");
 static CODEC: LazyLock<Codec> =
-    LazyLock::new(|| Codec::parse(&Bytes::from_static(BUILT_IN_CALIBRATION)).unwrap());
+    LazyLock::new(|| Codec::parse(&Bytes::from_static(CALIBRATION)).unwrap());
 
 /// `input` is a start position, a token count and the records of a peer's slice.
 pub fn check_coded_state(input: &[u8]) {

@@ -396,7 +396,10 @@ fn overflow_from_imported_state_does_not_survive_erase_state() {
 
     session.truncate(0).unwrap();
     prefill_tokens(&mut session, &tokens[..40]);
-    assert!(session.get_logits().unwrap()[0].is_nan());
+    // The ARMv8.0 kernels keep attention weights in f32, so this state does not overflow there.
+    if cfg!(target_arch = "x86_64") {
+        assert!(session.get_logits().unwrap()[0].is_nan());
+    }
     session.erase_state().unwrap();
     prefill_tokens(&mut session, &tokens[..40]);
     assert_eq!(hash_logits(&mut session).unwrap(), expected_logits);
