@@ -256,6 +256,9 @@ A model that wrote none of these changes read their diffs. It did not plant bugs
 | | No preload in `large_cache`; 1 s before a queued prompt; a planted bug moved | **As strict:** each restores the situation that its test needs |
 | `d578ce8` | The rebuild's privacy test compares with `rebuilds_prefixes = false` | **Accepted** for the rebuild. It no longer shows that the private prompts themselves leave later save times unchanged; the threat model lists that effect |
 | `eea924c` | The mixed mesh asserts equal answers where it had fetches or a hit | **Accepted:** those cannot work between the releases, and the new box must fetch nothing from an old one |
+| `45445cd` | The profile test has no preload, and expects a read to overlap an import | **As strict:** an exact time, with the same tolerance |
+| `d0f1c0f`, `cdc30cf` | Other cases in the ignored benchmark of waits | **Unchanged:** no assertion was removed |
+| `3cfb0f9` | The compatibility test again requires hits on the box that did not publish, which `fbc95b0` had dropped; so does the upgrade test | **Stricter** about hits. No test requires a right answer from old blocks before a dishonest publisher is revoked or audited, and the [rule](trust.md#blocks-that-040-stored) does not give one |
 
 ## Can the checker fail?
 

@@ -57,14 +57,17 @@ Format version 1 does not say what a block rests on. 0.4.0 saved marked state on
 | Use none at or after a prefix that is published now | Not built. The operator may have edited or removed the text, and one of under 256 tokens lies inside a private block |
 | Use none at or after any prefix in the templates' history | Not built. The history has 8 texts, and no earlier staged ones. And the premise is wrong: see below |
 | Recompute a chain's first block, and accept the rest if it is equal | Not built. That block may have been evicted and recomputed since the rest was built |
-| Use them only if no other box was ever trusted (fbc95b0) | Chosen |
+| Use them only if no other box was ever trusted (fbc95b0) | No wrong answer, but it emptied every cache except the publishing box's, and stored blocks must survive an upgrade |
+| Use them until a box that was ever trusted leaves, a block has another box's header, or an audit differs (3cfb0f9) | Chosen |
 
 We had assumed that only blocks at or after a published prefix could be affected. But the engine keeps the tokens that consecutive prompts
 have in common, and all chats begin with the same token. A queued prompt fetches from position 0, so an unrelated private prompt
 inherits fetched state, saves it, and passes it on. One inherited token changed the stand-in's answer.
 
-So every enrolled box but the publishing one recomputes its old cache, once. The trusted boxes accumulate in a template's record until a removal, so the
-proof needs every version that could be a removal, and a long history costs the publishing box its old cache too.
+So a doubt about one such block applies to all. The chosen rule keeps 0.4.0's trust in the publishing box for these blocks: by reading, its wrong state is
+used until one of the three events, and indefinitely if the shared blocks that would reveal it were evicted and the box is never revoked.
+
+The trusted boxes accumulate in a template's record until a removal, so the proof that none was revoked needs every version that could be a removal.
 The proof can be mistaken if 0.4.0 dropped one of two concurrent edits, or while a box that lost its records but not its blocks catches up.
 
 The same inheritance was recorded correctly in format version 2, but spread the signers of one fetch to unrelated blocks,

@@ -168,9 +168,8 @@ start_box old new2
 assert_json "new2 answers after a downgrade" "$(ask_box new2 "$(<Shed.txt)")" ".answer == $expected_answer"
 stop_box old2
 start_box new old2
-# The new release does not use old block files that may rest on another box's state.
+# The new release may recompute the old block files once.
 expected_answer=$expected_hall_answer
-assert_json "old2 recomputes after an upgrade" "$(ask_box old2 "$(<Hall.txt)")" \
-    ".answer == $expected_answer and .kvmesh.local_tokens < $sentence_count"
+assert_json "old2 answers after an upgrade" "$(ask_box old2 "$(<Hall.txt)")" ".answer == $expected_answer"
 check_cache_hit old2 Hall
 check_edits new old2
