@@ -18,6 +18,7 @@ use kvmesh_platform::Disk;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::links::Routing;
 use crate::policy::LabPolicy;
 use crate::workload::{LinkFault, Publication, Scenario};
 
@@ -46,6 +47,8 @@ pub struct ClusterSettings {
     pub node_port: u16,
     /// `None` is the stand-in's calibration, or a real model at its own speed.
     pub engine_profile: Option<EngineProfile>,
+    #[serde(default)]
+    pub routing: Routing,
 }
 
 impl ClusterSettings {
@@ -58,6 +61,7 @@ impl ClusterSettings {
             neighbor_count: NeighborConfig::default().neighbor_count,
             node_port: kvmesh::config::DEFAULT_MESH_PORT,
             engine_profile: None,
+            routing: Routing::Free,
         }
     }
 
@@ -157,6 +161,8 @@ pub struct TrafficCounters {
     pub block_bytes: u64,
     /// Packets to a broadcast or multicast address, or to any other address that is not a node's.
     pub broadcast_packets: u64,
+    /// The mesh-wide requests of path discovery.
+    pub path_floods: u64,
     /// The sum of the durations of all frames, on every hop.
     pub airtime_s: f64,
     /// By node index.

@@ -1,13 +1,36 @@
 //! Conversions between the lab's types and the link model's, for the relay and the simulator.
 
 use kvmesh_net::transport::{TrafficClass, classify_packet};
-use kvmesh_sim::{Counters, LinkConfig};
+use kvmesh_sim::{Counters, HwmpConfig, LinkConfig};
+use serde::{Deserialize, Serialize};
 
 use crate::cluster::{NodeTraffic, TrafficCounters};
 use crate::workload::{LinkFault, Scenario};
 
 pub(crate) const CONTROL_CLASS: usize = 0;
 const BLOCK_CLASS: usize = 1;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Routing {
+    /// Routes cost nothing
+    #[default]
+    Free,
+    /// 802.11s path discovery, with the settings of docs/wifi.md
+    Hwmp,
+    /// 802.11s path discovery, with Linux's default settings
+    HwmpDefaults,
+}
+
+impl Routing {
+    pub fn get_hwmp_config(self) -> Option<HwmpConfig> {
+        match self {
+            Self::Free => None,
+            Self::Hwmp => Some(HwmpConfig::PRESCRIBED),
+            Self::HwmpDefaults => Some(HwmpConfig::LINUX_DEFAULTS),
+        }
+    }
+}
 
 pub fn create_link_config(scenario: &Scenario) -> LinkConfig {
     LinkConfig {
@@ -55,9 +78,11 @@ pub(crate) fn convert_counters(counters: &Counters) -> TrafficCounters {
         block_packets: counters.sent[BLOCK_CLASS].packets,
         block_bytes: counters.sent[BLOCK_CLASS].bytes,
         broadcast_packets: counters.broadcast_packets + counters.unknown_destination_packets,
+        path_floods: counters.path_floods,
         airtime_s: counters
             .airtime
             .iter()
+            .chain([&counters.path_airtime])
             .sum::<std::time::Duration>()
             .as_secs_f64(),
         nodes: nodes.collect(),

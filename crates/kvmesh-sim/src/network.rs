@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use crate::address::{DEFAULT_PORT, get_node_ip};
 use crate::disk::SimDisk;
 use crate::heap::allocate_for;
-use crate::link::{Counters, LinkConfig, LinkFault, LinkModel, Packet};
+use crate::link::{Counters, HwmpConfig, LinkConfig, LinkFault, LinkModel, Packet};
 use crate::process::Process;
 use crate::trace::{Trace, TracedEvent};
 
@@ -262,6 +262,10 @@ impl SimNetwork {
 
     pub fn apply_fault(&self, fault: &LinkFault) {
         self.access_model(|model| model.apply_fault(fault));
+    }
+
+    pub fn enable_path_discovery(&self, config: HwmpConfig) {
+        self.access_model(|model| model.enable_path_discovery(config));
     }
 
     pub fn set_delivery_faults(&self, faults: DeliveryFaults) {

@@ -20,6 +20,7 @@ use kvmesh_net::neighbors::NeighborConfig;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::cluster::ClusterSettings;
+use crate::links::Routing;
 use crate::policy::{LabPolicy, apply_overrides};
 use crate::process::child;
 use crate::workload::Scenario;
@@ -97,6 +98,7 @@ impl PolicyOptions {
             neighbor_count: self.neighbor_count,
             node_port,
             engine_profile: None,
+            routing: Routing::Free,
         })
     }
 }

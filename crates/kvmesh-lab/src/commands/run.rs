@@ -15,6 +15,7 @@ use super::{PolicyOptions, ProfileOptions, create_runtime};
 use crate::cluster::{Cluster, ClusterSettings, wait_until_mesh_is_idle};
 use crate::evidence::Evidence;
 use crate::files::{create_directory, write_file};
+use crate::links::Routing;
 use crate::process::{EngineSettings, PortReservation, ProcessCluster, count_file_descriptors};
 use crate::replay::Replay;
 use crate::report::{RESULT_FILE_NAMES, Report, write_trace};
@@ -37,6 +38,9 @@ pub struct ReplayOptions {
     policy_options: PolicyOptions,
     #[command(flatten)]
     profile_options: ProfileOptions,
+    /// What it costs the radios to find routes
+    #[arg(long, value_enum, default_value_t)]
+    routing: Routing,
     /// Also write trace.jsonl, with every node's events
     #[arg(long)]
     write_trace: bool,
@@ -151,6 +155,7 @@ fn prepare_run(options: &ReplayOptions, node_port: u16) -> Result<(Workload, Clu
         .policy_options
         .create_settings(workload.scenario.clone(), node_port)?;
     settings.engine_profile = options.profile_options.load_profile()?;
+    settings.routing = options.routing;
     create_directory(&options.output_directory)?;
     // An earlier run's results must not pass for those of a run that fails.
     for name in RESULT_FILE_NAMES {

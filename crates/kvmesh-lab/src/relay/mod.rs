@@ -53,9 +53,13 @@ impl Relay {
     pub fn start(settings: &ClusterSettings) -> Result<Self> {
         let socket = RelaySocket::bind().context("cannot bind the relay's UDP socket on `lo`")?;
         let port = socket.get_port()?;
+        let mut model = LinkModel::new(&create_link_config(&settings.scenario));
+        if let Some(config) = settings.routing.get_hwmp_config() {
+            model.enable_path_discovery(config);
+        }
         let shared = Arc::new(Shared {
             state: Mutex::new(State {
-                model: LinkModel::new(&create_link_config(&settings.scenario)),
+                model,
                 lag: LagStatistics::default(),
                 overflow_count: 0,
             }),

@@ -21,6 +21,7 @@ pub struct MeshRates {
     pub control_bytes_per_s: f64,
     /// The mean number of frames on the air.
     pub airtime_s_per_s: f64,
+    pub path_floods_per_s: f64,
 }
 
 /// Of the history's span, or of a day if that is longer, at the busiest node.
@@ -52,6 +53,7 @@ impl MeshRates {
             bytes_per_s: compute_rate(|counters| counters.control_bytes + counters.block_bytes),
             control_packets_per_s: compute_rate(|counters| counters.control_packets),
             control_bytes_per_s: compute_rate(|counters| counters.control_bytes),
+            path_floods_per_s: compute_rate(|counters| counters.path_floods),
             airtime_s_per_s: (end.airtime_s - start.airtime_s) / duration_s,
         }
     }

@@ -19,6 +19,7 @@ use crate::checker::{CaseCounts, check_promises};
 use crate::cluster::ClusterSettings;
 use crate::evidence::{Evidence, Violation, ViolationKind};
 use crate::files::{write_file, write_json_lines};
+use crate::links::Routing;
 use crate::policy::LabPolicy;
 use crate::workload::{Scenario, Workload};
 use control_traffic::ControlTraffic;
@@ -39,6 +40,7 @@ pub struct Report {
     pub policy: LabPolicy,
     pub node_policy: Policy,
     pub engine_profile: Option<EngineProfile>,
+    pub routing: Routing,
     pub is_simulated: bool,
     pub violations: BTreeMap<ViolationKind, usize>,
     /// Whether the policy breaks promises by design. The run fails regardless.
@@ -100,6 +102,7 @@ impl Report {
             policy: settings.policy,
             node_policy: settings.node_policy,
             engine_profile: settings.engine_profile,
+            routing: settings.routing,
             is_simulated: true,
             violations: ViolationKind::ALL
                 .map(|kind| (kind, select_kind(kind).count()))

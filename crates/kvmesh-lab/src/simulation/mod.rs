@@ -141,6 +141,10 @@ impl SimulatedCluster {
         }
         self.wait_until_joined().await?;
         tokio::time::sleep(COMMISSIONING_PERIOD).await;
+        // A real building is installed over weeks, so the lab's few minutes of it have free routes.
+        if let Some(config) = self.settings.routing.get_hwmp_config() {
+            self.network.enable_path_discovery(config);
+        }
         Ok(())
     }
 

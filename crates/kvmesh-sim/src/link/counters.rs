@@ -36,6 +36,10 @@ pub struct Counters {
     pub nodes: Vec<NodeCounters>,
     /// Summed over all links, so it can exceed `span`.
     pub airtime: [Duration; CLASS_COUNT],
+    /// Path requests that sources originated.
+    pub path_floods: u64,
+    /// Of path requests and replies, which no other count includes.
+    pub path_airtime: Duration,
     pub frames: u64,
     pub lost_frames: u64,
     pub corrupted_frames: u64,

@@ -1,6 +1,7 @@
 //! The radio mesh as a discrete-event model without I/O. Its driver supplies the time.
 
 mod counters;
+mod hwmp;
 mod medium;
 mod routing;
 mod topology;
@@ -15,12 +16,14 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 pub use counters::{CLASS_COUNT, Counters, NodeCounters, Volume};
+pub use hwmp::HwmpConfig;
 pub use topology::{LinkConfig, Topology};
 
 use crate::address::{Destination, resolve_destination};
+use hwmp::{Hwmp, PathFrame};
 use medium::Medium;
-use routing::Router;
-use topology::Graph;
+use routing::{Route, Router};
+use topology::{Graph, compute_airtime_ns};
 
 pub const MTU_BYTES: usize = 1500;
 pub const HEADER_BYTES: usize = 28;
@@ -70,8 +73,20 @@ struct LinkQueue {
     packets: VecDeque<Packet>,
 }
 
+struct QueuedPathFrame {
+    frame: PathFrame,
+    /// The sender, for a broadcast.
+    receiver: usize,
+    airtime_ns: u64,
+}
+
 #[derive(Default)]
 struct Radio {
+    /// Served before `queues`.
+    path_frames: VecDeque<QueuedPathFrame>,
+    /// Whether the first of `path_frames` contends or is in the air, instead of a packet.
+    is_sending_path_frame: bool,
+
     /// Served round-robin. The front one contends, and its first packet is the one in the air.
     queues: VecDeque<LinkQueue>,
     is_off: bool,
@@ -81,6 +96,10 @@ struct Radio {
 pub struct LinkModel {
     graph: Graph,
     router: Router,
+    /// `None` while routes are free.
+    hwmp: Option<Hwmp>,
+    /// The rate of broadcast frames.
+    basic_rate_mbps: f64,
     medium: Medium,
     radios: Vec<Radio>,
     /// The end time and sender of each frame in the air.
@@ -105,6 +124,8 @@ impl LinkModel {
         Self {
             graph: Graph::new(config),
             router: Router::new(node_count),
+            hwmp: None,
+            basic_rate_mbps: config.link_mbps[0],
             medium: Medium::new(node_count),
             radios: (0..node_count).map(|_| Radio::default()).collect(),
             frame_ends: BinaryHeap::new(),
@@ -128,20 +149,30 @@ impl LinkModel {
     /// Processes all events up to `now`. Every other method acts at the latest such time.
     pub fn advance_to(&mut self, now: Duration) {
         let target_ns = self.now_ns.max(now.as_nanos() as u64);
-        while let Some(&Reverse((end_ns, sender))) = self.frame_ends.peek()
-            && end_ns <= target_ns
+        while let Some(event_ns) = self.get_next_event_ns()
+            && event_ns <= target_ns
         {
-            self.frame_ends.pop();
-            self.set_time(end_ns);
-            self.finish_frame(sender);
+            self.set_time(event_ns);
+            match self.frame_ends.peek() {
+                Some(&Reverse((end_ns, sender))) if end_ns == event_ns => {
+                    self.frame_ends.pop();
+                    self.finish_frame(sender);
+                }
+                _ => drop(self.handle_discovery_deadline()),
+            }
         }
         self.set_time(target_ns);
     }
 
-    /// When the next frame ends.
+    /// When the next frame ends, or a path discovery acts.
     pub fn get_next_event_time(&self) -> Option<Duration> {
-        let Reverse((end_ns, _)) = self.frame_ends.peek()?;
-        Some(Duration::from_nanos(*end_ns))
+        self.get_next_event_ns().map(Duration::from_nanos)
+    }
+
+    fn get_next_event_ns(&self) -> Option<u64> {
+        let frame_end_ns = self.frame_ends.peek().map(|Reverse((end_ns, _))| *end_ns);
+        let deadline_ns = self.hwmp.as_ref().and_then(Hwmp::get_next_deadline_ns);
+        frame_end_ns.into_iter().chain(deadline_ns).min()
     }
 
     /// The next packet that has reached its destination, with its exact arrival time.
@@ -165,15 +196,15 @@ impl LinkModel {
             Destination::Unknown => counters.unknown_destination_packets += 1,
             Destination::Node(_) if size_bytes > MTU_BYTES => counters.oversized_packets += 1,
             Destination::Node(destination) => {
-                self.forward_packet(
+                let packet = Packet {
                     source,
-                    Packet {
-                        source,
-                        destination,
-                        class,
-                        payload,
-                    },
-                );
+                    destination,
+                    class,
+                    payload,
+                };
+                if let Some(packet) = self.resolve_path(packet) {
+                    self.forward_packet(source, packet);
+                }
             }
         }
     }
@@ -281,7 +312,10 @@ impl LinkModel {
             if radio.is_off == is_on {
                 radio.is_off = !is_on;
                 // The contending frame stays, because the medium refers to it. It is lost.
-                radio.queues.truncate(1);
+                radio
+                    .path_frames
+                    .truncate(radio.is_sending_path_frame.into());
+                radio.queues.truncate((!radio.is_sending_path_frame).into());
                 radio
                     .queues
                     .iter_mut()
@@ -351,26 +385,61 @@ impl LinkModel {
                     link,
                     packets,
                 });
-                if queues.len() == 1 {
+                if queues.len() == 1 && !self.radios[node].is_sending_path_frame {
                     self.request_turn(node);
                 }
             }
         }
     }
 
+    /// Queues `frame` for the first hop of `route`, or as a broadcast. Neither kind is lost on the
+    /// air: a broadcast has many senders, and the radio retries a unicast frame.
+    fn queue_path_frame(&mut self, node: usize, route: Option<Route>, frame: PathFrame) {
+        let mbps = route.map_or(self.basic_rate_mbps, |route| {
+            self.graph.links[route.link as usize].mbps
+        });
+        let radio = &mut self.radios[node];
+        if radio.path_frames.len() < QUEUE_CAPACITY_FRAMES {
+            radio.path_frames.push_back(QueuedPathFrame {
+                frame,
+                receiver: route.map_or(node, |route| route.next_hop as usize),
+                airtime_ns: compute_airtime_ns(frame.count_bytes(), mbps),
+            });
+        }
+        if radio.queues.is_empty() && !radio.is_sending_path_frame {
+            self.request_turn(node);
+        }
+    }
+
     fn request_turn(&mut self, sender: usize) {
-        if let Some(queue) = self.radios[sender].queues.front()
-            && self
-                .medium
-                .request_turn(&self.graph, sender, queue.receiver)
+        let radio = &mut self.radios[sender];
+        radio.is_sending_path_frame = !radio.path_frames.is_empty();
+        let receiver = (radio.path_frames.front().map(|queued| queued.receiver))
+            .or(radio.queues.front().map(|queue| queue.receiver));
+        if let Some(receiver) = receiver
+            && self.medium.request_turn(&self.graph, sender, receiver)
         {
             self.start_frame(sender);
         }
     }
 
     fn start_frame(&mut self, sender: usize) {
-        let queue = &self.radios[sender].queues[0];
-        let (size_bytes, class) = (queue.packets[0].count_frame_bytes(), queue.packets[0].class);
+        let radio = &self.radios[sender];
+        let (size_bytes, airtime_ns) = if radio.is_sending_path_frame {
+            let queued = &radio.path_frames[0];
+            self.counters.path_airtime += Duration::from_nanos(queued.airtime_ns);
+            (queued.frame.count_bytes(), queued.airtime_ns)
+        } else {
+            let queue = &radio.queues[0];
+            let (size_bytes, class) =
+                (queue.packets[0].count_frame_bytes(), queue.packets[0].class);
+            let link = &mut self.graph.links[queue.link];
+            let airtime_ns = link.compute_airtime_ns(size_bytes);
+            link.airtime_ns[class] = link.airtime_ns[class].saturating_add(airtime_ns);
+            self.counters.frames += 1;
+            self.counters.airtime[class] += Duration::from_nanos(airtime_ns);
+            (size_bytes, airtime_ns)
+        };
         let mut start_ns = self.now_ns;
         if self.graph.topology == Topology::Flat {
             start_ns = start_ns.max(
@@ -380,17 +449,32 @@ impl LinkModel {
             self.budget_used_until_ns = self.budget_used_until_ns.max(start_ns)
                 + size_bytes as u64 * 1_000_000_000 / FLAT_BUDGET_BYTES_PER_S;
         }
-        let link = &mut self.graph.links[queue.link];
-        let airtime_ns = link.compute_airtime_ns(size_bytes);
-        link.airtime_ns[class] = link.airtime_ns[class].saturating_add(airtime_ns);
-        self.counters.frames += 1;
-        self.counters.airtime[class] += Duration::from_nanos(airtime_ns);
         self.frame_ends
             .push(Reverse((start_ns.saturating_add(airtime_ns), sender)));
     }
 
+    fn release_turn(&mut self, sender: usize) {
+        self.medium
+            .release_turn(&self.graph, sender, &mut self.granted_senders);
+        for index in 0..self.granted_senders.len() {
+            self.start_frame(self.granted_senders[index]);
+        }
+        self.granted_senders.clear();
+        self.request_turn(sender);
+    }
+
     fn finish_frame(&mut self, sender: usize) {
         let radio = &mut self.radios[sender];
+        if let Some(queued) = radio
+            .path_frames
+            .pop_front_if(|_| radio.is_sending_path_frame)
+        {
+            self.release_turn(sender);
+            if !self.radios[sender].is_off {
+                self.deliver_path_frame(sender, queued.receiver, queued.frame);
+            }
+            return;
+        }
         let mut queue = radio
             .queues
             .pop_front()
@@ -405,14 +489,7 @@ impl LinkModel {
         let is_lost = radio.is_off || link.sample_loss(self.now_ns, &mut self.rng);
         let is_corrupted = link.corruption > 0.0 && self.rng.random::<f64>() < link.corruption;
 
-        self.medium
-            .release_turn(&self.graph, sender, &mut self.granted_senders);
-        for index in 0..self.granted_senders.len() {
-            self.start_frame(self.granted_senders[index]);
-        }
-        self.granted_senders.clear();
-        self.request_turn(sender);
-
+        self.release_turn(sender);
         if is_lost {
             self.counters.lost_frames += 1;
             return;

@@ -63,9 +63,13 @@ pub(super) struct Link {
     last_sample: Option<(u64, bool)>,
 }
 
+pub(super) fn compute_airtime_ns(size_bytes: usize, mbps: f64) -> u64 {
+    FRAME_OVERHEAD_NS.saturating_add((size_bytes as f64 * 8e3 / mbps) as u64)
+}
+
 impl Link {
     pub fn compute_airtime_ns(&self, size_bytes: usize) -> u64 {
-        FRAME_OVERHEAD_NS.saturating_add((size_bytes as f64 * 8e3 / self.mbps) as u64)
+        compute_airtime_ns(size_bytes, self.mbps)
     }
 
     /// Samples a two-state Markov process in continuous time. Advancing it per frame instead

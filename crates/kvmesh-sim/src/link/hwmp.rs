@@ -1,0 +1,253 @@
+//! The airtime and delay of 802.11s path discovery, as Linux performs it. Packets still follow the
+//! router's paths. See journal/path-discovery.md.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::{LinkModel, Packet};
+
+/// The time unit of 802.11.
+const TU_NS: u64 = 1_024_000;
+/// A source refreshes a path that it uses within this time of its expiry, or after it.
+const PATH_REFRESH_NS: u64 = 1_000_000_000;
+/// An expired path still carries packets for this long.
+const PATH_RETENTION_NS: u64 = 600_000_000_000;
+const MIN_REQUEST_INTERVAL_NS: u64 = 10 * TU_NS;
+/// Per destination. The oldest is dropped.
+const MAX_PENDING_PACKET_COUNT: usize = 10;
+/// The management header, the action code, the element header and the checksum.
+const ACTION_FRAME_OVERHEAD_BYTES: usize = 32;
+
+/// The values of `iw dev IFACE set mesh_param`.
+#[derive(Clone, Copy, Debug)]
+pub struct HwmpConfig {
+    active_path_timeout_tu: u64,
+    min_discovery_timeout_ms: u64,
+    max_retry_count: u32,
+    /// `mesh_nolearn`.
+    skips_discovery_of_peers: bool,
+}
+
+impl HwmpConfig {
+    pub const LINUX_DEFAULTS: Self = Self {
+        active_path_timeout_tu: 5000,
+        min_discovery_timeout_ms: 100,
+        max_retry_count: 4,
+        skips_discovery_of_peers: false,
+    };
+    /// Those of docs/wifi.md.
+    pub const PRESCRIBED: Self = Self {
+        active_path_timeout_tu: 65535,
+        min_discovery_timeout_ms: 1000,
+        max_retry_count: 1,
+        skips_discovery_of_peers: true,
+    };
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct PathKey {
+    source: usize,
+    target: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum PathFrame {
+    /// Broadcast once by every radio but the target's. The number is the source's sequence number.
+    Request(PathKey, u64),
+    Reply(PathKey),
+}
+
+impl PathFrame {
+    pub fn count_bytes(self) -> usize {
+        ACTION_FRAME_OVERHEAD_BYTES
+            + match self {
+                Self::Request(..) => 37,
+                Self::Reply(_) => 31,
+            }
+    }
+}
+
+#[derive(Default)]
+struct Discovery {
+    pending_packets: VecDeque<Packet>,
+    request_count: u32,
+    deadline_ns: u64,
+    /// Whether a radio other than the target's may still reply from its own path.
+    accepts_intermediate_reply: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Path {
+    expiry_ns: Option<u64>,
+    /// Of the latest request that originated at the path's target.
+    sequence_number: u64,
+}
+
+impl Path {
+    fn is_active(self, now_ns: u64) -> bool {
+        (self.expiry_ns).is_some_and(|expiry_ns| now_ns < expiry_ns + PATH_RETENTION_NS)
+    }
+}
+
+pub(super) struct Hwmp {
+    config: HwmpConfig,
+    /// Indexed by node, then by target.
+    paths: Vec<Vec<Path>>,
+    discoveries: BTreeMap<PathKey, Discovery>,
+    deadlines: BTreeSet<(u64, PathKey)>,
+    /// Per node, the earliest time of its next request.
+    next_request_times_ns: Vec<u64>,
+}
+
+impl Hwmp {
+    pub fn get_next_deadline_ns(&self) -> Option<u64> {
+        self.deadlines.first().map(|(time_ns, _)| *time_ns)
+    }
+
+    fn refresh_path(&mut self, node: usize, target: usize, now_ns: u64) {
+        self.paths[node][target].expiry_ns =
+            Some(now_ns + self.config.active_path_timeout_tu * TU_NS);
+    }
+
+    fn insert_discovery(&mut self, key: PathKey, discovery: Discovery) {
+        self.deadlines.insert((discovery.deadline_ns, key));
+        self.discoveries.insert(key, discovery);
+    }
+
+    fn remove_discovery(&mut self, key: PathKey) -> Option<Discovery> {
+        let discovery = self.discoveries.remove(&key)?;
+        self.deadlines.remove(&(discovery.deadline_ns, key));
+        Some(discovery)
+    }
+}
+
+impl LinkModel {
+    /// From now on, sources discover their paths. None is known at first.
+    pub fn enable_path_discovery(&mut self, config: HwmpConfig) {
+        let node_count = self.node_count();
+        self.hwmp = Some(Hwmp {
+            config,
+            paths: vec![vec![Path::default(); node_count]; node_count],
+            discoveries: BTreeMap::new(),
+            deadlines: BTreeSet::new(),
+            next_request_times_ns: vec![0; node_count],
+        });
+    }
+
+    /// Starts a discovery if `packet` needs one. Returns `packet` unless it has to wait for that.
+    pub(super) fn resolve_path(&mut self, packet: Packet) -> Option<Packet> {
+        let Some(hwmp) = &mut self.hwmp else {
+            return Some(packet);
+        };
+        let (source, target, now_ns) = (packet.source, packet.destination, self.now_ns);
+        let expiry_ns = hwmp.paths[source][target].expiry_ns;
+        if source == target
+            || self.radios[source].is_off
+            || (hwmp.config.skips_discovery_of_peers
+                && self.graph.find_link(source, target).is_some())
+            || expiry_ns.is_some_and(|expiry_ns| now_ns + PATH_REFRESH_NS < expiry_ns)
+        {
+            return Some(packet);
+        }
+        let key = PathKey { source, target };
+        let is_active = hwmp.paths[source][target].is_active(now_ns);
+        let mut discovery = hwmp.remove_discovery(key).unwrap_or(Discovery {
+            deadline_ns: now_ns,
+            accepts_intermediate_reply: !is_active,
+            ..Discovery::default()
+        });
+        let mut packet = Some(packet);
+        discovery
+            .pending_packets
+            .extend(packet.take_if(|_| !is_active));
+        if discovery.pending_packets.len() > MAX_PENDING_PACKET_COUNT {
+            discovery.pending_packets.pop_front();
+            self.counters.tail_drops += 1;
+        }
+        hwmp.insert_discovery(key, discovery);
+        packet
+    }
+
+    /// Sends the next request of the discovery whose deadline has come, or ends it.
+    pub(super) fn handle_discovery_deadline(&mut self) -> Option<()> {
+        let hwmp = self.hwmp.as_mut()?;
+        let (_, key) = *hwmp.deadlines.first()?;
+        let mut discovery = hwmp.remove_discovery(key)?;
+        if discovery.request_count > hwmp.config.max_retry_count || self.radios[key.source].is_off {
+            self.counters.unreachable_packets += discovery.pending_packets.len() as u64;
+            return None;
+        }
+        discovery.deadline_ns = hwmp.next_request_times_ns[key.source];
+        if discovery.deadline_ns > self.now_ns {
+            hwmp.insert_discovery(key, discovery);
+            return None;
+        }
+        hwmp.next_request_times_ns[key.source] = self.now_ns + MIN_REQUEST_INTERVAL_NS;
+        let timeout_ms = hwmp.config.min_discovery_timeout_ms << discovery.request_count;
+        discovery.deadline_ns = self.now_ns + timeout_ms * 1_000_000;
+        discovery.request_count += 1;
+        hwmp.insert_discovery(key, discovery);
+        let own_path = &mut hwmp.paths[key.source][key.source];
+        own_path.sequence_number += 1;
+        let request = PathFrame::Request(key, own_path.sequence_number);
+        self.counters.path_floods += 1;
+        self.queue_path_frame(key.source, None, request);
+        Some(())
+    }
+
+    /// Delivers `frame`, which `sender` has transmitted. A request has no `receiver` but its sender.
+    pub(super) fn deliver_path_frame(&mut self, sender: usize, receiver: usize, frame: PathFrame) {
+        match frame {
+            PathFrame::Request(key, sequence_number) => {
+                for index in 0..self.graph.adjacency[sender].len() {
+                    let node = self.graph.adjacency[sender][index].0 as usize;
+                    self.receive_path_request(node, sender, key, sequence_number);
+                }
+            }
+            PathFrame::Reply(key) => drop(self.receive_path_reply(receiver, key)),
+        }
+    }
+
+    fn receive_path_request(
+        &mut self,
+        node: usize,
+        sender: usize,
+        key: PathKey,
+        sequence_number: u64,
+    ) -> Option<()> {
+        let hwmp = self.hwmp.as_mut().filter(|_| !self.radios[node].is_off)?;
+        hwmp.refresh_path(node, sender, self.now_ns);
+        let path = &mut hwmp.paths[node][key.source];
+        if path.sequence_number >= sequence_number {
+            return None;
+        }
+        path.sequence_number = sequence_number;
+        hwmp.refresh_path(node, key.source, self.now_ns);
+        if node != key.target {
+            let has_reply = hwmp.paths[node][key.target].is_active(self.now_ns)
+                && (hwmp.discoveries.get_mut(&key)).is_some_and(|discovery| {
+                    std::mem::take(&mut discovery.accepts_intermediate_reply)
+                });
+            self.queue_path_frame(node, None, PathFrame::Request(key, sequence_number));
+            has_reply.then_some(())?;
+        }
+        self.send_path_reply(node, key)
+    }
+
+    fn send_path_reply(&mut self, node: usize, key: PathKey) -> Option<()> {
+        let route = self.router.find_route(&self.graph, node, key.source)?;
+        self.queue_path_frame(node, Some(route), PathFrame::Reply(key));
+        Some(())
+    }
+
+    fn receive_path_reply(&mut self, node: usize, key: PathKey) -> Option<()> {
+        let hwmp = self.hwmp.as_mut().filter(|_| !self.radios[node].is_off)?;
+        hwmp.refresh_path(node, key.target, self.now_ns);
+        if node != key.source {
+            return self.send_path_reply(node, key);
+        }
+        for packet in hwmp.remove_discovery(key)?.pending_packets {
+            self.forward_packet(node, packet);
+        }
+        Some(())
+    }
+}
