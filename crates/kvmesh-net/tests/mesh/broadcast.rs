@@ -1,15 +1,20 @@
 //! Batches of records in a large mesh: their cost, and their recovery from faults.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
-use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
+use kvmesh_core::identity::NodeId;
+use kvmesh_net::mesh::{MemberTopic, Mesh, MeshView, TemplateHistory, Urgency};
+use kvmesh_net::transport::{PeerDirectory, Service, Transport};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::cluster::{Cluster, has_template_text, sleep_seconds};
+use crate::cluster::{Cluster, create_key_pair, has_template_text, sleep_seconds};
 use crate::scale::set_nearest_peers;
 
 const TOPIC: MemberTopic = MemberTopic::TemplateAdvertisement;
@@ -176,5 +181,98 @@ fn confirmed_publication_spreads_without_its_origin_and_without_a_batcher() {
         cluster.network.kill_node(origin);
         let has_text = |mesh: &Mesh| has_template_text(mesh, "second");
         (cluster.wait_until(indices[5..].iter().copied(), 300, has_text)).await;
+    });
+}
+
+/// Returns a mesh in which the next new template waits for the batcher.
+async fn start_cluster_with_paced_publications() -> Cluster {
+    let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
+    for name in ["kitchen", "garage"] {
+        let mesh = &cluster.meshes[0];
+        (cluster.operator.publish_template(mesh, name, name).await).unwrap();
+    }
+    sleep_seconds(30).await;
+    cluster
+}
+
+/// Queues advertisements that take the packet budget for half an hour, and outrank a publication.
+async fn saturate_batcher(cluster: &Cluster) {
+    for index in 0..BOX_COUNT {
+        publish_advertisement(cluster, index, 800, Urgency::Normal);
+        cluster.meshes[index].set_advertisement_priority(0, 10);
+    }
+    sleep_seconds(30).await;
+}
+
+#[test]
+fn advertisements_of_higher_priority_do_not_starve_a_publication() {
+    run_simulation(async {
+        let cluster = start_cluster_with_paced_publications().await;
+        saturate_batcher(&cluster).await;
+        cluster.publish_template(0, "first").await.unwrap();
+        let has_text = |mesh: &Mesh| has_template_text(mesh, "first");
+        let delay = cluster.wait_until(0..BOX_COUNT, 330, has_text).await;
+        println!("publication after {delay:.1?}");
+    });
+}
+
+#[test]
+fn edit_releases_the_withheld_revision_that_it_supersedes() {
+    run_simulation(async {
+        let cluster = start_cluster_with_paced_publications().await;
+        saturate_batcher(&cluster).await;
+        cluster.publish_template(0, "first").await.unwrap();
+        cluster.publish_template(0, "second").await.unwrap();
+        let has_previous_text = |mesh: &Mesh| {
+            let views = TemplateHistory::get_scopes("house").map(|scope| mesh.export_view(&scope));
+            let view = MeshView::decode(mesh.operator_key(), &MeshView::concatenate(views));
+            (TemplateHistory::new(&view.unwrap(), "house").find_previous_text())
+                .is_ok_and(|text| &*text == "first")
+        };
+        let delay = (cluster.wait_until(0..BOX_COUNT, 60, has_previous_text)).await;
+        println!("both revisions after {delay:.1?}");
+    });
+}
+
+struct PermissiveDirectory;
+
+impl PeerDirectory for PermissiveDirectory {
+    fn get_credential(&self) -> Bytes {
+        Bytes::new()
+    }
+
+    fn authorize_peer(&self, _: &NodeId, _: &[u8]) -> bool {
+        true
+    }
+
+    fn get_address(&self, _: &NodeId) -> Option<SocketAddr> {
+        None
+    }
+}
+
+#[test]
+fn publication_bypasses_a_batcher_that_acknowledges_it_but_sends_no_batch() {
+    run_simulation(async {
+        let cluster = start_cluster_with_paced_publications().await;
+        let indices = sort_indices_by_id(&cluster);
+        let transport = Transport::start(
+            &cluster.network.start_node(indices[0]),
+            &create_key_pair(indices[0]),
+            Arc::new(PermissiveDirectory),
+        );
+        let mut requests = transport.receive_datagrams(Service::Records);
+        tokio::spawn(async move {
+            while let Some(request) = requests.recv().await {
+                if let Some(responder) = request.responder {
+                    // The response `()` consists of the protocol version.
+                    responder.respond(&request.payload[..1]);
+                }
+            }
+        });
+        cluster.publish_template(indices[9], "first").await.unwrap();
+        let has_text = |mesh: &Mesh| has_template_text(mesh, "first");
+        let delay = (cluster.wait_until(indices[1..].iter().copied(), 540, has_text)).await;
+        println!("publication after {delay:.1?}");
+        assert!(delay.as_secs() > 60, "expected a withheld publication");
     });
 }

@@ -12,7 +12,7 @@ use super::BroadcastState;
 use super::batch::{Batch, BatchId, CHUNK_BYTES, FULL_BATCH_CHUNK_COUNT};
 use super::relay::{BATCH_LIFETIME, REPETITION_DELAY};
 use super::tree::Epoch;
-use super::withheld::Entry;
+use super::withheld::{Entry, is_new_template};
 use crate::mesh::protocol::MAX_ANNOUNCEMENT_COUNT;
 use crate::mesh::record::{Record, RecordId};
 use crate::mesh::state::State;
@@ -28,6 +28,8 @@ const LAZY_BATCH_DELAY: Duration = Duration::from_secs(3600);
 const MIN_TREE_AGE: Duration = Duration::from_secs(90);
 /// Links change, and a tree can lose a subtree unnoticed.
 const MAX_TREE_AGE: Duration = Duration::from_secs(6 * 3600);
+/// Within this time of a batch with a publication, the next batch gives publications no precedence.
+const PUBLICATION_BACKOFF: Duration = Duration::from_secs(60);
 /// The pacing delay changes with the budget.
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -113,6 +115,7 @@ impl State {
     }
 
     /// Urgent records go first, and lazy ones last. Within a class, the submitters take turns.
+    /// Publications precede all in at least every second batch, so that none is starved.
     fn select_paced_records(&self) -> Vec<Arc<Record>> {
         let mut queue: Vec<_> = self
             .iter_queued_records()
@@ -127,7 +130,12 @@ impl State {
             *record_count += 1;
             *round_number = *record_count;
         }
-        queue.sort_by_key(|(round_number, entry, _)| (entry.urgency, *round_number));
+        let is_publication_due = (self.broadcast.publication_batch_time)
+            .is_none_or(|time| time.elapsed() > PUBLICATION_BACKOFF);
+        queue.sort_by_key(|(round_number, entry, record)| {
+            let has_precedence = is_publication_due && is_new_template(record);
+            (!has_precedence, entry.urgency, *round_number)
+        });
         let allows_lazy_records = self.broadcast.budget.allows_lazy_records();
         fill_batch((queue.into_iter()).map(|(_, entry, record)| {
             (

@@ -68,6 +68,8 @@ pub struct BroadcastState {
     recent_records: VecDeque<(RecordId, Instant)>,
     /// When this box accepted the latest new templates, newest first.
     publication_times: VecDeque<Instant>,
+    /// When the latest paced batch arrived, if it had a new template.
+    publication_batch_time: Option<Instant>,
     /// When this box last was the source of a batch.
     own_batch_time: Option<Instant>,
     /// Whether that batch may have missed many boxes.

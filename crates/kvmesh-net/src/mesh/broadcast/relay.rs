@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::BroadcastRequest;
 use super::batch::{Batch, BatchId, CHUNK_BYTES, Chunk, ChunkResponse};
 use super::tree::Epoch;
+use super::withheld::is_new_template;
 use crate::mesh::Mesh;
 use crate::mesh::protocol::{
     Announcement, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy, encode_message,
@@ -111,6 +112,13 @@ impl Mesh {
             .collect();
         let ids: Vec<_> = records.iter().map(|record| record.id).collect();
         let mut state = self.lock_state();
+        let mut publications = records.iter().filter(|record| is_new_template(record));
+        // A repeated publication must not prolong the withholding of others.
+        if (publications.clone())
+            .any(|record| state.needs_record(&record.id) || state.is_withheld(&record.id))
+        {
+            state.broadcast.withheld_records.reset_stall_timeouts();
+        }
         state.broadcast.withheld_records.begin_relay(&ids);
         state.receive_records(sender, &batch.records);
         let broadcast = &mut state.broadcast;
@@ -123,6 +131,7 @@ impl Mesh {
         if batch.is_paced {
             broadcast.batcher = Some(batch.source);
             broadcast.batcher_failure_time = None;
+            broadcast.publication_batch_time = publications.next().map(|_| Instant::now());
             broadcast.budget.charge_paced(packet_count);
         } else {
             broadcast

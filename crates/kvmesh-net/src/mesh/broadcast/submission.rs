@@ -68,7 +68,7 @@ impl State {
     fn get_next_submission_deadline(&self) -> Option<Instant> {
         (self.broadcast.withheld_records.entries.values())
             .filter_map(|entry| entry.deadlines.as_ref())
-            .map(|deadlines| deadlines.submission_time.min(deadlines.release_time))
+            .map(|deadlines| deadlines.submission_time.min(deadlines.get_release_time()))
             .min()
     }
 
@@ -88,7 +88,7 @@ impl Mesh {
             let (submission, deadline) = {
                 let mut state = self.lock_state();
                 state.prune_withheld_records();
-                state.release_records(|deadlines| deadlines.release_time <= Instant::now());
+                state.release_records(|deadlines| deadlines.get_release_time() <= Instant::now());
                 (
                     state.take_submission(),
                     state.get_next_submission_deadline(),

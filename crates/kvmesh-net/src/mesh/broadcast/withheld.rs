@@ -26,6 +26,9 @@ const BATCHER_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 /// The same for a record whose batch is in flight.
 const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Withheld publications are pushed over all links once no batch has carried a new one for this
+/// long. A working batcher needs at most `BUDGET_WINDOW`, its own delays and a tree construction.
+const PUBLICATION_STALL_TIMEOUT: Duration = Duration::from_secs(480);
 /// New templates per window that bypass the pacing.
 const MAX_URGENT_PUBLICATION_COUNT: usize = 2;
 const PUBLICATION_PRIORITY: u16 = 1;
@@ -49,7 +52,15 @@ pub struct Entry {
 pub struct Deadlines {
     pub submission_time: Instant,
     /// When the record is pushed over all links after all.
-    pub release_time: Instant,
+    release_time: Instant,
+    /// The same for a publication, unless a batch carries another one before.
+    stall_time: Option<Instant>,
+}
+
+impl Deadlines {
+    pub fn get_release_time(&self) -> Instant {
+        (self.stall_time).map_or(self.release_time, |time| time.min(self.release_time))
+    }
 }
 
 #[derive(Default)]
@@ -79,6 +90,14 @@ impl WithheldRecords {
         })
     }
 
+    pub(super) fn reset_stall_timeouts(&mut self) {
+        let stall_times = (self.entries.values_mut())
+            .filter_map(|entry| entry.deadlines.as_mut()?.stall_time.as_mut());
+        for stall_time in stall_times {
+            *stall_time = Instant::now() + PUBLICATION_STALL_TIMEOUT;
+        }
+    }
+
     pub(super) fn begin_relay(&mut self, ids: &[RecordId]) {
         self.relayed_ids.extend(ids);
     }
@@ -98,7 +117,7 @@ pub fn is_batchable(record: &Record) -> bool {
     )
 }
 
-fn is_new_template(record: &Record) -> bool {
+pub fn is_new_template(record: &Record) -> bool {
     record.header.key.topic == Topic::Template && record.header.version == 1
 }
 
@@ -210,6 +229,7 @@ impl State {
             entry.deadlines.get_or_insert(Deadlines {
                 submission_time: Instant::now() + delay,
                 release_time: Instant::now() + WITHHOLDING_TIMEOUT + backlog_duration,
+                stall_time: None,
             });
         }
     }
@@ -253,9 +273,21 @@ impl State {
             }
             if record.header.key.topic == Topic::Template {
                 entry.priority = PUBLICATION_PRIORITY;
+                if let Some(deadlines) = &mut entry.deadlines {
+                    deadlines.stall_time = Some(Instant::now() + PUBLICATION_STALL_TIMEOUT);
+                }
             }
             broadcast.batcher_wakeup.notify_one();
             broadcast.submission_wakeup.notify_one();
+        }
+        // An edit is not paced, and a box that has it needs the earlier revision for a rollback.
+        for superseded in self.records.superseded().get_by_key(&record.header.key) {
+            if let Some(entry) = entries.get_mut(&superseded.id)
+                && let Some(deadlines) = &mut entry.deadlines
+            {
+                deadlines.release_time = Instant::now();
+                broadcast.submission_wakeup.notify_one();
+            }
         }
         is_batched
     }
