@@ -216,6 +216,14 @@ fn advertisements_of_higher_priority_do_not_starve_a_publication() {
     });
 }
 
+/// Whether a rollback of the template `house` on `mesh` would restore `expected_text`.
+fn has_previous_text(mesh: &Mesh, expected_text: &str) -> bool {
+    let views = TemplateHistory::get_scopes("house").map(|scope| mesh.export_view(&scope));
+    let view = MeshView::decode(mesh.operator_key(), &MeshView::concatenate(views));
+    (TemplateHistory::new(&view.unwrap(), "house").find_previous_text())
+        .is_ok_and(|text| &*text == expected_text)
+}
+
 #[test]
 fn edit_releases_the_withheld_revision_that_it_supersedes() {
     run_simulation(async {
@@ -223,13 +231,8 @@ fn edit_releases_the_withheld_revision_that_it_supersedes() {
         saturate_batcher(&cluster).await;
         cluster.publish_template(0, "first").await.unwrap();
         cluster.publish_template(0, "second").await.unwrap();
-        let has_previous_text = |mesh: &Mesh| {
-            let views = TemplateHistory::get_scopes("house").map(|scope| mesh.export_view(&scope));
-            let view = MeshView::decode(mesh.operator_key(), &MeshView::concatenate(views));
-            (TemplateHistory::new(&view.unwrap(), "house").find_previous_text())
-                .is_ok_and(|text| &*text == "first")
-        };
-        let delay = (cluster.wait_until(0..BOX_COUNT, 60, has_previous_text)).await;
+        let has_revisions = |mesh: &Mesh| has_previous_text(mesh, "first");
+        let delay = (cluster.wait_until(0..BOX_COUNT, 60, has_revisions)).await;
         println!("both revisions after {delay:.1?}");
     });
 }
@@ -274,5 +277,40 @@ fn publication_bypasses_a_batcher_that_acknowledges_it_but_sends_no_batch() {
         let delay = (cluster.wait_until(indices[1..].iter().copied(), 540, has_text)).await;
         println!("publication after {delay:.1?}");
         assert!(delay.as_secs() > 60, "expected a withheld publication");
+    });
+}
+
+#[test]
+fn edits_do_not_wait_for_an_exhausted_budget() {
+    run_simulation(async {
+        let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
+        saturate_batcher(&cluster).await;
+        for version in 1..=9 {
+            (cluster.publish_template(0, &version.to_string()).await).unwrap();
+        }
+        let has_edits = |mesh: &Mesh| has_previous_text(mesh, "8");
+        let delay = cluster.wait_until(0..BOX_COUNT, 60, has_edits).await;
+        println!("all edits after {delay:.1?}");
+    });
+}
+
+#[test]
+fn publication_bypasses_a_broken_tree_whose_batcher_stopped() {
+    run_simulation(async {
+        let cluster = start_cluster_with_paced_publications().await;
+        // Builds the tree.
+        publish_advertisement(&cluster, 0, 320, Urgency::Normal);
+        sleep_seconds(100).await;
+        let indices = sort_indices_by_id(&cluster);
+        let (batcher, running_indices) = (indices[0], &indices[1..BOX_COUNT - 20]);
+        for index in &indices[BOX_COUNT - 20..] {
+            cluster.network.kill_node(*index);
+        }
+        cluster.publish_template(batcher, "first").await.unwrap();
+        sleep_seconds(1).await;
+        cluster.network.kill_node(batcher);
+        let has_text = |mesh: &Mesh| has_template_text(mesh, "first");
+        let delay = (cluster.wait_until(running_indices.iter().copied(), 90, has_text)).await;
+        println!("publication after {delay:.1?}");
     });
 }
