@@ -373,23 +373,28 @@ fn altered_advertisements_change_no_answer_and_prevent_no_attestation() {
 }
 
 #[test]
-fn copies_are_charged_for_their_actual_length() {
+fn an_advertisement_that_understates_its_length_causes_no_computation() {
     run_simulation(async {
         let mesh = TestMesh::start(NODE_COUNT, Settings::default()).await;
+        let mut compute_times_s = Vec::new();
         for slot in 0..24 {
             let text = format!("{slot} {}", "a ".repeat(8000));
             // A cancelled prompt makes the advertiser serve the text.
             drop(mesh.nodes[0].submit(create_marked_request(&text)).unwrap());
             let mut advertisement = create_advertisement(&text, false);
-            (advertisement.token_count, advertisement.use_count) = (512, 1e9);
-            advertisement.key_hashes.truncate(2);
+            advertisement.use_count = 1e9;
+            // The first advertisement is the honest control.
+            if slot > 0 {
+                advertisement.token_count = 512;
+                advertisement.key_hashes.truncate(2);
+            }
             publish_advertisement(mesh.get_mesh(0), slot, &advertisement);
             sleep_seconds(400).await;
+            compute_times_s.push(mesh.nodes[1].get_status().background_compute_s);
         }
-        let compute_s = mesh.nodes[1].get_status().background_compute_s;
         assert!(
-            (100.0..900.0).contains(&compute_s),
-            "compute_s is {compute_s}"
+            compute_times_s[0] > 100.0 && compute_times_s[23] <= compute_times_s[0],
+            "compute_times_s is {compute_times_s:?}"
         );
     });
 }
