@@ -350,3 +350,45 @@ delay. An SD card was not measured. Ranges cover three runs, each with one first
 | From the start until all blocks are verified, and so advertised | 30 s | 4.2 to 7.7 s |
 
 With full-size blocks, [verification](../docs/architecture.md#verification-after-a-restart) is bound by the card.
+
+## Revocation delay
+
+In the simulator, with the stand-in engine.
+The time from `kvmesh revoke` until the last connected box has dropped the revoked one, when 20 % of
+the boxes lost power just before. Those restart 90 s later. Workload seed 1, at commit 13734e8.
+
+| Workload | Boxes | During its peak: trials, slowest | Idle: trials, slowest | After a restart: slowest |
+| --- | --- | --- | --- | --- |
+| `peak-building` | 600 | 5, 8.0 s | 10, 8.3 s | 1.3 s |
+| `peak-flat` | 600 | 5, 8.1 s | 10, 8.3 s | 1.2 s |
+| `scale-building` | 1,000 | 3, 8.1 s | 10, 9.1 s | 1.6 s |
+| `scale-flat` | 1,000 | 3, 9.4 s | 10, 9.5 s | 1.6 s |
+
+```sh
+cargo run --release -p kvmesh-lab --example measure_revocation runs/workloads/peak-building.jsonl
+```
+
+## Exhaustion
+
+In the simulator, with the stand-in engine. The last column is the same test with the limit disabled. The three rows on
+verifications and signatures were measured during the development of 0.5.0.
+
+| Attempt | Defense | Cost to a victim | Without |
+| --- | --- | --- | --- |
+| 60,000 requests in 10 minutes | One budget per peer and service in the [transport](../docs/transport.md#rate-limits) | 13 MB sent, 0.3 MB of heap | 66 MB sent |
+| 90,000 packets without a key | Budgets per source address and in total | 91 KB sent; a new box joins meanwhile | 3.2 MB sent |
+| 1,000 members fill their record quotas | A [total size](../docs/membership.md#records) per topic, shared fairly | 25 MB of heap, 19 MB of flash | 143 MB of flash |
+| 7,200 record rewrites in 2 hours, among 6 boxes | Boxes refuse rewrites above a rate, which is lower in a larger mesh | 1,098 accepted, 0.4 MB written | All accepted |
+| 1,600 enrolments with one invitation | A limit per open invitation | 1.3 MB of heap; another invitation still works | All listed |
+| 100 false trending templates in 200 minutes | A share of the background compute per advertiser | 516 s of compute | 2,345 s |
+| 80 requests to verify short suffixes of long published templates | The same share per requester, charged for the whole template | 563 s of compute | Over 2,000 s |
+| 100 requests to verify texts that are never sent | 16 of the 64 verifications per requester | Another member's request is accepted | It is refused |
+| Valid signatures from 29 surplus keys | A certificate keeps the 8 signatures that count most | None | The verifier's own is displaced |
+| 16 false advertisements with the highest count | A share of the flash per advertiser | 18 of 48 MB | 47 MB |
+| 20,000 block reads for empty ranges | A budget of uploaded tokens per member | 4,100 reads | All read |
+| 20 downloads that are never read | 2 of the 3 uploads per member | Another box still fetches | It is refused at first |
+| 1,800 links and unlinks in 2 hours | A limit on how often a peer becomes a neighbor | 482 packets among 23 boxes | 22,794 |
+| Announcing a template and never sending it | Another holder takes over after 20 s | The delay | It does not arrive |
+
+Honest traffic uses at most a tenth of any budget of the transport. With `kvmesh-lab simulate WORKLOAD --write-trace`, seed 1 of
+`peak-building`, `stampede-building` and `faults-building` has no `peer_throttled` event.
