@@ -374,27 +374,27 @@ fn altered_advertisements_change_no_answer_and_prevent_no_attestation() {
 
 #[test]
 fn an_advertisement_that_understates_its_length_causes_no_computation() {
-    run_simulation(async {
-        let mesh = TestMesh::start(NODE_COUNT, Settings::default()).await;
-        let mut compute_times_s = Vec::new();
-        for slot in 0..24 {
-            let text = format!("{slot} {}", "a ".repeat(8000));
-            // A cancelled prompt makes the advertiser serve the text.
-            drop(mesh.nodes[0].submit(create_marked_request(&text)).unwrap());
-            let mut advertisement = create_advertisement(&text, false);
-            advertisement.use_count = 1e9;
-            // The first advertisement is the honest control.
-            if slot > 0 {
-                advertisement.token_count = 512;
-                advertisement.key_hashes.truncate(2);
+    for (is_understated, expected_compute_s) in [(false, 100.0..900.0), (true, 0.0..0.001)] {
+        run_simulation(async {
+            let mesh = TestMesh::start(NODE_COUNT, Settings::default()).await;
+            for slot in 0..24 {
+                let text = format!("{slot} {}", "a ".repeat(8000));
+                // A cancelled prompt makes the advertiser serve the text.
+                drop(mesh.nodes[0].submit(create_marked_request(&text)).unwrap());
+                let mut advertisement = create_advertisement(&text, false);
+                advertisement.use_count = 1e9;
+                if is_understated {
+                    advertisement.token_count = 512;
+                    advertisement.key_hashes.truncate(2);
+                }
+                publish_advertisement(mesh.get_mesh(0), slot, &advertisement);
+                sleep_seconds(400).await;
             }
-            publish_advertisement(mesh.get_mesh(0), slot, &advertisement);
-            sleep_seconds(400).await;
-            compute_times_s.push(mesh.nodes[1].get_status().background_compute_s);
-        }
-        assert!(
-            compute_times_s[0] > 100.0 && compute_times_s[23] <= compute_times_s[0],
-            "compute_times_s is {compute_times_s:?}"
-        );
-    });
+            let compute_s = mesh.nodes[1].get_status().background_compute_s;
+            assert!(
+                expected_compute_s.contains(&compute_s),
+                "compute_s is {compute_s} with is_understated {is_understated}"
+            );
+        });
+    }
 }
