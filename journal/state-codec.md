@@ -1,0 +1,104 @@
+# The state codec
+
+**Problem.** Every headline figure of 0.4.0 assumed 4,096 bytes of state per token and free local hits. SmolLM2-135M
+has 23,040. We first made the lab charge real costs (`--engine-profile`). With the `f16` profile, `faults-building`
+(simulator, one seed) had a p99 excess TTFT of 54 s, and `textbook` fetched next to nothing: a 2 to 8 Mbps link carries
+11 to 43 tokens/s, and a box computes 43.
+
+**Decision.** Round keys (before RoPE) and values inside the forward pass, and send the integer codes. The computing
+box attends to the rounded state too, so computed and fetched state stay bit-identical. llama.cpp needs no patch: its
+evaluation callback pauses once per layer. `crates/kvmesh-codec/src/layer.rs` has the arithmetic. An earlier PyTorch
+study and C++ prototype chose its outline: weight errors by the output's Fisher matrix, decorrelate, predict from the
+previous layer, and keep position 0 nearly exact. It reached 2,850 bytes with 26 MB of f16 matrices, and decoded in 7.6 %
+of a prefill.
+
+All timings are from a shared 32 vCPU AMD EPYC VM at a load average of 17 to 100. None is from a quiet machine or from ARM.
+
+## Transform or per-channel
+
+Both are built, and a calibration file selects one (`--per-channel`). Simulated `peak-building`, seeds 1 to 3, each with
+its measured profile:
+
+| Design | Bytes per token | KL, English | Import, % of a prefill | Calibration | Excess TTFT p50 / p95 / p99 (s) | Airtime (s/s) |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Transform** | 2,830 | 0.0062 | 5.0 | 13.6 MB | 1.13 / 6.81 / 9.73 | 1.5 |
+| Per-channel | 5,236 | 0.0070 | 1.7 | 0.3 MB | 0.90 / 11.08 / 17.25 | 2.7 |
+
+The transform loses 0.2 s at the median, where local hits pay for decoding, and gains 7.5 s at p99. The per-channel
+design's recall was not measured.
+
+## Changes from the prototype
+
+Sizes by layer are entropies on the calibration text for layers 1, 5, 12, 20 and 28.
+
+| Option | Result | Kept |
+| --- | --- | --- |
+| 8-bit matrices, 16-bit inputs | Half the file. Rounding the analysis matrix adds 0.2 to 1.4 % of distortion. Integer sums are equal for every batch size and kernel | Yes |
+| A predictor of rank 128, 96 or 64 instead of 384 | 15, 20 or 25 % more bytes, and more distortion, to save 17 to 33 % of the decoder's products | No |
+| One of 16 magnitude levels per token and layer selects the tables | 5 % fewer bytes, for 15 bytes of side information | Yes |
+| Code layer 0 instead of recomputing it from the tokens | 24 bytes more, but no second use of the model's weights | Yes |
+| One ANS stack per token instead of per slice | About 6 bytes more. Truncation and export become list operations: export fell from 1.2 % of a prefill (`f16`) to 0.04 % | Yes |
+| Position 0 as 16-bit fixed point instead of f16 | No record can express a NaN or an overflow | Yes |
+| Random gaps in the calibration's positions, and text in five non-Latin languages | Meant for long prefixes and other scripts. Not measured by itself | Yes |
+| 80 % instead of 50 % of the metric from quotations | Recall of 672 tuning facts 67.0 instead of 64.4 % (`f16`: 65.3 %), at 2,897 instead of 2,954 bytes and KL 0.0062 instead of 0.0058. The recall difference may be noise | Yes |
+| Calibrate on each box | 1 CPU-hour, and floating-point results that need not agree. The file is built into the binary instead | No |
+
+## Quality
+
+Held-out texts, in llama.cpp, with the prompt rounded and the answer not, as in a box. docs/real-model.md has the table.
+**One text misses the aim of KL 0.01 with SmolLM2-135M:** Dutch, at 0.0115; the tuning set's Italian had 0.006 to 0.008. We did not
+tune again on it. SmolLM2-360M recalled 3 fewer of 48 tool IDs and 2 fewer of 192 facts than `f16`: 2.1 points together, against an
+aim of 2, in too small a sample to decide. About half of each KL is llama.cpp's own rounding of activations: `q8_0` state has 0.0024 to 0.0047.
+Our first recall texts used eight rooms with the same three facts each; `f16` recalled only 30 %, so we made the facts distinct.
+
+## Speed
+
+A matrix is 4.4 million products per token, and a prefill over 106 million. Encoding needs three matrices, and decoding
+two and 11,520 symbols. At AVX2's 32 products per cycle, and a guessed 6 cycles per symbol, we expected
+decoding to take 3.8 % of a prefill. **It takes 5 to 7 %, and misses the aim of 4 %.**
+
+| Relative to an `f16` prefill of about 1,000 tokens | Added prefill time (%) | Import (%) |
+| --- | --- | --- |
+| First version, 1 thread | 6.8, 6.2 | 6.3, 6.3 |
+| First version, 4 threads | 8.1 | 6.2 |
+| Final, 1 thread, wall time | 13.9, 10.8, -0.5, 10.0 | 6.0, 5.9, 5.2, 6.4 |
+| Final, 1 thread, CPU time | 8.0, -2.6, 15.3 | 6.7, 5.7, 6.2 |
+| Final, 4 threads (the profile is the first run) | 5.3, -1.1, 17.3, 0.2, -0.7, 10.9 | 5.0, 4.8, 5.1, 4.7, 5.0, 5.3 |
+| SmolLM2-360M, 1 thread, CPU time | 1.4, 4.2, 15.5 | 6.8, 6.2, 7.5 |
+| SmolLM2-360M, 1 thread, wall time | 20.1, 4.4 | 6.1, 5.5 |
+| SmolLM2-360M, 4 threads | -19.1, 9.9 | 3.0, 5.3 |
+
+The prefill figures are too noisy to confirm the aim of 8 %: the 13 final ones of SmolLM2-135M have a mean of 6.7 %. By CPU samples, an import
+is about 33 % predictor, 27 % synthesis, 23 % entropy decoding and 17 % conversion and copying.
+
+- The 8-bit kernel for small codes has half the instructions, but made synthesis only about a fifth faster than the predictor.
+- Entropy decoding first stalled on 8 KB tables. With 4 KB tables, and all tokens of a channel in turn, it went from about 5.9 to 4.4 ns per
+  symbol, still twice our guess.
+- Not built: dot-product kernels (VNNI, ARM's SDOT), 8-bit inputs for the predictor, and decoded copies on flash.
+  At 20 MB/s, restoring 1,200 tokens takes 1.56 s coded and 1.53 s as `f16`, so such copies would gain nothing.
+
+## Real processes
+
+On one machine, behind the emulator, slowed to a box's speed.
+
+| A new box's TTFT for 1,200 tokens at 8 Mbps (s), alternately | 0.4.0 | Coded |
+| --- | --- | --- |
+| Load average 45 to 100 | 16.2, 24.4, 17.3 | 8.4, 10.2, 5.9 |
+| Load average 40 to 80 | 16.2, 16.3, 20.6 | 5.75, 5.70, 5.76 |
+
+**This misses the aim of 5 s.** By calculation, 1,042 tokens take 3.3 s on the link, the import 1.2 s and the question 0.5 s.
+Slices arrive from the back, so they are decoded only after the transfer; decoding them meanwhile would take the CPU from the front.
+
+| 100 boxes, 151 prompts | TTFT p50 / p95 (s) | Local / fetched / computed tokens |
+| --- | --- | --- |
+| Simulation with the profile | 2.73 / 34.5 | 140,208 / 28,518 / 36,902 |
+| Processes, load average up to 100 | 6.72 / 68.9 | 133,458 / 33,060 / 40,574 |
+| Processes, repeated at a load average of 17 to 80 | 3.00 / 34.7 | 139,623 / 29,194 / 38,275 |
+
+The second run agrees within 10 %. The first probably lacked CPU time. No answer was wrong or missing; the other promises were not checked. The mesh starts cold and has three times the peak's load.
+
+## Left as they were
+
+- **The default context stays at 4,096 tokens** (peak RSS 364 MB). One prompt of 8,097 tokens reached 508 MB, above the limit of 480.
+- **The arm64 build still uses ARMv8.0 kernels.** `llama-cpp-sys-2` fixes that unless its backends are shared libraries. Other
+  kernels would also change the fingerprint of upgraded boxes.
