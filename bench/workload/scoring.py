@@ -25,8 +25,8 @@ def compute_percentiles(values: list[float], digit_count: int = 2) -> dict[str, 
     return percentiles
 
 
-def score_runs(run_directories: list[Path]) -> dict[str, dict[str, Any]]:
-    """Return percentiles by tag. Each directory holds workload.jsonl and prompts.jsonl."""
+def collect_samples(run_directories: list[Path]) -> dict[str, list[tuple[float, float]]]:
+    """Return each prompt's TTFT and excess TTFT by tag. Each directory holds workload.jsonl and prompts.jsonl."""
     samples: dict[str, list[tuple[float, float]]] = defaultdict(list)
     for directory in run_directories:
         records, results = load_run(directory)
@@ -38,6 +38,11 @@ def score_runs(run_directories: list[Path]) -> dict[str, dict[str, Any]]:
             ttft_s = result["ttft_s"] if is_correct else math.inf
             for tag in {"all", records[index].get("tag", "all")}:
                 samples[tag].append((ttft_s, max(0, ttft_s - ideal_ttfts[index])))
+    return samples
+
+
+def score_runs(run_directories: list[Path]) -> dict[str, dict[str, Any]]:
+    """Return percentiles by tag."""
     return {
         tag: {
             "prompt_count": len(pairs),
@@ -45,5 +50,5 @@ def score_runs(run_directories: list[Path]) -> dict[str, dict[str, Any]]:
             "ttft_s": compute_percentiles([ttft_s for ttft_s, _ in pairs]),
             "excess_ttft_s": compute_percentiles([excess_s for _, excess_s in pairs]),
         }
-        for tag, pairs in sorted(samples.items())
+        for tag, pairs in sorted(collect_samples(run_directories).items())
     }
