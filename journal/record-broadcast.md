@@ -62,6 +62,25 @@ instead of 0.5 to 2.4 s. With 1 % and 50 % of the boxes patched to ignore batche
   over its other links. None of the 300 seeds then lacks a change.
 - **Chunks below the safe MTU.** They avoid probes, but are 16 % smaller, and probes cost about as much.
 
+## Bounding the delay of a confirmed template
+
+With the first version, `fuzz --nodes 600` failed `surviving_change` on 7 of 16 seeds. They passed once edits were never
+paced and batched templates were announced on all links. The fuzzer has two template names, so it rarely paces a new
+template. Three more faults were found by reading, and reproduced with 200 simulated boxes:
+
+| Fault | Fix | Time to the last box, before | After |
+|---|---|---|---|
+| Advertisements of priority 2 or more starve a new template | Templates lead at least every second batch | over 330 s | 242 s |
+| The batcher acknowledges a template and sends no batch | Holders push it after 8 minutes without a batch that has a new template | over 540 s | 480 s |
+| An edit overtakes the first revision, so that other boxes cannot roll back | The edit releases that revision | over 60 s | 0.9 s |
+
+"Before" is the test's timeout; the code's only bound was 2 hours. Two options were rejected without a measurement. A fixed
+timeout of minutes would flood the whole backlog of a bulk publication, and strict precedence would let that backlog starve
+advertisements.
+
+Simulator, building, seed 1, before and after: the busiest five minutes have 332 and 355 control packets/s in `published`,
+and 331 and 335 in `publication-burst`. The p99 TTFT is 12.69 and 12.66 s, and 25.74 s in both.
+
 ## Open
 
 - 1,000 templates of 7 KB that are published at once need about 14 hours to reach all boxes (computed).
