@@ -13,7 +13,7 @@ from audit.operator import TEMPLATE_NAME
 from audit.scenario import Scenario, create_messages
 from audit.stand_in import run_stand_in
 
-PAUSE_S = 20.0
+PAUSE_DURATIONS_S = (2.0, 4.0, 7.0, 12.0, 20.0)
 
 
 def list_stored_texts(scenario: Scenario, name: str) -> tuple[set[frozenset[str]], set[str]]:
@@ -91,15 +91,15 @@ def run_catch_up_scenario(scenario: Scenario) -> None:
                 pass
         for index in reversed(half):
             request_current_text(scenario, index, f"{action} of all nodes without the edit")
-    for index in rng.sample(scenario.indices, 2):
+    for index, pause_s in enumerate(PAUSE_DURATIONS_S):
         process = scenario.nodes[index].process
         process.send_signal(signal.SIGSTOP)
         try:
             edit_without_nodes([index])
         finally:
-            threading.Timer(PAUSE_S, process.send_signal, [signal.SIGCONT]).start()
+            threading.Timer(pause_s, process.send_signal, [signal.SIGCONT]).start()
         # The request is in the socket when the process resumes.
-        request_current_text(scenario, index, "pause")
+        request_current_text(scenario, index, f"a pause until {pause_s} s after the edit")
     with scenario.partition_nodes([0]):
         edit_without_nodes([0])
         request_current_text(scenario, 0, "partition", is_planted=True)
