@@ -123,6 +123,55 @@ Reading found two limits, which were not reproduced:
 - An upload's reads wait while a prompt reads cached blocks, also private ones. A member that downloads can thus see that a box is
   used, and roughly how long the cached prefix is.
 
+## The audit of 0.5.0
+
+A model that wrote none of the product ran it, on real processes on a shared 32 vCPU VM at load averages of 20 to 75.
+
+| Promise | Checks |
+| --- | --- |
+| Identical answers, also with the state codec; damaged state is never used | `identical`, `partial_answer` |
+| Every prompt is answered, and computing resumes within 2 s | `answered`, `fallback` |
+| At most 3 contacts, and no broadcast | `peer_limit`, `unicast`, `socket_calls` |
+| Saved means durable, and catalogs follow within 30 s, also for copies saved in groups | `durability`, `save_order`, `catalog_delay` |
+| Private text, state, keys and summary bits stay on their box | `private_*`, `fetch_scope`, `summary_bits`, `encrypted_*`, `file_mode` |
+| Confirmed changes survive, and a revoked box gets nothing | `three_copies`, `change*`, `*_text`, `revo*` |
+| Limits of memory and flash; complete responses | `memory`, `cache_budget`, `framing`, `token_counts` |
+
+The other new promises have scenarios in `bench/audit_features.py`. Their planted violations are real events, and all were detected.
+
+| Scenario | Promise and faults | Planted violation | On 0.4.0 |
+| --- | --- | --- | --- |
+| `forgery` | No single box changes an answer: the only holder forges its state after or before it signs. `audit_promises.py --dishonest` does so under random faults | No box requires signatures | |
+| `verifiers` | Two of five verifiers are dead or cut off, and the others still hold or fetch every text | The origin is cut off | |
+| `unshare` | Neither text nor state leaves afterwards, despite a kill or a running prompt | No `unshare` | State left in 4 of 4 |
+| `encryption` | No file has private text or state, and `reset` overwrites the key | A decrypted file; no `reset` | |
+| `merge` | Edits on alternating halves all survive, from one or two computers, with two copies wiped | All three copies wiped | Edits lost in 4 of 4 |
+| `catch-up` | The first answer after a kill, a pause, or an old or empty disk has the current text | A partition | Wrong or 404 in 8 of 38 |
+| `naming` | A name and its withdrawal survive their author's disk | Each is checked at the wrong time | |
+| `preemption` | Interrupted prompts have identical output | An edited answer, only in the record | |
+
+### First pass
+
+It ran on `d382414` and `4e431ca`: eight runs with random faults, of which two had the real model, one upgraded from 0.4.0 and two had a
+forging member, and the disk audit, the pause audit and every scenario. None of the random runs' 3,015 answers was wrong, and catalogs took at most 10.1 s.
+
+**One wrong answer was reproduced,** by hand, after a review had predicted it. In a mesh of 0.4.0, the publishing box forged its state, and two boxes fetched
+151 and 183 tokens of it. Right after their upgrade, each answered wrongly twice, and rightly 30 s later. A partly fetched block has its box's own
+signature, so only the idle recomputation finds it.
+
+**Busy boxes fetch far less.** With the real model and seed 2, 57 of 130 answers had fetched state on 0.4.0, and 10 of 108 now; with 6 nodes, 1 of 50.
+These are single runs. The likely cause is that a verifier needs idle time, which this load hardly leaves. The audit thus also checks fewer fetches than before.
+
+Five results changed the audit instead of the product. These changes have had no second reviewer.
+
+| Result | Change |
+| --- | --- |
+| `private_state` reported a private block with 2 unknown tokens | They start the next turn. A private block may now hold those, and its box's system messages on an edited template |
+| It reported the forging member's own files | That member's files and answers are exempt |
+| One of 8 texts was in no verifier's files after 180 s | The verifier held it in memory, for a later save. The check now asks each box for each text, after 90 s |
+| The first forged files were invalid, so the run passed for no reason | A run fails unless the forging member itself answers wrongly |
+| In the first `forgery` scenario, no box asked the forging member | It is now the only holder. It then uploaded 1.2 MB, of which no token was used |
+
 ## Assumptions, checked against the source
 
 | Assumption | Source | Holds |
@@ -259,6 +308,15 @@ A model that wrote none of these changes read their diffs. It did not plant bugs
 | `45445cd` | The profile test has no preload, and expects a read to overlap an import | **As strict:** an exact time, with the same tolerance |
 | `d0f1c0f`, `cdc30cf` | Other cases in the ignored benchmark of waits | **Unchanged:** no assertion was removed |
 | `3cfb0f9` | The compatibility test again requires hits on the box that did not publish, which `fbc95b0` had dropped; so does the upgrade test | **Stricter** about hits. No test requires a right answer from old blocks before a dishonest publisher is revoked or audited, and the [rule](trust.md#blocks-that-040-stored) does not give one |
+
+The auditor reviewed that reviewer's own changes, and the later ones:
+
+| Commit | Change | Decision |
+| --- | --- | --- |
+| `fbc95b0`, `3cfb0f9` | The compatibility test lost and regained one box's local hits | **Unchanged** in sum |
+| `23ce4ce`, `8bbc067` | A preempted prompt is charged until its suspension; valid slots for false advertisements | **Stricter** |
+| `d382414` | Exactly 20 computed tokens after a rebuild, instead of fewer than 10 | **Weaker by 11 tokens; accepted.** It still fails without the rebuild of 1,800 tokens |
+| `4027bae` | An upgraded box of the mixed mesh may or may not recompute | **Weaker; accepted** as a test of the new rule. That rule allows the wrong answer [above](#first-pass) |
 
 ## Can the checker fail?
 
