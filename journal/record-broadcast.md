@@ -86,6 +86,6 @@ and 331 and 335 in `publication-burst`. The p99 TTFT is 12.69 and 12.66 s, and 2
 - 1,000 templates of 7 KB that are published at once need about 14 hours to reach all boxes (computed).
 - A box that restarts can download a withheld template in its freshness check, and then floods it.
 - Syncs after restarts are outside the budget: `faults` still has 79 record packets/s, against 86.
-- The large regression `joining-boxes-resume-behind-slow-relays` misses its revocation deadline; the other ten pass. In it and nine
+- The large regression `joining-boxes-resume-behind-slow-relays` missed its revocation deadline; the other ten passed. In it and nine
   copies with another start order, that deadline was missed 3 times with batches and once without. Keeping joining boxes out of
-  the tree, which is not applied, gave no such miss (at most 57.5 s of 60), but two late catalogs.
+  the tree, as is now done, gave no such miss (at most 57.5 s of 60), but two late catalogs.

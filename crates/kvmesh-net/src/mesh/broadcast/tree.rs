@@ -171,6 +171,10 @@ impl Mesh {
 
     pub(super) fn receive_tree_offer(&self, peer: NodeId, epoch: Epoch, status: TreeStatus) {
         let mut state = self.lock_state();
+        // A joining box has only distant links, which its join needs. A later sync attaches it.
+        if !state.has_synced && !state.link_table.has_nearby_peers() {
+            return;
+        }
         let is_linked = state.link_table.links.contains_key(&peer);
         if let Some(tree) = &mut state.broadcast.tree
             && !epoch.is_newer_than(tree.epoch)
