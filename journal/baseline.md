@@ -1,7 +1,7 @@
 # The baseline and how the lab measures it
 
 The baseline is commit **3e9117bc73d5cc4f36b7cd2898ef92570da6bf1e** (tag `baseline`) with
-`--policy textbook`. Its figures are in `docs/baseline.md`. The commit already contains the later
+`--policy textbook`. Its figures are in [the runs before 0.5.0](runs-before-0.5.md#the-baseline). The commit already contains the later
 mechanisms, behind switches that `textbook` turns off, so both share transport and engine.
 
 ## Problem: hours of history before a real-time run

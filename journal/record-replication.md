@@ -7,7 +7,7 @@ clock, and under 5 packets/s for an idle mesh of 600. A 200-byte record appears 
 peak, and a trending 7 KB text is useful only if it arrives within seconds.
 
 All figures are from one seed of `crates/kvmesh-net/tests/mesh`, or of a variant of it that printed
-progress every 20 virtual seconds. The final ones are in `docs/membership.md`.
+progress every 20 virtual seconds. The final ones are in [the runs before 0.5.0](runs-before-0.5.md#records).
 
 ## Structure
 

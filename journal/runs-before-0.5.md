@@ -14,8 +14,8 @@ and other failures in bold, and [some promises are not tested](../docs/guarantee
 | Test | Runs on | Commit |
 | --- | --- | --- |
 | [Audit](../docs/testing.md#the-audit) | Real processes with faults: 7 runs with the stand-in engine, 2 with a real model | `13734e8` |
-| [Fuzz](../docs/emulator.md#random-faults) | The simulator with random faults: 10,000 small seeds, and 160 large ones of 600 nodes. Also 10 large ones that were selected as the hardest | `13734e8` |
-| [Soak](../docs/emulator.md#the-soak) | The simulator: 7 days with 40 to 600 nodes, and 60 days with 40. The one with 600 ran at `71cf983`; five of up to 200 were repeated at `13734e8` | `fe0fb04` |
+| [Fuzz](../docs/testing.md#random-faults) | The simulator with random faults: 10,000 small seeds, and 160 large ones of 600 nodes. Also 10 large ones that were selected as the hardest | `13734e8` |
+| [Soak](../docs/testing.md#the-soak) | The simulator: 7 days with 40 to 600 nodes, and 60 days with 40. The one with 600 ran at `71cf983`; five of up to 200 were repeated at `13734e8` | `fe0fb04` |
 | [Machines](../docs/testing.md#separate-machines) | Virtual machines with power losses: one run of 101 boxes, one of 612. A third, with 61 boxes, ran at `13734e8` | `fe0fb04` |
 | A name in code font | `cargo test --workspace NAME`, unless it is a script | The current one |
 
@@ -38,7 +38,7 @@ Audit figures cover both engines unless the row names one.
 | **2. Every prompt is answered** | | | |
 | A running box answers every prompt | Audit; Fuzz; Machines | 4,824 prompts; all seeds; all runs | Kept. A box with a blank card that reaches no member refuses template names |
 | Computing starts within 2 s of abandoning a fetch | Audit; Fuzz | 172; 44,842 fetches | Kept |
-| A prompt is at most 0.5 s slower than with a local cache alone, even if its holder fails | Fuzz; [Failing holders](../docs/emulator.md#failing-holders) | Every answer; 360 trials, and 356 prompts under `faults` | Kept, in the simulator |
+| A prompt is at most 0.5 s slower than with a local cache alone, even if its holder fails | Fuzz; [Failing holders](../docs/testing.md#failing-holders) | Every answer; 360 trials, and 356 prompts under `faults` | Kept, in the simulator |
 | A flash read that hangs delays a prompt by at most 5 s | `prompt_is_computed_when_flash_reads_hang` | 1 test | Kept |
 | Background work yields within 0.2 s | `background_work_yields_to_a_prompt` | 1 test | Kept |
 | **3. Few contacts** | | | |
@@ -51,7 +51,7 @@ Audit figures cover both engines unless the row names one.
 | A transient read error loses no block, and a hung read blocks no save or upload | `read_errors::`, `a_hung_read` | 8 tests | Kept |
 | A block is reported only after both fsyncs, also when calls fail | `bench/audit_disk.py` | 719 saves, 192 failed system calls | Kept |
 | **5. Current catalogs** | | | |
-| New blocks reach neighbors' catalogs within 30 s, and old ones within 60 s of a power cut to the building | Fuzz | 56 million deadlines | Kept in all random seeds. **Broken** in 2 of the 10 hardest, [by up to 17 s](../docs/emulator.md#results) |
+| New blocks reach neighbors' catalogs within 30 s, and old ones within 60 s of a power cut to the building | Fuzz | 56 million deadlines | Kept in all random seeds. **Broken** in 2 of the 10 hardest, [by up to 17 s](#random-faults) |
 | | Audit | 29,598 deadlines | Kept: at most 9.2 s |
 | The same after a restart with a large cache | `large_cache::` | 30,000 blocks, on a simulated card of 20 MB/s | Kept for new blocks and the most valuable ones. **Broken** for [what the card cannot read in 20 s](../docs/architecture.md#verification-after-a-restart) |
 | Summaries do not drift from stores | Soak | 137 days | Kept |
@@ -69,12 +69,12 @@ Audit figures cover both engines unless the row names one.
 | **Operator changes** | | | |
 | A confirmed change is on three boxes, and survives power losses and old or empty disks | Audit | 313 publications; 18 kills of the whole mesh, with two of the copies wiped | Kept |
 | | Fuzz; Machines | 55,928 changes; 451 publications and 52 revocations | Kept |
-| A publication, activation or rollback puts the intended text into effect, and loses no earlier text | Audit; `template_races::` | 78 edits, of which 26 were rollbacks from a second computer; 10 tests | Kept. Two computers in different partitions [can both be confirmed](../docs/membership.md#limits) |
+| A publication, activation or rollback puts the intended text into effect, and loses no earlier text | Audit; `template_races::` | 78 edits, of which 26 were rollbacks from a second computer; 10 tests | Kept. Two computers in different partitions [can both be confirmed](../docs/protocol.md#limits-of-records) |
 | A box inserts a template's current text, also after a start on an old disk | Audit; `old_disk_catches_up`, `slow_first_sync` | 67 answers; 2 tests | Kept if it reaches a member within 10 s of its start, and syncs within 60 s. At `13734e8`, which waited only 10 s, **one other answer had the previous text** |
 | A box catches up after a pause, and answers no stale request | `bench/audit_pause.py`; `resumed_box`, `pauses::` | 4 pauses of real processes; 4 tests | Kept |
 | A new box joins over a path that loses 90 %, and a probe is amplified at most threefold | `lossy_join::`, `repetition::` | All their tests | Kept |
 | A revocation reaches every connected box within a minute | Fuzz | 82,738 deadlines | Kept in all random seeds. **Broken** in 2 of the 10 hardest, for boxes in their first join over a path that loses 95 % |
-| | Audit; Machines; [simulated peaks](../docs/threat-model.md#non-members-and-revoked-boxes) and [partitions](../docs/membership.md#measurements) | 9; 11; 56 and 35 revocations | Kept, with [limits in partitions](../docs/membership.md#limits) |
+| | Audit; Machines; [simulated peaks](../docs/threat-model.md#non-members-and-revoked-boxes) and [partitions](#records) | 9; 11; 56 and 35 revocations | Kept, with [limits in partitions](../docs/protocol.md#limits-of-records) |
 | A non-member or revoked box receives nothing, even from a box with an old or empty disk | Audit; Fuzz; `non_member_gets_no_data`, `revocation_ends_open_streams`, `catch_up::` | 164 publications, 167 prompts and 91 neighbors; all seeds; 6 tests | Kept, **except by [a box that reaches none with the revocation](../docs/threat-model.md#non-members-and-revoked-boxes)** |
 | The operator's guide works, command by command | `--test operator_guide` | 8 tests | Kept |
 | Files of 0.1.0, 0.2.0 and 0.3.0 open whole | `--test compatibility` | 3 data directories of each | Kept |
@@ -375,9 +375,9 @@ verifications and signatures were measured during the development of 0.5.0.
 
 | Attempt | Defense | Cost to a victim | Without |
 | --- | --- | --- | --- |
-| 60,000 requests in 10 minutes | One budget per peer and service in the [transport](../docs/transport.md#rate-limits) | 13 MB sent, 0.3 MB of heap | 66 MB sent |
+| 60,000 requests in 10 minutes | One budget per peer and service in the [transport](../docs/protocol.md#rate-limits) | 13 MB sent, 0.3 MB of heap | 66 MB sent |
 | 90,000 packets without a key | Budgets per source address and in total | 91 KB sent; a new box joins meanwhile | 3.2 MB sent |
-| 1,000 members fill their record quotas | A [total size](../docs/membership.md#records) per topic, shared fairly | 25 MB of heap, 19 MB of flash | 143 MB of flash |
+| 1,000 members fill their record quotas | A [total size](../docs/protocol.md#records) per topic, shared fairly | 25 MB of heap, 19 MB of flash | 143 MB of flash |
 | 7,200 record rewrites in 2 hours, among 6 boxes | Boxes refuse rewrites above a rate, which is lower in a larger mesh | 1,098 accepted, 0.4 MB written | All accepted |
 | 1,600 enrolments with one invitation | A limit per open invitation | 1.3 MB of heap; another invitation still works | All listed |
 | 100 false trending templates in 200 minutes | A share of the background compute per advertiser | 516 s of compute | 2,345 s |
@@ -392,3 +392,275 @@ verifications and signatures were measured during the development of 0.5.0.
 
 Honest traffic uses at most a tenth of any budget of the transport. With `kvmesh-lab simulate WORKLOAD --write-trace`, seed 1 of
 `peak-building`, `stampede-building` and `faults-building` has no `peer_throttled` event.
+
+## Random faults
+
+Under `default`. A small seed takes about 1 s of one core, and a large one 2 to 7 minutes. With 600 nodes, the
+generator sends about 10,000 prompts an hour to empty caches.
+
+| `kvmesh-lab fuzz`, at `13734e8` | `--seeds 0..10000` | `--seeds 0..100 --nodes 600` | `--seeds 1000..1060 --nodes 600` |
+| --- | --- | --- | --- |
+| Failed seeds | None | None | None |
+| Answers | 643,567 | 116,651 | 69,544 |
+| Answers with fetched state | 114,175 | 20,976 | 13,051 |
+| Prompts that abandoned a fetch | 18,490 | 2,527 | 1,359 |
+| Lookups | 239,114 | 37,110 | 23,574 |
+| Checks of a saved block | 2,157,374 | 897,477 | 514,883 |
+| Catalog deadlines | 25,301,654 | 18,961,416 | 11,258,901 |
+| Confirmed changes | 54,864 | 644 | 420 |
+| Revocation deadlines | 46,798 | 22,762 | 13,178 |
+| Worst catalog delay (limit 30 s) | 17.6 s | 26.2 s | 26.9 s |
+| The same after a power cut (60 s) | 39.1 s | 38.8 s | 53.1 s |
+| Worst revocation delay (60 s) | 16.6 s | 26.0 s | 15.0 s |
+| Worst prompt delay (0.5 s) | 0.4 s | 0.2 s | 0.3 s |
+
+The last column's seeds were never used for tuning. The deadlines hold with high probability, not with certainty.
+Of large seeds 100 to 599, those with the most slow or lossy boxes were tried on 0.3.0. Ten failed, and **four of them still fail**.
+They are saved in `crates/kvmesh-lab/tests/large_regressions/failing`. Any change of timing moves such a seed by several seconds.
+
+| Seeds | Missed deadline | Cause |
+| --- | --- | --- |
+| 234, 327 | A revocation, after up to 148 s | Boxes in their first join, whose path to the only join address loses about 95 % of the packets. They serve nobody meanwhile |
+| 401 | Catalogs, after up to 47 s | Many boxes at 0.5 Mbps are routed through one relay, whose queue stays full |
+| 354 | One pair's catalogs, after 31 s | A long pause of many boxes ends while many are at 0.5 Mbps |
+
+In none of these runs was an answer wrong or missing, a saved block or confirmed change lost, a private key sent, or a
+revoked node served by one that had to know.
+
+### Planted bugs
+
+The table is from the development of 0.5.0, just after two signatures were introduced.
+
+| Planted bug | Reported as | Seeds of 40 | Saved cases |
+| --- | --- | --- | --- |
+| No fsync of a block | `durability` | 38 | 19 |
+| No fsync of the block directory | `durability` | 34 | 18 |
+| No fsync of records | `confirmed_change` | 38 | 25 |
+| No checksum of slices | `wrong_answer` | 17 | 10 |
+| One fingerprint for all models | `wrong_answer` | 6 | 2 |
+| Blocks advertised unverified after a restart | `durability` | 21 | 10 |
+| Private keys in summaries | `privacy` | 40 | 28 |
+| Sharing ends one token late | `privacy` | 40 | 29 |
+| Summaries 30 s late | `catalog_delay` | 40 | 30 |
+| No limit of contacts | `peer_limit` | 16 | 3 |
+| Computing waits for the fetch | `fetch_delay` | 15 | 10 |
+| A change confirmed before peers save it | `confirmed_change` | 27 | 14 |
+| Templates not loaded after a restart | `surviving_change` | 18 | 8 |
+| A revoked box is still admitted | `revoked_fetch` | 13 | 12 |
+| Revocations not passed on | `revocation_delay` | 13 | 15 |
+| No catch-up after a start | `revoked_contact_after_start` | 0 | 2 |
+| Blocks written in place | `durability` | 27 | 15 |
+| Loaded records count as durable | `confirmed_change` | 0 | 1 |
+| A prompt defers no disk operation | `prompt_delay` | 1 | 4 |
+| No neighbor is admitted | `has_neighbors` | 40 | 30 |
+| Computing stops for 3 s when a fetch is abandoned | `slow_fallback` | 29 | 17 |
+| A prompt fails if a cached block is unreadable | `unanswered` | 28 | 15 |
+| Every prompt is announced by multicast | `broadcast` | 40 | 29 |
+| One signature is accepted | `wrong_answer` | 4 | 4 |
+| A revoked signer still counts | `wrong_answer` | 0 | 1 |
+| A block is not compared with its certificate | `wrong_answer` | 4 | 1 |
+| A signature of other state counts | `wrong_answer` | 8 | 2 |
+| Later blocks do not inherit signers | `wrong_answer` | 0 | 2 |
+
+### Failing holders
+
+| Test | Prompts | Largest delay against computing locally |
+| --- | --- | --- |
+| `holder_failure` | 360, of which 187 abandoned a transfer that had delivered state | Under 1 ms |
+| `simulate` of `faults-building` and `faults-flat`, seeds 11 to 15 | 11,392 on live nodes, all answered; 356 abandoned a fetch | 0.03 s |
+
+The simulator charges no time for verifying or importing state.
+
+## The soak
+
+None of these 12 soaks had a violation. They checked 1,094,943 answers, 16,458 stores and 385,174 copies of summaries.
+The one with 600 nodes ran at `71cf983`, and the others at `fe0fb04`. Each cell is that of the worst seed.
+Five of them, with 40, 100 and 200 nodes for 7 days, were repeated at `13734e8`, again without a violation.
+
+| Nodes | Days | Seeds | Mean heap on the last day | Its growth per day | Other files | Most flash writes of a node in a day | Time on one core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 40 | 7 | 1 to 3 | 0.77 MB | 1.0 % | 163 KB | 95 MB | 2 min |
+| 100 | 7 | 1 to 3 | 0.90 MB | 0.9 % | 153 KB | 131 MB | 5 min |
+| 200 | 7 | 1 to 3 | 1.01 MB | 1.0 % | 213 KB | 137 MB | 12 min |
+| 400 | 7 | 1 | 1.18 MB | 0.6 % | 324 KB | 142 MB | 29 min |
+| 600 | 7 | 1 | 1.39 MB | 1.4 % | 419 KB | 148 MB | About 1 h, with 3 GB |
+| 40 | 60 | 1 | 0.80 MB | 0.08 % | 175 KB | 96 MB | 15 min |
+
+On its worst day, a node used 2.1 % of its time for background compute, and 0.46 % of its airtime for control traffic.
+With 40 nodes the heap is level from day 10. With 600 it still grows by 19 KB a day in the first week, and no longer
+soak of that size was run. [The journal](flat-memory.md) attributes the heap to its allocations.
+
+## Speed of the link model
+
+On a shared 32 vCPU AMD EPYC VM under heavy load.
+`cargo test -p kvmesh-sim` checks hand-calculated cases. With 1,000 nodes and random traffic,
+`cargo run --release -p kvmesh-sim --example measure_link_model` gives:
+
+| Topology | Million frames per second, at up to 2,000 packets/s offered | Saturated |
+| --- | --- | --- |
+| `building` | 1.6 to 2.5 | 0.17 |
+| `flat` | 0.7 | 0.15 |
+
+## Records
+
+At commit 13734e8, in virtual time.
+A revocation on one side of a partition of `building` with 600 boxes, where that side is a random set. Five trials per size:
+
+```sh
+cargo test --release -p kvmesh-net --test mesh random_sides -- --include-ignored --show-output
+```
+
+| Boxes on the side | 2 | 5 | 12 | 23 | 60 | 120 | 300 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Until all of them have it, slowest trial (s) | 37 | 42 | 39 | 37 | 29 | 31 | 16 |
+| Until all others have it after the heal (s) | 0.9 | 0.7 | 0.6 | 0.3 | 0.3 | 6.0 | 10.6 |
+| Packets in the first 2 minutes, at most (thousands) | 9 | 10 | 20 | 19 | 27 | 35 | 32 |
+
+## Neighbors and catalogs
+
+600 simulated boxes with links of 2 to 8 Mbps and 2 % loss, all started at once with empty disks. One seed, in
+virtual time, at commit 13734e8, on a shared 32 vCPU AMD EPYC VM. Ranges are p5 to p95.
+
+```sh
+cargo test --release -p kvmesh-node --test catalog -- --ignored --nocapture --test-threads 1
+```
+
+| | `building` | `flat` |
+| --- | --- | --- |
+| Time until every box has the member list; a neighbor; 8 neighbors | 6; 5; 10 min | 2; 2; 4 min |
+| Time until discovery is silent | 14 min | 7 min |
+| Packets in that time, about half of them for the member list | 745,000 | 528,000 |
+| Neighbors per box, minimum / median | 12 / 24 | 18 / 24 |
+| Share of the 8 truly nearest boxes that are neighbors | 97 % | 14 % |
+| Neighbors' airtime over that of the truly nearest boxes | 1.01 to 1.14 | 1.06 to 1.25 |
+| Measured goodput over the true value | 0.85 to 1.07 | 0.84 to 1.00 |
+| Predicted goodput over the true value, to the 100th nearest box | 0.90 to 1.93 | 0.45 to 0.75 |
+| Catalogs current after a power cut to all boxes, 45 blocks each | 8.5 s | 8.3 s |
+| Packets per pair of neighbors for that | 5.2 | 5.1 |
+
+With 1,000 blocks on each of 100 boxes in one building, catalogs are current 11.5 s after a power cut.
+
+Until discovery ended, a new mesh sent up to 2,000 packets/s in `building` and 4,700 in `flat`.
+
+## Streams
+
+A transfer of 1 MiB over one simulated hop, with its handshake (virtual time, one seed):
+
+| Link | Loss | Time | Share of the link rate |
+| --- | --- | --- | --- |
+| 2 Mbps | 0 % | 4.63 s | 91 % |
+| 2 Mbps | 2 % | 4.75 s | 88 % |
+| 8 Mbps | 0 % | 1.27 s | 83 % |
+| 8 Mbps | 2 % | 1.35 s | 78 % |
+
+An empty exchange on a stream takes 14 or 15 packets on a new connection, and 6 on an idle one.
+
+## The baseline
+
+The baseline is the `textbook` policy at the tag `baseline` (3e9117b): 24 neighbors' summaries, whole
+blocks, fetch and then compute. [Performance](../docs/performance.md) measures the product against it.
+
+All figures are for that tag and seed 1 of the [reference workloads](../docs/lab.md#workloads), with the stand-in
+engine, on a shared 32 vCPU AMD EPYC VM. TTFT is the time to first token, as p50 / p95 / p99 in seconds.
+
+### Real processes and the simulator
+
+```sh
+python3 bench/generate_workloads.py runs/workloads
+target/release/kvmesh-lab run runs/workloads/peak-building.jsonl --policy textbook --output-directory runs/real
+target/release/kvmesh-lab simulate runs/workloads/peak-building.jsonl --policy textbook --output-directory runs/simulated
+```
+
+| Workload | Processes | TTFT, `run` | TTFT, `simulate` | KB/s | Control packets/s | Control KB/s | Peak RSS (MB) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `smoke-building` | 30 | 6.6 / 18.9 / 22.4 | 6.6 / 18.4 / 22.4 | 431 | 8 | 0.7 | 25 |
+| `peak-building` | 600 | 5.0 / 25.8 / 39.5 | 5.0 / 25.9 / 42.7 | 826 | 22 | 2.1 | 32 |
+| `peak-flat` | 600 | 5.0 / 24.4 / 39.0 | See below | 856 | 22 | 2.1 | 30 |
+| `stampede-building` | 600 | 28.4 / 31.0 / 34.2 | 28.4 / 31.0 / 34.3 | 1,578 | 54 | 5.2 | 29 |
+| `faults-building` | 600 | 5.2 / 32.0 / 53.4 | 5.1 / 32.0 / 55.0 | 981 | 140 | 44.8 | 33 |
+| `scale-building` | 1,000 | 5.2 / 28.4 / 40.5 | 5.1 / 28.3 / 40.8 | 2,546 | 75 | 10.1 | 31 |
+
+Traffic and RSS are those of `run`. The runs were concurrent, and the emulators were at most 32 ms
+behind real time. Set-up, to the point where the 60 s before time 0 begin, took under 3 minutes with
+600 nodes and 4.3 minutes with 1,000.
+
+The simulator's percentiles are within 8.3 % of the processes', and its bytes per second within 1.3 %.
+A 600-node simulation takes 80 to 115 s of one core. On `idle`, it counts 1.0 control packets/s in
+`building` and 1.1 in `flat`.
+
+Every prompt to a live node got the right answer, and no promise was violated. Ignore the tagged lab's own
+`catalog_delay` counts in `run`: they are wrong, and [the saved traces were checked instead](baseline.md#what-failed).
+
+### The injected baselines
+
+These run the `textbook` node with the same transport, engine and fetch path.
+
+| Policy | Addition |
+| --- | --- |
+| `central` | The node with the least total path airtime has unlimited flash, and is every other node's only neighbor. Nodes keep their local caches, with partial blocks, and upload the shared blocks that its catalog lacks, two at a time |
+| `flood` | A prompt that misses shared blocks sends one datagram to every peer, nearest first. Only holders answer. The fetch starts once 3 useful holders of each block are known, or 0.3 s after the last probe. Summaries stop |
+| `full-resend` | Each node sends a 64 KB filter to each neighbor every 10 s, one transfer at a time, and falls behind if the mesh cannot carry them. Deltas keep running and receivers discard the filters, so the policy pays the airtime but not the staleness |
+
+### Five policies on `peak-flat`
+
+```sh
+python3 bench/run_matrix.py --output-directory runs/matrix --workloads peak-flat \
+    --policies local-only textbook central,uses_partial_blocks=true flood full-resend
+```
+
+| Policy | TTFT | p99 excess TTFT | Packets/s | KB/s | Control packets/s | Control KB/s | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `local-only` | 0.85 / 29.9 / 47.1 | 46.3 | 1 | 0.1 | 1 | 0.1 | 0 |
+| `textbook` | 4.97 / 24.9 / 39.0 | 38.2 | 657 | 852 | 23 | 2.2 | 0 |
+| `central` | 0.85 / 29.0 / 45.9 | 45.5 | 355 | 431 | 12 | 1.1 | 0 |
+| `flood` | 5.02 / 13.9 / 23.6 | 21.6 | 1,518 | 1,572 | 394 | 85 | 400 `peer_limit` |
+| `full-resend` | 5.07 / 32.3 / 49.9 | 48.9 | 5,460 | 3,803 | 5,439 | 3,791 | 22 `catalog_delay` |
+
+At the tag, `central` needs that override to use partial blocks.
+
+- `textbook` improves the tail by 17 % and makes the median six times worse, because every prompt
+  recomputes the tokens after its template's last whole block.
+- `flood` finds distant holders, but each lookup asks about 590 peers. Its control traffic is well over
+  the 250 packets/s that count as flooding.
+- `full-resend` fills the mesh's whole 3.8 MB/s with filters. Almost no block gets through, catalogs
+  are late, and the tail is worse than without peers.
+
+### What a stampede does to the first holder
+
+In `stampede-building`, one node computes a new 1,200-token template, and 200 others request it within
+5, 60 or 300 s. Computing it takes 28.5 s. The counts are from `simulate --write-trace`.
+
+| Burst | TTFT | Prompts that fetched | Block requests | Of these, to the first holder | MB it sent in the whole run |
+| --- | --- | --- | --- | --- | --- |
+| `burst-5s` | 28.8 / 29.9 / 31.8 | 2 | 6 | 5 | 5.6 |
+| `burst-60s` | 28.7 / 31.3 / 34.0 | 42 | 66 | 4 | 9.8 |
+| `burst-300s` | 16.6 / 29.3 / 31.1 | 155 | 166 | 2 | 8.9 |
+| `burst-no-lead` | 28.7 / 31.5 / 33.6 | 43 | 78 | 2 | 13.3 |
+
+The first holder is not overloaded, and its summaries stay on time: only its neighbors know that it has
+the blocks, and it admits few uploads. The other nodes pay for that. State spreads one neighborhood at
+a time, so in a burst of a minute or less about 80 % or more of them compute the whole template.
+
+## Comparison with llama-server
+
+[The manual](../docs/real-model.md#comparison-with-llama-server) has the method.
+The medians of two runs of five alternating rounds, measured with 0.1.0 on a shared 32 vCPU AMD EPYC VM at a load average
+of 45 to 100. The [ranges](real-model-numerics.md#both-runs-of-the-comparison-with-llama-server) are wide.
+
+| Figure | llama-server | kvmesh `f16` | kvmesh `q8_0` |
+| --- | --- | --- | --- |
+| TTFT, cold (s) | 5.30, 5.75 | 6.24, 6.04 | 10.20, 12.22 |
+| TTFT, warm (s) | 0.18, 0.19 | 0.13, 0.15 | 0.24, 0.42 |
+| TTFT, after a restart (s) | 4.72, 6.59 | 0.27, 0.28 | 0.51, 0.61 |
+| TTFT, new box (s) | | 5.79, 6.98 | 6.15, 6.95 |
+| Tokens that the new box fetched | | 191, 223 | 367, 415 |
+| Prefill (tokens/s) | 230, 213 | 196, 202 | 120, 100 |
+| Decode (tokens/s) | 42, 30 | 48, 40 | 45, 27 |
+| Peak RSS (MB) | 296, 296 | 324, 324 | 254, 254 |
+| Answers from cached state that equal the cold one | 0 of 20 | 30 of 30 | 30 of 30 |
+
+llama-server's manual slot files were not used. Wall times on this machine are too noisy to compare cold prompts.
+
+`bench/compare_cold_prefill.py` runs a box and a bare llama.cpp prefill with llama-server's default settings at
+once on one core, so that both see the same noise. For the same prompt and `f16` state, on the same VM, the box needs **8.1 % more**
+CPU time (6.6 to 9.1 % in ten rounds). Its time includes HTTP, the first token and saving the blocks.
