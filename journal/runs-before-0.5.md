@@ -664,3 +664,169 @@ llama-server's manual slot files were not used. Wall times on this machine are t
 `bench/compare_cold_prefill.py` runs a box and a bare llama.cpp prefill with llama-server's default settings at
 once on one core, so that both see the same noise. For the same prompt and `f16` state, on the same VM, the box needs **8.1 % more**
 CPU time (6.6 to 9.1 % in ten rounds). Its time includes HTTP, the first token and saving the blocks.
+
+## Performance of 0.4.0
+
+All times are in seconds, with the stand-in engine and the emulated mesh. **Excess TTFT** is a
+prompt's time to first token minus its time with an ideal cache (`bench/score_runs.py`).
+
+Unless a section says otherwise, figures come from the simulator, pooled over seeds 11 to 15, which
+were not used for tuning. Virtual time does not depend on the hardware. Commit `13734e8`, the last that changes a simulated
+run, gave `default` on all workloads but `large-flash` and `long-tail`, and `no-replication`, `textbook` and `local-only` on `peak`. The
+CPU and flash columns, seeds 21 to 36 and the causes of the tail are from `bfe9550`, and the rest from `fe0fb04`, both of 0.3.0.
+`default` on `peak` gave the same figures again at `9bc53d2`.
+
+```sh
+export KVMESH_LAB_MESH_CACHE=runs/meshes
+bench/run_matrix.py --output-directory runs --seeds 11 12 13 14 15 \
+    --workloads peak-building peak-flat --policies default no-replication textbook local-only
+```
+
+### The morning peak
+
+600 boxes with 48 MB each, and 4,500 prompts an hour. The targets for `default` are a p99 excess of
+11 on `building` and 7 on `flat`, and both are missed. The control budget of 125 packets/s and 38 KB/s is met. Airtime is summed over all links; CPU and flash
+are means over the boxes.
+
+`peak-building`:
+
+| Policy | p99 excess | TTFT p50 / p95 / p99 | Airtime (s/s) | Control packets/s | Control KB/s | Background CPU (%) | Flash (MB/h per box) | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `default` | 11.5 | 0.8 / 10.3 / 13.7 | 1.90 | 67 | 17.6 | 2.9 | 10.8 | 0 |
+| `no-replication` | 20.7 | 0.8 / 14.0 / 21.8 | 2.83 | 41 | 12.7 | 0.0 | 9.6 | 0 |
+| `no-fetch` | 37.0 | 0.7 / 23.2 / 37.4 | 0.10 | 45 | 14.5 | 0.4 | 5.7 | 0 |
+| `textbook` | 39.1 | 5.0 / 24.6 / 39.7 | 1.49 | 21 | 2.0 | 0.0 | 9.4 | 0 |
+| `central` | 41.6 | 0.8 / 30.9 / 42.1 | 0.23 | 13 | 1.6 | 0.0 | 16.1 | 2995 |
+| `local-precompute` | 40.1 | 0.8 / 30.8 / 41.5 | 0.00 | 1 | 0.1 | 0.0 | 15.8 | 0 |
+| `local-only` | 41.6 | 0.8 / 31.0 / 42.3 | 0.00 | 1 | 0.1 | 0.0 | 16.0 | 0 |
+
+`peak-flat`:
+
+| Policy | p99 excess | TTFT p50 / p95 / p99 | Airtime (s/s) | Control packets/s | Control KB/s | Background CPU (%) | Flash (MB/h per box) | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `default` | 7.6 | 0.8 / 6.3 / 9.5 | 1.37 | 56 | 14.4 | 2.1 | 9.6 | 0 |
+| `no-replication` | 9.8 | 0.8 / 7.3 / 11.4 | 1.80 | 41 | 11.9 | 0.0 | 9.7 | 0 |
+| `no-fetch` | 37.0 | 0.7 / 22.8 / 37.6 | 0.03 | 41 | 12.5 | 0.4 | 6.0 | 0 |
+| `textbook` | 38.1 | 5.0 / 23.0 / 39.0 | 1.08 | 21 | 2.0 | 0.0 | 9.4 | 0 |
+| `central` | 40.6 | 0.8 / 30.0 / 41.3 | 0.48 | 12 | 1.1 | 0.0 | 16.1 | 5 |
+| `local-precompute` | 40.1 | 0.8 / 30.8 / 41.5 | 0.00 | 1 | 0.0 | 0.0 | 15.8 | 0 |
+| `local-only` | 41.6 | 0.8 / 31.0 / 42.3 | 0.00 | 1 | 0.0 | 0.0 | 16.0 | 0 |
+
+The violations of `central` are late catalog updates: one radio serves 599 boxes.
+
+A p99 of five seeds is uncertain by about 0.5 s, because any change of timing decides anew which transfers contend.
+These five are also easier than most. Seeds 21 to 36 of `peak-building`, on which some rejected changes were tried, give:
+
+| Policy | p99 excess | Of single seeds | TTFT p50 / p95 / p99 |
+| --- | --- | --- | --- |
+| `default` | 13.4 | 10.9 to 15.8 | 0.8 / 10.8 / 15.6 |
+| `textbook` | 41.3 | 33.5 to 51.5 | 5.0 / 26.0 / 42.3 |
+| `local-only` | 47.0 | 35.5 to 56.3 | 0.8 / 32.1 / 47.9 |
+
+#### What is left in the tail
+
+`bench/explain_tail.py` sorts the slowest 1 % of `default` on `peak-building` by cause:
+
+| Cause | Prompts | Median excess | Limit |
+| --- | --- | --- | --- |
+| One other box has used the template | 22 | 16.2 | Its text may not spread yet, and its holder is typically 6 hops away: about 20 tokens/s beside the engine's 43 |
+| Several boxes have used it | 39 | 13.8 | A good neighbor and the engine together give about 220 tokens/s, so 2,400 tokens take 11 s. A distant transfer that passes by takes most of the airtime |
+
+A model that knows every holder and link reaches about 10.4 with this flash, so five times better than
+`local-only` is out of reach on `building`; see [the roofline](tail-roofline.md).
+
+### Other workloads
+
+p99 excess TTFT. The target is for `default`; on `faults` it is half of `local-only`. A dash was not
+measured.
+
+| Workload | Target | `default` | `no-replication` | `no-fetch` | `textbook` | `central` | `local-precompute` | `local-only` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `private-context-building` | 11 | 13.7 | 23.7 | 42.1 | 43.3 | 52.0 | 52.0 | 52.0 |
+| `large-flash-building` | 1 | 0.1 | 13.0 | - | 27.7 | - | - | 40.6 |
+| `long-tail-building` | 14 | 12.9 | 22.0 | - | 38.2 | - | - | 43.5 |
+| `long-tail-flat` | 7 | 7.8 | 10.2 | - | 39.2 | - | - | 43.5 |
+| `scale-building` | 16 | 17.2 | 27.1 | 39.0 | 42.7 | - | 41.7 | 43.0 |
+| `scale-flat` | 12 | 11.5 | 15.3 | 38.9 | 42.2 | - | 41.7 | 43.0 |
+| `house-update-building` | 20 | 14.3 | 35.1 | 41.5 | 48.5 | 53.9 | 44.6 | 53.9 |
+| `cold-start-building` | 26 | 20.7 | 34.6 | 39.6 | 51.0 | 56.3 | 42.9 | 56.3 |
+| `faults-building` | 22 | 21.5 | 29.7 | 36.2 | 42.7 | 44.1 | 41.4 | 44.9 |
+| `faults-flat` | 22 | 20.5 | 28.2 | 36.6 | 40.7 | 44.6 | 41.4 | 44.9 |
+
+`default` in detail. The control budget is 250 packets/s on `faults`, and 5 on `idle`.
+Control packets per prompt on `scale` are 0.80 (`building`) and 0.91 (`flat`) times those on `peak`.
+
+| Workload | TTFT p50 / p95 / p99 | Control packets/s | Worst seed | Control KB/s | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `private-context-building` | 0.8 / 11.1 / 17.5 | 66 | 75 | 17.9 | 0 |
+| `large-flash-building` | 0.6 / 1.4 / 2.3 | 9 | 14 | 2.4 | 0 |
+| `long-tail-building` | 0.7 / 9.1 / 18.4 | 123 | 155 | 31.5 | 0 |
+| `long-tail-flat` | 0.7 / 6.1 / 14.3 | 107 | 136 | 28.3 | 0 |
+| `scale-building` | 0.9 / 12.2 / 18.4 | 178 | 212 | 59.2 | 0 |
+| `scale-flat` | 0.8 / 10.5 / 12.9 | 169 | 194 | 52.3 | 0 |
+| `house-update-building` | 0.9 / 13.9 / 29.3 | 338 | 363 | 87.8 | 0 |
+| `cold-start-building` | 0.8 / 22.6 / 39.4 | 283 | 300 | 69.6 | 0 |
+| `faults-building` | 0.8 / 13.6 / 24.3 | 198 | 210 | 57.9 | 0 |
+| `faults-flat` | 0.8 / 11.5 / 24.5 | 199 | 208 | 55.9 | 0 |
+| `stampede-building` | 1.3 / 28.7 / 29.3 | 162 | 176 | 50.5 | 0 |
+| `stampede-flat` | 1.2 / 28.6 / 29.1 | 155 | 162 | 45.1 | 0 |
+| `idle-building` | - | 2.3 | 4.6 | 0.6 | 0 |
+| `idle-flat` | - | 2.2 | 2.9 | 0.6 | 0 |
+
+On every workload, `default` and `no-replication` are at most 0.1 s slower than `local-only` at p50,
+and faster at p99.
+
+### Stampedes
+
+200 boxes request a new 1,200-token template within 5, 60 or 300 s. TTFT p50 / p99:
+
+| Topology, policy | `burst-5s` | `burst-60s` | `burst-no-lead` | `burst-300s` |
+| --- | --- | --- | --- | --- |
+| Target for `default`, p50 | 27 | 5 | 8 | 1 |
+| `building`, `default` | 28.0 / 29.8 | 4.2 / 29.0 | 1.5 / 28.9 | 0.7 / 28.4 |
+| `building`, `no-replication` | 28.7 / 30.2 | 26.8 / 29.7 | 27.2 / 29.7 | 11.4 / 28.9 |
+| `building`, `no-fetch` | 28.2 / 30.1 | 3.8 / 29.1 | 1.5 / 29.0 | 0.7 / 28.8 |
+| `building`, `textbook` | 28.8 / 31.0 | 28.8 / 37.2 | 28.8 / 37.0 | 16.5 / 34.9 |
+| `building`, `central` | 28.7 / 30.2 | 28.7 / 30.5 | 28.7 / 30.7 | 28.7 / 30.6 |
+| `building`, `local-precompute` | 28.7 / 30.2 | 28.7 / 30.2 | 28.7 / 30.4 | 28.7 / 30.3 |
+| `building`, `local-only` | 28.7 / 30.2 | 28.7 / 30.2 | 28.7 / 30.4 | 28.7 / 30.3 |
+| `flat`, `default` | 27.5 / 29.7 | 2.5 / 28.9 | 1.5 / 29.0 | 0.7 / 26.2 |
+| `flat`, `no-replication` | 28.5 / 30.0 | 23.7 / 29.7 | 24.9 / 29.6 | 7.6 / 24.7 |
+| `flat`, `no-fetch` | 27.6 / 29.8 | 3.6 / 29.1 | 1.6 / 29.1 | 0.7 / 28.7 |
+| `flat`, `textbook` | 28.8 / 30.4 | 28.9 / 37.2 | 28.9 / 36.6 | 13.4 / 32.7 |
+| `flat`, `central` | 28.8 / 31.1 | 28.8 / 31.6 | 28.8 / 31.4 | 28.8 / 32.6 |
+| `flat`, `local-precompute` | 28.7 / 30.2 | 28.7 / 30.2 | 28.7 / 30.4 | 28.7 / 30.3 |
+| `flat`, `local-only` | 28.7 / 30.2 | 28.7 / 30.2 | 28.7 / 30.4 | 28.7 / 30.3 |
+
+### Real processes
+
+`kvmesh-lab run` with `default` on `building`, seed 11, on a loaded 32 vCPU AMD EPYC VM. No run had a
+violation.
+
+| Workload | Commit | Processes | TTFT p50 / p95 / p99 | Simulated | p99 excess | Simulated | Control packets/s | Peak RSS |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak` | `fe0fb04` | 600 | 0.8 / 10.5 / 15.0 | 0.8 / 10.1 / 15.6 | 12.6 | 13.2 | 73 | 49 MB |
+| `scale` | `1bf81f2` (0.2.0) | 1,000 | 0.9 / 12.3 / 18.7 | 0.9 / 12.2 / 19.4 | 16.8 | 17.7 | 184 | 46 MB |
+| `stampede` | `f6a544e` (0.1.0) | 600 | 1.5 / 28.8 / 29.2 | 1.4 / 28.7 / 29.1 | 28.3 | 28.2 | 205 | 38 MB |
+
+#### Against earlier versions
+
+Two versions ran alternately as real processes. The workload is `bench/generate_short_peak.py`: 100 boxes
+and 90 prompts, so p99 is the slowest prompt.
+
+`default` of 0.2.0 and of `bfe9550`, each pair on its own idle 8 vCPU VM. 0.3.0 is slower in all three runs, by 0.6 to
+1.2 s. Its two slowest prompts begin 0.6 s apart, and their transfers contend.
+
+| Run | 0.2.0: TTFT p50 / p95 / p99 | p99 excess | 0.3.0: TTFT p50 / p95 / p99 | p99 excess |
+| --- | --- | --- | --- | --- |
+| 1 | 1.2 / 16.5 / 46.5 | 15.8 | 1.2 / 17.4 / 46.5 | 17.0 |
+| 2 | 1.2 / 17.3 / 46.5 | 16.8 | 1.2 / 17.3 / 46.5 | 17.4 |
+| 3 | 1.2 / 17.4 / 46.5 | 16.8 | 1.2 / 17.6 / 46.5 | 17.8 |
+
+The tag `baseline` with `textbook`, and `6d532e5` (0.1.0) with `default`, on an 8 vCPU VM:
+
+| Run | `baseline`: TTFT p50 / p95 / p99 | p99 excess | `default`: TTFT p50 / p95 / p99 | p99 excess |
+| --- | --- | --- | --- | --- |
+| 1 | 5.3 / 24.2 / 50.6 | 25.2 | 1.2 / 17.6 / 46.5 | 17.0 |
+| 2 | 5.3 / 23.4 / 50.6 | 32.7 | 1.2 / 16.7 / 46.5 | 16.0 |
+| 3 | 5.3 / 24.4 / 50.6 | 25.4 | 1.2 / 16.5 / 46.5 | 15.9 |

@@ -67,6 +67,11 @@ inherits fetched state, saves it, and passes it on. One inherited token changed 
 So a doubt about one such block applies to all. The chosen rule keeps 0.4.0's trust in the publishing box for these blocks: by reading, its wrong state is
 used until one of the three events, and indefinitely if the shared blocks that would reveal it were evicted and the box is never revoked.
 
+The audit reproduced this with six real processes. The office forged its blocks under 0.4.0, and two boxes fetched 151 and 183 tokens.
+Right after the upgrade they gave the same kind of wrong answer as before it, and 30 s later right ones. Treating old blocks as misses until
+the idle recomputation matches would close that window. We did not, because the released compatibility test requires a hit at the first
+prompt after an upgrade, and nothing on the card tells the two cases apart.
+
 The trusted boxes accumulate in a template's record until a removal, so the proof that none was revoked needs every version that could be a removal.
 The proof can be mistaken if 0.4.0 dropped one of two concurrent edits, or while a box that lost its records but not its blocks catches up.
 
