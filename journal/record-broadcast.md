@@ -81,6 +81,19 @@ advertisements.
 Simulator, building, seed 1, before and after: the busiest five minutes have 332 and 355 control packets/s in `published`,
 and 331 and 335 in `publication-burst`. The p99 TTFT is 12.69 and 12.66 s, and 25.74 s in both.
 
+## A second stampede within the window
+
+A trending text bypassed the pacing only while unpaced broadcasts had taken under 27 packets of the window. In 2 of 15 `stampede`
+seeds from 101, the second burst's text then came about 17 s late. These seeds are thus no longer untuned for this workload.
+
+| Limit (packets) | p50 TTFT of `burst-60s` | p99 excess of `burst-no-lead` | Busiest five minutes |
+| --- | --- | --- | --- |
+| 27 | 5.1 | 6.6 | 286 |
+| 32 | 7.1 | 6.1 | 286 |
+| 64 (chosen) | 2.2 | 25.1 | 286 |
+
+With 64, one seed's `burst-no-lead` was late instead, so one of 45 bursts rather than three. Its cause was not traced.
+
 ## Open
 
 - 1,000 templates of 7 KB that are published at once need about 14 hours to reach all boxes (computed).

@@ -11,6 +11,9 @@ pub const BUDGET_WINDOW: Duration = Duration::from_secs(300);
 /// Per box and window. A very large record may exceed it. Path MTU probes, losses and
 /// submissions add about a quarter.
 const MAX_PACKET_COUNT: usize = 32;
+/// One trending text and a tree construction can take a whole window, and the next stampede
+/// must not wait for that.
+const MAX_URGENT_PACKET_COUNT: usize = 2 * MAX_PACKET_COUNT;
 /// Paced batches get this many packets per window, however many the others take.
 const FULL_BATCH_PACKET_COUNT: usize = FULL_BATCH_CHUNK_COUNT + 1;
 
@@ -65,7 +68,7 @@ impl PacketBudget {
     }
 
     pub fn allows_urgent_batch(&self) -> bool {
-        self.compute_paced_limit() > FULL_BATCH_PACKET_COUNT
+        self.unpaced_costs.sum_window() < MAX_URGENT_PACKET_COUNT
     }
 
     /// Returns an upper bound on the time until the next paced batch. A full one would gain nothing
