@@ -161,13 +161,19 @@ fn measure_own_wait(
     mut start_s: f64,
 ) -> (f64, f64) {
     let end_s = get_wait_end_s(prompt);
-    let suspension_times_s: Vec<f64> = (run.evidence.traces[prompt.node].iter())
-        .filter(|event| {
-            matches!(event.value, Event::PromptSuspended { .. }) && event.time_s <= end_s
-        })
-        .map(|event| event.time_s)
-        .collect();
-    let suspension_s = (suspension_times_s.iter().copied()).fold(f64::NEG_INFINITY, f64::max);
+    let trace = &run.evidence.traces[prompt.node];
+    let own_lookup_ids = find_lookup_ids(trace, prompt);
+    let mut suspension_s = f64::NEG_INFINITY;
+    let mut own_suspension_times_s = Vec::new();
+    for event in trace.iter().filter(|event| event.time_s <= end_s) {
+        if let Event::PromptSuspended { lookup_id } = event.value {
+            suspension_s = suspension_s.max(event.time_s);
+            // A missing `PromptFinished` event must not excuse a delay.
+            if own_lookup_ids.is_empty() || own_lookup_ids.contains(&lookup_id) {
+                own_suspension_times_s.push(event.time_s);
+            }
+        }
+    }
     let (mut position_s, mut own_time_s) = (start_s, 0.0);
     for other in prompts.iter().filter(|other| other.line != prompt.line) {
         let other_end_s = if other.finished_s <= end_s {
@@ -177,7 +183,7 @@ fn measure_own_wait(
         };
         if other.sent_s <= other_end_s {
             if other.sent_s > position_s {
-                let preemption_s = (suspension_times_s.iter().copied())
+                let preemption_s = (own_suspension_times_s.iter().copied())
                     .filter(|time_s| (other.sent_s..=other_end_s).contains(time_s))
                     .reduce(f64::min);
                 own_time_s += preemption_s.unwrap_or(other.sent_s) - position_s;
@@ -189,6 +195,18 @@ fn measure_own_wait(
         }
     }
     (start_s, own_time_s + end_s - position_s)
+}
+
+/// The `lookup_id` of each `PromptFinished` event at `prompt.finished_s`.
+fn find_lookup_ids(trace: &[Timed<Event>], prompt: &PromptEvidence) -> Vec<LookupId> {
+    const TOLERANCE_S: f64 = 1e-6;
+    (trace.iter())
+        .filter(|event| (event.time_s - prompt.finished_s).abs() <= TOLERANCE_S)
+        .filter_map(|event| match event.value {
+            Event::PromptFinished { lookup_id } => Some(lookup_id),
+            _ => None,
+        })
+        .collect()
 }
 
 fn compute_local_ttft_s(run: &Run, sources: &TokenSources) -> f64 {

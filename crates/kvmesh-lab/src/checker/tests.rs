@@ -308,6 +308,29 @@ fn a_reported_suspension_excuses_a_wait_only_while_another_prompt_ran() {
 }
 
 #[test]
+fn only_a_prompts_own_suspension_shows_that_it_held_the_engine() {
+    for (lookup_id, expected) in [(7, &[SlowFallback][..]), (8, &[])] {
+        let mut fixture = Fixture::new();
+        fixture.abandon_fetch(101.0);
+        fixture.evidence.prompts[0].outcome = create_answer(8.0, true);
+        fixture.evidence.prompts[0].finished_s = 110.0;
+        fixture.add_event(110.0, REQUESTER, Event::PromptFinished { lookup_id: 7 });
+        for (line, sent_s, finished_s) in [(98, 101.02, 107.9), (99, 107.0, 107.5)] {
+            fixture.evidence.prompts.push(PromptEvidence {
+                line,
+                at_s: sent_s,
+                sent_s,
+                finished_s,
+                outcome: create_answer(0.1, true),
+                ..create_prompt()
+            });
+        }
+        fixture.add_event(107.0, REQUESTER, Event::PromptSuspended { lookup_id });
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
 fn a_fourth_peer_is_reported_and_a_retry_is_not() {
     let mut fixture = Fixture::new();
     for receiver in [HOLDER, 1, 2] {
