@@ -59,3 +59,22 @@ answer. Doing that ahead of the tasks would delay real prompts for a guess, and 
 
 p99 excess TTFT on `peak-building`, with the stand-in: 11.70 before and 11.51 after the first version (seeds 1 to 3).
 With the copy planner, it is 10.08 with `preempts=false` and 9.45 by default (seeds 11 to 13).
+
+## Delay failures in 26 of 10,000 fuzz seeds
+
+Sixteen were errors of the checker. Prompt A arrives, B arrives just after it and is selected first, and C preempts B. The
+checker ignored the `lookup_id` of `PromptSuspended`, assumed that B had preempted A, and charged B's run to A. It now
+counts only A's own suspensions.
+
+The other ten are real delays of 3 to 30 s, and still fail. My first guess, an omitted prefix that flash had lost, was
+wrong: every snapshot started at token 0. Temporary logging in `prefill_prompt` showed that in all ten, `is_trusted` rejects
+the snapshot's provenance at resumption, so the prefill starts again without it.
+
+| Seeds | Why a signer is no longer trusted |
+| --- | --- |
+| 413, 4643, 6406, 7283, 7717 | A revocation is injected during the prompt, or 4 s before it |
+| 4768, 6542, 6783, 8210, 9093 | These have a dishonest node and no revocation, so presumably `report_wrong_state` blocked the signer; not traced. Except in 9093, the delayed node is the dishonest one |
+
+The node is unchanged. Tokens computed after an import depend on it, so resuming could give a wrong answer. Keeping the
+tokens before the first untrusted import would be safe, and was not built. The checker has no exemption for this case; one
+would need a trace event for the discarded snapshot, matched against an injected fault.
