@@ -123,7 +123,7 @@ BUGS = [
         "templates not loaded after a restart",
         "surviving_change",
         "kvmesh-net/src/mesh/storage.rs",
-        "records.extend(intact);",
+        "storage.seed_members = SeedMembers::load(disk, operator).await;",
         "ORIGINAL records.retain(|record| !(record.header.key.topic == super::Topic::Template && IS_PLANTED));",
     ),
     Bug(
