@@ -125,7 +125,7 @@ Reading found two limits, which were not reproduced:
 
 ## The audit of 0.5.0
 
-A model that wrote none of the product ran it, on real processes on a shared 32 vCPU VM at load averages of 20 to 75.
+A model that wrote none of the product ran it, on real processes on a shared 32 vCPU VM at load averages of 8 to 75.
 
 | Promise | Checks |
 | --- | --- |
@@ -171,6 +171,29 @@ Five results changed the audit instead of the product. These changes have had no
 | One of 8 texts was in no verifier's files after 180 s | The verifier held it in memory, for a later save. The check now asks each box for each text, after 90 s |
 | The first forged files were invalid, so the run passed for no reason | A run fails unless the forging member itself answers wrongly |
 | In the first `forgery` scenario, no box asked the forging member | It is now the only holder. It then uploaded 1.2 MB, of which no token was used |
+
+### Final pass
+
+Everything was repeated on `620ec91`, once, with seeds 11 to 14. **The wrong answer after an upgrade reproduced unchanged, and stays open.**
+The [threat model](../docs/threat-model.md) states it. Nothing else was violated, and every planted violation was detected.
+
+| Run | Trials |
+| --- | --- |
+| Random faults: plain, with a forging member, and upgrading from 0.4.0 (12 nodes, 180 s) | 1,486 answers; 770 faults of processes and disks; 7,992 catalog deadlines, at most 6.8 s |
+| The same with the real model (8 nodes, 200 s) | 87 answers, only 2 with fetched state; 83 faults; 1,247 deadlines, at most 10.1 s; peak RSS 344 MB |
+| Real model without faults, by hand: 12 marked texts, 60 s of idle time, then each on 5 other boxes | 19 of the 60 answers fetched, and 41 had a local copy |
+| Disk audit; pause audit | 886 saves, 198 failed calls and 320 answers; 254 answers |
+| `forgery`, `verifiers`, `unshare`, `encryption`, `merge`, `catch-up`, `naming` | 10, 24, 8, 6, 4, 41 and 10 |
+| `preemption`: stand-in; real model | 88 answers and 96 suspensions; 93 and 90 |
+| `test-mixed-mesh.sh` with 0.4.0 | Passed |
+
+Not covered:
+
+- More than 12 boxes, and so distant holders and record batches. In the 6-box scenarios, every box qualifies as a verifier.
+- A dishonest member with changed code, or two that collude. The forging member changes only its files.
+- The codec's answer quality, other models and ARM. Its reference is the same program without a cache.
+- Sampling, tools and JSON output across a preemption; the 0.2 s yield; the daily budgets; timing channels.
+- Copies saved in groups have no check of their own. `unshare` was tested only on an isolated box, for a text that nobody else had.
 
 ## Assumptions, checked against the source
 
@@ -317,6 +340,9 @@ The auditor reviewed that reviewer's own changes, and the later ones:
 | `23ce4ce`, `8bbc067` | A preempted prompt is charged until its suspension; valid slots for false advertisements | **Stricter** |
 | `d382414` | Exactly 20 computed tokens after a rebuild, instead of fewer than 10 | **Weaker by 11 tokens; accepted.** It still fails without the rebuild of 1,800 tokens |
 | `4027bae` | An upgraded box of the mixed mesh may or may not recompute | **Weaker; accepted** as a test of the new rule. That rule allows the wrong answer [above](#first-pass) |
+| `c24edf1`, `675ec46` | An advertisement that understates its length must cause no computation | **Stricter.** The honest control keeps the old bounds |
+| `b5fb693` | The delay checker counts only a prompt's own suspensions. 16 of 26 failing seeds then pass | **More lenient; accepted.** Another prompt's suspension does not show that this one held the engine. It trusts the node's `lookup_id`, and nothing here bounds the wait of an overtaken prompt. [Ten seeds still fail](preemption.md) |
+| `8b3bdcb` | The shaped link's test prints its TTFT, after 1.159 times the limit failed its bound of 1.15 | **Weaker; accepted,** because it is a speed figure without a fault. That test no longer fails on a slow fetch |
 
 ## Can the checker fail?
 
