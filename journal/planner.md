@@ -87,3 +87,29 @@ before its neighborhood has a copy: about 130 templates appear in 15 minutes, an
 - A failed copy was planned and charged again at every review, which used up its advertiser's share. Attempts now back off.
 - Reviewing 2,000 templates every few minutes made `long-tail` take 37 minutes to simulate. A review now samples 256.
 - The constants that encoded the stand-in's size or a target are gone, but the planner has dimensionless ones of its own, from the sweeps above.
+
+## Against 0.4.0, on untuned seeds
+
+Seeds 101 to 116, or 101 to 108 for 0.4.0 where marked. The profile of 0.4.0 has `f16` state.
+
+| Workload | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| `default-cache`; with the profile | 10.95; 31.6 | 0.28; 2.72 |
+| `peak`; with the profile | 13.0; 44.9 | 11.8; 9.7 |
+| `peak` with `no-replication` | 23.2 (8 seeds) | 23.7 |
+| `peak-flat` | 9.1 (8) | 8.5 |
+| `published` | 31.9 (8) | 12.1 |
+| `scale` | 18.1 (8) | 16.6 |
+| `house-update` | 13.6 (8) | 13.8 |
+| `faults` | 20.6 (8) | 20.3 |
+| `cold-start` | 19.8 (8) | **23.3** |
+
+Real processes of 0.4.0 and of a build with the planner also ran alternately on one 8 vCPU VM: 60 boxes with 1 GB, 60 templates and 107 prompts.
+
+| Run | 0.4.0: TTFT p50 / p95 / p99 | p99 excess | Planner: TTFT p50 / p95 / p99 | p99 excess |
+| --- | --- | --- | --- | --- |
+| 1 | 0.7 / 15.2 / 21.0 | 8.2 | 0.7 / 2.5 / 23.6 | 0.29 |
+| 2 | 0.7 / 15.2 / 21.0 | 9.8 | 0.7 / 2.4 / 23.7 | 0.28 |
+| 3 | 0.7 / 15.2 / 21.0 | 10.3 | 0.7 / 2.5 / 23.8 | 0.27 |
+
+The raw p99 is the second slowest prompt, and is 2.6 s worse. We did not trace why.

@@ -94,6 +94,9 @@ seeds from 101, the second burst's text then came about 17 s late. These seeds a
 
 With 64, one seed's `burst-no-lead` was late instead, so one of 45 bursts rather than three. Its cause was not traced.
 
+Of the large fuzz seeds 1000 to 1159, three miss a deadline with 27 (1098, 1136, 1152) and two with 64 (1027, 1098). More seeds have a
+catalog delay above 20 s with 64, so the limit does cost margin.
+
 ## Open
 
 - 1,000 templates of 7 KB that are published at once need about 14 hours to reach all boxes (computed).
