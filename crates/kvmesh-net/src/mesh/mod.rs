@@ -310,14 +310,6 @@ impl Mesh {
         templates
     }
 
-    /// Returns `None` if the template `name` is removed or was never published.
-    pub fn get_published_template(&self, name: &str) -> Option<PublishedTemplate> {
-        let records = &self.lock_state().records;
-        let mut template = records.get_template(name)?.clone();
-        template.trusted_boxes.retain(|id| !records.is_revoked(id));
-        Some(template)
-    }
-
     pub fn get_records(&self, topic: MemberTopic) -> Vec<MemberRecord> {
         let state = self.lock_state();
         let records = state.records.iter_topic(Topic::Member(topic));

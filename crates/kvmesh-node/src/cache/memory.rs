@@ -68,6 +68,10 @@ impl MemoryTier {
         self.staged_keys.contains(&id.key)
     }
 
+    pub fn has_staged_blocks(&self) -> bool {
+        !self.staged_keys.is_empty()
+    }
+
     pub fn list_staged(&self) -> Vec<VerifiedBlock> {
         self.blocks
             .iter()
@@ -89,7 +93,7 @@ impl MemoryTier {
     }
 
     pub fn is_group_full(&self) -> bool {
-        self.is_group_full && !self.staged_keys.is_empty()
+        self.is_group_full && self.has_staged_blocks()
     }
 
     /// Returns `false`, and stages nothing, if `blocks` do not fit the group.

@@ -47,12 +47,12 @@ pub async fn run_saver(shared: Arc<Shared>, mut offers: mpsc::Receiver<Offer>) {
 async fn save_staged_groups(shared: Arc<Shared>) {
     let cache = &shared.cache;
     loop {
-        while cache.memory.lock().list_staged().is_empty() {
+        while !cache.memory.lock().has_staged_blocks() {
             cache.staging_changed.notified().await;
         }
         let age_factor = MAX_GROUP_AGE_INTERVALS * shared.rng.lock().random_range(0.5..1.5);
         let deadline = Instant::now() + shared.get_delta_interval().mul_f64(age_factor);
-        while !cache.memory.lock().list_staged().is_empty() {
+        while cache.memory.lock().has_staged_blocks() {
             if cache.memory.lock().is_group_full() || Instant::now() >= deadline {
                 // All boxes may have computed the same templates, and be here at once.
                 let jitter = shared.rng.lock().random_range(0.0..MAX_JITTER_INTERVALS);

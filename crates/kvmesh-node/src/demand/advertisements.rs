@@ -209,11 +209,7 @@ impl Shared {
     fn may_advertise(&self, signer: NodeId, version: &TemplateVersion) -> bool {
         let current = self.demand.advertisements.lock().get(version);
         current.is_none_or(|(current_signer, _)| current_signer == signer)
-            || (self
-                .select_verifiers(version.anchor)
-                .iter()
-                .take(ASKED_VERIFIER_COUNT))
-            .any(|id| *id == signer)
+            || self.select_advertisers(version.anchor).contains(&signer)
     }
 
     /// Completes this box's certificate with the signatures in the template's advertisement.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation};
+use kvmesh_core::attestation::Attestation;
 use kvmesh_core::codec::encode;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::template::{Advertisement, TemplateVersion};
@@ -130,8 +130,7 @@ impl Shared {
             .filter_map(|text| self.resolve_template(text))
         {
             let version = template.version;
-            let mut verifiers = self.select_verifiers(version.anchor);
-            verifiers.truncate(ASKED_VERIFIER_COUNT);
+            let verifiers = self.select_advertisers(version.anchor);
             let current = self.demand.advertisements.lock().get(&version);
             if current.is_some_and(|(signer, _)| signer == self.local_id())
                 && verifiers.contains(&self.local_id())

@@ -38,6 +38,13 @@ impl Shared {
         boxes
     }
 
+    /// The boxes that holders ask in turn, any of which may thus advertise the template.
+    pub fn select_advertisers(&self, anchor: KeyHash) -> Vec<NodeId> {
+        let mut boxes = self.select_verifiers(anchor);
+        boxes.truncate(ASKED_VERIFIER_COUNT);
+        boxes
+    }
+
     pub async fn request_attestations(
         self: &Arc<Self>,
         verifier: NodeId,
@@ -49,11 +56,7 @@ impl Shared {
     }
 
     pub async fn report_withdrawal(self: &Arc<Self>, version: TemplateVersion) {
-        for verifier in self
-            .select_verifiers(version.anchor)
-            .into_iter()
-            .take(ASKED_VERIFIER_COUNT)
-        {
+        for verifier in self.select_advertisers(version.anchor) {
             self.call_rendezvous(verifier, version, 0, RequestKind::Withdraw)
                 .await;
         }
