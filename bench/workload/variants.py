@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from workload.generator import PEAK_PROMPTS_PER_HOUR, Workload
 from workload.records import Record
+from workload.reference import build_faults
 
 
 def iter_measured_prompts(workload: Workload) -> Iterator[tuple[float, Record]]:
@@ -87,6 +88,13 @@ def build_high_load(seed: int, topology: str) -> Workload:
     return workload
 
 
+def build_faults_default_cache(seed: int, topology: str) -> Workload:
+    """The events of `faults`, with the default cache of 1 GB."""
+    workload = build_faults(seed, topology)
+    workload.scenario.update(name=f"faults-default-cache-{topology}", flash_mb=1000)
+    return workload
+
+
 VARIANT_BUILDERS = [
     build_publication_burst,
     build_repeated_edits,
@@ -95,4 +103,5 @@ VARIANT_BUILDERS = [
     build_favorites,
     build_shifting_demand,
     build_high_load,
+    build_faults_default_cache,
 ]
