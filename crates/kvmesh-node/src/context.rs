@@ -263,7 +263,7 @@ impl Context {
 
     pub async fn generate_token(
         &mut self,
-        shared: &Shared,
+        shared: &Arc<Shared>,
     ) -> Result<Option<GeneratedToken>, EngineError> {
         self.offer_deferred_blocks(shared).await?;
         let generated = self.engine.generate_token().await?;
@@ -279,26 +279,28 @@ impl Context {
 
     pub async fn export_block(
         &mut self,
-        shared: &Shared,
+        shared: &Arc<Shared>,
         id: BlockId,
     ) -> Result<VerifiedBlock, EngineError> {
         let ranges = (0..count_slices(&id))
             .map(|index| get_slice_range(&id, index))
             .collect();
-        Ok(VerifiedBlock::sign(
+        let block = VerifiedBlock::sign(
             shared.key_space.fingerprint,
             id,
             self.engine.export(ranges).await?,
             &shared.key_pair,
         )
-        .with_provenance(self.get_provenance(id.token_range().end)))
+        .with_provenance(self.get_provenance(id.token_range().end));
+        shared.audit_legacy_block(&block);
+        Ok(block)
     }
 
     /// Puts the blocks of `layout` that the engine holds and the store lacks into the memory tier.
     /// Returns those that may be offered now, and defers the others until flash has caught up.
     pub async fn cache_blocks(
         &mut self,
-        shared: &Shared,
+        shared: &Arc<Shared>,
         layout: &Layout,
     ) -> Result<Vec<VerifiedBlock>, EngineError> {
         self.cache_selected_blocks(shared, layout.list_blocks())
@@ -308,7 +310,7 @@ impl Context {
     /// Like [`Context::cache_blocks`], for some blocks of a layout.
     pub async fn cache_selected_blocks(
         &mut self,
-        shared: &Shared,
+        shared: &Arc<Shared>,
         mut ids: Vec<BlockId>,
     ) -> Result<Vec<VerifiedBlock>, EngineError> {
         ids.retain(|id| {
@@ -335,7 +337,7 @@ impl Context {
     }
 
     /// Offers the next deferred blocks, unless earlier ones still wait for flash.
-    pub async fn offer_deferred_blocks(&mut self, shared: &Shared) -> Result<(), EngineError> {
+    pub async fn offer_deferred_blocks(&mut self, shared: &Arc<Shared>) -> Result<(), EngineError> {
         if self.has_deferred_blocks() && !shared.cache.has_offered_blocks() {
             self.deferred_blocks
                 .retain(|id| shared.store.get(&id.key).is_none());
@@ -350,7 +352,7 @@ impl Context {
 
     async fn take_deferred_blocks(
         &mut self,
-        shared: &Shared,
+        shared: &Arc<Shared>,
     ) -> Result<Vec<VerifiedBlock>, EngineError> {
         let free_bytes = shared.cache.count_free_offer_bytes();
         let block_count = count_leading_blocks(shared, &self.deferred_blocks, free_bytes);
@@ -365,7 +367,7 @@ impl Context {
     /// Returns the block from the memory tier, or else from the engine.
     async fn load_block(
         &mut self,
-        shared: &Shared,
+        shared: &Arc<Shared>,
         id: BlockId,
     ) -> Result<VerifiedBlock, EngineError> {
         let cached = shared.cache.memory.lock().get(&id.key);

@@ -30,7 +30,7 @@ use crate::summaries::Summaries;
 use crate::task_set::TaskSet;
 use crate::templates::Library;
 use crate::transfer::{download_whole_blocks, run_upload_server};
-use crate::trust::Blocklist;
+use crate::trust::{Blocklist, Quarantine, recompute_legacy_blocks};
 use crate::{Completion, CompletionRequest, NodeStatus, Policy, SubmitError, TemplateStatus};
 
 /// Keeps the rate finite for an engine without compute delay.
@@ -139,6 +139,7 @@ impl Node {
             resident_texts: Mutex::default(),
             library: Library::default(),
             blocklist: Blocklist::load(&*platform.disk).await,
+            quarantine: Quarantine::default(),
             certifications: TaskSet::default(),
             verifications: TaskSet::default(),
             evidence_collections: TaskSet::default(),
@@ -179,6 +180,7 @@ impl Node {
         platform.spawn(run_scheduler(shared.clone(), Context::new(engine)));
         platform.spawn(run_prefix_saver(shared.clone()));
         platform.spawn(run_maintenance(shared.clone()));
+        platform.spawn(recompute_legacy_blocks(shared.clone()));
         Self(shared)
     }
 
@@ -201,6 +203,7 @@ impl Node {
         for text in previous_texts.iter().filter(|text| !texts.contains(text)) {
             self.0.withdraw_text(text);
         }
+        self.0.quarantine.resident_texts_changed.notify_one();
         Ok(())
     }
 

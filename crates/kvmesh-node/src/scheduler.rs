@@ -332,7 +332,10 @@ async fn erase_state(context: &mut Context) {
 }
 
 /// Keeps the engine's state until flash has taken the blocks that did not fit the offer queue.
-async fn save_deferred_blocks(shared: &Shared, context: &mut Context) -> Result<(), EngineError> {
+async fn save_deferred_blocks(
+    shared: &Arc<Shared>,
+    context: &mut Context,
+) -> Result<(), EngineError> {
     let mut interrupt = std::pin::pin!(async {
         let prompt = shared.work.wait_for_prompt();
         let _ = tokio::time::timeout(DEFERRED_BLOCK_TIMEOUT, prompt).await;

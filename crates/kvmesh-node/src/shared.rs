@@ -24,7 +24,7 @@ use crate::summaries::Summaries;
 use crate::task_set::TaskSet;
 use crate::templates::{Library, PublishedTexts};
 use crate::transfer::{FetchTurn, ImportMeter};
-use crate::trust::Blocklist;
+use crate::trust::{Blocklist, Quarantine};
 use crate::{HolderLocator, NodeStatus, Policy};
 
 /// Present if the box is enrolled and its policy uses peers.
@@ -54,6 +54,7 @@ pub struct Shared {
     pub resident_texts: Mutex<Vec<String>>,
     pub library: Library,
     pub blocklist: Blocklist,
+    pub quarantine: Quarantine,
     pub certifications: TaskSet<TemplateVersion>,
     /// With the requester of each.
     pub verifications: TaskSet<(TemplateVersion, NodeId)>,

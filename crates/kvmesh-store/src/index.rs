@@ -13,7 +13,8 @@ pub(crate) struct Entry {
     /// Distinguishes this file from an earlier or later file of the same block.
     pub generation: u64,
     pub is_verified: bool,
-    /// A read failed without proof of damage. The block is a miss, but keeps its file and its bytes.
+    /// A read failed without proof of damage, or the block is quarantined. It is a miss, but keeps
+    /// its file and its bytes.
     pub is_suspended: bool,
 }
 

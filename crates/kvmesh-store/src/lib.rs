@@ -5,6 +5,7 @@
 mod cipher;
 pub mod format;
 mod index;
+mod legacy;
 mod migration;
 mod recovery;
 mod store;
@@ -16,6 +17,7 @@ use kvmesh_core::key::BlockId;
 
 pub use cipher::{Cipher, ENCRYPTED_MAGIC, KEY_DIRECTORY};
 pub use format::{BLOCK_DIRECTORY, verify_block_file};
+pub use legacy::LegacyBlock;
 pub use store::Store;
 
 #[derive(Clone, Debug)]

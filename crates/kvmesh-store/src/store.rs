@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::cipher::{Cipher, ENCRYPTED_MAGIC, OVERHEAD_BYTES};
 use crate::format::{FileName, FormatError, decode_block_file, encode_block_file};
 use crate::index::{Entry, Index};
+use crate::legacy::{LegacyBlock, LegacyReads};
 use crate::suspension::{RetryQueue, retry_suspended_blocks};
 use crate::verification::Verifier;
 use crate::{StoreChange, StoreConfig, StoreError, StoredBlock, recovery};
@@ -59,6 +60,7 @@ pub(crate) struct Shared {
     pub unchecked_paths: Mutex<BTreeSet<String>>,
     pub verifier: Verifier,
     pub retry_queue: RetryQueue,
+    legacy_reads: LegacyReads,
     /// Cancelled once recovery has finished.
     pub recovery_finished: CancellationToken,
     /// Notified when a failed operation may have left a file that the index lacks.
@@ -79,6 +81,7 @@ impl Store {
             unchecked_paths: Mutex::default(),
             verifier: Verifier::default(),
             retry_queue: RetryQueue::default(),
+            legacy_reads: LegacyReads::default(),
             recovery_finished: CancellationToken::new(),
             sweep_request: Notify::new(),
         });
@@ -200,6 +203,21 @@ impl Store {
         {
             deletion.await;
         }
+    }
+
+    /// The blocks with an unrecorded source that were read or verified since the last call.
+    pub fn take_legacy_blocks(&self) -> Vec<LegacyBlock> {
+        self.0.legacy_reads.take_blocks()
+    }
+
+    /// Resolves once such a block was read since the last call resolved.
+    pub async fn wait_for_legacy_block(&self) {
+        self.0.legacy_reads.wait_for_block().await;
+    }
+
+    /// Suspends `block` until `save` replaces its file. Returns `false` if that file is gone.
+    pub fn quarantine_block(&self, block: &LegacyBlock) -> bool {
+        self.0.suspend_entry(&block.entry).is_some()
     }
 
     /// Yields `Added` for every block verified so far, and then every change. Private blocks are
@@ -357,11 +375,20 @@ impl Shared {
         priority: ReadPriority,
     ) -> Option<VerifiedBlock> {
         match self.read_file(&entry, priority).await {
-            Ok(block) => return Some(block),
+            Ok(block) => {
+                self.legacy_reads.record_read(entry, &block);
+                return Some(block);
+            }
             Err(error) if error.proves_damage() => {
                 self.remove_unreadable_entry(entry, &error, priority).await;
             }
-            Err(error) => self.suspend_entry(&entry, &error),
+            Err(error) => {
+                if let Some(entry) = self.suspend_entry(&entry) {
+                    let key = entry.block.id.key;
+                    tracing::warn!(?key, %error, "suspending a block until it is readable");
+                    self.retry_queue.schedule_retry(entry, 0);
+                }
+            }
         }
         None
     }
@@ -383,13 +410,13 @@ impl Shared {
         }
     }
 
-    fn suspend_entry(&self, entry: &Entry, error: &ReadError) {
+    /// Returns the suspended entry, or `None` if `entry` is not current.
+    fn suspend_entry(&self, entry: &Entry) -> Option<Entry> {
         let (mut index, key) = (self.index.lock(), entry.block.id.key);
-        if index.is_current(entry) {
-            tracing::warn!(?key, %error, "suspending a block until it is readable");
+        index.is_current(entry).then(|| {
             (self.platform.observer).record_event(Event::BlockRemoved { key });
-            (self.retry_queue).schedule_retry(index.set_suspended(entry, true), 0);
-        }
+            index.set_suspended(entry, true)
+        })
     }
 
     pub fn resume_entry(&self, entry: &Entry) {

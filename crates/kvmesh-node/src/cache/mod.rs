@@ -177,15 +177,20 @@ impl Shared {
         self.store.get(&id.key).is_some() || self.cache.memory.lock().get(&id.key).is_some()
     }
 
-    /// Removes a block that rests on a signer that is no longer trusted.
+    /// Removes a block that rests on a signer that is no longer trusted. A quarantined block is a
+    /// miss, and keeps its file.
     pub async fn read_cached_block(
         self: &Arc<Self>,
         id: &BlockId,
         priority: ReadPriority,
     ) -> Option<VerifiedBlock> {
         let stored_block = self.store.read_with_priority(&id.key, priority).await;
+        self.quarantine_legacy_blocks();
+        let stored_block = stored_block.filter(|block| {
+            !block.provenance().has_unrecorded_source || self.store.get(&id.key).is_some()
+        });
         let block = stored_block.or_else(|| self.cache.memory.lock().get(&id.key))?;
-        if self.check_block(&block) {
+        if self.is_trusted(block.provenance()) {
             return Some(block);
         }
         // The first poll updates the index. The deletion queues behind the prompt that is reading.

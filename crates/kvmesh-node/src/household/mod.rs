@@ -11,6 +11,7 @@ use std::time::Duration;
 use kvmesh_core::Token;
 use kvmesh_core::budget::Budget;
 use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
 use kvmesh_engine::{Message, Prompt, Role, ToolCall, split_answer_prefix};
 use kvmesh_platform::{Disk, commit_file};
@@ -134,6 +135,17 @@ impl Shared {
                 .is_some_and(|name| names.contains(name))
             {
                 entry.targets = None;
+            }
+        }
+        self.work.wake_scheduler();
+    }
+
+    /// Has the prefixes computed again for whose blocks `is_lost` holds.
+    pub fn rebuild_prefixes_with(&self, is_lost: impl Fn(&[BlockId]) -> bool) {
+        for entry in &mut self.household.state.lock().prefixes.entries {
+            let targets = entry.targets.iter_mut().flatten();
+            for target in targets.filter(|target| is_lost(&target.layout.list_blocks())) {
+                target.offered_tokens = 0;
             }
         }
         self.work.wake_scheduler();

@@ -49,10 +49,6 @@ impl Blocklist {
         self.0.lock().signers.contains(id)
     }
 
-    pub fn insert_unrecorded_source(&self) {
-        self.0.lock().has_unrecorded_source = true;
-    }
-
     pub fn intersects(&self, provenance: &Provenance) -> bool {
         self.0.lock().intersects(provenance)
     }
@@ -127,8 +123,20 @@ impl Shared {
         }
     }
 
+    pub(super) fn block_sources(self: &Arc<Self>, sources: &Provenance) {
+        let mut blocked = self.blocklist.0.lock();
+        let previous = blocked.clone();
+        blocked.merge(sources);
+        // This box may have signed an earlier, correct block that the wrong one rests on.
+        blocked.signers.remove(&self.local_id());
+        if *blocked != previous {
+            let shared = self.clone();
+            (self.platform).spawn(async move { shared.save_node_state().await });
+        }
+    }
+
     /// Blocks `sources`, and gives the operator the evidence against the producer of `header`.
-    fn report_wrong_state(
+    pub(super) fn report_wrong_state(
         self: &Arc<Self>,
         header: &VerifiedHeader,
         expected_digest: Digest,
@@ -140,12 +148,7 @@ impl Shared {
             id.key
         );
         self.status.lock().failed_audit_count += 1;
-        // This box may have signed an earlier, correct block that the wrong one rests on.
-        let mut sources = sources.clone();
-        sources.signers.remove(&self.local_id());
-        self.blocklist.0.lock().merge(&sources);
-        let shared = self.clone();
-        (self.platform).spawn(async move { shared.save_node_state().await });
+        self.block_sources(sources);
 
         let accused_ids: Vec<_> = (self.mesh.iter())
             .flat_map(|mesh| mesh.get_records(MemberTopic::Evidence))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation, Certificate};
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::template::TemplateVersion;
+use kvmesh_core::template::{TemplateText, TemplateVersion};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
@@ -204,21 +204,26 @@ impl Shared {
                 self.certify_published_text(&text);
             }
         }
-        let resident_texts = self.resident_texts.lock().clone();
-        let mut texts: Vec<_> = (self.library.list_marked_texts().into_iter())
-            .map(|(_, text)| text)
-            .chain(
-                resident_texts
-                    .iter()
-                    .map(|text| self.split_marked_text(text)),
-            )
-            .collect();
+        let mut texts = self.list_own_texts();
         texts.shuffle(&mut *self.rng.lock());
         (texts.into_iter())
             .filter_map(|text| self.resolve_template(text))
             .filter(|template| self.has_last_block(template) && !self.is_attested(template.version))
             .take(MAX_RETRIED_TEMPLATE_COUNT)
             .for_each(|template| self.start_certification(template));
+    }
+
+    /// The texts that this box's prompts marked, and those that its resident registered.
+    pub(super) fn list_own_texts(&self) -> Vec<Arc<TemplateText>> {
+        let resident_texts = self.resident_texts.lock().clone();
+        (self.library.list_marked_texts().into_iter())
+            .map(|(_, text)| text)
+            .chain(
+                resident_texts
+                    .iter()
+                    .map(|text| self.split_marked_text(text)),
+            )
+            .collect()
     }
 
     pub fn certify_published_text(self: &Arc<Self>, text: &PublishedText) {

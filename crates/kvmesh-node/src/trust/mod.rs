@@ -2,17 +2,16 @@
 
 mod audit;
 mod certification;
-
-use std::sync::Arc;
+mod legacy;
 
 use kvmesh_core::attestation::{Certificate, Provenance, rank_verifiers, select_signers};
-use kvmesh_core::block::{VerifiedBlock, VerifiedHeader};
+use kvmesh_core::block::VerifiedHeader;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, KeyHash};
 use kvmesh_core::layout::Layout;
-use kvmesh_net::mesh::Mesh;
 
 pub use audit::{Blocklist, Evidence, audit_cached_blocks};
+pub use legacy::{Quarantine, recompute_legacy_blocks};
 
 use crate::shared::Shared;
 
@@ -36,31 +35,10 @@ impl Shared {
     }
 
     /// Whether no signer that the state rests on was revoked, expelled or caught since.
-    ///
-    /// Releases that recorded no source accepted published state with a trusted box's signature
-    /// alone. It could reach any later block, because the engine keeps the tokens that consecutive
-    /// prompts have in common, and all chats begin with the same token.
     pub fn is_trusted(&self, provenance: &Provenance) -> bool {
         !self.blocklist.intersects(provenance)
             && provenance.signers.iter().all(|id| self.is_valid_signer(id))
-            && (!provenance.has_unrecorded_source
-                || self
-                    .mesh
-                    .as_ref()
-                    .is_none_or(Mesh::has_trusted_only_members))
-    }
-
-    /// A block without recorded source under another box's header proves that this box did use such
-    /// state, so it rejects all those blocks from then on.
-    pub fn check_block(self: &Arc<Self>, block: &VerifiedBlock) -> bool {
-        let provenance = block.provenance();
-        if provenance.has_unrecorded_source && block.header().producer != self.local_id() {
-            self.blocklist.insert_unrecorded_source();
-            let shared = self.clone();
-            self.platform
-                .spawn(async move { shared.save_node_state().await });
-        }
-        self.is_trusted(provenance)
+            && (!provenance.has_unrecorded_source || self.has_only_own_legacy_state())
     }
 
     /// The boxes that the operator trusts as origins of the text that `certificate` covers, or

@@ -1,12 +1,7 @@
-//! Failing verifiers, colluding signers, and blocks from before attestation.
+//! Failing verifiers and colluding signers.
 
-use kvmesh_core::block::{BlockHeader, VerifiedBlock};
-use kvmesh_core::codec::encode;
-use kvmesh_core::identity::KeyPair;
 use kvmesh_node::{CompletionRequest, Policy};
-use kvmesh_platform::commit_file;
 use kvmesh_sim::run_simulation;
-use kvmesh_store::format::FileName;
 
 use crate::harness::*;
 
@@ -236,75 +231,5 @@ fn background_job_starts_without_the_overflow_of_fetched_state() {
         publication.await.unwrap();
         sleep_seconds(60).await;
         mesh.ask(victim, create_request("private text", 0)).await;
-    });
-}
-
-/// Rewrites the blocks of node `index` in format version 1, and restarts it without its certificates.
-pub async fn downgrade_files(mesh: &mut TestMesh, index: usize, is_wrong: bool) {
-    let (store, disk) = (mesh.nodes[index].store(), mesh.network.get_disk(index));
-    for stored in store.list_blocks() {
-        let block = store.read(&stored.id.key).await.unwrap();
-        let corrupt_slice = if is_wrong {
-            Settings::default().corrupt_slice
-        } else {
-            std::convert::identity
-        };
-        let slices: Vec<_> = (block.slices().iter())
-            .map(|slice| corrupt_slice(slice.bytes().clone()))
-            .collect();
-        let (fingerprint, key_pair) = (
-            block.header().fingerprint,
-            KeyPair::from_seed([index as u8; 32]),
-        );
-        let block = VerifiedBlock::sign(fingerprint, stored.id, slices.clone(), &key_pair);
-        let header = encode::<BlockHeader>(block.header());
-        let length = (header.len() as u16).to_le_bytes();
-        let content = [b"KVMB\x01\x00", &length[..], &header, &slices.concat()].concat();
-        let path = FileName::new(&fingerprint, stored.id).to_path();
-        commit_file(&disk, &path, vec![content.into()])
-            .await
-            .unwrap();
-    }
-    mesh.network.kill_node(index);
-    let directory = kvmesh_node::TEMPLATE_DIRECTORY;
-    for file in kvmesh_platform::Disk::list(&disk, directory).await.unwrap() {
-        kvmesh_platform::Disk::remove(&disk, &format!("{directory}/{}", file.name))
-            .await
-            .unwrap();
-    }
-    mesh.start_node_again(index).await;
-}
-
-#[test]
-fn blocks_of_format_version_1_are_used_and_gain_their_signatures_when_idle() {
-    run_simulation(async {
-        let text = create_text("word", 1200);
-        let (verifiers, others) = split_by_rank(&text);
-        let mut mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
-        mesh.ask(others[0], create_marked_request(&text)).await;
-        sleep_seconds(60).await;
-        downgrade_files(&mut mesh, others[0], false).await;
-        let answer = mesh.ask(others[0], create_marked_request(&text)).await;
-        assert!(answer.sources.local_tokens >= 1200, "{answer:?}");
-        sleep_seconds(120).await;
-        assert_eq!(mesh.nodes[others[0]].get_status().audited_block_count, 5);
-        mesh.network.kill_node(verifiers[0]);
-        let answer = mesh.ask(others[1], create_marked_request(&text)).await;
-        assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
-    });
-}
-
-#[test]
-fn wrong_published_state_of_format_version_1_is_found_with_its_descendants() {
-    run_simulation(async {
-        let mut mesh = TestMesh::start(4, Settings::default()).await;
-        let text = create_text("word", 1200);
-        mesh.publish_template("house", &text).await;
-        let request = create_request(&format!("{text}{}", create_text("device", 600)), 0);
-        mesh.ask(1, request.clone()).await;
-        sleep_seconds(120).await;
-        downgrade_files(&mut mesh, 1, true).await;
-        sleep_seconds(60).await;
-        mesh.ask(1, request).await;
     });
 }

@@ -81,6 +81,7 @@ impl Building {
         let mut config = Config::load(&config_path).unwrap();
         config.mesh.listen_address.set_port(self.mesh_port);
         config.lab.relay_port = Some(self.mesh_port);
+        config.lab.stand_in.as_mut().unwrap().prefill_tokens_per_s = Some(0.0);
         fs::write(config_path, config.to_toml().unwrap()).unwrap();
         let mut command = self.create_command(box_name);
         command.stderr(fs::File::create(self.get_log_path(box_name)).unwrap());
@@ -168,7 +169,11 @@ fn check_recorded_commands(fixture_directory: &Path) {
         .collect();
     for box_name in BOX_NAMES {
         building.start_box(box_name);
-        for command in commands.iter().filter(|other| other.box_name == box_name) {
+        let box_commands = commands.iter().filter(|other| other.box_name == box_name);
+        if box_name != "standalone" && has_version_1_blocks(fixture_directory) {
+            recompute_legacy_blocks(&building, box_name, box_commands.clone());
+        }
+        for command in box_commands {
             let actual = building.run_command(box_name, &command.arguments);
             assert!(
                 contains_value(&actual, &command.output),
@@ -184,6 +189,40 @@ fn check_recorded_commands(fixture_directory: &Path) {
     let cached_answers = (commands.iter())
         .filter(|command| command.output["kvmesh"]["local_tokens"].as_u64() >= Some(300));
     assert_eq!(cached_answers.count(), 5);
+}
+
+fn has_version_1_blocks(fixture_directory: &Path) -> bool {
+    (list_files(&fixture_directory.join("office/blocks")).iter())
+        .any(|path| fs::read(path).unwrap().starts_with(b"KVMB\x01\x00"))
+}
+
+/// An enrolled box uses a block of format version 1 only after it has computed the block again. The
+/// counts prove that it opened the recorded files, and found the same keys and the same state.
+fn recompute_legacy_blocks<'a>(
+    building: &Building,
+    box_name: &str,
+    mut commands: impl Iterator<Item = &'a RecordedCommand>,
+) {
+    let wait_for_audits = |expected_count| {
+        wait_until("the recorded blocks are recomputed", || {
+            let status = &building.run_command(box_name, &["status"])["node"];
+            assert_eq!(status["failed_audit_count"], 0);
+            (status["audited_block_count"].as_u64() >= Some(expected_count)).then_some(())
+        });
+    };
+    // `house` has 3 blocks, and `laundry` 1 for each of its texts. The registered text has 2.
+    let shared_block_count = if box_name == "flat" { 7 } else { 5 };
+    wait_for_audits(shared_block_count);
+    // These releases stored no private tokens, so only a prompt can supply them.
+    let is_private = |argument: &String| argument.starts_with("devices1 ");
+    if let Some(command) = commands.find(|command| command.arguments.iter().any(is_private)) {
+        let arguments: Vec<_> = (command.arguments.iter())
+            .map(|argument| argument.replace("Second question", "Third question"))
+            .collect();
+        let answer = building.run_command(box_name, &arguments);
+        assert!(answer["kvmesh"]["computed_tokens"].as_u64() >= Some(300));
+        wait_for_audits(shared_block_count + 2);
+    }
 }
 
 #[test]
