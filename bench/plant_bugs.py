@@ -122,9 +122,9 @@ BUGS = [
     Bug(
         "templates not loaded after a restart",
         "surviving_change",
-        "kvmesh-net/src/mesh/storage.rs",
+        "kvmesh-records/src/storage.rs",
         "storage.seed_members = SeedMembers::load(disk, operator).await;",
-        "ORIGINAL records.retain(|record| !(record.header.key.topic == super::Topic::Template && IS_PLANTED));",
+        "ORIGINAL records.retain(|record| !(record.header.key.topic == crate::Topic::Template && IS_PLANTED));",
     ),
     Bug(
         "a revoked box is still admitted",

@@ -4,6 +4,6 @@
 
 pub mod mesh;
 pub mod neighbors;
-pub mod rate_limiter;
-pub mod timing;
 pub mod transport;
+
+pub use kvmesh_platform::{rate_limiter, timing};

@@ -9,9 +9,11 @@ mod disk;
 mod disk_scheduler;
 mod lock_map;
 pub mod os;
+pub mod rate_limiter;
 mod read_throttle;
 mod socket;
 mod state_file;
+pub mod timing;
 
 use std::sync::Arc;
 

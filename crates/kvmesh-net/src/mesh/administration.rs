@@ -6,17 +6,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{
+    ChangeTarget, InsertError, MeshError, REPLICA_COUNT, Record, RecordError, Topic, ViewScope,
+    encode_view,
+};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Mesh;
 use super::protocol::{Request, RetryPolicy};
-use super::record::{Record, RecordError, Topic};
-use super::record_set::InsertError;
-use super::view::{ViewScope, encode_view};
-use super::{Mesh, MeshError};
 
-/// The boxes that must have an operator change on flash before it is confirmed.
-pub const REPLICA_COUNT: usize = 3;
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long one peer may take to download and save a change before another is asked.
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -212,5 +211,16 @@ impl Mesh {
                 .is_some_and(|link| link.is_up())
         });
         peers
+    }
+}
+
+impl ChangeTarget for Mesh {
+    async fn fetch_view(&self, scope: &ViewScope) -> Result<Bytes, MeshError> {
+        self.catch_up().await?;
+        Ok(self.export_view(scope))
+    }
+
+    async fn apply_change(&self, encoded: &[u8]) -> Result<(), MeshError> {
+        self.submit_change(encoded).await
     }
 }

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::RecordSet;
 use tokio::time::Instant;
 
-use super::record_set::RecordSet;
 use crate::transport::Service;
 
 /// With two, every peer has a witness other than itself.

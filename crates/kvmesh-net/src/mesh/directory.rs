@@ -5,17 +5,15 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, is_invitation_full};
 use parking_lot::Mutex;
 
-use super::admission::is_invitation_full;
-use super::credentials::Certificate;
-use super::record::MAX_MEMBER_COUNT;
 use super::state::State;
 use crate::transport::{PeerDirectory, Service};
 
 impl PeerDirectory for Mutex<State> {
     fn get_credential(&self) -> Bytes {
-        encode(&self.lock().credentials.certificate).into()
+        encode(&self.lock().own_records.credentials.certificate).into()
     }
 
     fn authorize_peer(&self, peer: &NodeId, credential: &[u8]) -> bool {
@@ -33,7 +31,7 @@ impl PeerDirectory for Mutex<State> {
                 &certificate.invitation,
                 state.unlisted_peers.values(),
             )
-            && certificate.is_valid(&state.credentials.operator, peer);
+            && certificate.is_valid(&state.own_records.credentials.operator, peer);
         if is_member {
             state.unlisted_peers.insert(*peer, certificate.invitation);
         }

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::Topic;
 use tokio::time::{Instant, sleep};
 
 use super::Mesh;
 use super::protocol::{
     Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, encode_message,
 };
-use super::record::Topic;
 use super::state::State;
 use crate::rate_limiter::RateLimiter;
 use crate::transport::Service;
@@ -108,13 +108,6 @@ impl Freshness {
     }
 }
 
-impl State {
-    pub fn compute_template_digest(&self) -> u64 {
-        (self.records.iter_topic(Topic::Template))
-            .fold(0, |digest, record| digest ^ u64::from_le_bytes(record.id.0))
-    }
-}
-
 impl Mesh {
     /// Resolves once this box holds the published templates that it missed while it was down or
     /// paused, as far as reachable boxes hold them. Takes at most 2 s if no member is heard.
@@ -201,7 +194,7 @@ impl Mesh {
         if query.delegation != Delegation::None && is_checking {
             state.freshness.delegating_peers.insert(peer);
         }
-        let is_different = query.digest != state.compute_template_digest();
+        let is_different = query.digest != state.records.compute_template_digest();
         let templates = (state.records.iter_topic(Topic::Template)).filter(|_| is_different);
         TemplateResponse {
             is_current: state.freshness.is_current(),

@@ -8,16 +8,16 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{MembershipBody, Topic, Urgency};
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
+use super::Mesh;
 use super::join_schedule::JoinSchedule;
 use super::peer_search::MAX_SMALL_MESH_MEMBER_COUNT;
 use super::protocol::{JoinResponse, Request, RetryPolicy};
-use super::record::{MembershipBody, Topic};
 use super::state::State;
 use super::survey::SURVEY_DURATION;
-use super::{Mesh, Urgency};
 use crate::timing::add_jitter;
 use crate::transport::{Identification, PathLoad};
 
@@ -50,7 +50,7 @@ impl Mesh {
                 select_ip(&mut state, listed_ip, peer, observed.ip())
             }));
         }
-        let certificate = state.credentials.certificate.clone();
+        let certificate = state.own_records.credentials.certificate.clone();
         let body = MembershipBody {
             certificate,
             address,

@@ -9,12 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{Member, RecordId};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use super::Member;
-use super::record::RecordId;
 use crate::timing::{add_jitter, advance_deadline};
 
 /// Besides the successor. The members with the shortest round trips replace missing nearby peers.

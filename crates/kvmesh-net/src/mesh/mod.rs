@@ -4,41 +4,31 @@
 //! records are pushed over a few links per box, and digest comparisons repair what pushes miss.
 
 mod administration;
-mod admission;
 mod broadcast;
 mod clearance;
-mod credentials;
 mod directory;
 mod freshness;
 mod join;
 mod join_schedule;
-mod known_members;
 mod links;
 mod named_templates;
-mod operator;
 mod peer_search;
+mod persistence;
 mod protocol;
 mod pull;
 mod push;
-mod quota;
-mod record;
-mod record_set;
-mod relabeling;
 mod revocations;
 mod scheduler;
-mod seed_members;
 mod server;
 mod spreading;
 mod state;
-mod storage;
-mod superseded;
 mod superseded_sync;
 mod survey;
 mod sync;
 mod template_check;
 mod template_download;
-mod template_history;
-mod view;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -48,25 +38,19 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_platform::Platform;
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::transport::{Service, Transport};
-pub use administration::REPLICA_COUNT;
-pub use admission::MAX_BOXES_PER_OPEN_INVITATION;
-pub use credentials::{Credentials, Invitation, MAX_LABEL_BYTES};
-pub use known_members::KnownMembers;
-pub use named_templates::{NAME_SEPARATOR, NamedTemplate, NamedTemplateEntry};
-pub use operator::{Operator, SignedChange, TemplateEdit};
-use record::{Content, Topic};
-pub use record::{MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, RecordError};
-pub use record_set::InsertError;
+use kvmesh_records::{Content, Storage, Topic};
+pub use kvmesh_records::{
+    Credentials, HISTORY_LENGTH, HistoryError, InsertError, Invitation, KnownMembers,
+    MAX_BOXES_PER_OPEN_INVITATION, MAX_LABEL_BYTES, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Member,
+    MemberRecord, MemberTopic, MeshError, MeshView, NAME_SEPARATOR, NamedTemplate,
+    NamedTemplateEntry, Operator, PublishedTemplate, REPLICA_COUNT, RecordError, Revision,
+    RevisionId, SignedChange, TemplateEdit, TemplateHistory, TemplateRevision, Urgency, ViewScope,
+};
 use state::State;
-use storage::Storage;
-pub use superseded::HISTORY_LENGTH;
-pub use template_history::{HistoryError, Revision, RevisionId, TemplateHistory};
-pub use view::{MeshView, ViewScope};
 
 /// After a power cut, the syncs of this many boxes saturate the channel that the summaries need.
 const MIN_CONGESTING_MEMBER_COUNT: usize = 200;
@@ -79,82 +63,6 @@ pub struct MeshConfig {
     pub fingerprint: Fingerprint,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Member {
-    pub id: NodeId,
-    /// Names the flat.
-    pub label: String,
-    pub address: SocketAddr,
-    pub fingerprint: Fingerprint,
-    /// The invitation that enrolled the box.
-    pub invitation: PublicKey,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PublishedTemplate {
-    pub name: String,
-    pub version: u64,
-    /// The text in effect. `None` while the first version is only staged.
-    pub text: Option<Arc<str>>,
-    /// An edit that boxes compute before it takes effect.
-    pub staged_text: Option<Arc<str>>,
-    /// The boxes that may sign this template's state as its origin.
-    pub trusted_boxes: Vec<NodeId>,
-}
-
-/// An earlier text of a published template.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TemplateRevision {
-    pub name: String,
-    /// The last version in which `text` was in effect.
-    pub version: u64,
-    pub text: Arc<str>,
-}
-
-/// The kinds of record that any member may sign. Each has a limit of slots per member and of size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum MemberTopic {
-    /// Signed and read only by releases before 0.5.0. A box stores the same ones as they do, from
-    /// trusted boxes only, because every sync in a mixed mesh would otherwise list the difference.
-    DigestList,
-    /// A marked template that several boxes have used. 24 slots of 64 KB, 128 KB in all. Each
-    /// [`NamedTemplate`] has one of 8 further slots.
-    TemplateAdvertisement,
-    /// Proof that a box signed wrong state. 4 slots of 2 KB.
-    Evidence,
-}
-
-impl MemberTopic {
-    const ALL: [Self; 3] = [
-        Self::DigestList,
-        Self::TemplateAdvertisement,
-        Self::Evidence,
-    ];
-}
-
-/// How long each box may hold a record before passing it on. Whenever a box passes on one record,
-/// all records pending for that peer go with it. In a large mesh, an advertisement instead waits
-/// once, for a batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Urgency {
-    /// No delay.
-    Immediate,
-    /// About 1 s, or about 20 s on a distant link during a burst of member records. In a large
-    /// mesh, a few boxes get an advertisement only with a later push or a repair.
-    Normal,
-    /// About an hour.
-    Lazy,
-}
-
-/// The latest verified record in one slot of one member.
-#[derive(Clone, Debug)]
-pub struct MemberRecord {
-    pub topic: MemberTopic,
-    pub signer: NodeId,
-    pub slot: u16,
-    pub body: Bytes,
-}
-
 #[derive(Clone, Debug)]
 pub enum MeshChange {
     /// The member joined, changed its address or fingerprint, or was revoked.
@@ -163,37 +71,6 @@ pub enum MeshChange {
     /// Includes this box's own records. Loaded records cause no change. The body is empty if the
     /// record was removed, with its signer or for lack of space.
     Record(MemberRecord),
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum MeshError {
-    #[error("mesh records: {0}")]
-    Io(#[from] std::io::Error),
-    #[error(transparent)]
-    InvalidRecord(#[from] RecordError),
-    #[error("record refused: {0}")]
-    Refused(#[from] InsertError),
-    #[error("invalid template: {0}")]
-    InvalidTemplate(String),
-    #[error("{0}")]
-    Naming(String),
-    #[error(
-        "a concurrent change replaced this one; check the current state and repeat the command"
-    )]
-    Superseded,
-    #[error(
-        "only {reached_count} of the {required_count} required boxes responded; \
-         check that the other boxes are running and repeat the command"
-    )]
-    NoQuorum {
-        reached_count: usize,
-        required_count: usize,
-    },
-    #[error(
-        "this box does not list the member {0}, so it has lost its records or has yet to sync; \
-         use another box, or repeat the command once `kvmesh members` lists all boxes"
-    )]
-    UnlistedMember(NodeId),
 }
 
 #[derive(Clone)]
@@ -308,6 +185,11 @@ impl Mesh {
                 .retain(|id| !state.records.is_revoked(id));
         }
         templates
+    }
+
+    /// See [`kvmesh_records::RecordSet::has_trusted_only_members`].
+    pub fn has_trusted_only_members(&self) -> bool {
+        self.lock_state().records.has_trusted_only_members()
     }
 
     pub fn get_records(&self, topic: MemberTopic) -> Vec<MemberRecord> {

@@ -7,12 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use kvmesh_core::codec::{decode_versioned, encode_versioned};
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{Record, RecordId, RecordKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Mesh;
 use super::broadcast::BroadcastRequest;
-use super::record::{Record, RecordId, RecordKey};
 use crate::transport::{CallProgress, MAX_DATAGRAM_BYTES, Priority, RetryStep, SendTurn, Service};
 
 const PROTOCOL_VERSION: u8 = 1;

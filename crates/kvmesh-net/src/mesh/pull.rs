@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{MAX_RECORD_BYTES, RecordId};
 use tokio::time::Instant;
 
 use super::Mesh;
 use super::links::LinkTable;
 use super::protocol::{Announcement, MAX_CHUNK_BYTES, Request, RetryPolicy};
-use super::record::{MAX_RECORD_BYTES, RecordId};
 use super::state::State;
 
 const MAX_QUEUED_COUNT_PER_PEER: usize = 8192;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{MemberTopic, Record, RecordId, RecordSet, Topic, Urgency};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
@@ -13,10 +14,7 @@ use super::protocol::{
     Announcement, MAX_ANNOUNCEMENT_BYTES, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request,
     group_into_chunks,
 };
-use super::record::{Record, RecordId, Topic};
-use super::record_set::RecordSet;
 use super::state::State;
-use super::{MemberTopic, Urgency};
 use crate::timing::{add_jitter, advance_deadline};
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);

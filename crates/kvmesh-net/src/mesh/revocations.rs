@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{Record, RecordKey};
 
 use super::Mesh;
 use super::protocol::{
@@ -14,7 +15,6 @@ use super::protocol::{
 };
 use super::pull::MIN_RECORD_BYTES;
 use super::push::create_revocation_pushes;
-use super::record::{Record, RecordKey};
 use super::state::State;
 
 /// Per peer, for the comparisons that the peer's own messages cause.

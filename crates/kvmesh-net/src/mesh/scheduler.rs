@@ -1,6 +1,5 @@
 //! Acts on the deadlines in [`State`]: selects links, pushes, syncs and saves.
 
-use std::io;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
@@ -11,12 +10,11 @@ use super::Mesh;
 use super::protocol::{Request, RetryPolicy};
 use super::push::{Push, create_pushes};
 use super::state::State;
-use crate::timing::{add_jitter, advance_deadline, take_expired};
+use crate::timing::{add_jitter, take_expired};
 
 /// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
 /// and is the only traffic of an idle mesh.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1800);
-const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 enum Action {
     Push(NodeId, Push),
@@ -116,53 +114,6 @@ impl Mesh {
             state.record_failure(&peer);
         }
         state.scheduler_wakeup.notify_one();
-    }
-
-    /// Writes all unsaved records to flash. After a failure, a retry is scheduled.
-    pub(super) async fn save_records(&self) -> io::Result<()> {
-        let mut storage = self.inner.storage.lock().await;
-        let (replaced_indices, records) = {
-            let state = self.lock_state();
-            if state.unsaved_ids.is_empty() {
-                return Ok(());
-            }
-            let get_current = |id: &_| state.records.get_by_id(id).cloned();
-            // The new segment has the unsaved records, so their older copies are outdated.
-            let (replaced_indices, mut records) = storage
-                .plan_compaction(state.records.removed_bytes, |id| {
-                    get_current(id).filter(|_| !state.unsaved_ids.contains(id))
-                });
-            records.extend(state.unsaved_ids.iter().filter_map(get_current));
-            (replaced_indices, records)
-        };
-        let disk = &*self.inner.platform.disk;
-        let result = async {
-            self.save_received_certificate().await?;
-            storage
-                .save(disk, records.clone(), &replaced_indices)
-                .await?;
-            let seeds =
-                (storage.seed_members).plan_update(&self.lock_state().records, self.local_id());
-            if let Some(seeds) = seeds {
-                seeds.save(disk).await?;
-                storage.seed_members = seeds;
-            }
-            Ok(())
-        }
-        .await;
-        let mut state = self.lock_state();
-        if result.is_ok() {
-            for record in records {
-                state.unsaved_ids.remove(&record.id);
-            }
-        } else {
-            advance_deadline(
-                &mut state.save_deadline,
-                Instant::now() + SAVE_RETRY_INTERVAL,
-            );
-            state.scheduler_wakeup.notify_one();
-        }
-        result
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{Record, RecordId, RecordSet, Topic, is_in_buckets};
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 
@@ -12,8 +13,6 @@ use super::protocol::{
     Announcement, CompareResponse, JoinResponse, ListResponse, MAX_CHUNK_BYTES, Request,
     decode_message, encode_message,
 };
-use super::record::{Record, RecordId, Topic};
-use super::record_set::{RecordSet, is_in_buckets};
 use crate::transport::Datagram;
 
 /// With the longest labels, three membership records fit in one datagram.

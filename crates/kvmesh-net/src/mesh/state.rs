@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_records::{
+    Admission, Content, InsertError, MemberRecord, MeshError, OwnRecords, Record, RecordId,
+    RecordKey, RecordSet, Topic, Urgency,
+};
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
-use super::admission::Admission;
 use super::broadcast::BroadcastState;
 use super::clearance::Clearance;
 use super::freshness::Freshness;
@@ -19,11 +22,8 @@ use super::links::{Link, LinkTable};
 use super::peer_search::PeerSearch;
 use super::pull::{EXPEDITED_LIMIT, PullQueue};
 use super::push::BurstDetector;
-use super::record::{Content, Header, Record, RecordId, RecordKey, Topic};
-use super::record_set::{InsertError, RecordSet};
-use super::relabeling::{CertificateSource, compute_next_version};
 use super::revocations::COMPARISON_LIMIT;
-use super::{Credentials, MemberRecord, MeshChange, MeshConfig, MeshError, Urgency};
+use super::{MeshChange, MeshConfig};
 use crate::rate_limiter::RateLimiter;
 use crate::timing::{add_jitter, advance_deadline};
 
@@ -34,12 +34,9 @@ const MEMBER_RECORD_SAVE_DELAY: Duration = Duration::from_secs(300);
 const LINK_SELECTION_DELAY: Duration = Duration::from_secs(5);
 /// Records that wait for the record that authorizes them.
 const MAX_DEFERRED_RECORD_COUNT: usize = 32;
-/// Bounds the conflict between two boxes with a copy of one key.
-const MAX_REPUBLISH_COUNT: u32 = 3;
 
 pub struct State {
-    pub credentials: Credentials,
-    pub certificate_source: CertificateSource,
+    pub own_records: OwnRecords,
     pub local_id: NodeId,
     pub records: RecordSet,
     pub link_table: LinkTable,
@@ -73,8 +70,6 @@ pub struct State {
     pub last_revocation_time: Option<Instant>,
     /// When this process last learned of a new member.
     pub last_growth_time: Option<Instant>,
-    /// What this process published, and how often it had to raise the version.
-    own_records: BTreeMap<RecordKey, (Arc<Record>, u32)>,
     pub admission: Admission,
     /// An address of this box that differs from the listed one, and the one peer that observed it.
     pub unconfirmed_address: Option<(NodeId, IpAddr)>,
@@ -89,11 +84,9 @@ impl State {
         let local_id = credentials.key_pair.public_key();
         let is_join_pending =
             !config.join_addresses.is_empty() && records.members().keys().all(|id| *id == local_id);
-        let stored_record = records.get_membership_record(local_id).map(Arc::as_ref);
         Self {
-            certificate_source: CertificateSource::new(&credentials.certificate, stored_record),
+            own_records: OwnRecords::new(credentials, &records),
             local_id,
-            credentials,
             records,
             link_table: LinkTable::default(),
             pull_queue: PullQueue::default(),
@@ -117,7 +110,6 @@ impl State {
             deferred_records: VecDeque::new(),
             last_revocation_time: None,
             last_growth_time: None,
-            own_records: BTreeMap::new(),
             admission: Admission::default(),
             unconfirmed_address: None,
             burst_detector: BurstDetector::default(),
@@ -139,42 +131,20 @@ impl State {
             signer: self.local_id,
             slot,
         };
-        let record = match self.records.get_by_key(&key).cloned() {
-            Some(stored) if stored.body == body => stored,
-            stored => {
-                // Other boxes may still hold a version that this box evicted.
-                let previous = stored
-                    .as_ref()
-                    .or(self.own_records.get(&key).map(|(own, _)| own));
-                let version = previous.map_or(1, |previous| compute_next_version(previous, &body));
-                let Credentials {
-                    operator, key_pair, ..
-                } = &self.credentials;
-                let record = Record::sign(
-                    operator,
-                    key_pair,
-                    Header {
-                        key,
-                        version,
-                        urgency,
-                    },
-                    body,
-                )?;
-                if may_withhold {
-                    self.withhold_new_record(&record);
-                }
-                self.insert(&record, &[])?;
-                record
+        let record = (self.own_records).sign_update(&self.records, key, body, urgency)?;
+        if self.records.get_by_id(&record.id).is_none() {
+            if may_withhold {
+                self.withhold_new_record(&record);
             }
-        };
-        let republish_count = self.own_records.get(&key).map_or(0, |(_, count)| *count);
-        self.own_records.insert(key, (record, republish_count));
+            self.insert(&record, &[])?;
+        }
+        self.own_records.register_publication(record);
         Ok(())
     }
 
     /// Accepts the concatenated `encoded` records from `peer`.
     pub fn receive_records(&mut self, peer: NodeId, encoded: &[u8]) {
-        let operator = self.credentials.operator;
+        let operator = self.own_records.credentials.operator;
         // An invalid record ends the batch, which bounds the cost of verifying it.
         for record in Record::verify_all(&operator, encoded).map_while(Result::ok) {
             let mut holders = self.pull_queue.complete(&record.id);
@@ -208,18 +178,12 @@ impl State {
         self.deferred_records.push_back(record);
     }
 
-    /// After a start from an old disk, the mesh can hold a higher version than this box signed.
     fn republish_own_record(&mut self, received: &Record) {
         let key = received.header.key;
-        if let Some((own, republish_count)) = self.own_records.get_mut(&key)
-            && *republish_count < MAX_REPUBLISH_COUNT
+        if let Some((body, urgency)) = self.own_records.plan_republication(received)
+            && let Err(error) = self.publish(key.topic, key.slot, body, urgency, false)
         {
-            *republish_count += 1;
-            let own = own.clone();
-            let body = self.merge_own_record(&own, received);
-            if let Err(error) = self.publish(key.topic, key.slot, body, own.header.urgency, false) {
-                tracing::warn!(%error, ?key, "cannot publish a record again");
-            }
+            tracing::warn!(%error, ?key, "cannot publish a record again");
         }
     }
 

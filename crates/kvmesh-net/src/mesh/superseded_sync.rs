@@ -1,13 +1,13 @@
-//! The part of a sync that exchanges [superseded records](super::superseded).
+//! The part of a sync that exchanges superseded records.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::compare_buckets;
 
 use super::Mesh;
 use super::protocol::{Announcement, ListResponse, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy};
-use super::record_set::compare_buckets;
 use super::sync::MAX_PAGE_COUNT;
 
 impl Mesh {

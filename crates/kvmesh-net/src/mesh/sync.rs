@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{BUCKET_COUNT, RecordId, RecordKey, compare_buckets, is_in_buckets};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Mesh;
 use super::protocol::{CompareResponse, ListResponse, Request, RetryPolicy};
-use super::record::{RecordId, RecordKey};
-use super::record_set::{BUCKET_COUNT, compare_buckets, is_in_buckets};
 
 /// Bounds the memory and the requests of one sync, at about 60,000 records.
 pub const MAX_PAGE_COUNT: usize = 512;

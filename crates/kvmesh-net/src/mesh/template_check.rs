@@ -12,11 +12,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::REPLICA_COUNT;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::administration::REPLICA_COUNT;
 use super::freshness::{CheckResult, CheckTimes, MIN_PAUSE, POLL_INTERVAL};
 use super::protocol::{
     Delegation, Request, RetryPolicy, TemplateQuery, TemplateResponse, decode_message,
@@ -407,7 +407,7 @@ impl TemplateCheck<'_> {
 
     async fn send_query(&self, peer: NodeId, delegation: Delegation) -> Option<TemplateResponse> {
         let payload = encode_message(&Request::QueryTemplates(TemplateQuery {
-            digest: self.mesh.lock_state().compute_template_digest(),
+            digest: self.mesh.lock_state().records.compute_template_digest(),
             max_age_ms: self.times.required_time.elapsed().as_millis() as u64,
             delegation,
         }));

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::RecordId;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::Mesh;
 use super::freshness::POLL_INTERVAL;
 use super::protocol::{Announcement, ListResponse, Request, RetryPolicy};
-use super::record::RecordId;
 
 /// How long one slow holder keeps the box from downloading the same template from another.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);

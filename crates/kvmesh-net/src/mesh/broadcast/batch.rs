@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::MAX_RECORD_BYTES;
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
 use super::tree::TreeStatus;
-use crate::mesh::MAX_RECORD_BYTES;
 use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_COUNT};
 use crate::transport::MAX_DATAGRAM_BYTES;
 

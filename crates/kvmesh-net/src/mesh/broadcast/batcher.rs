@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_records::{Record, RecordId, Urgency};
 use rand::RngExt;
 use tokio::time::{Instant, timeout};
 
@@ -13,10 +14,9 @@ use super::batch::{Batch, BatchId, CHUNK_BYTES, FULL_BATCH_CHUNK_COUNT};
 use super::relay::{BATCH_LIFETIME, REPETITION_DELAY};
 use super::tree::Epoch;
 use super::withheld::{Entry, is_new_template};
+use crate::mesh::Mesh;
 use crate::mesh::protocol::MAX_ANNOUNCEMENT_COUNT;
-use crate::mesh::record::{Record, RecordId};
 use crate::mesh::state::State;
-use crate::mesh::{Mesh, Urgency};
 
 /// Of a batch without its records.
 const BATCH_OVERHEAD_BYTES: usize = 128;

@@ -23,9 +23,9 @@ use tokio::time::Instant;
 
 use super::Mesh;
 use super::protocol::{Announcement, Request, encode_message};
-use super::record::RecordId;
 use batch::{Chunk, Reassembler};
 use budget::PacketBudget;
+use kvmesh_records::RecordId;
 use submission::Submission;
 use tree::{Epoch, Tree, TreeLimiters, TreeStatus};
 use withheld::WithheldRecords;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{Record, RecordId, Topic};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::BroadcastRequest;
@@ -15,7 +16,6 @@ use crate::mesh::Mesh;
 use crate::mesh::protocol::{
     Announcement, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy, encode_message,
 };
-use crate::mesh::record::{Record, RecordId, Topic};
 use crate::timing::add_jitter;
 use crate::transport::Service;
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::Urgency;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
@@ -11,9 +12,9 @@ use super::BroadcastRequest;
 use super::batch::CHUNK_BYTES;
 
 use super::withheld::is_batchable;
+use crate::mesh::Mesh;
 use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_BYTES, RetryPolicy};
 use crate::mesh::state::State;
-use crate::mesh::{Mesh, Urgency};
 
 /// The batcher keeps its queue in memory, and may have failed.
 pub const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(120);

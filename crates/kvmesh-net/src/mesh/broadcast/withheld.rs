@@ -6,17 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::{MemberTopic, Record, RecordId, RecordKey, Topic, Urgency};
 use tokio::time::Instant;
 
 use super::BroadcastRequest;
 use super::batch::CHUNK_BYTES;
 use super::budget::{BUDGET_WINDOW, compute_paced_duration};
 use super::submission::RESUBMISSION_INTERVAL;
+use crate::mesh::Mesh;
 use crate::mesh::protocol::MAX_CHUNK_BYTES;
 use crate::mesh::push::MIN_GOSSIP_MEMBER_COUNT;
-use crate::mesh::record::{Record, RecordId, RecordKey, Topic};
 use crate::mesh::state::State;
-use crate::mesh::{MemberTopic, Mesh, Urgency};
 
 /// Bounds the entries that peers can cause.
 const MAX_ENTRY_COUNT: usize = 8192;

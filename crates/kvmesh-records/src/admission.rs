@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_platform::rate_limiter::NestedRateLimiter;
 
-use super::record::{Content, MAX_MEMBER_COUNT, Record, RecordId, Topic};
-use super::record_set::RecordSet;
-use crate::rate_limiter::NestedRateLimiter;
+use crate::content::Content;
+use crate::record::{MAX_MEMBER_COUNT, Record, RecordId};
+use crate::record_set::RecordSet;
+use crate::topic::Topic;
 
 /// Above a whole building, and low enough to leave room for other invitations' boxes.
 pub const MAX_BOXES_PER_OPEN_INVITATION: usize = 1500;

@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use super::record::{COMPATIBILITY_CLOSURE_VERSION, Content, Record, RecordId, RecordKey};
-use super::record_set::{BUCKET_COUNT, get_bucket_index, is_in_buckets};
+use crate::buckets::{BUCKET_COUNT, get_bucket_index, is_in_buckets};
+use crate::content::Content;
+use crate::record::{COMPATIBILITY_CLOSURE_VERSION, Record, RecordId};
+use crate::topic::RecordKey;
 
 /// Boxes retain this many earlier revisions of each template, and this many earlier texts.
 pub const HISTORY_LENGTH: u8 = 8;
@@ -22,7 +24,7 @@ pub struct SupersededRecords {
 }
 
 impl SupersededRecords {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             records_by_key: BTreeMap::new(),
             records_by_id: BTreeMap::new(),

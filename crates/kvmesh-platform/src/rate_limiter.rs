@@ -97,31 +97,27 @@ mod tests {
         refill_per_s: 1.0,
     };
 
-    #[test]
-    fn each_key_has_a_burst_and_a_rate() {
-        kvmesh_sim::run_simulation(async {
-            let mut limiter = RateLimiter::new(LIMIT);
-            let mut count_allowed = |key| (0..100).filter(|_| limiter.try_spend(key, 1.0)).count();
-            assert_eq!(
-                [count_allowed(1), count_allowed(1), count_allowed(2)],
-                [5, 0, 5]
-            );
-            tokio::time::sleep(Duration::from_secs(2)).await;
-            assert_eq!(count_allowed(1), 2);
-        });
+    #[tokio::test(start_paused = true)]
+    async fn each_key_has_a_burst_and_a_rate() {
+        let mut limiter = RateLimiter::new(LIMIT);
+        let mut count_allowed = |key| (0..100).filter(|_| limiter.try_spend(key, 1.0)).count();
+        assert_eq!(
+            [count_allowed(1), count_allowed(1), count_allowed(2)],
+            [5, 0, 5]
+        );
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert_eq!(count_allowed(1), 2);
     }
 
-    #[test]
-    fn only_keys_with_a_debt_take_memory() {
-        kvmesh_sim::run_simulation(async {
-            let mut limiter = RateLimiter::new(LIMIT);
-            limiter.spend(0, 1e6);
-            for key in 1..10_000 {
-                limiter.spend(key, 1.0);
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-            assert!(limiter.budgets.len() <= MIN_PRUNE_KEY_COUNT);
-            assert!(limiter.is_exhausted(&0));
-        });
+    #[tokio::test(start_paused = true)]
+    async fn only_keys_with_a_debt_take_memory() {
+        let mut limiter = RateLimiter::new(LIMIT);
+        limiter.spend(0, 1e6);
+        for key in 1..10_000 {
+            limiter.spend(key, 1.0);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert!(limiter.budgets.len() <= MIN_PRUNE_KEY_COUNT);
+        assert!(limiter.is_exhausted(&0));
     }
 }

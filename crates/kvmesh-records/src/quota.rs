@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_core::identity::NodeId;
 
-use super::record::TopicLimits;
+use crate::topic::TopicLimits;
 
 /// The memory of a record besides its body: header, signature and index entries.
 const RECORD_OVERHEAD_BYTES: usize = 768;

@@ -7,27 +7,26 @@ use std::io;
 use std::sync::Arc;
 
 use kvmesh_core::identity::{NodeId, PublicKey};
-use kvmesh_platform::{Disk, commit_file};
+use kvmesh_platform::Disk;
 
-use super::administration::REPLICA_COUNT;
-use super::record::{Record, Topic};
-use super::record_set::RecordSet;
-use super::storage::{FORMAT_HEADER, warn_if_damaged};
+use crate::record::Record;
+use crate::record_file::{commit_record_file, decode_record_file};
+use crate::record_set::{REPLICA_COUNT, RecordSet};
+use crate::topic::Topic;
 
 const SEED_MEMBERS_PATH: &str = "identity/seed-members";
 
 /// The membership records of a few other boxes, kept beside the box's key. Without its other
 /// records, the box still knows that it needs a quorum, and whom to sync with.
 #[derive(Default)]
-pub(super) struct SeedMembers(pub Vec<Arc<Record>>);
+pub struct SeedMembers(pub Vec<Arc<Record>>);
 
 impl SeedMembers {
     pub async fn load(disk: &dyn Disk, operator: &PublicKey) -> Self {
-        let content = disk.read(SEED_MEMBERS_PATH).await.unwrap_or_default();
-        let encoded = content.strip_prefix(FORMAT_HEADER).unwrap_or_default();
-        let records: Vec<_> = Record::verify_all(operator, encoded).flatten().collect();
-        warn_if_damaged(SEED_MEMBERS_PATH, &content, &records);
-        Self(records)
+        let content = disk.read(SEED_MEMBERS_PATH).await.ok();
+        let file =
+            content.and_then(|content| decode_record_file(SEED_MEMBERS_PATH, &content, operator));
+        Self(file.map(|(records, _)| records).unwrap_or_default())
     }
 
     /// Returns the next value, if one of these records is outdated or more are available.
@@ -46,8 +45,6 @@ impl SeedMembers {
     }
 
     pub async fn save(&self, disk: &dyn Disk) -> io::Result<()> {
-        let records = self.0.iter().map(|record| record.encoded.clone());
-        let parts = [FORMAT_HEADER.into()].into_iter().chain(records).collect();
-        commit_file(disk, SEED_MEMBERS_PATH, parts).await
+        commit_record_file(disk, SEED_MEMBERS_PATH, &self.0).await
     }
 }

@@ -7,10 +7,13 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_platform::Disk;
 use serde::{Deserialize, Serialize};
 
-use super::record::{Content, Record, RecordError, Topic, derive_slot};
-use super::record_set::RecordSet;
-use super::storage::Storage;
-use super::{Credentials, Member, MeshError, PublishedTemplate, SignedChange};
+use crate::content::{Content, Member, PublishedTemplate};
+use crate::credentials::Credentials;
+use crate::error::{MeshError, RecordError};
+use crate::record::{Record, derive_slot};
+use crate::record_set::RecordSet;
+use crate::storage::Storage;
+use crate::topic::Topic;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -53,11 +56,18 @@ pub fn encode_view(box_id: NodeId, records: &RecordSet, scope: &ViewScope) -> By
     encoded.into()
 }
 
+/// Records that the operator signed, for a box to confirm.
+pub struct SignedChange {
+    pub encoded: Bytes,
+    /// The new version of the template, revocation or closure.
+    pub version: u64,
+}
+
 pub struct MeshView {
     /// The box that exported the view.
     pub box_id: NodeId,
     pub operator: PublicKey,
-    pub(super) records: RecordSet,
+    pub(crate) records: RecordSet,
 }
 
 impl MeshView {

@@ -14,8 +14,11 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use super::record::{Record, Topic, derive_slot};
-use super::{HISTORY_LENGTH, MeshView, TemplateRevision, ViewScope};
+use crate::content::TemplateRevision;
+use crate::record::{Record, derive_slot};
+use crate::superseded::HISTORY_LENGTH;
+use crate::topic::Topic;
+use crate::view::{MeshView, ViewScope};
 use legacy::{LegacyHistory, format_index_name};
 
 /// A version such as `2`, or one of its concurrent edits, such as `2.9f86d081`.

@@ -2,19 +2,21 @@
 //! need no other record.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
-use kvmesh_core::digest::{Digest, Fingerprint};
-use kvmesh_core::identity::{KeyPair, NodeId, PublicKey, Signature};
+use kvmesh_core::digest::Digest;
+use kvmesh_core::identity::{KeyPair, PublicKey, Signature};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::credentials::Certificate;
-use super::named_templates::{self, NamedTemplate, is_named_slot};
-use super::{Member, MemberRecord, MemberTopic, PublishedTemplate, TemplateRevision, Urgency};
+use crate::content::{
+    Content, Member, MemberRecord, MembershipBody, PublishedTemplate, TemplateMetadata,
+};
+use crate::error::RecordError;
+use crate::named_template::NamedTemplate;
+use crate::topic::{RecordKey, Topic, Urgency, is_named_slot};
 
 pub const MAX_MEMBER_COUNT: usize = 4096;
 pub const MAX_TEMPLATE_BYTES: usize = 64 << 10;
@@ -27,74 +29,6 @@ pub const COMPATIBILITY_CLOSURE_VERSION: u64 = 0;
 const SIGNATURE_CONTEXT: &str = "record 1";
 const LENGTH_PREFIX_BYTES: usize = 4;
 
-/// Ordered so that a record's authorization depends only on earlier topics.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Topic {
-    Revocation,
-    InvitationClosure,
-    Template,
-    TemplateHistory,
-    Membership,
-    Member(MemberTopic),
-}
-
-impl Topic {
-    pub fn is_operator_topic(self) -> bool {
-        self < Self::Membership
-    }
-
-    /// Whether boxes retain [superseded records](super::superseded) of this topic.
-    pub fn retains_superseded(self) -> bool {
-        matches!(self, Self::InvitationClosure | Self::Template)
-    }
-
-    /// Whether a record of this topic can end a box's membership.
-    pub fn is_revocation_topic(self) -> bool {
-        self <= Self::InvitationClosure
-    }
-}
-
-pub struct TopicLimits {
-    pub slot_count: u128,
-    pub body_bytes: usize,
-    /// The bodies of one member.
-    pub member_bytes: usize,
-    /// The memory for all members' records.
-    pub total_bytes: usize,
-}
-
-impl MemberTopic {
-    /// The number of records of this topic that one member may hold.
-    pub const fn get_slot_count(self) -> u16 {
-        match self {
-            Self::TemplateAdvertisement => named_templates::SLOTS.start as u16,
-            _ => self.get_limits().slot_count as u16,
-        }
-    }
-
-    pub(super) const fn get_limits(self) -> TopicLimits {
-        let (slot_count, body_bytes, member_bytes, total_bytes) = match self {
-            Self::DigestList => (1024, 9 << 10, 4 << 20, 8 << 20),
-            Self::TemplateAdvertisement => (32, 64 << 10, 128 << 10, 12 << 20),
-            Self::Evidence => (4, 2 << 10, 8 << 10, 3 << 20),
-        };
-        TopicLimits {
-            slot_count,
-            body_bytes,
-            member_bytes,
-            total_bytes,
-        }
-    }
-}
-
-/// Of the records with one key, that with the highest version supersedes the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RecordKey {
-    pub topic: Topic,
-    pub signer: PublicKey,
-    pub slot: u128,
-}
-
 /// The first 64 bits of the hash of a signed record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RecordId(pub [u8; 8]);
@@ -104,48 +38,6 @@ pub struct Header {
     pub key: RecordKey,
     pub version: u64,
     pub urgency: Urgency,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct MembershipBody {
-    pub certificate: Certificate,
-    pub address: SocketAddr,
-    pub fingerprint: Fingerprint,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct InvitationClosure {
-    pub invitation: PublicKey,
-    pub admitted_boxes: Vec<NodeId>,
-}
-
-/// Omits the texts, so that a retained revision has them in memory only once, in its encoding.
-pub struct TemplateMetadata {
-    pub name: String,
-    /// Of the text in effect.
-    pub text_digest: Option<Digest>,
-}
-
-/// The decoded body of a record.
-pub enum Content {
-    Revocation(NodeId),
-    InvitationClosure(InvitationClosure),
-    Template(TemplateMetadata),
-    /// Signed only by releases before 0.5.0.
-    TemplateHistory(TemplateRevision),
-    Membership(Arc<Member>),
-    Member(MemberRecord),
-    NamedTemplate(NamedTemplate),
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("invalid record: {0}")]
-pub struct RecordError(pub String);
-
-impl RecordError {
-    pub(super) fn from_cause(cause: impl ToString) -> Self {
-        Self(cause.to_string())
-    }
 }
 
 /// A record with a valid signature.

@@ -4,8 +4,11 @@
 use std::collections::BTreeSet;
 
 use super::{Revision, RevisionId};
-use crate::mesh::record::{Content, Topic, derive_slot};
-use crate::mesh::{Mesh, MeshView};
+use crate::content::Content;
+use crate::record::derive_slot;
+use crate::record_set::RecordSet;
+use crate::topic::Topic;
+use crate::view::MeshView;
 
 const SLOT_COUNT: u8 = 8;
 const MAX_INDEX_LENGTH: usize = 128;
@@ -75,33 +78,31 @@ impl LegacyHistory {
     }
 }
 
-impl Mesh {
+impl RecordSet {
     /// Whether the records prove that every box that a template has ever trusted is still a member.
     ///
     /// An edit inherits the trusted boxes, revoked ones included, unless it follows a removal. So
     /// after a revocation, every version that could be a removal must be stored.
     pub fn has_trusted_only_members(&self) -> bool {
-        let records = &self.lock_state().records;
-        let has_revocation = records.iter_topic(Topic::Revocation).next().is_some();
-        let backups: BTreeSet<_> = (records.iter_topic(Topic::TemplateHistory))
+        let has_revocation = self.iter_topic(Topic::Revocation).next().is_some();
+        let backups: BTreeSet<_> = (self.iter_topic(Topic::TemplateHistory))
             .filter_map(|record| match &record.content {
                 Content::TemplateHistory(body) => Some((derive_slot(&body.name), body.version)),
                 _ => None,
             })
             .collect();
-        records.iter_topic(Topic::Template).all(|latest| {
+        self.iter_topic(Topic::Template).all(|latest| {
             let is_stored = |version| {
                 backups.contains(&(latest.header.key.slot, version))
-                    || (records.iter_versions(latest))
-                        .any(|record| record.header.version == version)
+                    || (self.iter_versions(latest)).any(|record| record.header.version == version)
             };
             let mut templates =
-                (records.iter_versions(latest)).filter_map(|record| record.decode_template());
+                (self.iter_versions(latest)).filter_map(|record| record.decode_template());
             templates.all(|template| {
                 template
                     .trusted_boxes
                     .iter()
-                    .all(|id| records.members().contains_key(id))
+                    .all(|id| self.members().contains_key(id))
             }) && (!has_revocation || (2..latest.header.version).all(is_stored))
         })
     }

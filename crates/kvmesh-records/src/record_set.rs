@@ -7,41 +7,16 @@ use std::sync::{Arc, OnceLock};
 
 use kvmesh_core::identity::{NodeId, PublicKey};
 
-use super::named_templates::{self, is_named_slot};
-use super::quota::Quota;
-use super::record::{Content, MAX_MEMBER_COUNT, Record, RecordId, RecordKey, Topic, derive_slot};
-use super::superseded::SupersededRecords;
-use super::{Member, MemberTopic, PublishedTemplate};
+use crate::buckets::{BUCKET_COUNT, get_bucket_index};
+use crate::content::{Content, Member, PublishedTemplate};
+use crate::error::InsertError;
+use crate::quota::Quota;
+use crate::record::{MAX_MEMBER_COUNT, Record, RecordId, derive_slot};
+use crate::superseded::SupersededRecords;
+use crate::topic::{MemberTopic, NAMED_TEMPLATE_LIMITS, RecordKey, Topic, is_named_slot};
 
-/// The digests of all buckets fit in one datagram, and a `u128` selects any subset.
-pub const BUCKET_COUNT: usize = 128;
-
-pub fn get_bucket_index(id: RecordId) -> usize {
-    usize::from(id.0[0]) % BUCKET_COUNT
-}
-
-/// Whether `id` is in one of the buckets of `bucket_mask`.
-pub fn is_in_buckets(id: RecordId, bucket_mask: u128) -> bool {
-    bucket_mask >> get_bucket_index(id) & 1 == 1
-}
-
-/// Returns a bit for each bucket whose digests differ.
-pub fn compare_buckets(digests: &[u64], peer_digests: &[[u8; 8]]) -> u128 {
-    let pairs = digests.iter().zip(peer_digests);
-    let bits = pairs.map(|(own, other)| u128::from(own.to_le_bytes() != *other));
-    (bits.enumerate()).fold(0, |mask, (index, bit)| mask | bit << index)
-}
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum InsertError {
-    #[error("the same or a newer version is stored")]
-    Outdated,
-    /// A record that is still in transit may change this.
-    #[error("the signer is not a member, or is not trusted for the topic")]
-    Unauthorized,
-    #[error("the signer's quota, or its share of the space for the topic, is full")]
-    QuotaExceeded,
-}
+/// The boxes that must have an operator change on flash before it is confirmed.
+pub const REPLICA_COUNT: usize = 3;
 
 pub struct RecordSet {
     operator: PublicKey,
@@ -74,7 +49,7 @@ impl RecordSet {
             trust_counts: BTreeMap::new(),
             admitted_boxes: BTreeMap::new(),
             quotas: BTreeMap::new(),
-            named_template_quota: Quota::new(named_templates::LIMITS),
+            named_template_quota: Quota::new(NAMED_TEMPLATE_LIMITS),
             bucket_digests: [0; BUCKET_COUNT],
             members: BTreeMap::new(),
             member_list: OnceLock::new(),
@@ -262,7 +237,7 @@ impl RecordSet {
     }
 
     /// Returns `None` unless `key` has a member's topic.
-    pub fn get_quota(&mut self, key: &RecordKey) -> Option<&mut Quota> {
+    pub(crate) fn get_quota(&mut self, key: &RecordKey) -> Option<&mut Quota> {
         let Topic::Member(topic) = key.topic else {
             return None;
         };
@@ -420,6 +395,11 @@ impl RecordSet {
 
     pub fn compute_revocation_digest(&self) -> u64 {
         (self.iter_revocations(None))
+            .fold(0, |digest, record| digest ^ u64::from_le_bytes(record.id.0))
+    }
+
+    pub fn compute_template_digest(&self) -> u64 {
+        (self.iter_topic(Topic::Template))
             .fold(0, |digest, record| digest ^ u64::from_le_bytes(record.id.0))
     }
 

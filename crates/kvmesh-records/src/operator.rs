@@ -9,11 +9,15 @@ use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::record::{
-    COMPATIBILITY_CLOSURE_VERSION, Header, InvitationClosure, MAX_TEMPLATE_BYTES, Record,
-    RecordError, RecordKey, Topic, derive_slot,
+use crate::content::{InvitationClosure, Member, PublishedTemplate};
+use crate::credentials::Invitation;
+use crate::error::{MeshError, RecordError};
+use crate::named_template::is_name_byte;
+use crate::record::{
+    COMPATIBILITY_CLOSURE_VERSION, Header, MAX_TEMPLATE_BYTES, Record, derive_slot,
 };
-use super::{Invitation, Member, Mesh, MeshError, MeshView, PublishedTemplate, Urgency, ViewScope};
+use crate::topic::{RecordKey, Topic, Urgency};
+use crate::view::{MeshView, SignedChange, ViewScope};
 
 pub const MAX_TEMPLATE_NAME_BYTES: usize = 64;
 const MAX_TRUSTED_BOX_COUNT: usize = 4;
@@ -27,11 +31,16 @@ pub enum TemplateEdit {
     Remove,
 }
 
-/// Signed records for [`Mesh::submit_change`].
-pub struct SignedChange {
-    pub encoded: Bytes,
-    /// The new version of the template, revocation or closure.
-    pub version: u64,
+/// A box through which the operator makes changes.
+pub trait ChangeTarget {
+    /// Returns the encoded view of `scope`, once the box has caught up with its peers.
+    fn fetch_view(
+        &self,
+        scope: &ViewScope,
+    ) -> impl Future<Output = Result<Bytes, MeshError>> + Send;
+
+    /// Resolves once the records in `encoded` are confirmed.
+    fn apply_change(&self, encoded: &[u8]) -> impl Future<Output = Result<(), MeshError>> + Send;
 }
 
 #[derive(Clone)]
@@ -64,7 +73,7 @@ impl Operator {
     /// Publishes `text` through `mesh`, with immediate effect. Resolves when confirmed.
     pub async fn publish_template(
         &self,
-        mesh: &Mesh,
+        mesh: &impl ChangeTarget,
         name: &str,
         text: &str,
     ) -> Result<(), MeshError> {
@@ -72,12 +81,15 @@ impl Operator {
             .get_view(mesh, &ViewScope::Template(name.into()))
             .await?;
         let change = self.sign_template_edit(&view, name, TemplateEdit::Publish(text.into()), 0)?;
-        mesh.submit_change(&change.encoded).await
+        mesh.apply_change(&change.encoded).await
     }
 
-    pub async fn get_view(&self, mesh: &Mesh, scope: &ViewScope) -> Result<MeshView, MeshError> {
-        mesh.catch_up().await?;
-        MeshView::decode(self.public_key(), &mesh.export_view(scope))
+    pub async fn get_view(
+        &self,
+        mesh: &impl ChangeTarget,
+        scope: &ViewScope,
+    ) -> Result<MeshView, MeshError> {
+        MeshView::decode(self.public_key(), &mesh.fetch_view(scope).await?)
     }
 
     /// Signs the next version of the template `name`, which trusts the box that exported `view`.
@@ -182,7 +194,21 @@ impl Operator {
         })
     }
 
-    pub(super) fn sign_record(
+    /// A removal is permanent. It is the record of a removed published template, which every release stores.
+    pub fn sign_named_template_removal(&self, name: &str) -> Result<SignedChange, MeshError> {
+        let template = PublishedTemplate {
+            name: name.into(),
+            version: 1,
+            text: None,
+            staged_text: None,
+            trusted_boxes: Vec::new(),
+        };
+        let version = template.version;
+        let encoded = self.sign_record(Topic::Template, derive_slot(name), version, &template)?;
+        Ok(SignedChange { encoded, version })
+    }
+
+    pub(crate) fn sign_record(
         &self,
         topic: Topic,
         slot: u128,
@@ -205,10 +231,6 @@ impl Operator {
                 .clone(),
         )
     }
-}
-
-pub(super) fn is_name_byte(byte: u8) -> bool {
-    byte.is_ascii_alphanumeric() || b"-_.".contains(&byte)
 }
 
 fn validate_edit(name: &str, edit: &TemplateEdit) -> Result<(), MeshError> {

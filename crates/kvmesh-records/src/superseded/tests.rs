@@ -11,9 +11,9 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use super::*;
-use crate::mesh::record::{Header, InvitationClosure, MembershipBody, Topic, derive_slot};
-use crate::mesh::record_set::RecordSet;
-use crate::mesh::{Credentials, MeshView, Operator, TemplateEdit, Urgency};
+use crate::content::{InvitationClosure, MembershipBody};
+use crate::record::derive_slot;
+use crate::{Credentials, Header, MeshView, Operator, RecordSet, TemplateEdit, Topic, Urgency};
 
 const REPLICA_COUNT: usize = 3;
 const MEMBER_COUNT: u8 = 12;

@@ -4,22 +4,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
 use kvmesh_core::identity::PublicKey;
-use kvmesh_platform::{Disk, TEMPORARY_SUFFIX, commit_file};
+use kvmesh_platform::{Disk, TEMPORARY_SUFFIX};
 
-use super::Mesh;
-use super::record::{Record, RecordId};
-use super::seed_members::SeedMembers;
+use crate::record::{Record, RecordId};
+use crate::record_file::{commit_record_file, decode_record_file};
+use crate::seed_members::SeedMembers;
 
 const DIRECTORY: &str = "records";
-pub(super) const FORMAT_HEADER: &[u8] = b"kvmesh records 1\n";
 const SMALL_SEGMENT_BYTES: usize = 64 << 10;
 const MAX_SMALL_SEGMENT_COUNT: usize = 16;
-const INITIAL_READ_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_READ_RETRY_DELAY: Duration = Duration::from_secs(15);
 
 struct Segment {
     ids: Vec<RecordId>,
@@ -33,23 +28,12 @@ pub struct Storage {
     segments: BTreeMap<u64, Segment>,
     next_segment_index: u64,
     /// The segments whose read failed at the start.
-    unread_indexes: Vec<u64>,
-    pub(super) seed_members: SeedMembers,
+    pub unread_indexes: Vec<u64>,
+    pub seed_members: SeedMembers,
 }
 
-fn format_path(segment_index: u64) -> String {
+pub fn format_segment_path(segment_index: u64) -> String {
     format!("{DIRECTORY}/{segment_index:010}")
-}
-
-/// Logs a warning if `content` has bytes beyond its header and `intact_records`.
-pub(super) fn warn_if_damaged(path: &str, content: &[u8], intact_records: &[Arc<Record>]) {
-    let intact_bytes: usize = intact_records
-        .iter()
-        .map(|record| record.encoded.len())
-        .sum();
-    if FORMAT_HEADER.len() + intact_bytes < content.len() {
-        tracing::warn!(path, "skipping damaged records");
-    }
 }
 
 impl Storage {
@@ -85,22 +69,20 @@ impl Storage {
     }
 
     /// Returns the intact records of `content`.
-    fn add_segment(
+    pub fn add_segment(
         &mut self,
         index: u64,
         content: &[u8],
         operator: &PublicKey,
     ) -> Vec<Arc<Record>> {
-        let path = format_path(index);
-        let Some(encoded) = content.strip_prefix(FORMAT_HEADER) else {
-            tracing::warn!(path, "skipping an unreadable record segment");
+        let Some((intact, size_bytes)) =
+            decode_record_file(&format_segment_path(index), content, operator)
+        else {
             return Vec::new();
         };
-        let intact: Vec<_> = Record::verify_all(operator, encoded).flatten().collect();
-        warn_if_damaged(&path, content, &intact);
         let segment = Segment {
             ids: intact.iter().map(|record| record.id).collect(),
-            size_bytes: encoded.len(),
+            size_bytes,
             next_check_removed_bytes: 0,
         };
         self.segments.insert(index, segment);
@@ -150,9 +132,7 @@ impl Storage {
         let mut ids = BTreeSet::new();
         records.retain(|record| ids.insert(record.id));
         let index = self.next_segment_index;
-        let mut parts = vec![Bytes::from_static(FORMAT_HEADER)];
-        parts.extend(records.iter().map(|record| record.encoded.clone()));
-        commit_file(disk, &format_path(index), parts).await?;
+        commit_record_file(disk, &format_segment_path(index), &records).await?;
         // A retry reuses the index. Otherwise each failed save could leave another temporary file,
         // and removing them all would delay the next start.
         self.next_segment_index = index.saturating_add(1);
@@ -168,35 +148,8 @@ impl Storage {
         for index in replaced_indices {
             self.segments.remove(index);
             // A segment that survives is loaded again, and loses to the newer versions.
-            let _ = disk.remove(&format_path(*index)).await;
+            let _ = disk.remove(&format_segment_path(*index)).await;
         }
         Ok(())
-    }
-}
-
-impl Mesh {
-    /// A segment may hold the last copy of a confirmed change, so a read error must not hide it.
-    pub(super) async fn retry_unread_segments(self) {
-        let mut indexes = std::mem::take(&mut self.inner.storage.lock().await.unread_indexes);
-        let mut delay = INITIAL_READ_RETRY_DELAY;
-        while !indexes.is_empty() {
-            tokio::time::sleep(delay).await;
-            delay = (2 * delay).min(MAX_READ_RETRY_DELAY);
-            for index in std::mem::take(&mut indexes) {
-                let Ok(content) = self.inner.platform.disk.read(&format_path(index)).await else {
-                    indexes.push(index);
-                    continue;
-                };
-                // A compaction must not see the segment before its records are current.
-                let mut storage = self.inner.storage.lock().await;
-                let mut records = storage.add_segment(index, &content, &self.operator_key());
-                records.sort_by_key(|record| record.header.key);
-                let encoded: Vec<u8> = records
-                    .iter()
-                    .flat_map(|record| record.encoded.clone())
-                    .collect();
-                self.lock_state().receive_records(self.local_id(), &encoded);
-            }
-        }
     }
 }

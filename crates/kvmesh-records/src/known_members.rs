@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use super::administration::REPLICA_COUNT;
-use super::{MeshError, MeshView};
+use crate::error::MeshError;
+use crate::record_set::REPLICA_COUNT;
+use crate::view::MeshView;
 
 /// The boxes that the operator's computer has seen listed, each with its invitation. This covers a
 /// box with a new or old disk image, which cannot know what it lacks.

@@ -23,7 +23,7 @@ pub struct Invitation {
 }
 
 impl Invitation {
-    pub(super) fn sign(operator: &KeyPair, seed: [u8; 32]) -> Self {
+    pub(crate) fn sign(operator: &KeyPair, seed: [u8; 32]) -> Self {
         let id = KeyPair::from_seed(seed).public_key();
         Self {
             operator: operator.public_key(),
@@ -51,7 +51,7 @@ impl Invitation {
 
 /// The public proof that a box was enrolled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Certificate {
+pub struct Certificate {
     pub invitation: PublicKey,
     pub label: String,
     operator_signature: Signature,
@@ -80,8 +80,8 @@ impl Certificate {
 #[derive(Clone)]
 pub struct Credentials {
     pub key_pair: KeyPair,
-    pub(super) operator: PublicKey,
-    pub(super) certificate: Certificate,
+    pub operator: PublicKey,
+    pub certificate: Certificate,
 }
 
 impl Credentials {

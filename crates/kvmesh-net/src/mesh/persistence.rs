@@ -1,0 +1,99 @@
+//! Writes the records to flash, and reads those that failed at the start.
+
+use std::io;
+use std::time::Duration;
+
+use kvmesh_platform::Disk;
+use kvmesh_records::format_segment_path;
+use tokio::time::Instant;
+
+use super::Mesh;
+use crate::timing::advance_deadline;
+
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+const INITIAL_READ_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_READ_RETRY_DELAY: Duration = Duration::from_secs(15);
+
+impl Mesh {
+    /// Writes all unsaved records to flash. After a failure, a retry is scheduled.
+    pub(super) async fn save_records(&self) -> io::Result<()> {
+        let mut storage = self.inner.storage.lock().await;
+        let (replaced_indices, records) = {
+            let state = self.lock_state();
+            if state.unsaved_ids.is_empty() {
+                return Ok(());
+            }
+            let get_current = |id: &_| state.records.get_by_id(id).cloned();
+            // The new segment has the unsaved records, so their older copies are outdated.
+            let (replaced_indices, mut records) = storage
+                .plan_compaction(state.records.removed_bytes, |id| {
+                    get_current(id).filter(|_| !state.unsaved_ids.contains(id))
+                });
+            records.extend(state.unsaved_ids.iter().filter_map(get_current));
+            (replaced_indices, records)
+        };
+        let disk = &*self.inner.platform.disk;
+        let result = async {
+            let credentials = self.lock_state().own_records.get_unsaved_credentials();
+            if let Some(credentials) = credentials {
+                credentials.save(disk).await?;
+                (self.lock_state().own_records).mark_credentials_saved(&credentials);
+            }
+            storage
+                .save(disk, records.clone(), &replaced_indices)
+                .await?;
+            let seeds =
+                (storage.seed_members).plan_update(&self.lock_state().records, self.local_id());
+            if let Some(seeds) = seeds {
+                seeds.save(disk).await?;
+                storage.seed_members = seeds;
+            }
+            Ok(())
+        }
+        .await;
+        let mut state = self.lock_state();
+        if result.is_ok() {
+            for record in records {
+                state.unsaved_ids.remove(&record.id);
+            }
+        } else {
+            advance_deadline(
+                &mut state.save_deadline,
+                Instant::now() + SAVE_RETRY_INTERVAL,
+            );
+            state.scheduler_wakeup.notify_one();
+        }
+        result
+    }
+
+    /// A segment may hold the last copy of a confirmed change, so a read error must not hide it.
+    pub(super) async fn retry_unread_segments(self) {
+        let mut indexes = std::mem::take(&mut self.inner.storage.lock().await.unread_indexes);
+        let mut delay = INITIAL_READ_RETRY_DELAY;
+        while !indexes.is_empty() {
+            tokio::time::sleep(delay).await;
+            delay = (2 * delay).min(MAX_READ_RETRY_DELAY);
+            for index in std::mem::take(&mut indexes) {
+                let Ok(content) = self
+                    .inner
+                    .platform
+                    .disk
+                    .read(&format_segment_path(index))
+                    .await
+                else {
+                    indexes.push(index);
+                    continue;
+                };
+                // A compaction must not see the segment before its records are current.
+                let mut storage = self.inner.storage.lock().await;
+                let mut records = storage.add_segment(index, &content, &self.operator_key());
+                records.sort_by_key(|record| record.header.key);
+                let encoded: Vec<u8> = records
+                    .iter()
+                    .flat_map(|record| record.encoded.clone())
+                    .collect();
+                self.lock_state().receive_records(self.local_id(), &encoded);
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The signed records that every box stores: the member list, the operator's changes and the
+//! members' own. This crate verifies, merges and saves them. `kvmesh-net` replicates them.
+
+mod admission;
+mod buckets;
+mod content;
+mod credentials;
+mod error;
+mod known_members;
+mod named_slots;
+mod named_template;
+mod operator;
+mod own_records;
+mod quota;
+mod record;
+mod record_file;
+mod record_set;
+mod seed_members;
+mod storage;
+mod superseded;
+mod template_history;
+mod topic;
+mod view;
+
+pub use admission::{Admission, MAX_BOXES_PER_OPEN_INVITATION, is_invitation_full};
+pub use buckets::{BUCKET_COUNT, compare_buckets, is_in_buckets};
+pub use content::{
+    Content, Member, MemberRecord, MembershipBody, PublishedTemplate, TemplateRevision,
+};
+pub use credentials::{Certificate, Credentials, Invitation, MAX_LABEL_BYTES};
+pub use error::{InsertError, MeshError, RecordError};
+pub use known_members::KnownMembers;
+pub use named_slots::NamedTemplateEntry;
+pub use named_template::{NAME_SEPARATOR, NamedTemplate};
+pub use operator::{ChangeTarget, Operator, TemplateEdit};
+pub use own_records::OwnRecords;
+pub use record::{
+    Header, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Record, RecordId,
+};
+pub use record_set::{REPLICA_COUNT, RecordSet};
+pub use storage::{Storage, format_segment_path};
+pub use superseded::HISTORY_LENGTH;
+pub use template_history::{HistoryError, Revision, RevisionId, TemplateHistory};
+pub use topic::{MemberTopic, NAMED_TEMPLATE_TOPIC, RecordKey, Topic, Urgency};
+pub use view::{MeshView, SignedChange, ViewScope, encode_view};

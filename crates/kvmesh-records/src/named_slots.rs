@@ -1,0 +1,92 @@
+//! The slots in which members store their named templates.
+
+use std::sync::Arc;
+
+use kvmesh_core::identity::NodeId;
+
+use crate::content::{Content, Member};
+use crate::error::MeshError;
+use crate::named_template::NamedTemplate;
+use crate::record_set::RecordSet;
+use crate::topic::{NAMED_TEMPLATE_LIMITS, NAMED_TEMPLATE_SLOTS, NAMED_TEMPLATE_TOPIC, RecordKey};
+
+/// One member's record. Members that choose the same title and text have the same name.
+#[derive(Clone, Debug)]
+pub struct NamedTemplateEntry {
+    pub template: NamedTemplate,
+    pub author: Arc<Member>,
+    /// By the operator. The name must not be used, but occupies its slot until it is withdrawn.
+    pub is_removed: bool,
+    pub slot: u128,
+}
+
+impl RecordSet {
+    pub fn iter_named_templates(&self) -> impl Iterator<Item = NamedTemplateEntry> {
+        self.iter_topic(NAMED_TEMPLATE_TOPIC).filter_map(|record| {
+            let Content::NamedTemplate(template) = &record.content else {
+                return None;
+            };
+            Some(NamedTemplateEntry {
+                template: template.clone(),
+                author: self.members().get(&record.header.key.signer)?.clone(),
+                is_removed: self.get_template_version(template.name()) > 0,
+                slot: record.header.key.slot,
+            })
+        })
+    }
+
+    /// Returns a free slot of `signer` for the template `name`, or `None` if a slot has `body` already.
+    pub fn allocate_named_slot(
+        &mut self,
+        signer: NodeId,
+        name: &str,
+        body: &[u8],
+    ) -> Result<Option<u128>, MeshError> {
+        if self.get_template_version(name) > 0 {
+            return Err(MeshError::Naming(format!(
+                "the operator has removed {name:?}"
+            )));
+        }
+        let get_body = |slot| {
+            let record = self.get_by_key(&RecordKey {
+                topic: NAMED_TEMPLATE_TOPIC,
+                signer,
+                slot,
+            });
+            record.map_or(&[][..], |record| &record.body)
+        };
+        if NAMED_TEMPLATE_SLOTS
+            .map(get_body)
+            .any(|stored| stored == body)
+        {
+            return Ok(None);
+        }
+        let required_bytes = body.len()
+            + NAMED_TEMPLATE_SLOTS
+                .map(|slot| get_body(slot).len())
+                .sum::<usize>();
+        let free_slot = NAMED_TEMPLATE_SLOTS
+            .into_iter()
+            .find(|slot| get_body(*slot).is_empty());
+        let Some(slot) = free_slot.filter(|_| required_bytes <= NAMED_TEMPLATE_LIMITS.member_bytes)
+        else {
+            return Err(MeshError::Naming(format!(
+                "a box names at most {} texts with {} bytes in total; withdraw one first",
+                NAMED_TEMPLATE_LIMITS.slot_count, NAMED_TEMPLATE_LIMITS.member_bytes
+            )));
+        };
+        // Beyond the total, the record would evict another resident's.
+        let key = RecordKey {
+            topic: NAMED_TEMPLATE_TOPIC,
+            signer,
+            slot,
+        };
+        if !(self.get_quota(&key)).is_some_and(|quota| quota.has_space(body.len())) {
+            return Err(MeshError::Naming(format!(
+                "the building's named texts would exceed their limit of {} bytes",
+                NAMED_TEMPLATE_LIMITS.total_bytes
+            )));
+        }
+        Ok(Some(slot))
+    }
+}

@@ -1,0 +1,149 @@
+//! Signs this box's own records, in versions that supersede those of its earlier disks.
+//!
+//! That also keeps an old disk, which has a box's former certificate, from undoing a relabeling.
+//! The high 32 bits of a membership record's version are its *generation*, which each new
+//! certificate increments. So a new address or model never supersedes a later label.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kvmesh_core::codec::{decode, encode};
+
+use crate::content::MembershipBody;
+use crate::credentials::{Certificate, Credentials};
+use crate::error::RecordError;
+use crate::record::{Header, Record};
+use crate::record_set::RecordSet;
+use crate::topic::{RecordKey, Topic, Urgency};
+
+const GENERATION_SHIFT: u32 = 32;
+/// Bounds the conflict between two boxes with a copy of one key.
+const MAX_REPUBLISH_COUNT: u32 = 3;
+
+/// Where the certificate of this process came from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CertificateSource {
+    /// An enrolment or relabeling that no stored record has published. It supersedes any other.
+    Enrolment,
+    /// The box's stored membership record has it too, so it may be outdated.
+    StoredRecord,
+    /// A membership record of a later generation. The credentials file has an earlier one.
+    ReceivedRecord,
+}
+
+impl CertificateSource {
+    fn new(certificate: &Certificate, stored_record: Option<&Record>) -> Self {
+        match stored_record.and_then(|record| decode_certificate(&record.body)) {
+            Some(stored) if stored == *certificate => Self::StoredRecord,
+            _ => Self::Enrolment,
+        }
+    }
+}
+
+fn decode_certificate(body: &[u8]) -> Option<Certificate> {
+    Some(decode::<MembershipBody>(body).ok()?.certificate)
+}
+
+/// Returns the version with which `body` supersedes `previous`.
+fn compute_next_version(previous: &Record, body: &[u8]) -> u64 {
+    let is_relabeled = previous.header.key.topic == Topic::Membership
+        && decode_certificate(&previous.body) != decode_certificate(body);
+    let low_bits = if is_relabeled {
+        (1 << GENERATION_SHIFT) - 1
+    } else {
+        0
+    };
+    (previous.header.version | low_bits).saturating_add(1)
+}
+
+pub struct OwnRecords {
+    pub credentials: Credentials,
+    certificate_source: CertificateSource,
+    /// What this process published, and how often it had to raise the version.
+    published: BTreeMap<RecordKey, (Arc<Record>, u32)>,
+}
+
+impl OwnRecords {
+    pub fn new(credentials: Credentials, records: &RecordSet) -> Self {
+        let stored_record = records.get_membership_record(credentials.key_pair.public_key());
+        Self {
+            certificate_source: CertificateSource::new(
+                &credentials.certificate,
+                stored_record.map(Arc::as_ref),
+            ),
+            credentials,
+            published: BTreeMap::new(),
+        }
+    }
+
+    /// Signs the next version of `key`. Returns the stored record if it has `body` already.
+    pub fn sign_update(
+        &self,
+        records: &RecordSet,
+        key: RecordKey,
+        body: Bytes,
+        urgency: Urgency,
+    ) -> Result<Arc<Record>, RecordError> {
+        let stored = records.get_by_key(&key);
+        if let Some(stored) = stored.filter(|stored| stored.body == body) {
+            return Ok(stored.clone());
+        }
+        // Other boxes may still hold a version that this box evicted.
+        let previous = stored.or(self.published.get(&key).map(|(own, _)| own));
+        let version = previous.map_or(1, |previous| compute_next_version(previous, &body));
+        let header = Header {
+            key,
+            version,
+            urgency,
+        };
+        Record::sign(
+            &self.credentials.operator,
+            &self.credentials.key_pair,
+            header,
+            body,
+        )
+    }
+
+    pub fn register_publication(&mut self, record: Arc<Record>) {
+        let key = record.header.key;
+        let republish_count = self.published.get(&key).map_or(0, |(_, count)| *count);
+        self.published.insert(key, (record, republish_count));
+    }
+
+    /// After a start from an old disk, the mesh can hold a higher version than this box signed.
+    /// Returns what to publish again if `received` is one. Adopts the certificate of a later generation.
+    pub fn plan_republication(&mut self, received: &Record) -> Option<(Bytes, Urgency)> {
+        let (own, republish_count) = (self.published.get_mut(&received.header.key))
+            .filter(|(_, count)| *count < MAX_REPUBLISH_COUNT)?;
+        *republish_count += 1;
+        if own.header.key.topic == Topic::Membership
+            && self.certificate_source != CertificateSource::Enrolment
+            && received.header.version >> GENERATION_SHIFT > own.header.version >> GENERATION_SHIFT
+            && let Some(certificate) = decode_certificate(&received.body)
+            && let Ok(body) = decode::<MembershipBody>(&own.body)
+        {
+            self.credentials.certificate = certificate.clone();
+            self.certificate_source = CertificateSource::ReceivedRecord;
+            let body = encode(&MembershipBody {
+                certificate,
+                ..body
+            });
+            return Some((body.into(), own.header.urgency));
+        }
+        Some((own.body.clone(), own.header.urgency))
+    }
+
+    /// These must be saved before any record. A stored record that differs from the credentials
+    /// file would make the next start publish the outdated certificate as a relabeling.
+    pub fn get_unsaved_credentials(&self) -> Option<Credentials> {
+        (self.certificate_source == CertificateSource::ReceivedRecord)
+            .then(|| self.credentials.clone())
+    }
+
+    pub fn mark_credentials_saved(&mut self, saved: &Credentials) {
+        if self.credentials.certificate == saved.certificate {
+            self.certificate_source = CertificateSource::StoredRecord;
+        }
+    }
+}

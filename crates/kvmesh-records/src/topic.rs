@@ -1,0 +1,123 @@
+//! The kinds of record, their keys and their limits.
+
+use std::ops::Range;
+
+use kvmesh_core::identity::PublicKey;
+use serde::{Deserialize, Serialize};
+
+/// Ordered so that a record's authorization depends only on earlier topics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Topic {
+    Revocation,
+    InvitationClosure,
+    Template,
+    TemplateHistory,
+    Membership,
+    Member(MemberTopic),
+}
+
+impl Topic {
+    pub fn is_operator_topic(self) -> bool {
+        self < Self::Membership
+    }
+
+    /// Whether boxes retain [superseded records](crate::superseded) of this topic.
+    pub fn retains_superseded(self) -> bool {
+        matches!(self, Self::InvitationClosure | Self::Template)
+    }
+
+    /// Whether a record of this topic can end a box's membership.
+    pub fn is_revocation_topic(self) -> bool {
+        self <= Self::InvitationClosure
+    }
+}
+
+pub struct TopicLimits {
+    pub slot_count: u128,
+    pub body_bytes: usize,
+    /// The bodies of one member.
+    pub member_bytes: usize,
+    /// The memory for all members' records.
+    pub total_bytes: usize,
+}
+
+impl MemberTopic {
+    /// The number of records of this topic that one member may hold.
+    pub const fn get_slot_count(self) -> u16 {
+        match self {
+            Self::TemplateAdvertisement => NAMED_TEMPLATE_SLOTS.start as u16,
+            _ => self.get_limits().slot_count as u16,
+        }
+    }
+
+    pub const fn get_limits(self) -> TopicLimits {
+        let (slot_count, body_bytes, member_bytes, total_bytes) = match self {
+            Self::DigestList => (1024, 9 << 10, 4 << 20, 8 << 20),
+            Self::TemplateAdvertisement => (32, 64 << 10, 128 << 10, 12 << 20),
+            Self::Evidence => (4, 2 << 10, 8 << 10, 3 << 20),
+        };
+        TopicLimits {
+            slot_count,
+            body_bytes,
+            member_bytes,
+            total_bytes,
+        }
+    }
+}
+
+/// Of the records with one key, that with the highest version supersedes the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordKey {
+    pub topic: Topic,
+    pub signer: PublicKey,
+    pub slot: u128,
+}
+
+/// The kinds of record that any member may sign. Each has a limit of slots per member and of size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum MemberTopic {
+    /// Signed and read only by releases before 0.5.0. A box stores the same ones as they do, from
+    /// trusted boxes only, because every sync in a mixed mesh would otherwise list the difference.
+    DigestList,
+    /// A marked template that several boxes have used. 24 slots of 64 KB, 128 KB in all. Each
+    /// [`crate::NamedTemplate`] has one of 8 further slots.
+    TemplateAdvertisement,
+    /// Proof that a box signed wrong state. 4 slots of 2 KB.
+    Evidence,
+}
+
+impl MemberTopic {
+    pub(crate) const ALL: [Self; 3] = [
+        Self::DigestList,
+        Self::TemplateAdvertisement,
+        Self::Evidence,
+    ];
+}
+
+/// How long each box may hold a record before passing it on. Whenever a box passes on one record,
+/// all records pending for that peer go with it. In a large mesh, an advertisement instead waits
+/// once, for a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// No delay.
+    Immediate,
+    /// About 1 s, or about 20 s on a distant link during a burst of member records. In a large
+    /// mesh, a few boxes get an advertisement only with a later push or a repair.
+    Normal,
+    /// About an hour.
+    Lazy,
+}
+
+pub const NAMED_TEMPLATE_TOPIC: Topic = Topic::Member(MemberTopic::TemplateAdvertisement);
+pub(crate) const NAMED_TEMPLATE_SLOTS: Range<u128> = 24..32;
+/// Separate from the advertisements' limits, so that neither kind of record evicts the other.
+pub(crate) const NAMED_TEMPLATE_LIMITS: TopicLimits = TopicLimits {
+    slot_count: NAMED_TEMPLATE_SLOTS.end - NAMED_TEMPLATE_SLOTS.start,
+    body_bytes: 64 << 10,
+    member_bytes: 64 << 10,
+    total_bytes: 8 << 20,
+};
+
+pub(crate) fn is_named_slot(key: &RecordKey) -> bool {
+    key.topic == NAMED_TEMPLATE_TOPIC && NAMED_TEMPLATE_SLOTS.contains(&key.slot)
+}
