@@ -4,6 +4,9 @@
 //! the index. A file is [`MAGIC`], the format version and the header's length (each a
 //! little-endian `u16`), the header, and the slices. The header of version 1 is the signed
 //! [`BlockHeader`]. Version 2 appends the block's [`Provenance`] and the checksum of that.
+//!
+//! A name is `FINGERPRINT-SCOPE-INDEX-TOKENS-KEY-PARENT.block`. `SCOPE` is `shared` or `private`,
+//! and the block covers `TOKENS` tokens from position `256 * INDEX`.
 
 use bytes::{Buf, Bytes};
 use kvmesh_core::attestation::Provenance;

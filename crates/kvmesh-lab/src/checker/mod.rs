@@ -3,6 +3,12 @@
 //! A node is judged by what others saw: the client's answers, the emulator's packet counts, the
 //! requests that holders received, the neighbors' copies of its summary, and its files. Its own
 //! trace only says what it claimed, such as that a block is saved.
+//!
+//! The checks have these limits:
+//! - Packets are encrypted, so privacy is checked on keys, files and summary bits, not on payloads.
+//! - A request that is lost before it arrives does not count as a contact.
+//! - A text counts as public if any node marked it, or the operator published it, at any time.
+//! - `flood` keeps no catalogs after the history, so `catalog_delay` is not checked for it.
 
 mod answers;
 mod catalog;

@@ -1,4 +1,11 @@
 //! Seeded simulation of random workloads with random faults, with every promise checked.
+//!
+//! These faults are not injected:
+//! - Changed protocol messages and addresses, which the tests of `kvmesh-net` and `kvmesh-node`
+//!   cover, and damage to files other than blocks, which the fuzz target `stored_files` covers.
+//! - A slow monotonic clock, or a wrong wall clock. `clippy.toml` disallows reading the latter.
+//! - Disk latency that depends on size, a page cache, and a failed sync of a new directory's name.
+//! - Errors in the listings and identity files that a node cannot start without.
 
 mod case;
 mod changes;

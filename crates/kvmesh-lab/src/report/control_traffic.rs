@@ -1,4 +1,8 @@
 //! The peak and the composition of the control traffic, history included.
+//!
+//! Control traffic is all that is not a block transfer. In the counts by service, `streams` covers
+//! all control streams, and `other` covers pings, identification, handshakes without a message, and
+//! repeated copies.
 
 use serde::Serialize;
 

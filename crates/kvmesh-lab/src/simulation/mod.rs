@@ -1,4 +1,8 @@
 //! A cluster of nodes in virtual time.
+//!
+//! The node, transport and cryptography run unchanged, but take no virtual time. Deliveries and
+//! timers round up to 1 ms. Blocks are stored in compact form, but have their full size on the
+//! links and in the budgets. Nodes share a cache of valid signatures, which changes no result.
 
 mod mesh_cache;
 mod progress;

@@ -1,4 +1,7 @@
 //! Days of virtual time, with checks of what must not grow or drift.
+//!
+//! The heap is sampled at 04:00, when few connections are open. It excludes traces and simulated
+//! disks, and a record that all nodes hold counts once, whereas each real box has its own copy.
 
 mod day_report;
 mod drift;

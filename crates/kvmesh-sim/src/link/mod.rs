@@ -1,4 +1,8 @@
 //! The radio mesh as a discrete-event model without I/O. Its driver supplies the time.
+//!
+//! A sender serves its links round-robin, and a link's queue includes the frame in the air. Loss is
+//! a two-state Markov process per link, sampled when a frame ends, without link-layer retries. A
+//! packet across a partition counts as sent, but costs no airtime.
 
 mod counters;
 mod hwmp;
