@@ -62,3 +62,24 @@ A delta and its acknowledgment are 48 packets per save, and I looked for a way t
 | Send twice, without acknowledgment | The same packets, and 6 % lost on a degraded link |
 
 None was built. Only fewer saves reduce this share.
+
+## Cost of records in 0.5.0
+
+In virtual time, with all boxes started at once and joining through one address. Each box is then given
+its 24 nearest boxes in the `building` geometry as neighbors. One seed; the figures do not
+depend on the hardware (32 vCPU AMD EPYC VM, shared).
+
+```sh
+cargo test --release -p kvmesh-net --test mesh scale -- --include-ignored --show-output
+```
+
+| | `building`, 600 | `flat`, 600 | `building`, 1,000 |
+| --- | --- | --- | --- |
+| Until every box lists all | 247 s | 54 s | 508 s |
+| Packets for that | 405,000 | 291,000 | 1,169,000 |
+| Idle, packets/s | 0.64 | 0.58 | 1.17 |
+| Packets for a `Normal` record of 200 B | 1,271 | 1,261 | 2,105 |
+| An `Immediate` record that compresses to one datagram: median, p95, last box | 0.25, 0.45, 0.6 s | 0.1, 0.1, 0.1 s | 0.15, 0.3, 0.45 s |
+| Packets for that | 2,220 | 2,185 | 3,619 |
+| With 20 % of boxes off: a short operator change, from confirmation to the last box | 0.8 s | 4.2 s | 5.0 s |
+| With 20 % of boxes off: idle, packets/s | 4.1 | 4.0 | 6.9 |

@@ -9,7 +9,7 @@ delivered 6 to 11 % of the packets, so about one request in a hundred was answer
 
 **Why more requests are not enough.** Until a response arrives, such a path looks like a dead address, and like a building
 that joins at once, where 90 to 95 % of the packets to the join address overflow a queue. Only the other end can make a
-response likelier: with 16 copies in each direction, six requests in ten are answered. [The transport](../docs/protocol.md#very-lossy-paths) describes the result.
+response likelier: with 16 copies in each direction, six requests in ten are answered. [The transport](../docs/protocol.md#transport) describes the result.
 
 Rejected on paper:
 

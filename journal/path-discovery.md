@@ -28,7 +28,7 @@ Simulator, stand-in engine, 600 boxes.
 | `peak-building`, seeds 1 to 4 | p99 excess TTFT (range) | Floods/s | Frames on the air |
 | --- | --- | --- | --- |
 | `free` | 12.07 s (10.3 to 13.1) | 0 | 1.81 |
-| `hwmp`, with the [prescribed settings](../docs/wifi.md) | 12.07 s (10.8 to 12.8) | 2.9 to 3.7 | 2.69 |
+| `hwmp`, with the [prescribed settings](../docs/install.md#wi-fi-settings) | 12.07 s (10.8 to 12.8) | 2.9 to 3.7 | 2.69 |
 
 The settings were not measured one by one. Two runs, both of seed 1, ended in congestion collapse:
 

@@ -38,7 +38,7 @@ Audit figures cover both engines unless the row names one.
 | **2. Every prompt is answered** | | | |
 | A running box answers every prompt | Audit; Fuzz; Machines | 4,824 prompts; all seeds; all runs | Kept. A box with a blank card that reaches no member refuses template names |
 | Computing starts within 2 s of abandoning a fetch | Audit; Fuzz | 172; 44,842 fetches | Kept |
-| A prompt is at most 0.5 s slower than with a local cache alone, even if its holder fails | Fuzz; [Failing holders](../docs/testing.md#failing-holders) | Every answer; 360 trials, and 356 prompts under `faults` | Kept, in the simulator |
+| A prompt is at most 0.5 s slower than with a local cache alone, even if its holder fails | Fuzz; `cargo test -p kvmesh-lab --test holder_failure` | Every answer; 360 trials, and 356 prompts under `faults` | Kept, in the simulator |
 | A flash read that hangs delays a prompt by at most 5 s | `prompt_is_computed_when_flash_reads_hang` | 1 test | Kept |
 | Background work yields within 0.2 s | `background_work_yields_to_a_prompt` | 1 test | Kept |
 | **3. Few contacts** | | | |
@@ -89,7 +89,7 @@ Audit figures cover both engines unless the row names one.
 | Control traffic stays within its budgets | [Simulated workloads](../docs/performance.md) | 5 seeds per workload | Kept on `peak`, `faults` and `idle` |
 | | Machines | 612 boxes | Kept at the peak and under faults. **Missed** [while a new mesh settles and fills its caches](#limits-of-these-runs), and during a series of operator changes |
 | The building view costs no airtime while closed | `members_are_polled_only_while` | 1 test | Kept |
-| No member exhausts another's memory, flash, CPU or airtime | [Exhaustion tests](../docs/threat-model.md#exhaustion) | 11 kinds of abuse | Kept at each box. An open invitation can enrol many members |
+| No member exhausts another's memory, flash, CPU or airtime | [Exhaustion tests](#exhaustion) | 11 kinds of abuse | Kept at each box. An open invitation can enrol many members |
 | No input causes a panic, a hang or an unbounded allocation | [Parser fuzzing](../docs/testing.md#input-fuzzing) at `fe0fb04` | 32 million inputs to 18 targets | Kept |
 | **Clients** | | | |
 | A response is complete or visibly cut off, and its token counts add up | Audit: OpenAI and Ollama, streamed and not | 5,825 responses | Kept |
@@ -375,7 +375,7 @@ verifications and signatures were measured during the development of 0.5.0.
 
 | Attempt | Defense | Cost to a victim | Without |
 | --- | --- | --- | --- |
-| 60,000 requests in 10 minutes | One budget per peer and service in the [transport](../docs/protocol.md#rate-limits) | 13 MB sent, 0.3 MB of heap | 66 MB sent |
+| 60,000 requests in 10 minutes | One budget per peer and service in the transport | 13 MB sent, 0.3 MB of heap | 66 MB sent |
 | 90,000 packets without a key | Budgets per source address and in total | 91 KB sent; a new box joins meanwhile | 3.2 MB sent |
 | 1,000 members fill their record quotas | A [total size](../docs/protocol.md#records) per topic, shared fairly | 25 MB of heap, 19 MB of flash | 143 MB of flash |
 | 7,200 record rewrites in 2 hours, among 6 boxes | Boxes refuse rewrites above a rate, which is lower in a larger mesh | 1,098 accepted, 0.4 MB written | All accepted |
@@ -560,7 +560,7 @@ An empty exchange on a stream takes 14 or 15 packets on a new connection, and 6 
 The baseline is the `textbook` policy at the tag `baseline` (3e9117b): 24 neighbors' summaries, whole
 blocks, fetch and then compute. [Performance](../docs/performance.md) measures the product against it.
 
-All figures are for that tag and seed 1 of the [reference workloads](../docs/lab.md#workloads), with the stand-in
+All figures are for that tag and seed 1 of the [reference workloads](../docs/testing.md#workloads), with the stand-in
 engine, on a shared 32 vCPU AMD EPYC VM. TTFT is the time to first token, as p50 / p95 / p99 in seconds.
 
 ### Real processes and the simulator
@@ -643,7 +643,15 @@ a time, so in a burst of a minute or less about 80 % or more of them compute the
 
 ## Comparison with llama-server
 
-[The manual](../docs/real-model.md#comparison-with-llama-server) has the method.
+SmolLM2-135M-Instruct Q8_0, one thread pinned to one core, a 4,096-token context, a 1,222-token prompt and 48
+greedy tokens. llama-server (revision f5e6915c2, built for AVX2 like kvmesh) has its default settings otherwise.
+Each case asks a new question after the same system message. The new box has never seen that message, and has
+an 8 Mbps link to one that holds it; llama-server is cold there.
+
+```sh
+bench/compare_llama_server.py --llama-server PATH --core 29 --rounds 5
+```
+
 The medians of two runs of five alternating rounds, measured with 0.1.0 on a shared 32 vCPU AMD EPYC VM at a load average
 of 45 to 100. The [ranges](real-model-numerics.md#both-runs-of-the-comparison-with-llama-server) are wide.
 

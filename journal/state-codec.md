@@ -45,7 +45,31 @@ Sizes by layer are entropies on the calibration text for layers 1, 5, 12, 20 and
 
 ## Quality
 
-Held-out texts, in llama.cpp, with the prompt rounded and the answer not, as in a box. docs/real-model.md has the table.
+Held-out texts, in llama.cpp, with the prompt rounded and the answer not, as in a box.
+The tables are from `bench/measure_state_quality.py` with 0.5.0.
+
+SmolLM2-135M:
+
+| Texts | Prefix tokens | Bytes per token | KL | Top-1 (%) | Facts | Recall, f16 (%) | Recall (%) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| English | 1,034 to 3,909 | 2,879 | 0.0067 | 97.7 |  |  |  |
+| code | 940 to 3,357 | 2,920 | 0.0064 | 97.6 |  |  |  |
+| other Latin | 920 to 3,111 | 3,106 | 0.0115 | 94.5 |  |  |  |
+| non-Latin | 1,102 to 4,275 | 3,051 | 0.0060 | 97.1 |  |  |  |
+| facts | 1,130 to 4,894 | 2,851 | 0.0069 | 97.6 | 576 | 66.8 | 67.7 |
+| tools | 1,033 to 3,437 | 2,716 | 0.0071 | 96.7 | 144 | 35.4 | 34.7 |
+
+SmolLM2-360M, with `--recall-cases 4`:
+
+| Texts | Prefix tokens | Bytes per token | KL | Top-1 (%) | Facts | Recall, f16 (%) | Recall (%) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| English | 1,034 to 3,909 | 4,857 | 0.0071 | 96.4 |  |  |  |
+| code | 940 to 3,357 | 4,774 | 0.0054 | 96.9 |  |  |  |
+| other Latin | 920 to 3,111 | 5,176 | 0.0090 | 95.3 |  |  |  |
+| non-Latin | 1,102 to 4,275 | 5,035 | 0.0047 | 97.4 |  |  |  |
+| facts | 1,152 to 4,903 | 4,873 | 0.0066 | 98.8 | 192 | 83.9 | 82.8 |
+| tools | 1,038 to 3,437 | 4,430 | 0.0073 | 98.3 | 48 | 70.8 | 64.6 |
+
 **One text misses the aim of KL 0.01 with SmolLM2-135M:** Dutch, at 0.0115; the tuning set's Italian had 0.006 to 0.008. We did not
 tune again on it. SmolLM2-360M recalled 3 fewer of 48 tool IDs and 2 fewer of 192 facts than `f16`: 2.1 points together, against an
 aim of 2, in too small a sample to decide. About half of each KL is llama.cpp's own rounding of activations: `q8_0` state has 0.0024 to 0.0047.

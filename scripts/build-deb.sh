@@ -63,7 +63,7 @@ install -D --strip --strip-program "$cpu-linux-gnu-strip" "$binary" "$root/usr/b
 install -D -t "$root/usr/libexec/kvmesh" packaging/debian/prepare-data-directory
 install -D -m 644 -t "$root/lib/systemd/system" packaging/debian/kvmesh.service
 install -D -m 644 -t "$root/etc/kvmesh" packaging/debian/kvmesh.toml
-install -D -m 644 -t "$root/usr/share/doc/kvmesh" docs/*.md packaging/debian/copyright
+install -D -m 644 -t "$root/usr/share/doc/kvmesh" docs/*.md CHANGELOG.md packaging/debian/copyright
 cat LICENSE-MIT >>"$root/usr/share/doc/kvmesh/copyright"
 gzip -9n <CHANGELOG.md >"$root/usr/share/doc/kvmesh/changelog.gz"
 install -D -t "$root/DEBIAN" packaging/debian/{postinst,prerm,postrm}

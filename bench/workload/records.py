@@ -1,4 +1,4 @@
-"""JSON Lines files: workloads (see docs/lab.md) and a run's prompts.jsonl."""
+"""JSON Lines files: workloads (see docs/testing.md) and a run's prompts.jsonl."""
 
 import json
 from collections.abc import Iterable

@@ -1,4 +1,4 @@
-"""The reference workloads of docs/lab.md."""
+"""The reference workloads of docs/testing.md."""
 
 from collections.abc import Callable, Sequence
 from pathlib import Path

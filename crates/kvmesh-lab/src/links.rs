@@ -16,7 +16,7 @@ pub enum Routing {
     /// Routes cost nothing
     #[default]
     Free,
-    /// 802.11s path discovery, with the settings of docs/wifi.md
+    /// 802.11s path discovery, with the settings of docs/install.md
     Hwmp,
     /// 802.11s path discovery, with Linux's default settings
     HwmpDefaults,

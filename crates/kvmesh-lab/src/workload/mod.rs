@@ -1,4 +1,4 @@
-//! Workload files: what residents and machines do. See `docs/lab.md` for the format.
+//! Workload files: what residents and machines do. See `docs/testing.md` for the format.
 
 mod parser;
 #[cfg(test)]

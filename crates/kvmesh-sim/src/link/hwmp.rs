@@ -34,7 +34,7 @@ impl HwmpConfig {
         max_retry_count: 4,
         skips_discovery_of_peers: false,
     };
-    /// Those of docs/wifi.md.
+    /// Those of docs/install.md.
     pub const PRESCRIBED: Self = Self {
         active_path_timeout_tu: 65535,
         min_discovery_timeout_ms: 1000,
