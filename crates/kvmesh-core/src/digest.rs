@@ -43,10 +43,11 @@ macro_rules! define_identifier {
             }
         }
 
+        /// `serdect` would add a length prefix, which the wire and file formats do not have.
         impl serde::Serialize for $name {
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 if serializer.is_human_readable() {
-                    serializer.collect_str(self)
+                    hex::serialize(self.0, serializer)
                 } else {
                     self.0.serialize(serializer)
                 }
@@ -56,7 +57,7 @@ macro_rules! define_identifier {
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
                 if deserializer.is_human_readable() {
-                    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+                    hex::deserialize(deserializer).map(Self)
                 } else {
                     <[u8; 32]>::deserialize(deserializer).map(Self)
                 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::key::KeyHash;
 
@@ -52,7 +52,13 @@ impl FilterKey {
 
 /// A plain bit vector. The default has no bits and contains nothing. Clones are copy-on-write.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BloomFilter(#[serde(with = "hex_or_bytes")] Arc<[u8]>);
+pub struct BloomFilter(
+    #[serde(
+        serialize_with = "serdect::slice::serialize_hex_lower_or_bin",
+        deserialize_with = "deserialize_bits"
+    )]
+    Arc<[u8]>,
+);
 
 impl BloomFilter {
     /// Returns the filter of `byte_count` bytes that holds exactly `key_hashes`.
@@ -165,26 +171,6 @@ impl CountingFilter {
     }
 }
 
-/// Hexadecimal in text formats, raw bytes in binary ones.
-mod hex_or_bytes {
-    use std::sync::Arc;
-
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            serializer.serialize_str(&hex::encode(bytes))
-        } else {
-            serializer.serialize_bytes(bytes)
-        }
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[u8]>, D::Error> {
-        if deserializer.is_human_readable() {
-            let bytes = hex::decode(String::deserialize(deserializer)?);
-            bytes.map(Arc::from).map_err(serde::de::Error::custom)
-        } else {
-            bytes::Bytes::deserialize(deserializer).map(|bytes| Arc::from(&*bytes))
-        }
-    }
+fn deserialize_bits<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[u8]>, D::Error> {
+    serdect::slice::deserialize_hex_or_bin_vec(deserializer).map(Arc::from)
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use comfy_table::{Table, presets};
 use serde::Serialize;
 
 /// Quicker work prints no progress.
@@ -105,25 +106,20 @@ pub fn sanitize_line(line: &str) -> String {
 
 /// Aligns the cells of `rows` in columns, and sanitizes them.
 pub fn format_table(rows: &[impl AsRef<[String]>]) -> String {
-    let mut column_widths = Vec::new();
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING);
     for row in rows {
-        column_widths.resize(column_widths.len().max(row.as_ref().len()), 0);
-        for (width, cell) in column_widths.iter_mut().zip(row.as_ref()) {
-            *width = cell.chars().count().max(*width);
-        }
+        table.add_row(
+            row.as_ref()
+                .iter()
+                .map(|cell| sanitize_text(cell))
+                .collect::<Vec<_>>(),
+        );
     }
-    let format_row = |row: &[String]| {
-        let cells = row.iter().zip(&column_widths);
-        let line: String = cells
-            .map(|(cell, width)| {
-                let padding = " ".repeat(width + 2 - cell.chars().count());
-                sanitize_text(cell) + &padding
-            })
-            .collect();
-        line.trim_end().to_owned()
-    };
-    let lines: Vec<_> = rows.iter().map(|row| format_row(row.as_ref())).collect();
-    lines.join("\n")
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table.trim_fmt()
 }
 
 /// Pairs of a heading and a value.
@@ -155,5 +151,13 @@ mod tests {
     fn table_is_aligned_and_contains_no_escape_sequence() {
         let rows = [["é", "\x1b[2J"], ["long", "b"]].map(|row| row.map(String::from));
         assert_eq!(format_table(&rows), "é     \u{fffd}[2J\nlong  b");
+    }
+
+    #[test]
+    fn table_aligns_wide_characters_and_keeps_empty_and_absent_cells() {
+        let rows = [vec!["三楼", "a", "b"], vec!["1A", "", "c"], vec!["2B"]]
+            .map(|row| row.into_iter().map(String::from).collect::<Vec<_>>());
+        assert_eq!(format_table(&rows), "三楼  a  b\n1A       c\n2B");
+        assert_eq!(format_table(&rows[..0]), "");
     }
 }

@@ -1,19 +1,36 @@
-//! The node's counters in Prometheus's text format.
+//! The node's counters in the OpenMetrics text format, for Prometheus.
 
+use std::fmt::{self, Write};
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use prometheus_client::encoding::text::{encode_eof, encode_registry};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
 
 use super::Server;
 use crate::status::waits::{WaitLog, WaitSummary};
 use crate::status::{count_reachable, list_neighbors};
 
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
 pub async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse {
+    let wait_log = server.reporter.wait_log.lock().clone();
+    let mut text = String::new();
+    encode_registry(&mut text, &collect_metrics(&server, &wait_log))
+        .and_then(|()| encode_wait_summary(&mut text, &wait_log))
+        .and_then(|()| encode_eof(&mut text))
+        .expect("writing to a String cannot fail");
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
+}
+
+/// The encoder appends `_total` to a counter's name.
+fn collect_metrics(server: &Server, wait_log: &WaitLog) -> Registry {
     let node = &server.node;
     let status = node.get_status();
-    let wait_log = server.reporter.wait_log.lock().clone();
     let sources = status.token_sources;
     let neighbors = list_neighbors(node);
     let reachable_count = count_reachable(&neighbors);
@@ -23,61 +40,69 @@ pub async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse
         .map(|mesh| mesh.transport().get_traffic())
         .unwrap_or_default();
     #[rustfmt::skip]
-    let metrics = [
-        ("prompts_total", status.prompt_count as f64, "Prompts processed."),
-        ("abandoned_prompts_total", wait_log.total_abandoned_count as f64, "Prompts that ended before their client got a token."),
-        ("queued_prompts", status.queued_prompt_count as f64, "Prompts in the queue."),
-        ("local_tokens_total", sources.local_tokens as f64, "Prompt tokens whose state this box held."),
-        ("fetched_tokens_total", sources.fetched_tokens as f64, "Prompt tokens whose state was fetched."),
-        ("computed_tokens_total", sources.computed_tokens as f64, "Prompt tokens that were computed."),
-        ("saved_seconds_total", status.saved_time_s, "Estimated prefill time saved by cached state."),
-        ("prefill_tokens_per_second", status.prefill_tokens_per_s, "Measured prefill rate."),
-        ("cache_budget_bytes", status.cache_budget_bytes as f64, "Limit of the cache's size."),
-        ("shared_blocks", status.shared_block_count as f64, "Saved blocks of templates."),
-        ("shared_bytes", status.shared_bytes as f64, "Size of the saved blocks of templates."),
-        ("private_blocks", status.private_block_count as f64, "Saved private blocks."),
-        ("private_bytes", status.private_bytes as f64, "Size of the saved private blocks."),
-        ("flash_written_bytes_total", status.flash_written_bytes as f64, "Block bytes written to flash."),
-        ("failed_saves_total", status.failed_save_count as f64, "Blocks that could not be saved."),
-        ("fetched_bytes_total", status.fetched_bytes as f64, "State received from other boxes."),
-        ("failed_fetches_total", status.failed_fetch_count as f64, "Fetches that failed."),
-        ("uploaded_bytes_total", status.uploaded_bytes as f64, "State sent to other boxes."),
-        ("refused_uploads_total", status.refused_upload_count as f64, "Requests of other boxes that were refused."),
-        ("background_compute_seconds_total", status.background_compute_s, "Engine time that no prompt waited for."),
-        ("audited_blocks_total", status.audited_block_count as f64, "Fetched blocks that were recomputed."),
-        ("failed_audits_total", status.failed_audit_count as f64, "Fetched blocks that differed from their recomputation."),
-        ("control_sent_packets_total", traffic.control.sent_packets as f64, "Packets sent, except those of block transfers."),
-        ("control_sent_bytes_total", traffic.control.sent_bytes as f64, "Bytes sent, except those of block transfers."),
-        ("block_sent_bytes_total", traffic.block.sent_bytes as f64, "Bytes sent in block transfers, with overhead."),
-        ("members", member_count as f64, "Known members of the mesh, including this box."),
-        ("neighbors", neighbors.len() as f64, "Neighbors."),
-        ("reachable_neighbors", reachable_count as f64, "Neighbors that are reachable."),
+    let counters = [
+        ("prompts", status.prompt_count, "Prompts processed"),
+        ("abandoned_prompts", wait_log.total_abandoned_count, "Prompts that ended before their client got a token"),
+        ("local_tokens", sources.local_tokens as u64, "Prompt tokens whose state this box held"),
+        ("fetched_tokens", sources.fetched_tokens as u64, "Prompt tokens whose state was fetched"),
+        ("computed_tokens", sources.computed_tokens as u64, "Prompt tokens that were computed"),
+        ("flash_written_bytes", status.flash_written_bytes, "Block bytes written to flash"),
+        ("failed_saves", status.failed_save_count, "Blocks that could not be saved"),
+        ("fetched_bytes", status.fetched_bytes, "State received from other boxes"),
+        ("failed_fetches", status.failed_fetch_count, "Fetches that failed"),
+        ("uploaded_bytes", status.uploaded_bytes, "State sent to other boxes"),
+        ("refused_uploads", status.refused_upload_count, "Requests of other boxes that were refused"),
+        ("audited_blocks", status.audited_block_count, "Fetched blocks that were recomputed"),
+        ("failed_audits", status.failed_audit_count, "Fetched blocks that differed from their recomputation"),
+        ("control_sent_packets", traffic.control.sent_packets, "Packets sent, except those of block transfers"),
+        ("control_sent_bytes", traffic.control.sent_bytes, "Bytes sent, except those of block transfers"),
+        ("block_sent_bytes", traffic.block.sent_bytes, "Bytes sent in block transfers, with overhead"),
     ];
-    let text = metrics.map(|(name, value, help)| {
-        let metric_type = if name.ends_with("_total") { "counter" } else { "gauge" };
-        format!("# HELP kvmesh_{name} {help}\n# TYPE kvmesh_{name} {metric_type}\nkvmesh_{name} {value}\n")
-    });
-    (
-        [(
-            header::CONTENT_TYPE,
-            "text/plain; version=0.0.4; charset=utf-8",
-        )],
-        text.concat() + &format_wait_summary(&wait_log),
-    )
+    #[rustfmt::skip]
+    let time_counters = [
+        ("saved_seconds", status.saved_time_s, "Estimated prefill time saved by cached state"),
+        ("background_compute_seconds", status.background_compute_s, "Engine time that no prompt waited for"),
+    ];
+    #[rustfmt::skip]
+    let gauges = [
+        ("queued_prompts", status.queued_prompt_count as u64, "Prompts in the queue"),
+        ("cache_budget_bytes", status.cache_budget_bytes, "Limit of the cache's size"),
+        ("shared_blocks", status.shared_block_count as u64, "Saved blocks of templates"),
+        ("shared_bytes", status.shared_bytes, "Size of the saved blocks of templates"),
+        ("private_blocks", status.private_block_count as u64, "Saved private blocks"),
+        ("private_bytes", status.private_bytes, "Size of the saved private blocks"),
+        ("members", member_count as u64, "Known members of the mesh, including this box"),
+        ("neighbors", neighbors.len() as u64, "Neighbors"),
+        ("reachable_neighbors", reachable_count as u64, "Neighbors that are reachable"),
+    ];
+    let mut registry = Registry::with_prefix("kvmesh");
+    for (name, value, help) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    for (name, value, help) in time_counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    for (name, value, help) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    registry.register(
+        "prefill_tokens_per_second",
+        "Measured prefill rate",
+        ConstGauge::new(status.prefill_tokens_per_s),
+    );
+    registry
 }
 
-fn format_wait_summary(log: &WaitLog) -> String {
+/// `prometheus-client` has no summary type.
+fn encode_wait_summary(text: &mut String, log: &WaitLog) -> fmt::Result {
     let name = "kvmesh_ttft_seconds";
-    let mut text = format!(
-        "# HELP {name} Time from a request's arrival to its first token or its abandonment.\n# TYPE {name} summary\n"
-    );
+    let help = "Time from a request's arrival to its first token or its abandonment.";
+    writeln!(text, "# HELP {name} {help}\n# TYPE {name} summary")?;
     if let Some(summary) = WaitSummary::pool_reports(&log.create_report()) {
         for (quantile, value) in [(0.5, summary.p50_s), (0.99, summary.p99_s)] {
-            text += &format!("{name}{{quantile=\"{quantile}\"}} {value}\n");
+            writeln!(text, "{name}{{quantile=\"{quantile}\"}} {value}")?;
         }
     }
-    text + &format!(
-        "{name}_sum {}\n{name}_count {}\n",
-        log.total_ttft_s, log.total_count
-    )
+    writeln!(text, "{name}_sum {}", log.total_ttft_s)?;
+    writeln!(text, "{name}_count {}", log.total_count)
 }
