@@ -1,4 +1,4 @@
-//! What a peer sends is accepted at each limit of docs/configuration.md, and refused just past it.
+//! What a peer sends is accepted at each size limit, and refused just past it.
 
 use bytes::Bytes;
 use kvmesh_core::block::{BlockHeader, VerifiedBlock, count_slices};
