@@ -11,7 +11,7 @@ use kvmesh_core::block::VerifiedSlice;
 use kvmesh_core::digest::Fingerprint;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Snapshot, Tokenizer};
+use crate::{Snapshot, StateCopy, Tokenizer};
 
 /// A loaded model.
 pub struct Model {
@@ -38,7 +38,7 @@ pub struct ModelInfo {
     pub padding_bytes_per_token: usize,
     /// The smallest prefill batch that runs at full speed. A power of two, at most 256.
     pub prefill_step_tokens: usize,
-    /// The tokens that all snapshots together may hold. 0 if the engine cannot suspend.
+    /// The tokens that all snapshots and state copies together may hold. 0 if the engine cannot suspend.
     pub max_snapshot_tokens: usize,
     /// Measured when the model was loaded. The node refines it.
     pub prefill_tokens_per_s: f64,
@@ -193,6 +193,12 @@ pub trait Engine: Send {
 
     /// Continues a suspended sequence. The engine holds exactly the tokens before `snapshot`.
     async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError>;
+
+    /// Copies the state of `token_range`, which is within the prefilled tokens.
+    async fn copy_state(&mut self, token_range: Range<usize>) -> Result<StateCopy, EngineError>;
+
+    /// Appends `copy`. The engine holds exactly the tokens that preceded it.
+    async fn append_copy(&mut self, copy: StateCopy) -> Result<(), EngineError>;
 
     /// Prepares sampling. The next call is `prefill` of at least the prompt's last token.
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError>;

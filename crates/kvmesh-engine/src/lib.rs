@@ -18,5 +18,5 @@ pub use prompt::{
     split_at_tool_offset,
 };
 pub use reference::{ReferenceError, generate_uncached};
-pub use snapshot::Snapshot;
+pub use snapshot::{Snapshot, StateCopy};
 pub use throttle::throttle_model;

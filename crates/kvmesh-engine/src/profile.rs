@@ -17,6 +17,9 @@ pub struct EngineProfile {
     pub prefill_step_tokens: usize,
     pub import_s_per_token: f64,
     pub export_s_per_token: f64,
+    /// To copy state out of the engine or into it, in its own format. `None`: as for an export.
+    #[serde(default)]
+    pub snapshot_s_per_token: Option<f64>,
     /// `None` makes reads free.
     pub flash_read_bytes_per_s: Option<f64>,
     /// Whether the next turn of a conversation can reuse the state of the last answer.
@@ -39,6 +42,7 @@ impl Default for EngineProfile {
             prefill_step_tokens: PREFILL_STEP_TOKENS,
             import_s_per_token: 0.0,
             export_s_per_token: 0.0,
+            snapshot_s_per_token: None,
             flash_read_bytes_per_s: None,
             reuses_generated_state: true,
         }
@@ -50,11 +54,13 @@ impl EngineProfile {
         let state_bytes = self.state_bytes_per_token as f64;
         let prefill_rate = self.prefill_tokens_per_s;
         let read_rate = self.flash_read_bytes_per_s.unwrap_or(1e12);
+        let snapshot_time_s = self.get_snapshot_s_per_token();
         for (name, value, min, max) in [
             ("state_bytes_per_token", state_bytes, 8.0, 262_144.0),
             ("prefill_tokens_per_s", prefill_rate, 0.01, 1e6),
             ("import_s_per_token", self.import_s_per_token, 0.0, 100.0),
             ("export_s_per_token", self.export_s_per_token, 0.0, 100.0),
+            ("snapshot_s_per_token", snapshot_time_s, 0.0, 100.0),
             ("flash_read_bytes_per_s", read_rate, 1e3, 1e12),
         ] {
             if !(min..=max).contains(&value) {
@@ -73,6 +79,10 @@ impl EngineProfile {
             });
         }
         Ok(())
+    }
+
+    pub fn get_snapshot_s_per_token(&self) -> f64 {
+        self.snapshot_s_per_token.unwrap_or(self.export_s_per_token)
     }
 
     /// The time to read the state of `token_count` tokens from flash and to import it.

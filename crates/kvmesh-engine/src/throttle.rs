@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Engine, EngineError, EngineProfile, GeneratedToken, Model, Sampling, Snapshot, StateReuse,
+    Engine, EngineError, EngineProfile, GeneratedToken, Model, Sampling, Snapshot, StateCopy,
+    StateReuse,
 };
 
 /// The largest timer delay that the next step makes up for. A longer one is a pause of the
@@ -54,6 +55,7 @@ pub fn throttle_model(mut model: Model, profile: &EngineProfile) -> Model {
         decode_time: Duration::ZERO,
         import_time: Duration::from_secs_f64(profile.import_s_per_token),
         export_time: Duration::from_secs_f64(profile.export_s_per_token),
+        snapshot_time: Duration::from_secs_f64(profile.get_snapshot_s_per_token()),
     };
     model.engine = throttle_engine(model.engine, pace);
     model
@@ -69,8 +71,10 @@ pub(crate) struct Pace {
     pub decode_time: Duration,
     /// Per imported token.
     pub import_time: Duration,
-    /// Per exported, suspended or resumed token.
+    /// Per exported token.
     pub export_time: Duration,
+    /// Per token that a snapshot or a state copy takes out of the engine, or puts back.
+    pub snapshot_time: Duration,
 }
 
 pub(crate) fn throttle_engine(inner: Box<dyn Engine>, pace: Pace) -> Box<dyn Engine> {
@@ -146,15 +150,31 @@ impl Engine for ThrottledEngine {
     async fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError> {
         let start_time = Instant::now();
         let snapshot = self.inner.suspend(start).await?;
-        let duration = self.pace.export_time * snapshot.token_range().len() as u32;
+        let duration = self.pace.snapshot_time * snapshot.token_range().len() as u32;
         self.pacer.finish_step(start_time, duration).await;
         Ok(snapshot)
     }
 
     async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
         let start_time = Instant::now();
-        let duration = self.pace.export_time * snapshot.token_range().len() as u32;
+        let duration = self.pace.snapshot_time * snapshot.token_range().len() as u32;
         self.inner.resume(snapshot).await?;
+        self.pacer.finish_step(start_time, duration).await;
+        Ok(())
+    }
+
+    async fn copy_state(&mut self, token_range: Range<usize>) -> Result<StateCopy, EngineError> {
+        let start_time = Instant::now();
+        let duration = self.pace.snapshot_time * token_range.len() as u32;
+        let copy = self.inner.copy_state(token_range).await?;
+        self.pacer.finish_step(start_time, duration).await;
+        Ok(copy)
+    }
+
+    async fn append_copy(&mut self, copy: StateCopy) -> Result<(), EngineError> {
+        let start_time = Instant::now();
+        let duration = self.pace.snapshot_time * copy.token_range().len() as u32;
+        self.inner.append_copy(copy).await?;
         self.pacer.finish_step(start_time, duration).await;
         Ok(())
     }

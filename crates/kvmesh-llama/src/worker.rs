@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use kvmesh_core::Token;
 use kvmesh_core::block::VerifiedSlice;
-use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, Snapshot};
+use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, Snapshot, StateCopy};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -130,6 +130,16 @@ impl Engine for LlamaEngine {
 
     async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
         self.run_job(|session| session.resume(snapshot)).await
+    }
+
+    async fn copy_state(&mut self, token_range: Range<usize>) -> Result<StateCopy, EngineError> {
+        self.run_job(move |session| session.copy_state(token_range))
+            .await
+    }
+
+    async fn append_copy(&mut self, copy: StateCopy) -> Result<(), EngineError> {
+        self.run_job(move |session| session.append_copy(&copy))
+            .await
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {

@@ -18,7 +18,7 @@ use kvmesh_core::identity::KeyPair;
 use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{
     EncodedPrompt, Engine, EngineError, GeneratedToken, Model, Prompt, PromptError, Sampling,
-    Snapshot, Tokenizer,
+    Snapshot, StateCopy, Tokenizer,
 };
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Node, NodeConfig, Policy};
@@ -91,6 +91,14 @@ impl Engine for EchoEngine {
     }
 
     async fn resume(&mut self, _: Snapshot) -> Result<(), EngineError> {
+        Err(EngineError::Internal("the echo model has no state".into()))
+    }
+
+    async fn copy_state(&mut self, _: Range<usize>) -> Result<StateCopy, EngineError> {
+        Err(EngineError::Internal("the echo model has no state".into()))
+    }
+
+    async fn append_copy(&mut self, _: StateCopy) -> Result<(), EngineError> {
         Err(EngineError::Internal("the echo model has no state".into()))
     }
 

@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::throttle::{Pace, throttle_engine};
 use crate::{
     Engine, EngineError, EngineProfile, GeneratedToken, Model, ModelInfo, OutputFormat, Sampling,
-    Snapshot, StateReuse,
+    Snapshot, StateCopy, StateReuse,
 };
 use hash::{expand_seed, hash_bytes, mix};
 use tokenizer::WordTokenizer;
@@ -88,6 +88,7 @@ impl StandInConfig {
             profile: EngineProfile {
                 import_s_per_token: 0.0,
                 export_s_per_token: 0.0,
+                snapshot_s_per_token: None,
                 ..self.profile
             },
             ..self
@@ -130,6 +131,7 @@ pub fn load_model(config: StandInConfig) -> Model {
         decode_time: config.decode_time,
         import_time: Duration::from_secs_f64(profile.import_s_per_token),
         export_time: Duration::from_secs_f64(profile.export_s_per_token),
+        snapshot_time: Duration::from_secs_f64(profile.get_snapshot_s_per_token()),
     };
     Model {
         info: ModelInfo {
@@ -203,6 +205,13 @@ impl StandInEngine {
             )));
         }
         Ok(())
+    }
+
+    /// `seeds` followed `previous_seed` when they were copied. As in a real model, other state
+    /// before them changes the rest of the answer.
+    fn append_seeds(&mut self, previous_seed: Option<u64>, seeds: &[u64]) {
+        let difference = previous_seed.map_or(0, |seed| seed ^ self.get_last_seed());
+        (self.seeds).extend(seeds.iter().map(|seed| seed ^ difference));
     }
 
     fn sample_word(&self) -> String {
@@ -293,10 +302,20 @@ impl Engine for StandInEngine {
         let seeds: Vec<u64>;
         (seeds, self.answer) = snapshot.into_content(self.seeds.len())?;
         let (prefix, suffix) = seeds.split_at(self.seeds.len());
-        // As in a real model, other state before the snapshot changes the rest of the answer.
-        let difference = prefix.last().map_or(0, |seed| seed ^ self.get_last_seed());
-        self.seeds
-            .extend(suffix.iter().map(|seed| seed ^ difference));
+        self.append_seeds(prefix.last().copied(), suffix);
+        Ok(())
+    }
+
+    async fn copy_state(&mut self, token_range: Range<usize>) -> Result<StateCopy, EngineError> {
+        let previous_seed = self.seeds[..token_range.start].last().copied();
+        let seeds = self.seeds[token_range.clone()].to_vec();
+        Ok(StateCopy::new(token_range, (previous_seed, seeds)))
+    }
+
+    async fn append_copy(&mut self, copy: StateCopy) -> Result<(), EngineError> {
+        let (previous_seed, seeds): &(_, Vec<u64>) = copy.get_content(self.seeds.len())?;
+        self.answer.pending_token = None;
+        self.append_seeds(*previous_seed, seeds);
         Ok(())
     }
 

@@ -92,6 +92,7 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
         prefill_step_tokens: info.prefill_step_tokens,
         import_s_per_token: round_decimal(scale_time(cost.import_s), 6),
         export_s_per_token: round_decimal(scale_time(cost.export_s), 6),
+        snapshot_s_per_token: Some(round_decimal(scale_time(cost.snapshot_s), 6)),
         flash_read_bytes_per_s: Some(FLASH_READ_BYTES_PER_S),
         reuses_generated_state: info.state_reuse == StateReuse::AnyPosition,
     };
@@ -124,6 +125,8 @@ struct Cost {
     prefill_s: f64,
     export_s: f64,
     import_s: f64,
+    /// The longer of copying out and appending.
+    snapshot_s: f64,
 }
 
 struct Measurement {
@@ -142,7 +145,7 @@ impl Measurement {
         Ok(Self { model, costs })
     }
 
-    /// Prefills, exports and imports block `index`. The engine holds the earlier blocks.
+    /// Prefills, exports, imports and copies block `index`. The engine holds the earlier blocks.
     async fn measure_block(&mut self, tokens: &[Token], index: usize) -> Result<()> {
         let id = BlockId {
             key: BlockKey([0; 32]),
@@ -162,18 +165,24 @@ impl Measurement {
         let block = VerifiedBlock::sign(self.model.info.fingerprint, id, slices, &key_pair);
         engine.truncate(start).await?;
         let ((), import_s) = time_call(engine.import(tokens, block.slices())).await?;
+        let (copy, copy_s) = time_call(engine.copy_state(start..end)).await?;
+        engine.truncate(start).await?;
+        let ((), append_s) = time_call(engine.append_copy(copy)).await?;
+        let snapshot_s = copy_s.max(append_s);
 
         match self.costs.get_mut(index) {
             Some(cost) => {
                 cost.prefill_s = cost.prefill_s.min(prefill_s);
                 cost.export_s = cost.export_s.min(export_s);
                 cost.import_s = cost.import_s.min(import_s);
+                cost.snapshot_s = cost.snapshot_s.min(snapshot_s);
             }
             None => self.costs.push(Cost {
                 state_bytes: block.header().count_payload_bytes(),
                 prefill_s,
                 export_s,
                 import_s,
+                snapshot_s,
             }),
         }
         Ok(())
@@ -185,6 +194,7 @@ impl Measurement {
             prefill_s: sum.prefill_s + cost.prefill_s,
             export_s: sum.export_s + cost.export_s,
             import_s: sum.import_s + cost.import_s,
+            snapshot_s: sum.snapshot_s + cost.snapshot_s,
         })
     }
 }

@@ -11,7 +11,7 @@ use kvmesh_core::Token;
 use kvmesh_core::block::{VerifiedBlock, VerifiedSlice};
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::Scope;
-use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, Snapshot};
+use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, Snapshot, StateCopy};
 use kvmesh_sim::SimDisk;
 use kvmesh_store::format::encode_block_file;
 use kvmesh_store::{BLOCK_DIRECTORY, verify_block_file};
@@ -114,6 +114,14 @@ impl Engine for FalsifyingEngine {
 
     async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
         self.inner.resume(snapshot).await
+    }
+
+    async fn copy_state(&mut self, token_range: Range<usize>) -> Result<StateCopy, EngineError> {
+        self.inner.copy_state(token_range).await
+    }
+
+    async fn append_copy(&mut self, copy: StateCopy) -> Result<(), EngineError> {
+        self.inner.append_copy(copy).await
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {

@@ -1,11 +1,13 @@
-//! Suspends a sequence as a copy of llama.cpp's own cells, because a prefill would not reproduce
-//! the state of generated tokens.
+//! Copies of llama.cpp's own cells. They need no decoding, and can hold the state of generated
+//! tokens, which a prefill would not reproduce.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use kvmesh_core::Token;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::EngineError::{self, Internal};
-use kvmesh_engine::Snapshot;
+use kvmesh_engine::{Snapshot, StateCopy};
 
 use super::Session;
 use crate::sampler::Sampler;
@@ -13,11 +15,17 @@ use crate::sampler::Sampler;
 /// One default context of SmolLM2-135M, which keeps the process within a box's 512 MB.
 const MAX_SNAPSHOT_BYTES: usize = 90 << 20;
 
-struct SessionSnapshot {
-    /// In llama.cpp's format, one block each, so that a resume frees them as it proceeds.
-    chunks: Vec<Vec<u8>>,
-    /// Empty unless the state is coded.
+struct Cells {
+    token_count: usize,
+    /// In llama.cpp's format.
+    serialized: Vec<u8>,
+    /// Empty unless the state is coded. Generated tokens have none.
     records: Vec<Bytes>,
+}
+
+struct SessionSnapshot {
+    /// One block each, so that a resume frees them as it proceeds.
+    chunks: Vec<Cells>,
     inexact_start: Option<usize>,
     sampler: Option<Sampler>,
     pending_token: Option<Token>,
@@ -30,6 +38,22 @@ impl Session {
         })
     }
 
+    pub fn copy_state(&mut self, range: Range<usize>) -> Result<StateCopy, EngineError> {
+        if range.end > self.token_count || range.is_empty() {
+            return Err(Internal(format!(
+                "cannot copy tokens {range:?} of {} tokens",
+                self.token_count
+            )));
+        }
+        self.check_exact(range.end)?;
+        Ok(StateCopy::new(range.clone(), self.copy_cells(range)?))
+    }
+
+    pub fn append_copy(&mut self, copy: &StateCopy) -> Result<(), EngineError> {
+        self.check_exact(self.token_count)?;
+        self.append_cells(copy.get_content(self.token_count)?)
+    }
+
     pub fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError> {
         let end = self.token_count;
         if start > end {
@@ -38,14 +62,10 @@ impl Session {
             )));
         }
         self.check_exact(start)?;
-        self.get_layout()?;
-        let chunks = ((start..end).step_by(BLOCK_TOKENS))
-            .map(|first| (self.context).serialize_range(first..end.min(first + BLOCK_TOKENS)))
-            .collect();
         let content = SessionSnapshot {
-            chunks,
-            records: (self.coded_state.as_ref())
-                .map_or(Vec::new(), |state| state.records[start..].to_vec()),
+            chunks: ((start..end).step_by(BLOCK_TOKENS))
+                .map(|first| self.copy_cells(first..end.min(first + BLOCK_TOKENS)))
+                .collect::<Result<_, _>>()?,
             inexact_start: self.inexact_start,
             sampler: self.sampler.take(),
             pending_token: self.pending_token.take(),
@@ -54,17 +74,32 @@ impl Session {
     }
 
     pub fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
-        let end = snapshot.token_range().end;
         let content: SessionSnapshot = snapshot.into_content(self.token_count)?;
         self.check_exact(self.token_count)?;
         for chunk in content.chunks {
-            self.context.append_serialized(&chunk).map_err(Internal)?;
+            self.append_cells(&chunk)?;
         }
-        self.append_records(content.records);
-        self.token_count = end;
         self.inexact_start = content.inexact_start;
         self.sampler = content.sampler;
         self.pending_token = content.pending_token;
+        Ok(())
+    }
+
+    fn copy_cells(&mut self, range: Range<usize>) -> Result<Cells, EngineError> {
+        self.get_layout()?;
+        let records = self.coded_state.iter().flat_map(|state| &state.records);
+        Ok(Cells {
+            token_count: range.len(),
+            records: (records.take(range.end).skip(range.start).cloned()).collect(),
+            serialized: self.context.serialize_range(range),
+        })
+    }
+
+    fn append_cells(&mut self, cells: &Cells) -> Result<(), EngineError> {
+        self.pending_token = None;
+        (self.context.append_serialized(&cells.serialized)).map_err(Internal)?;
+        self.append_records(cells.records.clone());
+        self.token_count += cells.token_count;
         Ok(())
     }
 }

@@ -101,7 +101,8 @@ impl Trial<'_> {
         )
     }
 
-    /// The other prompt shares a random part of the prefix that the snapshot omits.
+    /// The other prompt shares a random part of the prefix that the snapshot omits. The rest of that
+    /// prefix is computed again, or appended from a copy.
     fn run_other_prompt(&mut self) {
         let session = &mut *self.session;
         let unit = self.alignment.max(SLICE_TOKENS);
@@ -110,6 +111,8 @@ impl Trial<'_> {
         let snapshot = session.suspend(start).unwrap();
 
         let common_count = self.rng.random_range(0..=start / self.alignment) * self.alignment;
+        let copy = (common_count < start && self.rng.random_bool(0.5))
+            .then(|| session.copy_state(common_count..start).unwrap());
         session.truncate(common_count).unwrap();
         session
             .set_sampling(&list_samplings(99)[self.rng.random_range(0..4)])
@@ -119,7 +122,10 @@ impl Trial<'_> {
         session.generate_token().unwrap();
 
         session.truncate(common_count).unwrap();
-        prefill_tokens(session, &self.prompt[common_count..start]);
+        match copy {
+            Some(copy) => session.append_copy(&copy).unwrap(),
+            None => prefill_tokens(session, &self.prompt[common_count..start]),
+        }
         session.resume(snapshot).unwrap();
         self.suspension_count += 1;
     }
@@ -178,10 +184,12 @@ fn random_suspensions_change_nothing_with_the_real_model() {
 }
 
 #[test]
-fn snapshot_is_refused_at_another_position() {
+fn snapshot_and_copy_are_refused_at_another_position() {
     let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
     generate_text(&mut session, &[50; 40], &Sampling::default(), 2);
+    let copy = session.copy_state(32..40).unwrap();
     let snapshot = session.suspend(32).unwrap();
     session.truncate(16).unwrap();
+    assert!(session.append_copy(&copy).is_err());
     assert!(session.resume(snapshot).is_err());
 }

@@ -16,7 +16,7 @@ use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
 use kvmesh_engine::{
     Engine, EngineError, EngineProfile, GeneratedToken, Message, Model, Prompt, Role, Sampling,
-    Snapshot,
+    Snapshot, StateCopy,
 };
 use kvmesh_net::mesh::{
     Credentials, MemberTopic, Mesh, MeshConfig, Operator, TemplateEdit, Urgency, ViewScope,
@@ -406,6 +406,14 @@ impl Engine for FaultyEngine {
 
     async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
         self.engine.resume(snapshot).await
+    }
+
+    async fn copy_state(&mut self, token_range: Range<usize>) -> Result<StateCopy, EngineError> {
+        self.engine.copy_state(token_range).await
+    }
+
+    async fn append_copy(&mut self, copy: StateCopy) -> Result<(), EngineError> {
+        self.engine.append_copy(copy).await
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
