@@ -7,7 +7,7 @@ use crate::Codec;
 use crate::entropy::{EntropyModel, LEVEL_COUNT, TableSelection};
 use crate::kernel::PANEL_COLUMNS;
 use crate::layer::Layer;
-use crate::matrix::Matrix;
+use crate::matrix::{DenseMatrix, Matrix};
 use crate::symbol_table::{MAX_SYMBOL_COUNT, SymbolTable};
 
 const FORMAT_VERSION: i32 = 1;
@@ -106,10 +106,10 @@ impl File<'_> {
     fn read_layer(&self, index: usize, size: usize) -> Result<Layer> {
         let read_matrix = |name: &str| {
             let shape = [size / PANEL_COLUMNS, size / 2, PANEL_COLUMNS, 2];
-            Result::Ok(Matrix::Dense {
+            Result::Ok(Matrix::Dense(DenseMatrix {
                 weights: self.read_bytes(&format!("{index}.{name}.weights"), Dtype::I8, &shape)?,
                 scales: self.read_floats(&format!("{index}.{name}.scales"), size)?,
-            })
+            }))
         };
         let step_name = format!("{index}.step");
         let (analysis, synthesis) = if self.has_tensor(&step_name) {

@@ -12,7 +12,8 @@ use constriction::UnwrapInfallible;
 use constriction::stream::stack::DefaultAnsCoder;
 
 use crate::MalformedRecord;
-use crate::symbol_table::{SymbolTable, pop_integer, push_integer};
+use crate::stack_reader::StackReader;
+use crate::symbol_table::{SymbolTable, push_integer};
 
 pub const LEVEL_COUNT: usize = 16;
 const LENGTH_BYTES: usize = size_of::<u16>();
@@ -85,36 +86,82 @@ pub fn split_records(mut bytes: Bytes, record_count: usize) -> Result<Vec<Bytes>
 }
 
 pub struct RecordReader {
-    /// One per record.
-    coders: Vec<DefaultAnsCoder>,
+    /// One stack per record.
+    stacks: StackReader,
 }
 
 impl RecordReader {
     pub fn new(records: &[Bytes]) -> Result<Self, MalformedRecord> {
-        let create_coder = |record: &Bytes| {
-            let (words, _) = record.get(LENGTH_BYTES..)?.as_chunks();
-            let words = words.iter().copied().map(u32::from_le_bytes).collect();
-            DefaultAnsCoder::from_compressed(words).ok()
-        };
-        let coders: Option<_> = records.iter().map(create_coder).collect();
-        coders.map(|coders| Self { coders }).ok_or(MalformedRecord)
+        let mut stacks = StackReader::default();
+        for record in records {
+            let (words, _) = record
+                .get(LENGTH_BYTES..)
+                .ok_or(MalformedRecord)?
+                .as_chunks();
+            stacks.add_stack(words.iter().copied().map(u32::from_le_bytes).collect())?;
+        }
+        Ok(Self { stacks })
     }
 
     pub fn read_layer(&mut self, model: &EntropyModel, layer_index: usize, codes: &mut [i16]) {
-        let table_indexes = &model.selections[layer_index].table_indexes[..];
-        let tables = &model.tables[..];
-        let read_level = |coder| pop_integer(coder, LEVEL_COUNT);
-        let levels: Vec<_> = self.coders.iter_mut().map(read_level).collect();
+        let table_indexes = &model.selections[layer_index].table_indexes;
+        self.stacks.pop_levels();
+        let mut tables = [&model.tables[0]; LEVEL_COUNT];
         for (channel, indexes) in table_indexes.iter().enumerate() {
-            for (token, (coder, level)) in self.coders.iter_mut().zip(&levels).enumerate() {
-                let table = &tables[usize::from(indexes[*level])];
-                codes[token * table_indexes.len() + channel] = table.pop_code(coder);
+            for (table, index) in tables.iter_mut().zip(indexes) {
+                *table = &model.tables[usize::from(*index)];
             }
+            (self.stacks).pop_codes(&tables, codes, table_indexes.len(), channel);
         }
     }
 
     pub fn check_end(&self) -> Result<(), MalformedRecord> {
-        let is_at_end = self.coders.iter().all(DefaultAnsCoder::is_empty);
-        is_at_end.then_some(()).ok_or(MalformedRecord)
+        self.stacks.is_empty().then_some(()).ok_or(MalformedRecord)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn reader_returns_the_codes_that_constriction_encoded() {
+        const CHANNEL_COUNT: usize = 16;
+        let mut rng = StdRng::seed_from_u64(1);
+        let frequencies: [&[u16]; 4] = [&[4096], &[1, 4095], &[1, 3000, 600, 495], &[16; 256]];
+        let mut create_selection = |_| TableSelection {
+            level_thresholds: (0..15).map(|level| 1 << level).collect(),
+            table_indexes: (0..CHANNEL_COUNT)
+                .map(|_| std::array::from_fn(|_| rng.random_range(0..4)))
+                .collect(),
+        };
+        let model = EntropyModel {
+            tables: frequencies.map(|row| SymbolTable::new(row).unwrap()).into(),
+            selections: (0..3).map(&mut create_selection).collect(),
+        };
+        for token_count in [1, 63, 64, 65, 130] {
+            for (min, max) in [
+                (0, 0),
+                (-1, 1),
+                (-130, 130),
+                (i16::MIN, i16::MIN + 1),
+                (i16::MIN, i16::MAX),
+            ] {
+                let length = token_count * CHANNEL_COUNT;
+                let draw_layer = |_| (0..length).map(|_| rng.random_range(min..=max)).collect();
+                let layers: Vec<Vec<i16>> = (0..3).map(draw_layer).collect();
+                let records = model.encode_records(&layers, token_count);
+                let mut reader = RecordReader::new(&records).unwrap();
+                for (index, expected) in layers.iter().enumerate() {
+                    let mut actual = vec![0; length];
+                    reader.read_layer(&model, index, &mut actual);
+                    assert_eq!(actual, *expected);
+                }
+                assert_eq!(reader.check_end(), Ok(()));
+            }
+        }
     }
 }

@@ -10,7 +10,7 @@
 //! Position 0 receives much of all attention, so its codes are its fixed-point state itself.
 
 use crate::MAX_MAGNITUDE;
-use crate::kernel::TILE_TOKENS;
+use crate::kernel::{Kernel, TILE_TOKENS, run_with_kernel};
 use crate::matrix::Matrix;
 
 pub struct Layer {
@@ -50,7 +50,23 @@ impl Rows {
 impl Layer {
     /// Derives `rows.codes` from `rows.values`, and replaces those by what a decoder gets.
     pub fn encode_rows(&self, rows: &mut Rows) {
-        self.predict_rows(rows);
+        run_with_kernel!(|kernel| {
+            self.predict_rows(kernel, rows);
+            self.analyze_rows(kernel, rows);
+            self.reconstruct_rows(kernel, rows);
+        });
+    }
+
+    /// Derives `rows.values` from `rows.codes`.
+    pub fn decode_rows(&self, rows: &mut Rows) {
+        run_with_kernel!(|kernel| {
+            self.predict_rows(kernel, rows);
+            self.reconstruct_rows(kernel, rows);
+        });
+    }
+
+    #[inline(always)]
+    fn analyze_rows(&self, kernel: impl Kernel, rows: &mut Rows) {
         for row in rows.values.chunks_exact_mut(self.means.len()) {
             for ((value, mean), unit) in row.iter_mut().zip(&self.means).zip(&self.units) {
                 *value = (*value - mean) / unit;
@@ -60,30 +76,26 @@ impl Layer {
             .map(|(value, prediction)| value - prediction);
         round_values(residuals, &mut rows.state);
         rows.values.fill(0.0);
-        self.analysis.add_product(&rows.state, &mut rows.values);
+        self.analysis
+            .add_product(kernel, &rows.state, &mut rows.values);
         round_values(rows.values.iter().copied(), &mut rows.codes);
         let first_position = ..rows.first_position_length;
         rows.codes[first_position].copy_from_slice(&rows.state[first_position]);
-        self.reconstruct_rows(rows);
     }
 
-    /// Derives `rows.values` from `rows.codes`.
-    pub fn decode_rows(&self, rows: &mut Rows) {
-        self.predict_rows(rows);
-        self.reconstruct_rows(rows);
-    }
-
-    fn predict_rows(&self, rows: &mut Rows) {
+    #[inline(always)]
+    fn predict_rows(&self, kernel: impl Kernel, rows: &mut Rows) {
         rows.prediction.fill(0.0);
         if let Some(predictor) = &self.predictor {
-            predictor.add_product(&rows.state, &mut rows.prediction);
+            predictor.add_product(kernel, &rows.state, &mut rows.prediction);
             rows.prediction[..rows.first_position_length].fill(0.0);
         }
     }
 
-    fn reconstruct_rows(&self, rows: &mut Rows) {
+    #[inline(always)]
+    fn reconstruct_rows(&self, kernel: impl Kernel, rows: &mut Rows) {
         self.synthesis
-            .add_narrow_product(&rows.codes, &mut rows.prediction);
+            .add_narrow_product(kernel, &rows.codes, &mut rows.prediction);
         round_values(rows.prediction.iter().copied(), &mut rows.state);
         let first_position = ..rows.first_position_length;
         rows.state[first_position].copy_from_slice(&rows.codes[first_position]);
@@ -98,6 +110,7 @@ impl Layer {
 }
 
 /// Rounds to the nearest integer, and saturates.
+#[inline(always)]
 fn round_values(values: impl Iterator<Item = f32>, output: &mut [i16]) {
     // Adding 1.5 * 2^23 leaves the integer in the low bits. Unlike `round`, it is vectorized.
     const SHIFT: f32 = 12_582_912.0;

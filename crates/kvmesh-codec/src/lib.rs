@@ -11,7 +11,8 @@ mod entropy;
 mod kernel;
 mod layer;
 mod matrix;
-mod narrow_kernel;
+mod segment;
+mod stack_reader;
 mod symbol_table;
 
 use bytes::Bytes;

@@ -1,41 +1,61 @@
 //! A static distribution of codes for the ANS coder.
 
-use std::array::from_fn;
 use std::borrow::Borrow;
 use std::num::NonZeroU16;
 
-use constriction::UnwrapInfallible;
-use constriction::stream::model::{DecoderModel, EncoderModel, EntropyModel, SmallUniformModel};
+use constriction::stream::Encode;
+use constriction::stream::model::{EncoderModel, EntropyModel, SmallUniformModel};
 use constriction::stream::stack::DefaultAnsCoder;
-use constriction::stream::{Decode, Encode};
 
 pub const MAX_SYMBOL_COUNT: usize = 256;
-const PRECISION: usize = 12;
+pub const PRECISION: usize = 12;
 /// Precedes the two bytes of a code that the table lacks. The other symbols are 0, -1, 1, -2, ...
 const ESCAPE_SYMBOL: u8 = 0;
+/// The [`Symbol::code`] of the escape.
+pub const ESCAPE_CODE: i16 = i16::MIN;
 
-/// It has half the size of constriction's lookup model, and no indirection.
+#[derive(Clone, Copy)]
+pub struct Symbol {
+    pub first_quantile: u16,
+    pub frequency: NonZeroU16,
+    pub code: i16,
+    pub is_escape: bool,
+}
+
+/// A lookup has two steps, so that the tables of a channel fit into the L1 cache.
 pub struct SymbolTable {
     /// By quantile.
-    symbols: [u8; 1 << PRECISION],
-    /// Each symbol's first quantile and frequency.
-    intervals: [(u16, NonZeroU16); MAX_SYMBOL_COUNT],
+    symbol_indexes: [u8; 1 << PRECISION],
+    symbols: [Symbol; MAX_SYMBOL_COUNT],
     symbol_count: usize,
 }
 
 impl SymbolTable {
     /// Returns `None` unless `frequencies` are positive and add up to 4,096.
     pub fn new(frequencies: &[u16]) -> Option<Self> {
-        let mut symbols = Vec::new();
-        let mut intervals = [(0, NonZeroU16::MIN); MAX_SYMBOL_COUNT];
-        for (symbol, &frequency) in frequencies.iter().enumerate() {
-            *intervals.get_mut(symbol)? =
-                (symbols.len().try_into().ok()?, NonZeroU16::new(frequency)?);
-            symbols.resize(symbols.len() + usize::from(frequency), symbol as u8);
+        let mut symbol_indexes = Vec::new();
+        let mut symbols = [Symbol {
+            first_quantile: 0,
+            frequency: NonZeroU16::MIN,
+            code: 0,
+            is_escape: false,
+        }; MAX_SYMBOL_COUNT];
+        for (index, &frequency) in frequencies.iter().enumerate() {
+            let zigzag = index as i16 - 1;
+            *symbols.get_mut(index)? = Symbol {
+                first_quantile: symbol_indexes.len().try_into().ok()?,
+                frequency: NonZeroU16::new(frequency)?,
+                code: match index as u8 {
+                    ESCAPE_SYMBOL => ESCAPE_CODE,
+                    _ => (zigzag >> 1) ^ -(zigzag & 1),
+                },
+                is_escape: index as u8 == ESCAPE_SYMBOL,
+            };
+            symbol_indexes.resize(symbol_indexes.len() + usize::from(frequency), index as u8);
         }
         Some(Self {
-            symbols: symbols.try_into().ok()?,
-            intervals,
+            symbol_indexes: symbol_indexes.try_into().ok()?,
+            symbols,
             symbol_count: frequencies.len(),
         })
     }
@@ -51,14 +71,8 @@ impl SymbolTable {
     }
 
     #[inline(always)]
-    pub fn pop_code(&self, coder: &mut DefaultAnsCoder) -> i16 {
-        match coder.decode_symbol(self).unwrap_infallible() {
-            ESCAPE_SYMBOL => pop_raw_code(coder),
-            symbol => {
-                let zigzag = i16::from(symbol - 1);
-                (zigzag >> 1) ^ -(zigzag & 1)
-            }
-        }
+    pub fn find_symbol(&self, quantile: usize) -> &Symbol {
+        &self.symbols[usize::from(self.symbol_indexes[quantile])]
     }
 }
 
@@ -73,16 +87,8 @@ impl EncoderModel<PRECISION> for SymbolTable {
         &self,
         symbol: impl Borrow<u8>,
     ) -> Option<(u16, NonZeroU16)> {
-        Some(self.intervals[usize::from(*symbol.borrow())])
-    }
-}
-
-impl DecoderModel<PRECISION> for SymbolTable {
-    #[inline(always)]
-    fn quantile_function(&self, quantile: u16) -> (u8, u16, NonZeroU16) {
-        let symbol = self.symbols[usize::from(quantile)];
-        let (start, frequency) = self.intervals[usize::from(symbol)];
-        (symbol, start, frequency)
+        let symbol = &self.symbols[usize::from(*symbol.borrow())];
+        Some((symbol.first_quantile, symbol.frequency))
     }
 }
 
@@ -93,15 +99,6 @@ fn push_raw_code(coder: &mut DefaultAnsCoder, code: i16) {
     }
 }
 
-#[cold]
-fn pop_raw_code(coder: &mut DefaultAnsCoder) -> i16 {
-    i16::from_le_bytes(from_fn(|_| pop_integer(coder, 256) as u8))
-}
-
 pub fn push_integer(coder: &mut DefaultAnsCoder, value: usize, end: usize) {
     (coder.encode_symbol(value, SmallUniformModel::new(end))).expect("value is less than end");
-}
-
-pub fn pop_integer(coder: &mut DefaultAnsCoder, end: usize) -> usize {
-    (coder.decode_symbol(SmallUniformModel::new(end))).unwrap_infallible()
 }
