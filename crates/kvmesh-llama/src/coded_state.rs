@@ -8,31 +8,50 @@ use bytes::Bytes;
 use kvmesh_codec::{Codec, Encoder, MalformedRecord, TILE_TOKENS, split_records};
 
 use crate::ffi::{Rope, ThreadPool, convert_to_f16};
-use crate::state_layout::{Slice, check_slice_header, create_slice};
+use crate::state_layout::{Slice, StateLayout, check_slice_header, create_slice};
 
 /// A task reads all matrices once, and its rows should stay in the CPU's cache.
-const MAX_TASK_TOKENS: usize = 32;
+const MAX_TASK_TOKENS: usize = 64;
+/// RoPE computes each position's angles once for this many layers, whose keys stay in the cache.
+const ROPE_LAYERS: usize = 6;
 
 pub struct CodedState {
     pub codec: Codec,
     /// By position, except for generated tokens. The cache cannot give them back, because its keys
     /// are rotated and rounded to f16.
     pub records: Vec<Bytes>,
+    /// The decoded state of the last import, by task. New buffers would cost page faults.
+    buffers: Vec<Vec<u16>>,
 }
 
+/// The records of consecutive tokens, and their state in llama.cpp's format.
+type DecodedPart<'a> = (Vec<Bytes>, &'a [u8]);
+
 impl CodedState {
+    pub fn new(codec: Codec) -> Self {
+        Self {
+            codec,
+            records: Vec::new(),
+            buffers: Vec::new(),
+        }
+    }
+
     pub fn export_slice(&self, range: Range<usize>) -> Bytes {
         create_slice(range.clone(), &self.records[range].concat()).bytes
     }
 
-    /// Returns the records of `slices`, which continue `self.records`, and their state as f16.
+    /// Decodes `slices`, which continue `self.records`.
     pub fn decode_slices(
-        &self,
+        &mut self,
         slices: &[Slice],
+        layout: &StateLayout,
         rope: Rope,
         pool: &ThreadPool,
-    ) -> Result<(Vec<Bytes>, Vec<Slice>), String> {
-        let start = self.records.len();
+    ) -> Result<Vec<DecodedPart<'_>>, String> {
+        let (codec, start) = (&self.codec, self.records.len());
+        if !layout.has_f16_shape(codec.layer_count(), codec.channel_count() / 2) {
+            return Err("the calibration does not have the shape of the model's state".into());
+        }
         let mut records = Vec::new();
         for Slice { range, bytes } in slices {
             let position = start + records.len();
@@ -41,50 +60,61 @@ impl CodedState {
             let slice_records = split_records(Bytes::copy_from_slice(data), range.len());
             records.extend(slice_records.map_err(|error| format!("slice {range:?}: {error}"))?);
         }
-        let decoded_slices = pool.map_items(split_tasks(records.len(), pool), |range| {
-            self.decode_records(&records[range.clone()], start + range.start, rope)
+        let tasks = split_tasks(records.len(), pool);
+        (self.buffers).resize(self.buffers.len().max(tasks.len()), Vec::new());
+        let parts = pool.map_items(tasks.zip(&mut self.buffers), |(range, buffer)| {
+            let positions = start + range.start..start + range.end;
+            let tensors = layout.prepare_buffer(&positions, buffer);
+            decode_records(
+                codec,
+                &records[range.clone()],
+                positions.start,
+                rope,
+                tensors,
+            )?;
+            Ok((records[range].to_vec(), bytemuck::cast_slice(buffer)))
         });
-        match decoded_slices.into_iter().collect() {
-            Ok(decoded_slices) => Ok((records, decoded_slices)),
-            Err(error) => Err(format!("slices from position {start} on: {error}")),
-        }
+        (parts.into_iter().collect::<Result<_, MalformedRecord>>())
+            .map_err(|error| format!("slices from position {start} on: {error}"))
     }
+}
 
-    /// The result has each layer's keys by token, and then each layer's values by channel.
-    fn decode_records(
-        &self,
-        records: &[Bytes],
-        start: usize,
-        rope: Rope,
-    ) -> Result<Slice, MalformedRecord> {
-        let (token_count, layer_count) = (records.len(), self.codec.layer_count());
-        let width = self.codec.channel_count() / 2;
-        let layer_length = token_count * width;
-        // By token and layer, so that RoPE computes each position's angles once for all layers.
-        let mut keys = vec![0.0; layer_count * layer_length];
-        let mut data = vec![0; 2 * keys.len()];
-        let (key_data, value_data) = data.split_at_mut(keys.len());
-        let mut values = vec![0; layer_length];
-        self.codec.decode_records(records, start, |layer, rows| {
-            for (token, row) in rows.chunks_exact(2 * width).enumerate() {
-                let (key_row, value_row) = row.split_at(width);
-                keys[(token * layer_count + layer) * width..][..width].copy_from_slice(key_row);
-                convert_to_f16(value_row, &mut values[token * width..][..width]);
-            }
-            let output = &mut value_data[layer * layer_length..][..layer_length];
-            transpose::transpose(&values, output, width, token_count);
-        })?;
-        rope.rotate_keys(&mut keys, start, token_count);
-        for (index, key_row) in keys.chunks_exact(width).enumerate() {
-            let (token, layer) = (index / layer_count, index % layer_count);
-            let offset = layer * layer_length + token * width;
-            convert_to_f16(key_row, &mut key_data[offset..][..width]);
+/// Fills `tensors` with each layer's keys by token, and then each layer's values by channel.
+fn decode_records(
+    codec: &Codec,
+    records: &[Bytes],
+    start: usize,
+    rope: Rope,
+    mut tensors: Vec<&mut [u16]>,
+) -> Result<(), MalformedRecord> {
+    let (token_count, layer_count) = (records.len(), codec.layer_count());
+    let width = codec.channel_count() / 2;
+    let (key_tensors, value_tensors) = tensors.split_at_mut(layer_count);
+    // By token and layer.
+    let mut keys = Vec::new();
+    let mut values = vec![0; token_count * width];
+    codec.decode_records(records, start, |layer, rows| {
+        let first_layer = layer - layer % ROPE_LAYERS;
+        let group_length = ROPE_LAYERS.min(layer_count - first_layer);
+        keys.resize(token_count * group_length * width, 0.0);
+        for (token, row) in rows.chunks_exact(2 * width).enumerate() {
+            let (key_row, value_row) = row.split_at(width);
+            let key_index = token * group_length + layer - first_layer;
+            keys[key_index * width..][..width].copy_from_slice(key_row);
+            convert_to_f16(value_row, &mut values[token * width..][..width]);
         }
-        Ok(create_slice(
-            start..start + token_count,
-            bytemuck::cast_slice(&data),
-        ))
-    }
+        transpose::transpose(&values, value_tensors[layer], width, token_count);
+        if layer + 1 == first_layer + group_length {
+            rope.rotate_keys(&mut keys, start, token_count);
+            for (token, key_rows) in keys.chunks_exact(group_length * width).enumerate() {
+                for (key_row, tensor) in
+                    (key_rows.chunks_exact(width)).zip(&mut key_tensors[first_layer..])
+                {
+                    convert_to_f16(key_row, &mut tensor[token * width..][..width]);
+                }
+            }
+        }
+    })
 }
 
 /// Rounds one prefill batch on all threads.

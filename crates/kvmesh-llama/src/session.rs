@@ -89,10 +89,7 @@ impl Session {
             token_count: 0,
             batch_tokens: MAX_BATCH_TOKENS,
             layout: None,
-            coded_state: codec.map(|codec| CodedState {
-                codec,
-                records: Vec::new(),
-            }),
+            coded_state: codec.map(CodedState::new),
             sampler: None,
             pending_token: None,
         })
@@ -255,18 +252,10 @@ impl Session {
         }
         self.check_exact(self.token_count)?;
         self.check_capacity(range.len())?;
-        let (records, serialized) = match &self.coded_state {
-            Some(state) => {
-                let rope = (self.context.get_rope())
-                    .ok_or_else(|| Internal("the model's RoPE variant is not supported".into()))?;
-                let (records, slices) = state
-                    .decode_slices(slices, rope, self.context.pool())
-                    .map_err(Internal)?;
-                (records, self.get_layout()?.convert_from_slices(&slices))
-            }
-            None => (Vec::new(), self.get_layout()?.convert_from_slices(slices)),
-        };
-        let serialized = serialized.map_err(Internal)?;
+        if self.coded_state.is_some() {
+            return self.import_coded_chunk(slices);
+        }
+        let serialized = (self.get_layout()?.convert_from_slices(slices)).map_err(Internal)?;
         // Flash attention skips unused cells. Plain attention multiplies them by 0, which would
         // carry a NaN into later prompts.
         if self.state_format == StateFormat::F16
@@ -279,9 +268,26 @@ impl Session {
         self.context
             .append_serialized(&serialized)
             .map_err(Internal)?;
-        self.append_records(records);
         self.token_count = range.end;
         Ok(())
+    }
+
+    fn import_coded_chunk(&mut self, slices: &[Slice]) -> Result<(), EngineError> {
+        let rope = (self.context.get_rope())
+            .ok_or_else(|| Internal("the model's RoPE variant is not supported".into()))?;
+        let (Some(state), Some(layout)) = (&mut self.coded_state, &self.layout) else {
+            return Err(Internal("the state of this model cannot be split".into()));
+        };
+        let parts = state.decode_slices(slices, layout, rope, self.context.pool());
+        let mut records = Vec::new();
+        let result = (parts.map_err(Internal)?.into_iter()).try_for_each(|(part, serialized)| {
+            self.context.append_serialized(serialized)?;
+            records.extend(part);
+            Ok(())
+        });
+        self.token_count += records.len();
+        self.append_records(records);
+        result.map_err(Internal)
     }
 
     pub fn export(&mut self, range: Range<usize>) -> Result<Bytes, EngineError> {
