@@ -1,14 +1,16 @@
 #!/usr/bin/env python3
-"""Print a Markdown table of a state format's size and quality against f16, in the box's engine.
+"""Print Markdown tables of a state format's size and quality against f16, in the box's engine.
 
 First run: cargo build --release --example compare_state_formats
 
 KL and top-1 agreement cover the tokens of the expected answers. A fact is recalled if greedy
-decoding gives exactly its tokens. Choose settings with --tuning-set, and report the held-out set.
+decoding gives exactly its tokens. The change of recall is paired, and has a 95 % confidence interval.
+Choose settings with --tuning-set, and report the held-out set.
 """
 
 import argparse
 import json
+import math
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -20,22 +22,48 @@ from typing import Any
 from harness.lab_mesh import BINARY_DIRECTORY, MODEL_PATH
 from harness.quality_cases import Case, create_cases
 
-HEADINGS = ["Texts", "Prefix tokens", "Bytes per token", "KL", "Top-1 (%)", "Facts", "Recall, f16 (%)", "Recall (%)"]
+HEADINGS = ["Texts", "Prefix tokens", "Bytes per token", "KL", "Highest KL", "Top-1 (%)", "Facts", "Recall, f16 (%)"]
+HEADINGS += ["Change (points)"]
+
+Result = dict[str, Any]
 
 
-def format_cells(results: list[dict[str, Any]], tests_recall: bool) -> list[str]:
-    token_counts = [result["prefix_tokens"] for result in results]
-    divergences, agreements, recalls = (
-        [value for result in results for value in result[key]] for key in ("divergences", "agreements", "recalls")
-    )
-    recall_cells = [str(len(recalls)), *(f"{100 * mean(column):.1f}" for column in zip(*recalls, strict=True))]
+def format_recall_cells(results: list[Result]) -> list[str]:
+    """The facts of one prefix are correlated, so the standard error is clustered by case."""
+    fact_counts = [len(result["recalls"]) for result in results]
+    changes = [sum(actual - expected for expected, actual in result["recalls"]) for result in results]
+    mean_change = sum(changes) / sum(fact_counts)
+    residuals = [change - mean_change * count for change, count in zip(changes, fact_counts, strict=True)]
+    standard_error = math.hypot(*residuals) * math.sqrt(len(results) / max(1, len(results) - 1)) / sum(fact_counts)
     return [
-        f"{min(token_counts):,} to {max(token_counts):,}",
+        f"{sum(fact_counts):,}",
+        f"{100 * mean(expected for result in results for expected, _ in result['recalls']):.1f}",
+        f"{100 * mean_change:+.1f} ± {196 * standard_error:.1f}",
+    ]
+
+
+def format_cells(results: list[Result], tests_recall: bool) -> list[str]:
+    token_counts = [result["prefix_tokens"] for result in results]
+    divergences, agreements = (
+        [value for result in results for value in result[key]] for key in ("divergences", "agreements")
+    )
+    return [
+        f"up to {max(token_counts):,}",
         f"{sum(result['state_bytes'] for result in results) / sum(token_counts):,.0f}",
         f"{mean(divergences):.4f}",
+        "" if tests_recall else f"{max(mean(result['divergences']) for result in results):.4f}",
         f"{100 * mean(agreements):.1f}",
-        *(recall_cells if tests_recall else ["", "", ""]),
+        *(format_recall_cells(results) if tests_recall else ["", "", ""]),
     ]
+
+
+def format_table(results: list[tuple[Case, Result]], grouping: str) -> str:
+    """`grouping` is the field of a case that names its row."""
+    rows = [HEADINGS, ["---"] * len(HEADINGS)]
+    for group, tests_recall in {getattr(case, grouping): case.tests_recall for case, _ in results}.items():
+        selection = [result for case, result in results if getattr(case, grouping) == group]
+        rows.append([group, *format_cells(selection, tests_recall)])
+    return "\n".join("| " + " | ".join(row) + " |" for row in rows)
 
 
 def main() -> None:
@@ -43,23 +71,19 @@ def main() -> None:
     parser.add_argument("--model", type=Path, default=MODEL_PATH)
     parser.add_argument("--state-format", default="coded")
     parser.add_argument("--tuning-set", action="store_true")
-    parser.add_argument("--recall-cases", type=int, default=10, help="fact texts per prefix length")
+    parser.add_argument("--recall-cases", type=int, default=10, help="of facts and of tools, per prefix length")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--binary", type=Path, default=BINARY_DIRECTORY / "examples/compare_state_formats")
     arguments = parser.parse_args()
 
-    def run_case(case: Case) -> dict[str, Any]:
+    def run_case(case: Case) -> Result:
         request = {"model_path": str(arguments.model), "state_format": arguments.state_format, **asdict(case)}
         return dict(json.loads(subprocess.check_output([arguments.binary], input=json.dumps(request).encode())))
 
     cases = create_cases(not arguments.tuning_set, arguments.recall_cases)
     with ThreadPoolExecutor(arguments.jobs) as executor:
         results = list(zip(cases, executor.map(run_case, cases), strict=True))
-    rows = [HEADINGS, ["---"] * len(HEADINGS)]
-    for category, tests_recall in {case.category: case.tests_recall for case in cases}.items():
-        selection = [result for case, result in results if case.category == category]
-        rows.append([category, *format_cells(selection, tests_recall)])
-    print("\n".join("| " + " | ".join(row) + " |" for row in rows))
+    print(format_table(results, "name"), format_table(results, "category"), sep="\n\n")
 
 
 if __name__ == "__main__":

@@ -6,21 +6,37 @@ import sysconfig
 from dataclasses import dataclass
 from pathlib import Path
 
-TUTOR = "/usr/share/vim/vim90/tutor/tutor"
-PERL = "/usr/share/perl/5.36.0"
+VIM = "/usr/share/vim/vim90"
+TUTOR = f"{VIM}/tutor/tutor"
+GNUPG = "/usr/share/gnupg/help"
+LICENSES = "/usr/share/common-licenses"
 PYTHON = sysconfig.get_path("stdlib")
-# Category, characters per token, the file of the tuning set, and the file of the held-out set.
-FILES = [
-    ("English", 4.2, "/usr/share/common-licenses/MPL-2.0", "/usr/share/common-licenses/GFDL-1.3"),
-    ("English", 3.3, "/usr/share/vim/vim90/doc/usr_03.txt", "/usr/share/vim/vim90/doc/usr_24.txt"),
-    ("English", 3.3, f"{TUTOR}.utf-8", f"{PERL}/CPAN/Meta/Spec.pm"),
-    ("code", 3.6, f"{PYTHON}/difflib.py", f"{PYTHON}/configparser.py"),
-    ("other Latin", 2.2, f"{TUTOR}.it.utf-8", f"{TUTOR}.nl.utf-8"),
-    ("non-Latin", 1.5, f"{TUTOR}.bg.utf-8", "/usr/share/gnupg/help.ru.txt"),
-    ("non-Latin", 0.8, f"{TUTOR}.zh_cn.utf-8", "/usr/share/gnupg/help.ja.txt"),
-    ("non-Latin", 0.8, f"{TUTOR}.el.utf-8", f"{TUTOR}.ko.utf-8"),
+# The category, the characters per token and the file. The first two files also surround the facts.
+TUNING_TEXTS = [
+    ("English", 4.2, f"{LICENSES}/MPL-2.0"),
+    ("English", 3.3, f"{VIM}/doc/usr_03.txt"),
+    ("English", 3.3, f"{TUTOR}.utf-8"),
+    ("code", 3.6, f"{PYTHON}/difflib.py"),
+    *(("other Latin", 2.2, f"{TUTOR}.{language}.utf-8") for language in ("it", "nl", "sv")),
+    *(("other Latin", 1.8, f"{TUTOR}.{language}.utf-8") for language in ("pl", "tr")),
+    ("non-Latin", 1.5, f"{TUTOR}.bg.utf-8"),
+    *(("non-Latin", 0.8, f"{TUTOR}.{language}.utf-8") for language in ("zh_cn", "el")),
 ]
-PREFIX_TOKEN_COUNTS = [1200, 4000]
+HELD_OUT_TEXTS = [
+    ("English", 4.2, f"{LICENSES}/GFDL-1.3"),
+    ("English", 3.3, f"{VIM}/doc/usr_24.txt"),
+    ("English", 3.3, "/usr/share/perl/5.36.0/CPAN/Meta/Spec.pm"),
+    ("code", 3.6, f"{PYTHON}/configparser.py"),
+    *(("other Latin", 2.2, f"{TUTOR}.{language}.utf-8") for language in ("da", "de", "es", "pt")),
+    *(("other Latin", 1.7, f"{TUTOR}.{language}.utf-8") for language in ("cs", "hu")),
+    *(("other Latin", 2.2, f"{GNUPG}.{language}.txt") for language in ("fi", "fr", "id", "ro")),
+    ("non-Latin", 1.5, f"{GNUPG}.ru.txt"),
+    ("non-Latin", 1.5, f"{TUTOR}.uk.utf-8"),
+    ("non-Latin", 0.8, f"{GNUPG}.ja.txt"),
+    *(("non-Latin", 0.8, f"{TUTOR}.{language}.utf-8") for language in ("ko", "zh_tw")),
+]
+RECALL_PREFIX_TOKEN_COUNTS = [1200, 4000]
+TEXT_PREFIX_TOKEN_COUNTS = range(1000, 4001, 500)
 ANSWER_TOKENS = 160
 SKIPPED_CHARACTERS = 1500
 SYSTEM_START = "<|im_start|>system\n"
@@ -43,11 +59,18 @@ FAMILY_NAMES = ["Halvorsen", "Quintero", "Rahman", "Whitlock", "Morimoto", "Nova
 
 
 @dataclass
+class Section:
+    # Appended to the prefix.
+    text: str
+    # Pairs of a question and its expected answer. Each continues the prefix.
+    questions: list[tuple[str, str]]
+
+
+@dataclass
 class Case:
     category: str
-    prefix: str
-    # Pairs of a question and its expected answer.
-    questions: list[tuple[str, str]]
+    name: str
+    sections: list[Section]
     tests_recall: bool
 
 
@@ -55,13 +78,22 @@ def format_question(question: str, answer_start: str) -> str:
     return f"<|im_end|>\n<|im_start|>user\n{question}<|im_end|>\n<|im_start|>assistant\n{answer_start}"
 
 
-def create_text_case(category: str, text: str, characters_per_token: float, token_count: int) -> Case:
-    """The answer is the text's own continuation."""
-    prefix_end, answer_start, answer_end = (
-        int((token_count + offset) * characters_per_token) for offset in (0, 16, 16 + ANSWER_TOKENS)
-    )
-    question = (text[prefix_end:answer_start], text[answer_start:answer_end])
-    return Case(category, SYSTEM_START + text[:prefix_end], [question], tests_recall=False)
+def read_text(path: str) -> str:
+    return Path(path).read_text(encoding="utf-8")[SKIPPED_CHARACTERS:]
+
+
+def create_text_case(category: str, characters_per_token: float, path: str) -> Case:
+    """Each answer is the text's own continuation."""
+    text = SYSTEM_START + read_text(path)
+    sections, start = [], 0
+    for token_count in TEXT_PREFIX_TOKEN_COUNTS:
+        end, answer_start, answer_end = (
+            int((token_count + offset) * characters_per_token) for offset in (0, 16, 16 + ANSWER_TOKENS)
+        )
+        if answer_end <= len(text):
+            sections.append(Section(text[start:end], [(text[end:answer_start], text[answer_start:answer_end])]))
+            start = end
+    return Case(category, Path(path).name, sections, tests_recall=False)
 
 
 def create_fact_case(rng: random.Random, filler_text: str, token_count: int) -> Case:
@@ -80,11 +112,12 @@ def create_fact_case(rng: random.Random, filler_text: str, token_count: int) -> 
     for _, statement, answer in facts:
         sentences.insert(rng.randrange(len(sentences)), f"{statement} {answer}")
     questions = [(format_question(question, statement), f" {answer}") for question, statement, answer in facts]
-    return Case("facts", SYSTEM_START + ". ".join(sentences), questions, tests_recall=True)
+    section = Section(SYSTEM_START + ". ".join(sentences), questions)
+    return Case("facts", f"facts, {token_count} tokens", [section], tests_recall=True)
 
 
 def create_tool_case(rng: random.Random, token_count: int) -> Case:
-    """Each tool definition has an ID, of which 12 are asked for."""
+    """Each tool definition has an ID, which is asked for."""
     tools, questions = [], []
     for room, device in rng.sample([(room, device) for room in ROOMS for device in DEVICES], token_count // 100):
         statement, device_id = f"The ID of the {room} {device} is", rng.randint(1000, 9999)
@@ -97,18 +130,16 @@ def create_tool_case(rng: random.Random, token_count: int) -> Case:
         tools.append(json.dumps({"type": "function", "function": function}))
         questions.append((format_question(f"What is the ID of the {room} {device}?", statement), f" {device_id}"))
     prefix = SYSTEM_START + "You can call these tools:\n" + "\n".join(tools)
-    return Case("tools", prefix, rng.sample(questions, 12), tests_recall=True)
+    return Case("tools", f"tools, {token_count} tokens", [Section(prefix, questions)], tests_recall=True)
 
 
 def create_cases(is_held_out: bool, recall_case_count: int) -> list[Case]:
-    """`recall_case_count` applies to each prefix length. Half as many cases have tools."""
-    rng = random.Random(is_held_out)
-    texts = [Path(paths[is_held_out]).read_text(encoding="utf-8")[SKIPPED_CHARACTERS:] for _, _, *paths in FILES]
-    cases = []
-    for token_count in PREFIX_TOKEN_COUNTS:
-        for (category, characters_per_token, *_), text in zip(FILES, texts, strict=True):
-            max_token_count = int(len(text) / characters_per_token) - 2 * ANSWER_TOKENS
-            cases.append(create_text_case(category, text, characters_per_token, min(token_count, max_token_count)))
-        cases += [create_fact_case(rng, texts[0] + texts[1], token_count) for _ in range(recall_case_count)]
-        cases += [create_tool_case(rng, token_count) for _ in range(recall_case_count // 2)]
+    """`recall_case_count` applies to facts and to tools, at each prefix length."""
+    rng = random.Random(f"held out: {is_held_out}")
+    texts = HELD_OUT_TEXTS if is_held_out else TUNING_TEXTS
+    filler_text = "".join(read_text(path) for *_, path in texts[:2])
+    cases = [create_text_case(*text) for text in texts]
+    for _ in range(recall_case_count):
+        for token_count in RECALL_PREFIX_TOKEN_COUNTS:
+            cases += [create_fact_case(rng, filler_text, token_count), create_tool_case(rng, token_count)]
     return cases

@@ -13,7 +13,13 @@ use serde_json::json;
 struct Case {
     model_path: PathBuf,
     state_format: StateFormat,
-    prefix: String,
+    sections: Vec<Section>,
+}
+
+#[derive(Deserialize)]
+struct Section {
+    /// Appended to the prefix.
+    text: String,
     /// Each question continues the prefix, and is followed by its expected answer.
     questions: Vec<(String, String)>,
 }
@@ -32,24 +38,28 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (mut subject, _) = load_scorer(case.state_format)?;
     let encode_text = |text: &str| tokenizer.encode_prompt(&Prompt::Raw(text.into()));
 
-    let prefix = encode_text(&case.prefix)?.tokens;
-    reference.set_prefix(&prefix)?;
-    let state_bytes = subject.set_prefix(&prefix)?;
+    let (mut prefix_tokens, mut state_bytes) = (0, 0);
     let (mut divergences, mut agreements, mut recalls) = (Vec::new(), Vec::new(), Vec::new());
-    for (question, answer) in &case.questions {
-        let (question, answer) = (encode_text(question)?.tokens, encode_text(answer)?.tokens);
-        let expected_rows = reference.score_answer(&question, &answer)?;
-        let actual_rows = subject.score_answer(&question, &answer)?;
-        for (expected, actual) in expected_rows.iter().zip(&actual_rows) {
-            divergences.push(compute_divergence(expected, actual));
-            agreements.push(find_top_token(expected) == find_top_token(actual));
+    for section in &case.sections {
+        let tokens = encode_text(&section.text)?.tokens;
+        prefix_tokens += tokens.len();
+        reference.extend_prefix(&tokens)?;
+        state_bytes = subject.extend_prefix(&tokens)?;
+        for (question, answer) in &section.questions {
+            let (question, answer) = (encode_text(question)?.tokens, encode_text(answer)?.tokens);
+            let expected_rows = reference.score_answer(&question, &answer)?;
+            let actual_rows = subject.score_answer(&question, &answer)?;
+            for (expected, actual) in expected_rows.iter().zip(&actual_rows) {
+                divergences.push(compute_divergence(expected, actual));
+                agreements.push(find_top_token(expected) == find_top_token(actual));
+            }
+            recalls.push([expected_rows, actual_rows].map(|rows| {
+                (rows.iter().zip(&answer)).all(|(row, token)| find_top_token(row) == Some(*token))
+            }));
         }
-        recalls.push([expected_rows, actual_rows].map(|rows| {
-            (rows.iter().zip(&answer)).all(|(row, token)| find_top_token(row) == Some(*token))
-        }));
     }
     let result = json!({
-        "prefix_tokens": prefix.len(),
+        "prefix_tokens": prefix_tokens,
         "state_bytes": state_bytes,
         "divergences": divergences,
         "agreements": agreements,

@@ -22,11 +22,11 @@ impl Scorer {
         Ok((scorer, tokenizer))
     }
 
-    /// Replaces the prefix, and returns the size of its exported state in bytes.
-    pub fn set_prefix(&mut self, tokens: &[Token]) -> Result<usize, EngineError> {
-        self.session.truncate(0)?;
+    /// Appends to the prefix, and returns the size of its whole exported state in bytes.
+    pub fn extend_prefix(&mut self, tokens: &[Token]) -> Result<usize, EngineError> {
+        self.session.truncate(self.prefix_token_count)?;
         self.session.prefill(tokens, &CancellationToken::new())?;
-        self.prefix_token_count = tokens.len();
+        self.prefix_token_count += tokens.len();
         let slices = self.session.export_slices()?;
         Ok(slices.iter().map(|slice| slice.bytes.len()).sum())
     }
