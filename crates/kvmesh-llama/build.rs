@@ -1,4 +1,7 @@
+mod link_arguments;
+
 fn main() {
+    link_arguments::main();
     let source_path = "src/ffi/try_tokenize.cpp";
     println!("cargo::rerun-if-changed={source_path}");
     cc::Build::new()

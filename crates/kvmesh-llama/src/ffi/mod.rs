@@ -2,6 +2,8 @@
 
 mod cache_kernels;
 mod context;
+#[cfg(all(target_arch = "aarch64", target_os = "linux"))]
+mod dot_product;
 mod graph;
 mod layer_hook;
 mod sampler_chain;

@@ -104,5 +104,7 @@ fn damaged_slice_does_not_affect_later_state() {
 fn real_model_uses_the_built_in_calibration_by_default() {
     let (info, ..) = load_with_settings(&get_real_model_path(), StateFormat::default(), 1);
     assert_eq!(info.uncoded_state_reason, None);
+    // `scripts/test-aarch64.sh` compares it between CPUs.
+    println!("fingerprint {:?}", info.fingerprint.0);
     assert!(8 * info.state_bytes_per_token < info.uncoded_state_bytes_per_token);
 }

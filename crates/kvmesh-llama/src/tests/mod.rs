@@ -3,7 +3,7 @@
 mod codec;
 mod extreme_input;
 mod generated_calibration;
-mod generated_model;
+pub mod generated_model;
 mod invariance;
 mod prompts;
 mod sampling;
@@ -36,7 +36,7 @@ fn get_real_model_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../models/SmolLM2-135M-Instruct-Q8_0.gguf")
 }
 
-fn load_test_model(path: &Path) -> (ModelInfo, LlamaTokenizer, Session) {
+pub fn load_test_model(path: &Path) -> (ModelInfo, LlamaTokenizer, Session) {
     load_with_settings(path, StateFormat::default(), 1)
 }
 
