@@ -36,7 +36,7 @@ HELD_OUT_TEXTS = [
     *(("non-Latin", 0.8, f"{TUTOR}.{language}.utf-8") for language in ("ko", "zh_tw")),
 ]
 RECALL_PREFIX_TOKEN_COUNTS = [1200, 4000]
-TEXT_PREFIX_TOKEN_COUNTS = range(1000, 4001, 500)
+TEXT_PREFIX_TOKEN_COUNTS = range(1200, 4801, 600)
 ANSWER_TOKENS = 160
 SKIPPED_CHARACTERS = 1500
 SYSTEM_START = "<|im_start|>system\n"

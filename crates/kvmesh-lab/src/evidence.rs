@@ -12,10 +12,13 @@ use kvmesh_node::TokenSources;
 use serde::Serialize;
 
 use crate::cluster::{ChatRequest, ModelVariant, ServicePackets, TrafficCounters};
+use crate::real_model::RealModel;
 use crate::workload::{Fault, Publication};
 
 #[derive(Clone, Debug, Default)]
 pub struct Evidence {
+    /// `None` for the stand-in.
+    pub real_model: Option<RealModel>,
     /// By node index.
     pub node_ids: Vec<NodeId>,
     /// In the workload's order, history included.

@@ -10,6 +10,7 @@ pub mod fuzz;
 pub mod links;
 pub mod policy;
 mod process;
+mod real_model;
 pub mod relay;
 pub mod replay;
 pub mod report;

@@ -84,10 +84,14 @@ fn derive_public_blocks(evidence: &Evidence) -> BTreeMap<BlockKey, (BlockId, Vec
 
     let mut blocks = BTreeMap::new();
     for variant in list_variants(evidence) {
-        let model = load_model(variant.to_stand_in_config());
+        let stand_in = load_model(variant.to_stand_in_config());
+        let (tokenizer, fingerprint) = match &evidence.real_model {
+            Some(model) => (&model.tokenizer, &model.fingerprint),
+            None => (&stand_in.tokenizer, &stand_in.info.fingerprint),
+        };
         for text in &texts {
-            let tokens = model.tokenizer.encode_template(text).unwrap_or_default();
-            let chain = derive_shared_chain(&model.info.fingerprint, &tokens);
+            let tokens = tokenizer.encode_template(text).unwrap_or_default();
+            let chain = derive_shared_chain(fingerprint, &tokens);
             for (id, block_tokens) in chain.into_iter().zip(tokens.chunks(BLOCK_TOKENS)) {
                 (blocks.entry(id.key)).or_insert_with(|| (id, block_tokens.to_vec()));
             }

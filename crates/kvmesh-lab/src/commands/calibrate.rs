@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::files::{read_text_file, write_file};
 
 /// An English house text of about 1,000 tokens.
-const TEXT: &str = include_str!("calibration_text.txt");
+pub const CALIBRATION_TEXT: &str = include_str!("calibration_text.txt");
 /// The sequential read rate of an SD card.
 const FLASH_READ_BYTES_PER_S: f64 = 20e6;
 
@@ -66,7 +66,7 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
     config.model.state_format = Some(StateFormat::F16);
     let mut reference = Measurement::new(&config)?;
 
-    let mut tokens = subject.model.tokenizer.encode_template(TEXT)?;
+    let mut tokens = subject.model.tokenizer.encode_template(CALIBRATION_TEXT)?;
     tokens.truncate(subject.model.info.context_tokens);
     let block_count = tokens.len() / BLOCK_TOKENS;
     ensure!(block_count > 0, "the model's context holds no whole block");

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use kvmesh_sim::{create_simulation_runtime, release_free_memory, run_simulation};
+use tokio::runtime::Runtime;
 use tokio::time::Instant;
 
 use super::outcome::to_exit_code;
@@ -17,6 +18,7 @@ use crate::evidence::Evidence;
 use crate::files::{create_directory, write_file};
 use crate::links::Routing;
 use crate::process::{EngineSettings, PortReservation, ProcessCluster, count_file_descriptors};
+use crate::real_model::RealModel;
 use crate::replay::Replay;
 use crate::report::{RESULT_FILE_NAMES, Report, write_trace};
 use crate::resources::{Requirements, check_resources};
@@ -53,6 +55,9 @@ pub struct RunOptions {
     /// Holds the nodes' data, in a subdirectory that is deleted at the end [default: the output directory]
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
+    /// A GGUF model. The history then runs in real time too [default: the stand-in engine]
+    #[arg(long, value_name = "FILE")]
+    model: Option<PathBuf>,
 }
 
 pub fn simulate_workload(options: ReplayOptions) -> Result<ExitCode> {
@@ -74,37 +79,43 @@ pub fn simulate_workload(options: ReplayOptions) -> Result<ExitCode> {
     finish_run(&options, &report, &evidence)
 }
 
-/// The simulator forms the mesh and replays the history. Processes continue on its nodes' disks.
 pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
     let RunOptions {
         replay_options: options,
         data_directory,
+        model: model_path,
     } = options;
     let port = PortReservation::new()?;
-    let (workload, settings) = prepare_run(&options, port.get_port())?;
+    let (mut workload, settings) = prepare_run(&options, port.get_port())?;
     let parent_directory = data_directory.as_ref().unwrap_or(&options.output_directory);
     create_directory(parent_directory)?;
     let node_count = workload.scenario.node_count as u64;
+    let model = model_path.as_deref().map(RealModel::load).transpose()?;
+    let model_memory_bytes = model.as_ref().map_or(0, |model| model.memory_bytes);
     check_resources(&Requirements {
         directory: parent_directory,
         disk_bytes: estimate_state_bytes(&workload, &settings) + OUTPUT_BYTES,
-        memory_bytes: node_count * PROCESS_MEMORY_BYTES,
+        memory_bytes: node_count * (PROCESS_MEMORY_BYTES + model_memory_bytes),
         file_descriptor_count: count_file_descriptors(node_count),
     })?;
+    if let Some(model) = &model {
+        model.translate_workload(&mut workload)?;
+    }
 
     let start_time = std::time::Instant::now();
     let log_progress =
         |message: &str| eprintln!("[{:4.0} s] {message}", start_time.elapsed().as_secs_f64());
-    log_progress("replaying the history in virtual time");
     let replay = Replay::new(&workload, &settings);
-    let simulation_runtime = create_simulation_runtime();
-    let simulation = simulation_runtime.block_on(async {
-        let simulation = SimulatedCluster::start(&settings, false).await?;
-        replay.replay_history(&simulation).await?;
-        simulation.flush_nodes().await;
-        replay.suspend_cluster(&simulation).await?;
-        anyhow::Ok(simulation)
-    })?;
+    let simulation = match model {
+        Some(model) => {
+            replay.set_real_model(model);
+            None
+        }
+        None => {
+            log_progress("replaying the history in virtual time");
+            Some(simulate_history(&replay, &settings)?)
+        }
+    };
 
     log_progress("writing the data directories");
     let runtime = create_runtime()?;
@@ -112,25 +123,38 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
     let directory = tempfile::Builder::new()
         .prefix("kvmesh-nodes-")
         .tempdir_in(parent_directory)?;
-    let cluster = ProcessCluster::new(&settings, EngineSettings::default(), directory.path())?;
-    simulation_runtime.block_on(async {
-        let simulation = simulation;
-        for node in 0..settings.scenario.node_count {
-            cluster
-                .move_files_from(node, &*simulation.get_disk(node))
-                .await?;
-            release_free_memory();
-        }
-        anyhow::Ok(())
-    })?;
-    drop(simulation_runtime);
+    let engine = EngineSettings {
+        model_path: model_path.map(std::path::absolute).transpose()?,
+        ..EngineSettings::default()
+    };
+    let cluster = ProcessCluster::new(&settings, engine, directory.path())?;
+    let has_simulated_history = simulation.is_some();
+    if let Some((simulation_runtime, simulation)) = simulation {
+        simulation_runtime.block_on(async {
+            let simulation = simulation;
+            for node in 0..settings.scenario.node_count {
+                cluster
+                    .move_files_from(node, &*simulation.get_disk(node))
+                    .await?;
+                release_free_memory();
+            }
+            anyhow::Ok(())
+        })?;
+    }
     release_free_memory();
 
     let evidence = runtime.block_on(signals.fail_on_signal(async {
         log_progress("starting the processes");
-        let history_end = Instant::now();
-        replay.resume_cluster(&cluster).await?;
-        wait_until_mesh_is_idle(&cluster).await;
+        let mut history_end = Instant::now();
+        if has_simulated_history {
+            replay.resume_cluster(&cluster).await?;
+            wait_until_mesh_is_idle(&cluster).await;
+        } else {
+            cluster.form_mesh(settings.scenario.node_count).await?;
+            log_progress("replaying the history");
+            replay.replay_history(&cluster).await?;
+            history_end = Instant::now();
+        }
         log_progress("settling, and then replaying the measured period");
         replay.replay_measured(&cluster, history_end).await?;
         log_progress("checking the promises");
@@ -143,6 +167,22 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
     report.emulator_lag = Some(outcome.lag_description);
     report.invalid_reason = report.invalid_reason.or(outcome.invalid_reason);
     finish_run(&options, &report, &evidence)
+}
+
+/// The simulator forms the mesh and replays the history. Processes continue on its nodes' disks.
+fn simulate_history(
+    replay: &Replay,
+    settings: &ClusterSettings,
+) -> Result<(Runtime, SimulatedCluster)> {
+    let runtime = create_simulation_runtime();
+    let simulation = runtime.block_on(async {
+        let simulation = SimulatedCluster::start(settings, false).await?;
+        replay.replay_history(&simulation).await?;
+        simulation.flush_nodes().await;
+        replay.suspend_cluster(&simulation).await?;
+        anyhow::Ok(simulation)
+    })?;
+    Ok((runtime, simulation))
 }
 
 /// Loads the workload and copies it to the output directory.

@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use futures::future::try_join_all;
 use serde_json::json;
 
 use super::signals::StopSignals;
 use super::{PolicyOptions, ProfileOptions};
-use crate::cluster::{Cluster, ModelVariant, wait_until_mesh_is_idle};
+use crate::cluster::Cluster;
 use crate::files::{create_directory, write_file};
 use crate::process::{EngineSettings, PortReservation, ProcessCluster, count_file_descriptors};
 use crate::resources::{Requirements, check_resources};
@@ -143,17 +142,7 @@ pub async fn start_mesh(
         .create_settings(scenario, port.get_port())?;
     settings.engine_profile = options.profile_options.load_profile()?;
     let cluster = ProcessCluster::new(&settings, engine, directory)?;
-    cluster.enrol_nodes().await?;
-    // The others join through node 0.
-    cluster.start_node(0, ModelVariant::default()).await?;
-    try_join_all((1..started_count).map(|node| cluster.start_node(node, ModelVariant::default())))
-        .await?;
-    if settings.node_policy.uses_peers {
-        cluster
-            .wait_until_nodes_have_neighbors(started_count)
-            .await?;
-    }
-    wait_until_mesh_is_idle(&cluster).await;
+    cluster.form_mesh(started_count).await?;
     cluster.end_history();
     Ok((cluster, port))
 }

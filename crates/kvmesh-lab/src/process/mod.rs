@@ -15,6 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
+use futures::future::try_join_all;
 use kvmesh::config::{Config, StandInSettings};
 use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::Operator;
@@ -29,7 +30,7 @@ use self::node::NodeProcess;
 pub use self::port::PortReservation;
 use crate::cluster::{
     Answer, CACHE_DIRECTORIES, ChatRequest, Cluster, ClusterSettings, IDENTITY_DIRECTORIES,
-    ModelVariant, QUEUE_CAPACITY, TrafficCounters,
+    ModelVariant, QUEUE_CAPACITY, TrafficCounters, wait_until_mesh_is_idle,
 };
 use crate::files::write_file;
 use crate::policy::LabPolicy;
@@ -101,11 +102,20 @@ impl ProcessCluster {
         })
     }
 
-    pub async fn enrol_nodes(&self) -> Result<()> {
+    /// Enrols all nodes, starts the first `started_count`, and waits until those are neighbors.
+    pub async fn form_mesh(&self, started_count: usize) -> Result<()> {
         for node in 0..self.nodes.len() {
             let credentials = (self.settings).create_credentials(node, format!("node-{node}"));
             credentials.save(&*self.get_disk(node)).await?;
         }
+        // The others join through node 0.
+        self.start_node(0, ModelVariant::default()).await?;
+        try_join_all((1..started_count).map(|node| self.start_node(node, ModelVariant::default())))
+            .await?;
+        if self.settings.node_policy.uses_peers {
+            self.wait_until_nodes_have_neighbors(started_count).await?;
+        }
+        wait_until_mesh_is_idle(self).await;
         Ok(())
     }
 

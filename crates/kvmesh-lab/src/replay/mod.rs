@@ -23,7 +23,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cluster::{Cluster, ClusterSettings, ModelVariant};
 use crate::evidence::{Evidence, Timed};
+use crate::real_model::RealModel;
 use crate::workload::{EventKind, Publication, Workload, WorkloadEvent};
+pub(crate) use reference::compare_answer;
 
 /// Passes at calibrated speed between the history and time 0.
 const SETTLING_DURATION: Duration = Duration::from_secs(60);
@@ -73,6 +75,11 @@ impl<'a> Replay<'a> {
             conversations: RefCell::default(),
             evidence: RefCell::new(evidence),
         }
+    }
+
+    /// Declares that the nodes run `model` instead of the stand-in.
+    pub(crate) fn set_real_model(&self, model: RealModel) {
+        self.evidence.borrow_mut().real_model = Some(model);
     }
 
     /// Replays the history. Afterwards, times in the evidence count from now.
@@ -152,7 +159,15 @@ impl<'a> Replay<'a> {
     pub async fn finish(self) -> Result<Evidence> {
         let mut evidence = self.evidence.into_inner();
         evidence.prompts.sort_by_key(|prompt| prompt.line);
-        reference::compare_answers(&mut evidence.prompts).await?;
+        match &evidence.real_model {
+            Some(model) => {
+                // The nodes have ended, so the memory of as many engines is free.
+                let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+                let engine_count = core_count.min(evidence.node_ids.len());
+                (model.compare_answers(&mut evidence.prompts, engine_count)).await?;
+            }
+            None => reference::compare_answers(&mut evidence.prompts).await?,
+        }
         Ok(evidence)
     }
 }

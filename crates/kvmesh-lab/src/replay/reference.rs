@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use kvmesh_engine::generate_uncached;
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
+use kvmesh_engine::{Model, generate_uncached};
 
 use crate::evidence::{PromptEvidence, PromptOutcome};
 
@@ -12,30 +12,27 @@ use crate::evidence::{PromptEvidence, PromptOutcome};
 pub async fn compare_answers(prompts: &mut [PromptEvidence]) -> Result<()> {
     let mut models = BTreeMap::new();
     for prompt in prompts {
-        let PromptOutcome::Answered {
-            text, is_identical, ..
-        } = &mut prompt.outcome
-        else {
-            continue;
-        };
         let model = models.entry(prompt.variant).or_insert_with(|| {
             load_model(StandInConfig {
                 is_compact: true,
                 ..prompt.variant.to_stand_in_config().without_delay()
             })
         });
-        let expected = generate_uncached(
-            model,
-            &prompt.request.to_prompt(),
-            prompt.request.max_tokens,
-        )
-        .await
-        .with_context(|| {
-            format!(
-                "cannot compute the reference answer of line {}",
-                prompt.line
-            )
-        })?;
+        compare_answer(model, prompt).await?;
+    }
+    Ok(())
+}
+
+/// Sets `is_identical` if `prompt` was answered.
+pub async fn compare_answer(model: &mut Model, prompt: &mut PromptEvidence) -> Result<()> {
+    if let PromptOutcome::Answered {
+        text, is_identical, ..
+    } = &mut prompt.outcome
+    {
+        let (request, line) = (&prompt.request, prompt.line);
+        let expected = generate_uncached(model, &request.to_prompt(), request.max_tokens)
+            .await
+            .with_context(|| format!("cannot compute the reference answer of line {line}"))?;
         *is_identical = *text == expected;
     }
     Ok(())

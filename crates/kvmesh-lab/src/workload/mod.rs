@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use kvmesh_sim::Topology;
 pub use parser::parse_workload;
 pub use text::generate_text;
+pub(crate) use text::{WORD_LETTERS, replace_words};
 
 /// A validated workload, with all text references resolved.
 #[derive(Clone, Debug)]

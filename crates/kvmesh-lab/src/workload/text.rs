@@ -1,6 +1,6 @@
 //! Generated text with a known number of stand-in tokens.
 
-const WORD_LETTERS: usize = 5;
+pub const WORD_LETTERS: usize = 5;
 /// A word and the space after it. The space keeps concatenated texts' words separate, and makes the
 /// last word of a marked prefix a token that no continuation can change.
 pub(super) const TOKEN_BYTES: usize = WORD_LETTERS + 1;
@@ -19,4 +19,13 @@ pub fn generate_text(seed: u64, label: &str, token_count: usize) -> String {
         _ => char::from(b'a' + byte % 26),
     };
     bytes.iter().enumerate().map(to_character).collect()
+}
+
+/// Replaces each word of a generated `text` by one of `words`, which depends on that word alone.
+pub fn replace_words(text: &str, words: &[&str]) -> String {
+    let select_word = |word: &str| {
+        let number = (word.bytes()).fold(0, |number, byte| 31 * number + usize::from(byte));
+        [words[number % words.len()], " "]
+    };
+    text.split_whitespace().flat_map(select_word).collect()
 }
