@@ -137,7 +137,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel simulations")
     parser.add_argument("--lab", type=Path, default=BINARY_DIRECTORY / "kvmesh-lab")
     parser.add_argument("--engine-profile", type=Path, help="a file of bench/profiles/")
-    parser.add_argument("--routing", default="free", help="a value of the lab's --routing")
+    parser.add_argument("--lab-option", action="append", default=[], help="such as routing=hwmp; may be repeated")
     parser.add_argument("--resume", action="store_true", help="skip the runs that already have a report.json")
     return parser.parse_args()
 
@@ -157,7 +157,7 @@ def main() -> int:
     ]
     for seed in {run.seed for run in pending_runs if not run.workload_path.exists()}:
         write_workloads(get_workload_directory(root_directory, seed), seed, [*BUILDERS, *VARIANT_BUILDERS])
-    lab_options = [f"--routing={arguments.routing}"]
+    lab_options = [f"--{option}" for option in arguments.lab_option]
     lab_options += [f"--engine-profile={arguments.engine_profile}"] if arguments.engine_profile else []
     with ThreadPoolExecutor(arguments.jobs) as threads:
         exit_codes = list(threads.map(lambda run: simulate_run(run, arguments.lab, lab_options), pending_runs))

@@ -15,6 +15,7 @@ use kvmesh_net::mesh::{Credentials, Invitation, Operator};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Policy, TokenSources};
 use kvmesh_platform::Disk;
+use kvmesh_sim::MacConfig;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -49,6 +50,8 @@ pub struct ClusterSettings {
     pub engine_profile: Option<EngineProfile>,
     #[serde(default)]
     pub routing: Routing,
+    #[serde(default)]
+    pub mac_config: MacConfig,
 }
 
 impl ClusterSettings {
@@ -62,6 +65,7 @@ impl ClusterSettings {
             node_port: kvmesh::config::DEFAULT_MESH_PORT,
             engine_profile: None,
             routing: Routing::Free,
+            mac_config: MacConfig::default(),
         }
     }
 

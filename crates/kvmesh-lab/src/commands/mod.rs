@@ -100,6 +100,7 @@ impl PolicyOptions {
             node_port,
             engine_profile: None,
             routing: Routing::Free,
+            mac_config: kvmesh_sim::MacConfig::default(),
         })
     }
 }

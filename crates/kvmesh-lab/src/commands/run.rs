@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use kvmesh_sim::{create_simulation_runtime, release_free_memory, run_simulation};
+use kvmesh_sim::{MacConfig, create_simulation_runtime, release_free_memory, run_simulation};
 use tokio::runtime::Runtime;
 use tokio::time::Instant;
 
@@ -43,6 +43,12 @@ pub struct ReplayOptions {
     /// What it costs the radios to find routes
     #[arg(long, value_enum, default_value_t)]
     routing: Routing,
+    /// Radios send a lost frame up to 7 times
+    #[arg(long)]
+    link_retries: bool,
+    /// Radios send up to 4 ms of queued frames in one turn
+    #[arg(long)]
+    link_aggregation: bool,
     /// Also write trace.jsonl, with every node's events
     #[arg(long)]
     write_trace: bool,
@@ -196,6 +202,10 @@ fn prepare_run(options: &ReplayOptions, node_port: u16) -> Result<(Workload, Clu
         .create_settings(workload.scenario.clone(), node_port)?;
     settings.engine_profile = options.profile_options.load_profile()?;
     settings.routing = options.routing;
+    settings.mac_config = MacConfig {
+        has_retries: options.link_retries,
+        has_aggregation: options.link_aggregation,
+    };
     create_directory(&options.output_directory)?;
     // An earlier run's results must not pass for those of a run that fails.
     for name in RESULT_FILE_NAMES {

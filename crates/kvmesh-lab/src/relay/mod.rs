@@ -54,6 +54,7 @@ impl Relay {
         let socket = RelaySocket::bind().context("cannot bind the relay's UDP socket on `lo`")?;
         let port = socket.get_port()?;
         let mut model = LinkModel::new(&create_link_config(&settings.scenario));
+        model.set_mac_config(settings.mac_config);
         if let Some(config) = settings.routing.get_hwmp_config() {
             model.enable_path_discovery(config);
         }

@@ -41,6 +41,7 @@ pub struct Report {
     pub node_policy: Policy,
     pub engine_profile: Option<EngineProfile>,
     pub routing: Routing,
+    pub mac_config: kvmesh_sim::MacConfig,
     pub is_simulated: bool,
     pub violations: BTreeMap<ViolationKind, usize>,
     /// Whether the policy breaks promises by design. The run fails regardless.
@@ -103,6 +104,7 @@ impl Report {
             node_policy: settings.node_policy,
             engine_profile: settings.engine_profile,
             routing: settings.routing,
+            mac_config: settings.mac_config,
             is_simulated: true,
             violations: ViolationKind::ALL
                 .map(|kind| (kind, select_kind(kind).count()))

@@ -111,6 +111,7 @@ impl SimulatedCluster {
         let network =
             SimNetwork::with_port(create_link_config(&settings.scenario), settings.node_port);
         network.set_classifier(get_packet_class);
+        network.access_model(|model| model.set_mac_config(settings.mac_config));
         tokio::spawn(progress::report_progress(network.clone()));
         let pool = PartPool::default();
         (0..node_count).for_each(|node| network.get_disk(node).set_pool(pool.clone()));

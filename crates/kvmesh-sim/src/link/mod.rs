@@ -6,6 +6,7 @@
 
 mod counters;
 mod hwmp;
+mod mac;
 mod medium;
 mod routing;
 mod topology;
@@ -16,15 +17,17 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::{RngExt, SeedableRng};
 
 pub use counters::{CLASS_COUNT, Counters, NodeCounters, Volume};
 pub use hwmp::HwmpConfig;
+pub use mac::MacConfig;
 pub use topology::{LinkConfig, Topology};
 
 use crate::address::{Destination, resolve_destination};
 use hwmp::{Hwmp, PathFrame};
+use mac::{LinkQueue, QueuedPacket};
 use medium::Medium;
 use routing::{Route, Router};
 use topology::{Graph, compute_airtime_ns};
@@ -71,12 +74,6 @@ impl Packet {
     }
 }
 
-struct LinkQueue {
-    receiver: usize,
-    link: usize,
-    packets: VecDeque<Packet>,
-}
-
 struct QueuedPathFrame {
     frame: PathFrame,
     /// The sender, for a broadcast.
@@ -91,7 +88,7 @@ struct Radio {
     /// Whether the first of `path_frames` contends or is in the air, instead of a packet.
     is_sending_path_frame: bool,
 
-    /// Served round-robin. The front one contends, and its first packet is the one in the air.
+    /// Served round-robin. The front one contends, and its first packets are those in the air.
     queues: VecDeque<LinkQueue>,
     is_off: bool,
     is_partitioned: bool,
@@ -102,6 +99,7 @@ pub struct LinkModel {
     router: Router,
     /// `None` while routes are free.
     hwmp: Option<Hwmp>,
+    mac_config: MacConfig,
     /// The rate of broadcast frames.
     basic_rate_mbps: f64,
     medium: Medium,
@@ -118,7 +116,8 @@ pub struct LinkModel {
     counters: Counters,
     counters_reset_ns: u64,
     /// Reused allocations.
-    spare_queues: Vec<VecDeque<Packet>>,
+    spare_queues: Vec<VecDeque<QueuedPacket>>,
+    received_packets: Vec<Packet>,
     granted_senders: Vec<usize>,
 }
 
@@ -129,6 +128,7 @@ impl LinkModel {
             graph: Graph::new(config),
             router: Router::new(node_count),
             hwmp: None,
+            mac_config: MacConfig::default(),
             basic_rate_mbps: config.link_mbps[0],
             medium: Medium::new(node_count),
             radios: (0..node_count).map(|_| Radio::default()).collect(),
@@ -142,6 +142,7 @@ impl LinkModel {
             counters: Counters::new(node_count),
             counters_reset_ns: 0,
             spare_queues: Vec::new(),
+            received_packets: Vec::new(),
             granted_senders: Vec::new(),
         }
     }
@@ -375,6 +376,10 @@ impl LinkModel {
             self.counters.unreachable_packets += 1;
             return;
         };
+        let packet = QueuedPacket {
+            packet,
+            failure_count: 0,
+        };
         let queues = &mut self.radios[node].queues;
         match queues.iter_mut().find(|queue| queue.link == link) {
             Some(queue) if queue.packets.len() >= QUEUE_CAPACITY_FRAMES => {
@@ -388,6 +393,7 @@ impl LinkModel {
                     receiver,
                     link,
                     packets,
+                    subframe_count: 0,
                 });
                 if queues.len() == 1 && !self.radios[node].is_sending_path_frame {
                     self.request_turn(node);
@@ -434,15 +440,7 @@ impl LinkModel {
             self.counters.path_airtime += Duration::from_nanos(queued.airtime_ns);
             (queued.frame.count_bytes(), queued.airtime_ns)
         } else {
-            let queue = &radio.queues[0];
-            let (size_bytes, class) =
-                (queue.packets[0].count_frame_bytes(), queue.packets[0].class);
-            let link = &mut self.graph.links[queue.link];
-            let airtime_ns = link.compute_airtime_ns(size_bytes);
-            link.airtime_ns[class] = link.airtime_ns[class].saturating_add(airtime_ns);
-            self.counters.frames += 1;
-            self.counters.airtime[class] += Duration::from_nanos(airtime_ns);
-            (size_bytes, airtime_ns)
+            self.start_data_frame(sender)
         };
         let mut start_ns = self.now_ns;
         if self.graph.topology == Topology::Flat {
@@ -477,34 +475,8 @@ impl LinkModel {
             if !self.radios[sender].is_off {
                 self.deliver_path_frame(sender, queued.receiver, queued.frame);
             }
-            return;
-        }
-        let mut queue = radio
-            .queues
-            .pop_front()
-            .expect("a frame in the air has a queue");
-        let mut packet = queue.packets.pop_front().expect("queues are not empty");
-        let (receiver, link) = (queue.receiver, &mut self.graph.links[queue.link]);
-        if queue.packets.is_empty() {
-            self.spare_queues.push(queue.packets);
         } else {
-            radio.queues.push_back(queue);
+            self.finish_data_frame(sender);
         }
-        let is_lost = radio.is_off || link.sample_loss(self.now_ns, &mut self.rng);
-        let is_corrupted = link.corruption > 0.0 && self.rng.random::<f64>() < link.corruption;
-
-        self.release_turn(sender);
-        if is_lost {
-            self.counters.lost_frames += 1;
-            return;
-        }
-        if is_corrupted && !packet.payload.is_empty() {
-            let mut bytes = packet.payload.to_vec();
-            let bit = self.rng.random_range(0..bytes.len() * 8);
-            bytes[bit / 8] ^= 1 << (bit % 8);
-            packet.payload = bytes.into();
-            self.counters.corrupted_frames += 1;
-        }
-        self.forward_packet(receiver, packet);
     }
 }

@@ -80,7 +80,7 @@ impl Link {
         }
         let probability = self.last_sample.map_or(self.loss, |(then_ns, was_lost)| {
             let correlation_ns = MEAN_BURST_NS * (1.0 - self.loss);
-            let correlation = (-((now_ns - then_ns) as f64) / correlation_ns).exp();
+            let correlation = (-(now_ns.saturating_sub(then_ns) as f64) / correlation_ns).exp();
             self.loss + (f64::from(was_lost) - self.loss) * correlation
         });
         let is_lost = rng.random::<f64>() < probability;
