@@ -46,7 +46,7 @@ pub use repetition::RepetitionGuard;
 use repetition::RepetitionTable;
 pub use retry::{CallProgress, CallResponse, RetryStep};
 pub use sessions::SAFE_DATAGRAM_BYTES;
-pub use stream::{Stream, StreamReader, StreamWriter};
+pub use stream::Stream;
 
 pub const MAX_CREDENTIAL_BYTES: usize = 400;
 const STREAM_QUEUE_CAPACITY: usize = 256;

@@ -179,47 +179,6 @@ fn cancelled_reads_lose_no_data_and_oversized_frames_fail() {
 }
 
 #[test]
-fn split_halves_are_independent() {
-    run_simulation(async {
-        let (network, client, server) = start_pair(LinkConfig::flat(2));
-        let mut streams = server.transport.accept_streams(Service::Extension);
-        let stream = client
-            .request_slices(1, Service::Extension, 0)
-            .await
-            .unwrap();
-        let (mut client_writer, mut client_reader) = stream.split();
-        let (mut server_writer, mut server_reader) = streams.recv().await.unwrap().split();
-        assert_eq!(server_reader.peer(), get_id(0));
-        server_reader.read_frame(1, Duration::MAX).await.unwrap();
-        count_packets(&network).await;
-        assert!(
-            timeout(60 * SECOND, server_reader.read_frame(1, Duration::MAX))
-                .await
-                .is_err()
-        );
-        assert_eq!(count_packets(&network).await, 0);
-
-        // The next call completes a cancelled write.
-        assert!(
-            timeout(SECOND / 1000, server_writer.write_frame(create_slice(1)))
-                .await
-                .is_err()
-        );
-        client_writer.write_frame(Bytes::new()).await.unwrap();
-        assert_eq!(
-            server_reader.read_frame(0, Duration::MAX).await.unwrap(),
-            Some(Bytes::new())
-        );
-        drop(client_writer);
-        assert!(server_reader.read_frame(0, Duration::MAX).await.is_err());
-        server_writer.finish().await.unwrap();
-        assert!(
-            client_reader.read_frame(SLICE_BYTES, SECOND).await.unwrap() == Some(create_slice(1))
-        );
-    });
-}
-
-#[test]
 fn connection_to_a_different_identity_fails() {
     run_simulation(async {
         let network = SimNetwork::new(LinkConfig::flat(2));
@@ -380,5 +339,35 @@ fn measure_goodput_by_path_airtime() {
             assert!(failure_count < 20);
             lower_ms = upper_ms;
         }
+    });
+}
+
+#[test]
+fn read_without_timeout_sends_no_probes_and_next_call_completes_a_cancelled_write() {
+    run_simulation(async {
+        let (network, client, server) = start_pair(LinkConfig::flat(2));
+        let mut streams = server.transport.accept_streams(Service::Extension);
+        let mut client_stream = client
+            .request_slices(1, Service::Extension, 0)
+            .await
+            .unwrap();
+        let mut server_stream = streams.recv().await.unwrap();
+        assert_eq!(server_stream.peer(), get_id(0));
+        server_stream.read_frame(1, Duration::MAX).await.unwrap();
+        count_packets(&network).await;
+        let read = server_stream.read_frame(1, Duration::MAX);
+        assert!(timeout(60 * SECOND, read).await.is_err());
+        assert_eq!(count_packets(&network).await, 0);
+
+        let write = server_stream.write_frame(create_slice(1));
+        assert!(timeout(SECOND / 1000, write).await.is_err());
+        client_stream.write_frame(Bytes::new()).await.unwrap();
+        let frame = server_stream.read_frame(0, Duration::MAX).await.unwrap();
+        assert_eq!(frame, Some(Bytes::new()));
+        server_stream.finish().await.unwrap();
+        let frame = client_stream.read_frame(SLICE_BYTES, SECOND).await.unwrap();
+        assert!(frame == Some(create_slice(1)));
+        drop(client_stream);
+        assert!(server_stream.read_frame(0, Duration::MAX).await.is_err());
     });
 }
