@@ -19,6 +19,7 @@ pub mod template_file;
 mod terminal;
 mod text_file;
 mod viewer;
+mod wifi;
 
 pub use api::{check_expanded_size, create_router};
 pub use cli::{run_main, run_main_from};

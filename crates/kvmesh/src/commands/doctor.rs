@@ -14,6 +14,7 @@ use crate::operator::check_image_files;
 use crate::status::local::{LocalStatus, NeighborStatus};
 use crate::status::{Problem, ProblemKind};
 use crate::terminal::{Output, Rows, format_bytes, run_with_progress};
+use crate::wifi::list_wifi_warnings;
 
 pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<ExitCode> {
     let (mut rows, mut json) = (
@@ -71,6 +72,15 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
             &options.config_options.load_config()?.data_directory,
         ));
     }
+    // Not problems, because a small mesh works with any settings.
+    let wifi_warnings = options
+        .url
+        .as_ref()
+        .map_or_else(list_wifi_warnings, |_| Vec::new());
+    for warning in &wifi_warnings {
+        rows.push("Warning", warning);
+    }
+    json["wifi_warnings"] = json!(wifi_warnings);
     for problem in &problems {
         rows.push("Problem", &problem.message);
     }
