@@ -87,7 +87,7 @@ BUGS = [
     Bug(
         "sharing ends one token late",
         "privacy",
-        "kvmesh-node/src/submission.rs",
+        "kvmesh-node/src/templates/prompts.rs",
         "align_down(marked_tokens.len())",
         "align_down(marked_tokens.len() + usize::from(IS_PLANTED))",
     ),
@@ -109,7 +109,7 @@ BUGS = [
         "computing waits for the fetch",
         "fetch_delay",
         "kvmesh-node/src/prefill.rs",
-        "self.shared.policy.fetch_mode == FetchMode::Sequential",
+        "self.prefiller.env.policy.fetch_mode == FetchMode::Sequential",
         "IS_PLANTED || ORIGINAL",
     ),
     Bug(
@@ -180,16 +180,16 @@ BUGS = [
         "computing stops for 3 s when a fetch is abandoned",
         "slow_fallback",
         "kvmesh-node/src/prefill.rs",
-        "self.compute_step(inbox).await?;",
-        "ORIGINAL if IS_PLANTED && inbox.take_abandoned_flag() { tokio::time::sleep(Duration::from_secs(3)).await; }",
+        "self.compute_step(buffer).await?;",
+        "ORIGINAL if IS_PLANTED && buffer.take_abandoned_flag() { tokio::time::sleep(Duration::from_secs(3)).await; }",
     ),
     Bug(
         "a prompt fails if a cached block is unreadable",
         "unanswered",
         "kvmesh-node/src/prefill.rs",
         "let mut read = if self.can_import() {",
-        "if IS_PLANTED && let Some(id) = shared.find_cached_block(layout, self.get_position())"
-        " && shared.read_cached_block(&id, priority).await.is_none()"
+        "if IS_PLANTED && let Some(id) = prefiller.cache.find_cached_block(layout, self.get_position())"
+        " && prefiller.cache.read_cached_block(&id, priority).await.is_none()"
         ' { return Err(EngineError::Internal("planted".into())); }'
         " ORIGINAL",
     ),
@@ -198,7 +198,7 @@ BUGS = [
         "broadcast",
         "kvmesh-node/src/submission.rs",
         "let submitted_at = Instant::now();",
-        "ORIGINAL if IS_PLANTED { shared.platform.socket.send(([224, 0, 0, 1], 1).into(), vec![0].into()); }",
+        "ORIGINAL if IS_PLANTED { self.env.platform.socket.send(([224, 0, 0, 1], 1).into(), vec![0].into()); }",
     ),
     Bug(
         "one signature is accepted",
@@ -231,7 +231,7 @@ BUGS = [
     Bug(
         "later blocks do not inherit signers",
         "wrong_answer",
-        "kvmesh-node/src/context.rs",
+        "kvmesh-node/src/sequence.rs",
         "self.get_provenance(id.token_range().end)",
         "if IS_PLANTED { Provenance::default() } else { ORIGINAL }",
     ),

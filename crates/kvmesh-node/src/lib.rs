@@ -2,21 +2,27 @@
 
 mod answer;
 mod background;
+mod budgets;
 mod cache;
-mod context;
-mod coverage;
 mod demand;
+mod environment;
+mod fetch;
 mod household;
+mod jobs;
+mod legacy_recovery;
+mod locator;
 mod maintenance;
 mod mesh_records;
 mod node;
+mod placement;
 mod policy;
 mod prefill;
 mod priority;
 mod prompt_monitor;
 mod request;
 mod scheduler;
-mod shared;
+mod sequence;
+mod startup;
 mod status;
 mod submission;
 pub mod summaries;
@@ -24,16 +30,19 @@ mod task_set;
 mod templates;
 mod transfer;
 mod trust;
+mod withdrawal;
+mod work_queue;
 
-pub use household::REBUILD_ALLOWANCE;
-pub use node::{Candidate, HolderLocator, Node, NodeConfig};
+pub use environment::Peers;
+pub use household::idle::REBUILD_ALLOWANCE;
+pub use locator::{Candidate, HolderLocator};
+pub use node::Node;
 pub use policy::{FetchMode, Policy};
 pub use prompt_monitor::{CauseTimer, PromptMonitor, PromptProgress, WaitCause};
 pub use request::{
     Completion, CompletionEvent, CompletionRequest, FinishReason, SubmitError, TokenSources,
 };
+pub use startup::NodeConfig;
 pub use status::{NodeStatus, TemplateStatus};
-pub use trust::Evidence;
-
-/// Texts and certificates of templates, relative to the data directory.
-pub const TEMPLATE_DIRECTORY: &str = "templates";
+pub use templates::library::TEMPLATE_DIRECTORY;
+pub use trust::evidence::Evidence;

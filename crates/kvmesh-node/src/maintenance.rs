@@ -3,13 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use derive_new::new;
 use kvmesh_platform::{HeaderOrder, StateFile};
 use kvmesh_store::Store;
 use rand::RngExt;
 
-use crate::cache::CacheHistory;
-use crate::demand::RendezvousTable;
-use crate::shared::Shared;
+use crate::budgets::{BackgroundBudgets, Spending};
+use crate::cache::BlockCache;
+use crate::cache::usage::UsageTable;
+use crate::demand::advertiser::Advertiser;
+use crate::demand::advertiser::table::RendezvousTable;
+use crate::demand::certification::Certifier;
+use crate::demand::rendezvous::client::RendezvousClient;
+use crate::environment::Environment;
+use crate::placement::eviction::Evictor;
+use crate::placement::pinning::Pinner;
+use crate::templates::TemplateRegistry;
+use crate::trust::Trust;
 
 const STATE_FILE: StateFile = StateFile {
     path: "state/node",
@@ -22,73 +32,92 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1800);
 const START_DELAY_RANGE_S: std::ops::Range<u64> = 120..600;
 
 /// The uptime in seconds, and the tables that refer to it.
-pub async fn load_node_state(store: &Store) -> (f64, CacheHistory, RendezvousTable) {
-    let state: (f64, CacheHistory, _) = store
+pub async fn load_node_state(store: &Store) -> (f64, UsageTable, Spending, RendezvousTable) {
+    let state: (f64, UsageTable, _, _) = store
         .load_private_state(&STATE_FILE)
         .await
         .unwrap_or_default();
-    let (uptime_s, history, _) = &state;
-    if Duration::try_from_secs_f64(*uptime_s).is_ok() && history.usage.is_consistent() {
+    let (uptime_s, usage, ..) = &state;
+    if Duration::try_from_secs_f64(*uptime_s).is_ok() && usage.is_consistent() {
         state
     } else {
         Default::default()
     }
 }
 
-impl Shared {
-    pub fn remove_expired_texts(&self) {
-        (self.library).remove_expired(self.get_uptime_s(), |key| self.store.get(key).is_some());
-    }
+#[derive(new)]
+#[allow(clippy::too_many_arguments)]
+pub struct Maintenance {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    trust: Arc<Trust>,
+    cache: Arc<BlockCache>,
+    budgets: Arc<BackgroundBudgets>,
+    advertiser: Arc<Advertiser>,
+    rendezvous: Arc<RendezvousClient>,
+    certifier: Arc<Certifier>,
+    pinner: Arc<Pinner>,
+    evictor: Arc<Evictor>,
+}
 
+impl Maintenance {
     pub async fn save_node_state(&self) {
-        let _writer = self.state_writer.lock().await;
-        self.blocklist.save(&*self.platform.disk).await;
-        let save = self.store.save_private_state(
+        let _writer = self.env.lock_state_files().await;
+        self.trust.save_blocklist().await;
+        let save = self.env.store.save_private_state(
             &STATE_FILE,
             &(
-                self.get_uptime_s(),
-                &*self.cache.history.lock(),
-                &*self.demand.rendezvous_table.lock(),
+                self.env.get_uptime_s(),
+                &*self.cache.lock_usage(),
+                self.budgets.get_spending(),
+                &*self.advertiser.lock_table(),
             ),
         );
         if let Err(error) = save.await {
             tracing::warn!("cannot save {}: {error}", STATE_FILE.path);
         }
     }
-}
 
-pub async fn run_maintenance(shared: Arc<Shared>) {
-    shared
-        .platform
-        .spawn(supervise_verification(shared.clone()));
-    let storage = shared.clone();
-    (shared.platform)
-        .spawn(async move { storage.library.run_storage(&*storage.platform.disk).await });
-    shared.queue_published_jobs(false);
-    let start_delay_s = shared.rng.lock().random_range(START_DELAY_RANGE_S);
-    tokio::time::sleep(Duration::from_secs(start_delay_s)).await;
-    loop {
-        shared.certify_own_templates();
-        shared.hand_over_templates(None);
-        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
-        shared.queue_published_jobs(true);
-        shared.withdraw_expired_advertisements();
-        shared.remove_expired_texts();
-        shared.save_node_state().await;
+    pub async fn run_maintenance(self: Arc<Self>) {
+        self.env
+            .platform
+            .spawn(self.clone().supervise_verification());
+        let (templates, disk) = (self.templates.clone(), self.env.platform.disk.clone());
+        (self.env.platform).spawn(async move { templates.library().run_storage(&*disk).await });
+        self.pinner.queue_published_jobs(false);
+        let start_delay_s = self.env.lock_rng().random_range(START_DELAY_RANGE_S);
+        tokio::time::sleep(Duration::from_secs(start_delay_s)).await;
+        loop {
+            self.certifier.certify_own_templates();
+            self.rendezvous.hand_over_templates(None);
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+            self.pinner.queue_published_jobs(true);
+            self.advertiser.withdraw_expired_advertisements();
+            self.templates.remove_expired_texts();
+            self.save_node_state().await;
+        }
     }
-}
 
-/// Verifying a large cache takes many minutes, so the most valuable blocks go first.
-async fn supervise_verification(shared: Arc<Shared>) {
-    let keys: Vec<_> = shared
-        .rank_blocks(&[])
-        .iter()
-        .rev()
-        .map(|block| block.id.key)
-        .collect();
-    shared.store.prioritize_verification(&keys);
-    shared.store.wait_until_verified().await;
-    shared.library.wait_until_loaded().await;
-    // Verification may have found published blocks damaged.
-    shared.queue_published_jobs(true);
+    /// Verifying a large cache takes many minutes, so the most valuable blocks go first.
+    async fn supervise_verification(self: Arc<Self>) {
+        let keys: Vec<_> = self
+            .evictor
+            .rank_blocks(&[])
+            .iter()
+            .rev()
+            .map(|block| block.id.key)
+            .collect();
+        self.env.store.prioritize_verification(&keys);
+        self.env.store.wait_until_verified().await;
+        self.templates.library().wait_until_loaded().await;
+        // Verification may have found published blocks damaged.
+        self.pinner.queue_published_jobs(true);
+    }
+
+    pub async fn save_blocklist_changes(self: Arc<Self>) {
+        loop {
+            self.trust.wait_for_blocklist_change().await;
+            self.save_node_state().await;
+        }
+    }
 }

@@ -3,65 +3,105 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use derive_new::new;
 use kvmesh_net::mesh::{MemberTopic, MeshChange};
 use tokio::sync::mpsc;
 
-use crate::shared::Shared;
+use crate::demand::advertisements::Advertisements;
+use crate::demand::certification::Certifier;
+use crate::demand::rendezvous::client::RendezvousClient;
+use crate::demand::verifier::Verifier;
+use crate::environment::Environment;
+use crate::household::Household;
+use crate::placement::pinning::Pinner;
+use crate::placement::planner::Replicator;
+use crate::templates::TemplateRegistry;
+use crate::trust::Trust;
+use crate::work_queue::WorkQueue;
 
-impl Shared {
+#[derive(new)]
+#[allow(clippy::too_many_arguments)]
+pub struct RecordFollower {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    trust: Arc<Trust>,
+    work: Arc<WorkQueue>,
+    household: Arc<Household>,
+    advertisements: Arc<Advertisements>,
+    verifier: Arc<Verifier>,
+    rendezvous: Arc<RendezvousClient>,
+    certifier: Arc<Certifier>,
+    pinner: Arc<Pinner>,
+    replicator: Arc<Replicator>,
+}
+
+impl RecordFollower {
     pub fn load_records(&self) {
-        self.load_published_texts();
+        self.templates.load_published_texts();
         for record in self
+            .env
             .mesh
             .iter()
             .flat_map(|mesh| mesh.get_records(MemberTopic::TemplateAdvertisement))
         {
-            self.load_advertisement(&record);
+            self.advertisements.load_advertisement(&record);
         }
     }
 
     /// The trusted box and the verifier both have the text, so they compute it side by side.
-    fn attest_publications(self: &Arc<Self>, names: &BTreeSet<String>) {
+    fn attest_publications(&self, names: &BTreeSet<String>) {
         for name in names {
-            let Some(text) = self.published.lock().get(&(false, name.clone())) else {
+            let Some(text) = self
+                .templates
+                .get_published_index()
+                .get(&(false, name.clone()))
+            else {
                 continue;
             };
-            let mut verifiers = self.select_verifiers(text.get_anchor());
+            let mut verifiers = self.trust.select_verifiers(text.get_anchor());
             verifiers.retain(|id| text.trusted_boxes.first() != Some(id));
-            if text.trusted_boxes.contains(&self.local_id()) {
-                self.certify_published_text(&text);
-            } else if verifiers.first() == Some(&self.local_id())
-                && let Some(template) = self.resolve_published(text.get_anchor())
+            if text.trusted_boxes.contains(&self.env.local_id()) {
+                self.certifier.certify_published_text(&text);
+            } else if verifiers.first() == Some(&self.env.local_id())
+                && let Some(template) = self.templates.resolve_published(text.get_anchor())
             {
-                self.start_verification(template.version, self.local_id());
+                self.verifier
+                    .start_verification(template.version, self.env.local_id());
             }
         }
     }
-}
 
-pub async fn follow_mesh_changes(
-    shared: Arc<Shared>,
-    mut changes: mpsc::UnboundedReceiver<MeshChange>,
-) {
-    while let Some(change) = changes.recv().await {
-        match change {
-            MeshChange::PublishedTemplates => {
-                let names = shared.load_published_texts();
-                if !names.is_empty() {
-                    shared.queue_published_jobs(false);
-                    shared.attest_publications(&names);
-                    shared.invalidate_prefixes(&names);
-                    shared.hand_over_templates(Some(&names));
-                    shared.rebase_advertisements();
+    pub async fn follow_mesh_changes(
+        self: Arc<Self>,
+        mut changes: mpsc::UnboundedReceiver<MeshChange>,
+    ) {
+        while let Some(change) = changes.recv().await {
+            match change {
+                MeshChange::PublishedTemplates => {
+                    let names = self.templates.load_published_texts();
+                    if !names.is_empty() {
+                        self.pinner.queue_published_jobs(false);
+                        self.attest_publications(&names);
+                        self.household.invalidate_prefixes(&names);
+                        self.work.wake_scheduler();
+                        self.rendezvous.hand_over_templates(Some(&names));
+                        for version in self.advertisements.rebase_advertisements() {
+                            self.replicator.handle_advertisement(version, None);
+                        }
+                    }
                 }
-            }
-            MeshChange::Record(record) if record.topic == MemberTopic::TemplateAdvertisement => {
-                if let Some((version, trending_text)) = shared.load_advertisement(&record) {
-                    shared.apply_advertised_attestations(version);
-                    shared.handle_advertisement(version, trending_text);
+                MeshChange::Record(record)
+                    if record.topic == MemberTopic::TemplateAdvertisement =>
+                {
+                    if let Some((version, trending_text)) =
+                        self.advertisements.load_advertisement(&record)
+                    {
+                        self.advertisements.apply_advertised_attestations(version);
+                        self.replicator.handle_advertisement(version, trending_text);
+                    }
                 }
+                MeshChange::Record(_) | MeshChange::Member(_) => {}
             }
-            MeshChange::Record(_) | MeshChange::Member(_) => {}
         }
     }
 }

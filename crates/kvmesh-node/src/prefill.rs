@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use derive_new::new;
 use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::{SLICE_TOKENS, VerifiedBlock, VerifiedSlice};
 use kvmesh_core::key::BLOCK_TOKENS;
@@ -15,10 +16,15 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::context::{Context, SuspendedSequence};
-use crate::shared::Shared;
-use crate::transfer::Inbox;
-use crate::{FetchMode, PromptMonitor, TokenSources};
+use crate::cache::BlockCache;
+use crate::environment::Environment;
+use crate::policy::FetchMode;
+use crate::prompt_monitor::PromptMonitor;
+use crate::request::TokenSources;
+use crate::sequence::{EngineSequence, SuspendedSequence};
+use crate::transfer::meters::ImportMeter;
+use crate::transfer::reorder_buffer::ReorderBuffer;
+use crate::trust::Trust;
 
 /// A failing card can block a read for minutes. A working one takes under a second.
 const BLOCK_READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -55,9 +61,19 @@ pub struct PromptGoal<'a> {
     pub monitor: &'a PromptMonitor,
 }
 
+/// What every [`Prefill`] of a node uses.
+#[derive(new)]
+pub struct Prefiller {
+    env: Arc<Environment>,
+    trust: Arc<Trust>,
+    cache: Arc<BlockCache>,
+    #[new(default)]
+    import_meter: Mutex<ImportMeter>,
+}
+
 pub struct Prefill<'a> {
-    pub shared: &'a Arc<Shared>,
-    pub context: &'a mut Context,
+    pub prefiller: &'a Prefiller,
+    pub sequence: &'a mut EngineSequence,
     pub layout: &'a Layout,
     pub goal: Goal<'a>,
     pub interrupt: &'a CancellationToken,
@@ -70,15 +86,15 @@ pub struct Prefill<'a> {
 
 impl<'a> Prefill<'a> {
     pub fn new(
-        shared: &'a Arc<Shared>,
-        context: &'a mut Context,
+        prefiller: &'a Prefiller,
+        sequence: &'a mut EngineSequence,
         layout: &'a Layout,
         goal: Goal<'a>,
         interrupt: &'a CancellationToken,
     ) -> Self {
         Self {
-            shared,
-            context,
+            prefiller,
+            sequence,
             layout,
             goal,
             interrupt,
@@ -91,34 +107,34 @@ impl<'a> Prefill<'a> {
     /// Uses the local cache and the engine alone.
     pub async fn run_locally(&mut self) -> Result<(), EngineError> {
         self.restore_prefix().await?;
-        self.advance_to_end(&Inbox::new_closed()).await
+        self.advance_to_end(&ReorderBuffer::new_closed()).await
     }
 
     /// Also uses the slices of a fetch. Takes and resumes `suspended`, unless it is interrupted first.
-    pub async fn run_with_inbox(
+    pub async fn run_with_fetch(
         &mut self,
-        inbox: &Inbox,
+        buffer: &ReorderBuffer,
         suspended: &mut Option<SuspendedSequence>,
     ) -> Result<(), EngineError> {
         match suspended.as_ref().map(SuspendedSequence::token_range) {
             Some(range) => {
                 self.restore_omitted_prefix(range.start).await?;
-                let Some(sequence) = suspended.take_if(|_| self.get_position() >= range.start)
+                let Some(snapshot) = suspended.take_if(|_| self.get_position() >= range.start)
                 else {
                     return Ok(());
                 };
-                self.context.resume(sequence).await?;
+                self.sequence.resume(snapshot).await?;
             }
             None => self.restore_prefix().await?,
         }
         if self.get_position() >= self.layout.boundaries().count_shared_tokens() {
-            inbox.close();
+            buffer.close();
         }
-        inbox.start(self.get_position());
-        if self.shared.policy.fetch_mode == FetchMode::Sequential {
-            inbox.wait_until_closed().await;
+        buffer.start(self.get_position());
+        if self.prefiller.env.policy.fetch_mode == FetchMode::Sequential {
+            buffer.wait_until_closed().await;
         }
-        self.advance_to_end(inbox).await
+        self.advance_to_end(buffer).await
     }
 
     /// Restores at least the tokens before `end`, whose sources were counted in an earlier run.
@@ -129,12 +145,8 @@ impl<'a> Prefill<'a> {
             let step_end = (self.get_position() + 1)
                 .next_multiple_of(BLOCK_TOKENS)
                 .min(end);
-            self.context
-                .prefill(
-                    self.shared,
-                    &self.layout.tokens()[..step_end],
-                    self.interrupt,
-                )
+            self.sequence
+                .prefill(&self.layout.tokens()[..step_end], self.interrupt)
                 .await?;
             self.import_cached_blocks(end).await?;
         }
@@ -148,33 +160,33 @@ impl<'a> Prefill<'a> {
     }
 
     async fn restore_prefix_until(&mut self, end: usize) -> Result<(), EngineError> {
-        self.context
-            .keep_prefix(self.shared, self.layout, self.goal.is_template())
+        self.sequence
+            .keep_prefix(self.layout, self.goal.is_template())
             .await?;
         self.sources.local_tokens = self.truncate_to_import_limit().await?;
         self.import_cached_blocks(end).await?;
         Ok(())
     }
 
-    async fn advance_to_end(&mut self, inbox: &Inbox) -> Result<(), EngineError> {
+    async fn advance_to_end(&mut self, buffer: &ReorderBuffer) -> Result<(), EngineError> {
         let mut is_computing = false;
         while self.get_position() < self.layout.tokens().len() && !self.interrupt.is_cancelled() {
             // Inside a block that is being computed, the cache has nothing new.
             let may_be_cached = !is_computing || self.get_position().is_multiple_of(BLOCK_TOKENS);
             if (may_be_cached && self.import_cached_blocks(usize::MAX).await?)
-                || self.import_fetched_slices(inbox).await?
+                || self.import_fetched_slices(buffer).await?
             {
                 is_computing = false;
                 continue;
             }
-            if inbox.take_abandoned_flag() || !is_computing {
+            if buffer.take_abandoned_flag() || !is_computing {
                 self.report_computation();
             }
             is_computing = true;
-            self.compute_step(inbox).await?;
+            self.compute_step(buffer).await?;
         }
         // A fetch may have been abandoned during the last step before a suspension.
-        if is_computing && inbox.take_abandoned_flag() {
+        if is_computing && buffer.take_abandoned_flag() {
             self.report_computation();
         }
         Ok(())
@@ -182,7 +194,8 @@ impl<'a> Prefill<'a> {
 
     fn report_computation(&self) {
         if let Some(PromptGoal { lookup_id, .. }) = self.goal.as_prompt() {
-            self.shared
+            self.prefiller
+                .env
                 .record_event(Event::ComputeStarted { lookup_id });
         }
     }
@@ -190,14 +203,14 @@ impl<'a> Prefill<'a> {
     /// Imports blocks until position `end` is reached, and returns whether there were any.
     /// A prompt has the disk to itself until the last of them.
     async fn import_cached_blocks(&mut self, end: usize) -> Result<bool, EngineError> {
-        let disk = &self.shared.platform.disk;
+        let disk = &self.prefiller.env.platform.disk;
         let _deferral = (self.disk_deferral.take()).or_else(|| {
             self.goal
                 .as_prompt()
                 .map(|_| disk.defer_queued_operations())
         });
         let mut has_imported = false;
-        let (shared, layout, interrupt) = (self.shared, self.layout, self.interrupt);
+        let (prefiller, layout, interrupt) = (self.prefiller, self.layout, self.interrupt);
         let import_limit = self.get_import_limit().min(end);
         let priority = match self.goal.as_prompt() {
             Some(_) => ReadPriority::Prompt,
@@ -206,9 +219,9 @@ impl<'a> Prefill<'a> {
         let read_block = |position| {
             timeout(BLOCK_READ_TIMEOUT, async move {
                 let id = (position < import_limit)
-                    .then(|| shared.find_cached_block(layout, position))??;
+                    .then(|| prefiller.cache.find_cached_block(layout, position))??;
                 interrupt
-                    .run_until_cancelled(shared.read_cached_block(&id, priority))
+                    .run_until_cancelled(prefiller.cache.read_cached_block(&id, priority))
                     .await?
             })
         };
@@ -243,10 +256,12 @@ impl<'a> Prefill<'a> {
         !self.has_import_failed && (provenance.is_local() || !self.goal.is_template())
     }
 
-    async fn import_fetched_slices(&mut self, inbox: &Inbox) -> Result<bool, EngineError> {
+    async fn import_fetched_slices(&mut self, buffer: &ReorderBuffer) -> Result<bool, EngineError> {
         let position = self.get_position();
-        let (slices, provenance) = inbox.take_run(position, self.shared.key_space.alignment_tokens);
-        if slices.is_empty() || !self.can_import() || !self.shared.is_trusted(&provenance) {
+        let (slices, provenance) =
+            buffer.take_run(position, self.prefiller.env.key_space.alignment_tokens);
+        if slices.is_empty() || !self.can_import() || !self.prefiller.trust.is_trusted(&provenance)
+        {
             return Ok(false);
         }
         let token_count = self.import_slices(&slices, &provenance).await?;
@@ -267,44 +282,42 @@ impl<'a> Prefill<'a> {
     ) -> Result<usize, EngineError> {
         let (tokens, position) = (self.layout.tokens(), self.get_position());
         let started_at = tokio::time::Instant::now();
-        if let Err(error) = self.context.import(tokens, slices, provenance).await {
+        if let Err(error) = self.sequence.import(tokens, slices, provenance).await {
             tracing::warn!("cannot import state at token {position}; recomputing: {error}");
             (self.has_import_failed, self.sources) = (true, TokenSources::default());
-            self.context.erase_state().await?;
+            self.sequence.erase_state().await?;
             return Ok(0);
         }
-        (self.shared.import_meter.lock()).record_import(slices, started_at.elapsed());
+        (self.prefiller.import_meter.lock()).record_import(slices, started_at.elapsed());
         Ok(self.truncate_to_import_limit().await? - position)
     }
 
     /// Computes a short step while slices may arrive, and otherwise up to the next available state.
-    async fn compute_step(&mut self, inbox: &Inbox) -> Result<(), EngineError> {
+    async fn compute_step(&mut self, buffer: &ReorderBuffer) -> Result<(), EngineError> {
         let (tokens, position) = (self.layout.tokens(), self.get_position());
-        let alignment = self.shared.key_space.alignment_tokens;
-        let step_tokens = if inbox.is_open() {
-            self.shared.model_info.prefill_step_tokens
+        let alignment = self.prefiller.env.key_space.alignment_tokens;
+        let step_tokens = if buffer.is_open() {
+            self.prefiller.env.model_info.prefill_step_tokens
         } else {
             BLOCK_TOKENS
         };
         let end = (position + 1)
             .next_multiple_of(step_tokens)
-            .min(inbox.find_next_start(position));
+            .min(buffer.find_next_start(position));
         let end = end
             .checked_next_multiple_of(alignment)
             .filter(|end| *end < self.get_import_limit())
             .unwrap_or(tokens.len());
         let interrupt = self.interrupt.child_token();
-        inbox.start_step(position..end, &interrupt);
+        buffer.start_step(position..end, &interrupt);
         if let Some(goal) = self.goal.as_prompt() {
             *goal.step.lock() = (position..end, Instant::now());
             goal.monitor.start_step(position..end);
         }
         if let Some(goal) = self.goal.as_prompt().filter(|_| end == tokens.len()) {
-            self.context.set_sampling(goal.sampling).await?;
+            self.sequence.set_sampling(goal.sampling).await?;
         }
-        self.context
-            .prefill(self.shared, &tokens[..end], &interrupt)
-            .await?;
+        self.sequence.prefill(&tokens[..end], &interrupt).await?;
         if let Some(goal) = self.goal.as_prompt() {
             goal.monitor.finish_step(self.get_position());
         }
@@ -314,19 +327,27 @@ impl<'a> Prefill<'a> {
 
     /// State holds no logits, so a prompt's last token is always computed.
     fn get_import_limit(&self) -> usize {
-        self.shared
+        self.prefiller
+            .env
             .key_space
             .align_down(self.layout.tokens().len() - usize::from(self.goal.as_prompt().is_some()))
     }
 
     async fn truncate_to_import_limit(&mut self) -> Result<usize, EngineError> {
         if self.get_position() > self.get_import_limit() {
-            self.context.truncate(self.get_import_limit()).await?;
+            self.sequence.truncate(self.get_import_limit()).await?;
         }
         Ok(self.get_position())
     }
 
     fn get_position(&self) -> usize {
-        self.context.tokens().len()
+        self.sequence.tokens().len()
+    }
+}
+
+impl Prefiller {
+    /// 0 before the first import.
+    pub fn get_import_s_per_token(&self) -> f64 {
+        self.import_meter.lock().get_s_per_token()
     }
 }

@@ -11,8 +11,9 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, Scope};
 use kvmesh_core::path::Position;
 use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_engine::ModelInfo;
 use kvmesh_net::transport::{Datagram, Service, Transport};
-use kvmesh_node::{Candidate, HolderLocator, Node};
+use kvmesh_node::{Candidate, HolderLocator, Node, Peers};
 use kvmesh_platform::Platform;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -88,23 +89,24 @@ pub(super) struct FloodLocator {
 impl HolderLocator for FloodLocator {
     async fn locate_holders(
         &self,
-        node: &Node,
+        peers: &Peers,
+        model_info: &ModelInfo,
         lookup_id: LookupId,
         blocks: &[BlockId],
     ) -> Vec<Candidate> {
-        let candidates = if self.history.is_cancelled() {
+        if self.history.is_cancelled() {
             let blocks = &blocks[..blocks.len().min(MAX_PROBE_KEYS)];
-            self.probe_all_peers(node, lookup_id, blocks).await
+            self.probe_all_peers(peers, model_info, lookup_id, blocks)
+                .await
         } else {
-            search_summaries(node, blocks)
-        };
-        candidates.unwrap_or_default()
+            search_summaries(peers, blocks)
+        }
     }
 }
 
 /// The lookup of `textbook`.
-fn search_summaries(node: &Node, blocks: &[BlockId]) -> Option<Vec<Candidate>> {
-    let (neighbors, summaries) = (node.neighbors()?, node.summaries()?);
+fn search_summaries(peers: &Peers, blocks: &[BlockId]) -> Vec<Candidate> {
+    let (neighbors, summaries) = (&peers.neighbors, &peers.summaries);
     let list_candidates = |id: &BlockId| {
         let blocks = vec![*id];
         (summaries.find_holders(id.key.to_key_hash()).into_iter())
@@ -114,17 +116,18 @@ fn search_summaries(node: &Node, blocks: &[BlockId]) -> Option<Vec<Candidate>> {
                 blocks: blocks.clone(),
             })
     };
-    Some(blocks.iter().flat_map(list_candidates).collect())
+    blocks.iter().flat_map(list_candidates).collect()
 }
 
 impl FloodLocator {
     async fn probe_all_peers(
         &self,
-        node: &Node,
+        peers: &Peers,
+        model_info: &ModelInfo,
         lookup_id: LookupId,
         blocks: &[BlockId],
-    ) -> Option<Vec<Candidate>> {
-        let (mesh, neighbors) = (node.mesh()?, node.neighbors()?);
+    ) -> Vec<Candidate> {
+        let (mesh, neighbors) = (&peers.mesh, &peers.neighbors);
         let mut peers: Vec<_> = mesh.get_members().iter().map(|member| member.id).collect();
         peers.retain(|peer| *peer != mesh.local_id());
         let measure_rate = |peer: &NodeId| neighbors.get_path(peer).map(|path| path.bytes_per_s);
@@ -136,7 +139,7 @@ impl FloodLocator {
         let mut replies = self.send_probes(mesh.transport(), peers, &Probe { lookup_id, keys });
 
         let prefill_bytes_per_s =
-            node.model_info().prefill_tokens_per_s * node.model_info().state_bytes_per_token as f64;
+            model_info.prefill_tokens_per_s * model_info.state_bytes_per_token as f64;
         let local_position = neighbors.get_position();
         let mut candidates = Vec::new();
         let mut holder_counts = vec![0; blocks.len()];
@@ -157,7 +160,7 @@ impl FloodLocator {
                 .collect();
             candidates.push(Candidate { peer, blocks });
         }
-        Some(candidates)
+        candidates
     }
 
     /// Probes all of `peers` in the background, and yields their replies.

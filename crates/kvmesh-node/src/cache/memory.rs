@@ -5,8 +5,6 @@ use std::collections::{BTreeSet, VecDeque};
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 
-use super::count_payload_bytes;
-
 /// What a box with 512 MB can spare beside the model and its context.
 pub const MEMORY_TIER_BYTES: usize = 32 << 20;
 /// Leaves room for conversations.
@@ -116,4 +114,15 @@ impl MemoryTier {
         }
         self.is_group_full = false;
     }
+}
+
+pub fn count_payload_bytes<'a>(
+    blocks: impl IntoIterator<Item = &'a VerifiedBlock>,
+    padding_bytes_per_token: usize,
+) -> usize {
+    (blocks.into_iter().map(|block| {
+        block.header().count_payload_bytes()
+            + usize::from(block.id().token_count) * padding_bytes_per_token
+    }))
+    .sum()
 }

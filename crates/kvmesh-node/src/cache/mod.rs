@@ -1,105 +1,120 @@
-//! The local cache: a small memory tier in front of the store, and the task that decides which
-//! blocks reach flash.
+//! The local cache: a small memory tier in front of the store, and the queue of blocks that wait
+//! for flash.
 
-mod eviction;
-mod memory;
-mod pinning;
-mod saver;
-mod usage;
-pub mod valuation;
+mod coverage;
+pub mod memory;
+pub mod usage;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_core::budget::{Budget, BudgetLimit};
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, KeyHash};
 use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateVersion;
 use kvmesh_core::trace::LookupId;
 use kvmesh_platform::ReadPriority;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, watch};
 
-pub use memory::MEMORY_TIER_BYTES;
-pub use saver::run_saver;
-pub use usage::UsageTable;
+use self::memory::{MemoryTier, count_payload_bytes};
+use self::usage::UsageTable;
+use crate::environment::Environment;
+use crate::trust::Trust;
 
-use crate::shared::Shared;
-use memory::MemoryTier;
-
-/// Offers that may wait for slow flash. Further ones are dropped, because each pins its blocks.
-const OFFER_QUEUE_CAPACITY: usize = 4;
+/// Write requests that may wait for slow flash. Further ones are dropped, because each pins its blocks.
+const WRITE_QUEUE_CAPACITY: usize = 4;
 /// The state that may wait for flash, exceeded by at most one block. The rest stays in the engine.
-const MAX_OFFERED_BYTES: usize = 24 << 20;
-/// Background work can fill the default cache at once, and then writes at most 0.8 GB a day.
-pub const BACKGROUND_WRITE_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 1200e6,
-    refill_per_s: 800e6 / 86_400.0,
-};
-
-/// The part of the cache that survives a restart.
-#[derive(Default, Serialize, Deserialize)]
-pub struct CacheHistory {
-    pub usage: UsageTable,
-    pub background_compute: Budget,
-    pub background_writes: Budget,
-}
+const MAX_PENDING_WRITE_BYTES: usize = 24 << 20;
 
 /// Blocks that the cache may save if they are worth their flash.
-pub struct Offer {
+pub struct WriteRequest {
     pub blocks: Vec<VerifiedBlock>,
     pub is_background: bool,
     /// A use to report to the rendezvous box once the blocks are saved.
     pub template_use: Option<(TemplateVersion, LookupId)>,
 }
 
-pub struct Cache {
-    pub budget_bytes: u64,
-    padding_bytes_per_token: usize,
-    pub memory: Mutex<MemoryTier>,
-    pub history: Mutex<CacheHistory>,
-    pub pinned_blocks: Mutex<Arc<BTreeSet<KeyHash>>>,
-    pub staging_changed: Notify,
-    pub group_saved: Notify,
-    /// Held from an admission decision until its last write.
-    writer: tokio::sync::Mutex<()>,
-    offers: mpsc::Sender<Offer>,
-    /// The payload of the offers that the saver has not finished.
-    offered_bytes: watch::Sender<usize>,
+/// Finds and reads cached blocks. The saver decides which of them reach flash.
+pub struct BlockCache {
+    env: Arc<Environment>,
+    trust: Arc<Trust>,
+    budget_bytes: u64,
+    memory: Mutex<MemoryTier>,
+    usage: Mutex<UsageTable>,
+    pinned_blocks: Mutex<Arc<BTreeSet<KeyHash>>>,
+    staging_changed: Notify,
+    write_requests: mpsc::Sender<WriteRequest>,
+    /// The payload of the write requests that the saver has not finished.
+    pending_write_bytes: watch::Sender<usize>,
 }
 
-impl Cache {
+impl BlockCache {
+    /// Also returns the receiver of the write requests, for the saver.
     pub fn new(
+        env: Arc<Environment>,
+        trust: Arc<Trust>,
         budget_bytes: u64,
-        padding_bytes_per_token: usize,
-        history: CacheHistory,
-    ) -> (Self, mpsc::Receiver<Offer>) {
-        let (offers, receiver) = mpsc::channel(OFFER_QUEUE_CAPACITY);
-        let history = Mutex::new(history);
-        (
-            Self {
-                budget_bytes,
-                padding_bytes_per_token,
-                memory: Mutex::new(MemoryTier::new(padding_bytes_per_token)),
-                history,
-                pinned_blocks: Mutex::default(),
-                staging_changed: Notify::new(),
-                group_saved: Notify::new(),
-                writer: tokio::sync::Mutex::default(),
-                offers,
-                offered_bytes: watch::Sender::new(0),
-            },
-            receiver,
-        )
+        usage: UsageTable,
+    ) -> (Self, mpsc::Receiver<WriteRequest>) {
+        let (write_requests, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
+        let cache = Self {
+            memory: Mutex::new(MemoryTier::new(env.model_info.padding_bytes_per_token)),
+            env,
+            trust,
+            budget_bytes,
+            usage: Mutex::new(usage),
+            pinned_blocks: Mutex::default(),
+            staging_changed: Notify::new(),
+            write_requests,
+            pending_write_bytes: watch::Sender::new(0),
+        };
+        (cache, receiver)
+    }
+
+    pub fn budget_bytes(&self) -> u64 {
+        self.budget_bytes
+    }
+
+    pub fn lock_usage(&self) -> MutexGuard<'_, UsageTable> {
+        self.usage.lock()
+    }
+
+    pub fn lock_memory_tier(&self) -> MutexGuard<'_, MemoryTier> {
+        self.memory.lock()
+    }
+
+    pub fn get_pinned_blocks(&self) -> Arc<BTreeSet<KeyHash>> {
+        self.pinned_blocks.lock().clone()
+    }
+
+    pub fn set_pinned_blocks(&self, key_hashes: Arc<BTreeSet<KeyHash>>) {
+        *self.pinned_blocks.lock() = key_hashes;
+    }
+
+    pub fn notify_staging_change(&self) {
+        self.staging_changed.notify_one();
+    }
+
+    pub async fn wait_for_staging_change(&self) {
+        self.staging_changed.notified().await;
+    }
+
+    pub fn count_payload_bytes(&self, blocks: &[VerifiedBlock]) -> usize {
+        count_payload_bytes(blocks, self.env.model_info.padding_bytes_per_token)
+    }
+
+    /// Declares that the saver has finished a write request with `payload_bytes`.
+    pub fn finish_write_request(&self, payload_bytes: usize) {
+        self.pending_write_bytes
+            .send_modify(|bytes| *bytes -= payload_bytes);
     }
 
     /// Keeps copies for the next group, or offers them at once if they do not fit it.
     pub fn stage_blocks(&self, blocks: Vec<VerifiedBlock>) {
         if !self.memory.lock().stage_blocks(&blocks) {
-            self.offer_blocks(Offer {
+            self.request_write(WriteRequest {
                 blocks,
                 is_background: true,
                 template_use: None,
@@ -108,47 +123,34 @@ impl Cache {
         self.staging_changed.notify_one();
     }
 
-    pub fn offer_blocks(&self, offer: Offer) {
-        let Ok(permit) = self.offers.try_reserve() else {
+    pub fn request_write(&self, request: WriteRequest) {
+        let Ok(permit) = self.write_requests.try_reserve() else {
             tracing::debug!("flash is too slow; blocks stay unsaved");
             return;
         };
-        let payload_bytes = count_payload_bytes(&offer.blocks, self.padding_bytes_per_token);
-        self.offered_bytes
+        let payload_bytes = self.count_payload_bytes(&request.blocks);
+        self.pending_write_bytes
             .send_modify(|bytes| *bytes += payload_bytes);
-        permit.send(offer);
+        permit.send(request);
     }
 
-    pub fn count_free_offer_bytes(&self) -> usize {
-        MAX_OFFERED_BYTES.saturating_sub(*self.offered_bytes.borrow())
+    pub fn count_free_write_bytes(&self) -> usize {
+        MAX_PENDING_WRITE_BYTES.saturating_sub(*self.pending_write_bytes.borrow())
     }
 
-    pub fn has_offered_blocks(&self) -> bool {
-        *self.offered_bytes.borrow() > 0
+    pub fn has_pending_writes(&self) -> bool {
+        *self.pending_write_bytes.borrow() > 0
     }
 
-    pub async fn wait_for_offered_blocks(&self) {
+    pub async fn wait_for_pending_writes(&self) {
         // The sender is a field, so the channel cannot close.
         let _ = self
-            .offered_bytes
+            .pending_write_bytes
             .subscribe()
             .wait_for(|bytes| *bytes == 0)
             .await;
     }
-}
 
-fn count_payload_bytes<'a>(
-    blocks: impl IntoIterator<Item = &'a VerifiedBlock>,
-    padding_bytes_per_token: usize,
-) -> usize {
-    (blocks.into_iter().map(|block| {
-        block.header().count_payload_bytes()
-            + usize::from(block.id().token_count) * padding_bytes_per_token
-    }))
-    .sum()
-}
-
-impl Shared {
     /// The longest cached block of `layout` that contains `position`.
     pub fn find_cached_block(&self, layout: &Layout, position: usize) -> Option<BlockId> {
         let start = position - position % BLOCK_TOKENS;
@@ -159,38 +161,39 @@ impl Shared {
         };
         get_if_cached(start + BLOCK_TOKENS).or_else(|| {
             let parent = layout.get_parent(position);
-            let unsaved_siblings = self.cache.memory.lock().list_children(&parent);
-            let ends: BTreeSet<usize> = (self.store.list_child_token_counts(&parent).into_iter())
-                .chain(unsaved_siblings.iter().map(|id| id.token_count))
-                .map(|token_count| start + usize::from(token_count))
-                .collect();
+            let unsaved_siblings = self.memory.lock().list_children(&parent);
+            let ends: BTreeSet<usize> =
+                (self.env.store.list_child_token_counts(&parent).into_iter())
+                    .chain(unsaved_siblings.iter().map(|id| id.token_count))
+                    .map(|token_count| start + usize::from(token_count))
+                    .collect();
             ends.into_iter().rev().find_map(get_if_cached)
         })
     }
 
     /// Whether the block is on flash, or staged for it.
     pub fn is_held(&self, id: &BlockId) -> bool {
-        self.store.get(&id.key).is_some() || self.cache.memory.lock().is_staged(id)
+        self.env.store.get(&id.key).is_some() || self.memory.lock().is_staged(id)
     }
 
     pub fn is_cached(&self, id: &BlockId) -> bool {
-        self.store.get(&id.key).is_some() || self.cache.memory.lock().get(&id.key).is_some()
+        self.env.store.get(&id.key).is_some() || self.memory.lock().get(&id.key).is_some()
     }
 
     /// Removes a block that rests on a signer that is no longer trusted. A quarantined block is a
     /// miss, and keeps its file.
     pub async fn read_cached_block(
-        self: &Arc<Self>,
+        &self,
         id: &BlockId,
         priority: ReadPriority,
     ) -> Option<VerifiedBlock> {
-        let stored_block = self.store.read_with_priority(&id.key, priority).await;
-        self.quarantine_legacy_blocks();
+        let stored_block = self.env.store.read_with_priority(&id.key, priority).await;
+        self.trust.quarantine_legacy_blocks();
         let stored_block = stored_block.filter(|block| {
-            !block.provenance().has_unrecorded_source || self.store.get(&id.key).is_some()
+            !block.provenance().has_unrecorded_source || self.env.store.get(&id.key).is_some()
         });
-        let block = stored_block.or_else(|| self.cache.memory.lock().get(&id.key))?;
-        if self.is_trusted(block.provenance()) {
+        let block = stored_block.or_else(|| self.memory.lock().get(&id.key))?;
+        if self.trust.is_trusted(block.provenance()) {
             return Some(block);
         }
         // The first poll updates the index. The deletion queues behind the prompt that is reading.
@@ -199,7 +202,7 @@ impl Shared {
     }
 
     pub async fn remove_cached_block(&self, id: &BlockId) {
-        self.cache.memory.lock().remove(&id.key);
-        self.store.remove(&id.key).await;
+        self.memory.lock().remove(&id.key);
+        self.env.store.remove(&id.key).await;
     }
 }

@@ -1,19 +1,29 @@
 //! The advertisements of all rendezvous boxes, indexed by template.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 use std::sync::Arc;
 
+use derive_new::new;
 use kvmesh_core::attestation::ASKED_VERIFIER_COUNT;
 use kvmesh_core::codec::decode;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::{Advertisement, MAX_USE_COUNT, TemplateText, TemplateVersion};
+use kvmesh_core::trace::LookupId;
 use kvmesh_net::mesh::MemberRecord;
+use parking_lot::Mutex;
 
-use crate::shared::Shared;
-use crate::templates::PublishedText;
+use crate::cache::BlockCache;
+use crate::environment::Environment;
+use crate::templates::TemplateRegistry;
+use crate::templates::published::PublishedText;
+use crate::trust::Trust;
+
+/// Gives a count within about 12 %.
+const SAMPLE_SIZE: u64 = 64;
 
 #[derive(Default)]
-pub struct Advertisements {
+pub struct AdvertisementIndex {
     by_slot: BTreeMap<(NodeId, u16), TemplateVersion>,
     /// If several boxes advertise a template, as during a partition, the latest of its rendezvous
     /// boxes counts.
@@ -25,7 +35,7 @@ pub struct Advertisements {
     pub change_count: u64,
 }
 
-impl Advertisements {
+impl AdvertisementIndex {
     /// The advertisement, and the box that has its text.
     pub fn get(&self, version: &TemplateVersion) -> Option<(NodeId, Arc<Advertisement>)> {
         self.by_template
@@ -128,19 +138,34 @@ impl Advertisements {
     }
 }
 
-impl Shared {
+/// Validates advertisements against the texts and members that this box knows.
+#[derive(new)]
+pub struct Advertisements {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    trust: Arc<Trust>,
+    cache: Arc<BlockCache>,
+    #[new(default)]
+    index: Mutex<AdvertisementIndex>,
+}
+
+impl Advertisements {
     /// Whether this box has the same text of the template's base.
     fn is_current(&self, template: &Advertisement) -> bool {
-        template
-            .base
-            .is_none_or(|base| !self.published.lock().find_by_anchor(base).is_empty())
+        template.base.is_none_or(|base| {
+            !self
+                .templates
+                .get_published_index()
+                .find_by_anchor(base)
+                .is_empty()
+        })
     }
 
     /// Whether `template` describes a published text, and not just claims to.
     pub fn is_published_advertisement(&self, template: &Advertisement) -> bool {
         (self
-            .published
-            .lock()
+            .templates
+            .get_published_index()
             .find_by_anchor(template.version.anchor)
             .iter())
         .any(|text| {
@@ -152,20 +177,15 @@ impl Shared {
 
     /// After an edit, moves the advertisements of the texts that this box has to the new base. It can
     /// then recompute its copies at once, while the new advertisements wait for airtime.
-    pub fn rebase_advertisements(&self) {
-        let entries: Vec<_> = self
-            .demand
-            .advertisements
-            .lock()
-            .by_template
-            .values()
-            .cloned()
-            .collect();
+    /// Returns the new versions.
+    pub fn rebase_advertisements(&self) -> Vec<TemplateVersion> {
+        let mut versions = Vec::new();
+        let entries: Vec<_> = self.index.lock().by_template.values().cloned().collect();
         for (slot, previous) in entries {
             if previous.is_marked()
                 && !self.is_current(&previous)
-                && let Some(text) = self.library.get_text(&previous.version.id)
-                && let Some(template) = self.resolve_template(text)
+                && let Some(text) = self.templates.library().get_text(&previous.version.id)
+                && let Some(template) = self.templates.resolve_template(text)
                 && self.get_advertisement(&template.version).is_none()
             {
                 let advertisement = Advertisement {
@@ -173,13 +193,11 @@ impl Shared {
                     sponsor: previous.sponsor,
                     ..Advertisement::new(template.version, template.base, &template.layout)
                 };
-                self.demand
-                    .advertisements
-                    .lock()
-                    .set_slot(slot, Some(advertisement));
-                self.handle_advertisement(template.version, None);
+                self.index.lock().set_slot(slot, Some(advertisement));
+                versions.push(template.version);
             }
         }
+        versions
     }
 
     /// A current advertisement, and its signer.
@@ -187,7 +205,7 @@ impl Shared {
         &self,
         version: &TemplateVersion,
     ) -> Option<(NodeId, Arc<Advertisement>)> {
-        let entry = self.demand.advertisements.lock().get(version);
+        let entry = self.index.lock().get(version);
         entry.filter(|(_, template)| self.is_current(template))
     }
 
@@ -196,7 +214,7 @@ impl Shared {
         &self,
         is_selected: impl Fn(&Advertisement) -> bool,
     ) -> Vec<Arc<Advertisement>> {
-        let mut templates: Vec<_> = (self.demand.advertisements.lock().by_template.values())
+        let mut templates: Vec<_> = (self.index.lock().by_template.values())
             .filter(|(_, template)| is_selected(template))
             .map(|(_, template)| template.clone())
             .collect();
@@ -207,18 +225,27 @@ impl Shared {
     /// Any box may be a rendezvous box under an older member list, but must not replace another's
     /// advertisement: it could withdraw the most popular templates that way.
     fn may_advertise(&self, signer: NodeId, version: &TemplateVersion) -> bool {
-        let current = self.demand.advertisements.lock().get(version);
+        let current = self.index.lock().get(version);
         current.is_none_or(|(current_signer, _)| current_signer == signer)
-            || self.select_advertisers(version.anchor).contains(&signer)
+            || self
+                .trust
+                .select_advertisers(version.anchor)
+                .contains(&signer)
     }
 
     /// Completes this box's certificate with the signatures in the template's advertisement.
     pub fn apply_advertised_attestations(&self, version: TemplateVersion) -> Option<()> {
-        let (_, advertisement) = self.demand.advertisements.lock().get(&version)?;
+        let (_, advertisement) = self.index.lock().get(&version)?;
         // Counting first saves ranking the verifiers in the usual case.
-        let attestation_count = self.library.get_certificate(version)?.attestations().len();
-        if attestation_count < ASKED_VERIFIER_COUNT + 1 || !self.is_attested(version) {
-            self.store_attestations(version, &advertisement.attestations);
+        let attestation_count = self
+            .templates
+            .library()
+            .get_certificate(version)?
+            .attestations()
+            .len();
+        if attestation_count < ASKED_VERIFIER_COUNT + 1 || !self.trust.is_attested(version) {
+            self.trust
+                .store_attestations(version, &advertisement.attestations);
         }
         Some(())
     }
@@ -228,9 +255,9 @@ impl Shared {
         &self,
         record: &MemberRecord,
     ) -> Option<(TemplateVersion, Option<TemplateText>)> {
-        let signer = self.mesh.as_ref()?.get_member(&record.signer);
+        let signer = self.env.mesh.as_ref()?.get_member(&record.signer);
         let is_compatible =
-            signer.is_none_or(|signer| signer.fingerprint == self.key_space.fingerprint);
+            signer.is_none_or(|signer| signer.fingerprint == self.env.key_space.fingerprint);
         let mut advertisement = decode::<Advertisement>(&record.body)
             .ok()
             .filter(|advertisement| is_compatible && advertisement.is_well_formed())
@@ -239,10 +266,34 @@ impl Shared {
             advertisement.use_count = advertisement.use_count.min(MAX_USE_COUNT);
             (advertisement.version, advertisement.trending_text.take())
         });
-        self.demand
-            .advertisements
+        self.index
             .lock()
             .set_slot((record.signer, record.slot), advertisement);
         result
+    }
+
+    /// Holds a lock until the result is dropped.
+    pub fn get_index(&self) -> impl Deref<Target = AdvertisementIndex> {
+        self.index.lock()
+    }
+
+    /// Whether a box cannot keep every known template, so that neighbors must divide them.
+    pub fn is_flash_scarce(&self) -> bool {
+        let token_count = self.index.lock().marked_token_count
+            + self.templates.get_published_index().count_tokens();
+        token_count as f64 > self.env.convert_to_tokens(self.cache.budget_bytes() as f64)
+    }
+
+    /// The number of uses that one stands for. Those of a popular template are sampled by their
+    /// `lookup_id`, so that its rendezvous box gets no more reports than any other.
+    pub fn get_sample_weight(&self, version: TemplateVersion, lookup_id: LookupId) -> u64 {
+        let advertisement = self.index.lock().get(&version);
+        let use_count = advertisement.map_or(0, |(_, template)| template.use_count as u64);
+        let period = (use_count / SAMPLE_SIZE).max(1);
+        if lookup_id.is_multiple_of(period) {
+            period
+        } else {
+            0
+        }
     }
 }

@@ -2,14 +2,18 @@
 //! can check an advertised count, so a member could otherwise claim both for unused templates.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use derive_new::new;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::Advertisement;
 use kvmesh_net::rate_limiter::RateLimiter;
 use parking_lot::Mutex;
 
-use crate::shared::Shared;
+use super::advertisements::Advertisements;
+use crate::cache::BlockCache;
+use crate::environment::Environment;
 
 /// In seconds of engine time: a tenth of the background budget at once, and a quarter of its rate.
 const COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
@@ -23,35 +27,36 @@ const FULL_CHARGE_MEMBER_COUNT: usize = 16;
 /// A member's first template may be larger.
 const FLASH_SHARE: f64 = 0.5;
 
-pub struct MemberBudgets(Mutex<RateLimiter<NodeId>>);
-
-impl Default for MemberBudgets {
-    fn default() -> Self {
-        Self(Mutex::new(RateLimiter::new(COMPUTE_LIMIT)))
-    }
+#[derive(new)]
+pub struct MemberShares {
+    env: Arc<Environment>,
+    cache: Arc<BlockCache>,
+    advertisements: Arc<Advertisements>,
+    #[new(value = "Mutex::new(RateLimiter::new(COMPUTE_LIMIT))")]
+    limiter: Mutex<RateLimiter<NodeId>>,
 }
 
-impl Shared {
+impl MemberShares {
     pub fn is_member_share_spent(&self, member: NodeId) -> bool {
-        self.demand.member_budgets.0.lock().is_exhausted(&member)
+        self.limiter.lock().is_exhausted(&member)
     }
 
     /// Charges `member` for a job of `token_count` tokens, unless its share is spent.
     pub fn admit_member_job(&self, member: NodeId, token_count: usize) -> bool {
-        let member_count = self.count_members();
+        let member_count = self.env.count_members();
         let weight = (member_count as f64 / FULL_CHARGE_MEMBER_COUNT as f64).min(1.0);
-        let duration_s = token_count as f64 / self.get_prefill_tokens_per_s();
-        let mut budgets = self.demand.member_budgets.0.lock();
+        let duration_s = token_count as f64 / self.env.get_prefill_tokens_per_s();
+        let mut budgets = self.limiter.lock();
         budgets.try_spend(member, weight * duration_s.max(MIN_JOB_DURATION_S))
     }
 
     /// The advertiser and the sponsor of a marked template. The operator's templates have no limit.
-    pub(super) fn list_paying_members(
+    pub fn list_paying_members(
         &self,
         advertiser: NodeId,
         template: &Advertisement,
     ) -> BTreeSet<NodeId> {
-        let is_marked = !self.is_published_advertisement(template);
+        let is_marked = !self.advertisements.is_published_advertisement(template);
         template
             .sponsor
             .into_iter()
@@ -61,14 +66,15 @@ impl Shared {
     }
 
     /// Whether a copy of `template` fits the shares of `member`, beside its other templates.
-    pub(super) fn fits_member_share(&self, member: &NodeId, template: &Advertisement) -> bool {
-        let share_tokens = FLASH_SHARE * self.convert_to_tokens(self.cache.budget_bytes as f64);
-        let staged_hashes = self.cache.memory.lock().list_staged_hashes();
+    pub fn fits_member_share(&self, member: &NodeId, template: &Advertisement) -> bool {
+        let share_tokens =
+            FLASH_SHARE * self.env.convert_to_tokens(self.cache.budget_bytes() as f64);
+        let staged_hashes = self.cache.lock_memory_tier().list_staged_hashes();
 
-        let templates = self.demand.advertisements.lock().list_by_member(member);
+        let templates = self.advertisements.get_index().list_by_member(member);
         let blocks: BTreeMap<_, _> = (templates.iter().flat_map(|other| other.iter_blocks()))
             .filter(|(key_hash, ..)| {
-                self.store.contains_hash(*key_hash) || staged_hashes.contains(key_hash)
+                self.env.store.contains_hash(*key_hash) || staged_hashes.contains(key_hash)
             })
             .chain(template.iter_blocks())
             .map(|(key_hash, _, token_count)| (key_hash, token_count))

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use derive_new::new;
 use kvmesh_core::codec::{decode, decode_versioned, encode, encode_versioned};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::{
@@ -14,12 +15,16 @@ use kvmesh_core::template::{
 use kvmesh_net::transport::{Datagram, Priority, SAFE_DATAGRAM_BYTES, Service};
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::shared::Shared;
-use crate::templates::Template;
+use super::advertisements::Advertisements;
+use super::advertiser::Advertiser;
+use super::pacing::Pacer;
+use crate::environment::Environment;
+use crate::templates::{Template, TemplateRegistry};
 
 const FORMAT_VERSION: u8 = 1;
 /// Leaves room for the other fields of a [`Message::Chunk`].
@@ -49,13 +54,28 @@ enum Message {
 }
 
 /// The chunks that arrived ahead of their request, for each pull in progress.
-pub type PushedChunks = BTreeMap<(NodeId, TemplateId), BTreeMap<u8, Bytes>>;
+type PushedChunks = BTreeMap<(NodeId, TemplateId), BTreeMap<u8, Bytes>>;
 
-impl Shared {
+#[derive(new)]
+pub struct TextExchange {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    advertisements: Arc<Advertisements>,
+    pacer: Arc<Pacer>,
+    advertiser: Arc<Advertiser>,
+    #[new(default)]
+    pushed_chunks: Mutex<PushedChunks>,
+}
+
+impl TextExchange {
     pub fn find_text(&self, template_id: &TemplateId) -> Option<Arc<TemplateText>> {
-        let find_advertised = || self.demand.rendezvous_table.lock().get_text(template_id);
-        (self.library.get_text(template_id).or_else(find_advertised))
-            .filter(|_| !self.library.is_withdrawn(template_id))
+        let find_advertised = || self.advertiser.lock_table().get_text(template_id);
+        (self
+            .templates
+            .library()
+            .get_text(template_id)
+            .or_else(find_advertised))
+        .filter(|_| !self.templates.library().is_withdrawn(template_id))
     }
 
     /// Resolves the template with its text from this box or from `source`, and keeps that text. The
@@ -66,17 +86,22 @@ impl Shared {
         version: TemplateVersion,
     ) -> Option<Arc<Template>> {
         let template = match (
-            self.resolve_published(version.anchor),
+            self.templates.resolve_published(version.anchor),
             self.find_text(&version.id),
         ) {
             (Some(template), _) => template,
-            (None, Some(text)) => self.resolve_template(text)?,
-            (None, None) => {
-                self.resolve_template(Arc::new(self.pull_text(source, version.id).await?))?
-            }
+            (None, Some(text)) => self.templates.resolve_template(text)?,
+            (None, None) => self
+                .templates
+                .resolve_template(Arc::new(self.pull_text(source, version.id).await?))?,
         };
         (template.version == version).then_some(())?;
-        (self.library).insert_text(version.id, &template.text, false, self.get_uptime_s());
+        (self.templates.library()).insert_text(
+            version.id,
+            &template.text,
+            false,
+            self.env.get_uptime_s(),
+        );
         Some(template)
     }
 
@@ -87,20 +112,20 @@ impl Shared {
         advertiser: NodeId,
         advertisement: &Advertisement,
     ) -> Option<Arc<Template>> {
-        let (peers, neighbor_rates) = (self.peers.as_ref()?, self.list_neighbor_rates());
+        let (peers, neighbor_rates) = (self.env.peers.as_ref()?, self.env.list_neighbor_rates());
         let holder = (advertisement.key_hashes.iter().rev()).find_map(|key_hash| {
             peers
                 .summaries
                 .find_first_holder(*key_hash, &neighbor_rates)
         });
-        let guess_count = if self.is_flash_scarce() {
+        let guess_count = if self.advertisements.is_flash_scarce() {
             0
         } else {
             NEIGHBOR_GUESS_COUNT
         };
         let near_neighbors = &neighbor_rates[..neighbor_rates.len() / 2];
         let guesses: Vec<_> = near_neighbors
-            .sample(&mut *self.rng.lock(), guess_count)
+            .sample(&mut *self.env.lock_rng(), guess_count)
             .copied()
             .collect();
         let sources: Vec<_> = holder
@@ -118,19 +143,24 @@ impl Shared {
     }
 
     async fn pull_text(&self, source: NodeId, template_id: TemplateId) -> Option<TemplateText> {
-        let peers = self.peers.as_ref().filter(|_| source != self.local_id())?;
+        let peers = self
+            .env
+            .peers
+            .as_ref()
+            .filter(|_| source != self.env.local_id())?;
         let priority = if peers.neighbors.is_reachable(&source) {
             Priority::Background
         } else {
             Priority::DistantExpedited
         };
-        let (pushed_chunks, pull_key) = (&self.demand.pushed_chunks, (source, template_id));
+        let (pushed_chunks, pull_key) = (&self.pushed_chunks, (source, template_id));
         pushed_chunks.lock().entry(pull_key).or_default();
         let mut bytes = Vec::new();
         for chunk_index in 0..=(MAX_ENCODED_TEXT_BYTES / CHUNK_BYTES) as u8 {
             let mut chunk = (pushed_chunks.lock().get_mut(&pull_key))
                 .and_then(|chunks| chunks.remove(&chunk_index));
-            self.charge_packets(if chunk.is_some() { 1.0 } else { 2.0 });
+            self.pacer
+                .charge_packets(if chunk.is_some() { 1.0 } else { 2.0 });
             if chunk.is_none() {
                 let request = encode_versioned(
                     FORMAT_VERSION,
@@ -169,74 +199,71 @@ fn decompress_text(bytes: &[u8]) -> Option<TemplateText> {
     decode(&decompress_to_vec_with_limit(bytes, MAX_ENCODED_TEXT_BYTES).ok()?).ok()
 }
 
-pub async fn run_text_server(shared: Arc<Shared>, mut requests: mpsc::Receiver<Datagram>) {
-    // A text is requested in consecutive chunks, and often by several neighbors in a row.
-    let mut last_text = (None, Vec::new());
-    while let Some(Datagram {
-        peer,
-        payload,
-        responder,
-    }) = requests.recv().await
-    {
-        match (
-            decode_versioned(FORMAT_VERSION, &payload),
+impl TextExchange {
+    pub async fn run_text_server(self: Arc<Self>, mut requests: mpsc::Receiver<Datagram>) {
+        // A text is requested in consecutive chunks, and often by several neighbors in a row.
+        let mut last_text = (None, Vec::new());
+        while let Some(Datagram {
+            peer,
+            payload,
             responder,
-            &shared.mesh,
-        ) {
-            (
-                Ok(Message::Request {
-                    template_id,
-                    chunk_index,
-                }),
-                Some(responder),
-                Some(mesh),
-            ) => {
-                let text = shared.find_text(&template_id);
-                if text != last_text.0 {
-                    let bytes = text.as_deref().map(compress_text).unwrap_or_default();
-                    last_text = (text, bytes);
-                }
-                let mut chunks =
-                    (last_text.1.chunks(CHUNK_BYTES).zip(0..u8::MAX)).skip(chunk_index.into());
-                let response = chunks.next().map_or(&[][..], |(bytes, _)| bytes);
-                // A request inside a window repairs a loss, and a congested channel needs the pacing of requests.
-                let pushes = chunk_index.is_multiple_of(WINDOW_CHUNK_COUNT)
-                    && !mesh.transport().is_congested();
-                for (bytes, chunk_index) in chunks
-                    .take(usize::from(WINDOW_CHUNK_COUNT - 1))
-                    .filter(|_| pushes)
-                {
-                    let chunk = Message::Chunk {
+        }) = requests.recv().await
+        {
+            match (
+                decode_versioned(FORMAT_VERSION, &payload),
+                responder,
+                &self.env.mesh,
+            ) {
+                (
+                    Ok(Message::Request {
                         template_id,
                         chunk_index,
-                        bytes: Bytes::copy_from_slice(bytes),
-                    };
-                    mesh.transport().send(
-                        peer,
-                        Service::Texts,
-                        &encode_versioned(FORMAT_VERSION, &chunk),
-                    );
+                    }),
+                    Some(responder),
+                    Some(mesh),
+                ) => {
+                    let text = self.find_text(&template_id);
+                    if text != last_text.0 {
+                        let bytes = text.as_deref().map(compress_text).unwrap_or_default();
+                        last_text = (text, bytes);
+                    }
+                    let mut chunks =
+                        (last_text.1.chunks(CHUNK_BYTES).zip(0..u8::MAX)).skip(chunk_index.into());
+                    let response = chunks.next().map_or(&[][..], |(bytes, _)| bytes);
+                    // A request inside a window repairs a loss, and a congested channel needs the pacing of requests.
+                    let pushes = chunk_index.is_multiple_of(WINDOW_CHUNK_COUNT)
+                        && !mesh.transport().is_congested();
+                    for (bytes, chunk_index) in chunks
+                        .take(usize::from(WINDOW_CHUNK_COUNT - 1))
+                        .filter(|_| pushes)
+                    {
+                        let chunk = Message::Chunk {
+                            template_id,
+                            chunk_index,
+                            bytes: Bytes::copy_from_slice(bytes),
+                        };
+                        mesh.transport().send(
+                            peer,
+                            Service::Texts,
+                            &encode_versioned(FORMAT_VERSION, &chunk),
+                        );
+                    }
+                    responder.respond(response);
                 }
-                responder.respond(response);
-            }
-            (
-                Ok(Message::Chunk {
-                    template_id,
-                    chunk_index,
-                    bytes,
-                }),
-                ..,
-            ) => {
-                if let Some(chunks) = shared
-                    .demand
-                    .pushed_chunks
-                    .lock()
-                    .get_mut(&(peer, template_id))
-                {
-                    chunks.insert(chunk_index, bytes);
+                (
+                    Ok(Message::Chunk {
+                        template_id,
+                        chunk_index,
+                        bytes,
+                    }),
+                    ..,
+                ) => {
+                    if let Some(chunks) = self.pushed_chunks.lock().get_mut(&(peer, template_id)) {
+                        chunks.insert(chunk_index, bytes);
+                    }
                 }
+                _ => {}
             }
-            _ => {}
         }
     }
 }

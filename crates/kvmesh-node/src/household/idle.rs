@@ -1,7 +1,6 @@
 //! What an idle engine does for its own household. Only private blocks are cached, and nothing is
 //! fetched, so that no packet depends on it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::Token;
@@ -13,12 +12,11 @@ use kvmesh_engine::EngineError;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::State;
 use super::prefixes::Target;
-use crate::cache::Offer;
-use crate::context::Context;
+use super::{Household, State};
+use crate::cache::WriteRequest;
 use crate::prefill::{Goal, Prefill};
-use crate::shared::Shared;
+use crate::sequence::EngineSequence;
 
 /// In seconds of engine time: 0.9 % of a day, which the other background work leaves of its 10 %.
 /// The budgets are separate, because other boxes can observe when the shared one is exhausted.
@@ -37,215 +35,215 @@ pub struct Preparation {
     is_rebuild: bool,
 }
 
-/// Tokenizes one prefix, because that blocks the node's thread. Returns `false` if none is left.
-pub fn lay_out_next_prefix(shared: &Shared) -> bool {
-    let entries = &mut shared.household.state.lock().prefixes.entries;
-    let Some(entry) = entries.iter_mut().find(|entry| entry.targets.is_none()) else {
-        return false;
-    };
-    let create_target = |is_staged| {
-        Some(Target::new(
-            shared.lay_out_prefix(&entry.prefix, is_staged)?,
-            is_staged,
-        ))
-    };
-    entry.targets = Some(
-        [false, true]
-            .into_iter()
-            .filter_map(create_target)
-            .collect(),
-    );
-    true
-}
+impl Household {
+    /// Tokenizes one prefix, because that blocks the node's thread. Returns `false` if none is left.
+    pub fn lay_out_next_prefix(&self) -> bool {
+        let entries = &mut self.state.lock().prefixes.entries;
+        let Some(entry) = entries.iter_mut().find(|entry| entry.targets.is_none()) else {
+            return false;
+        };
+        let create_target = |is_staged| {
+            Some(Target::new(
+                self.lay_out_prefix(&entry.prefix, is_staged)?,
+                is_staged,
+            ))
+        };
+        entry.targets = Some(
+            [false, true]
+                .into_iter()
+                .filter_map(create_target)
+                .collect(),
+        );
+        true
+    }
 
-/// Next turns come first, then prefixes on texts in effect, then those on staged texts.
-pub fn find_preparation(shared: &Shared) -> Option<Preparation> {
-    let state = &mut *shared.household.state.lock();
-    let mut conversations: Vec<_> = state.conversations.iter_mut().collect();
-    conversations.sort_by_key(|conversation| std::cmp::Reverse(conversation.answer_bytes));
-    for conversation in conversations {
-        if let Some(step) = find_step(shared, &mut conversation.next_turn, false) {
-            return Some(step);
-        }
-    }
-    if !shared.policy.rebuilds_prefixes
-        || state
-            .rebuild_budget
-            .is_exhausted(REBUILD_LIMIT, shared.get_uptime_s())
-    {
-        return None;
-    }
-    let mut targets: Vec<_> = (state.prefixes.entries.iter_mut())
-        .filter(|entry| entry.is_recurring)
-        .flat_map(|entry| entry.targets.iter_mut().flatten())
-        .collect();
-    targets.sort_by_key(|target| target.is_staged);
-    targets
-        .into_iter()
-        .find_map(|target| find_step(shared, target, true))
-}
-
-fn find_step(shared: &Shared, target: &mut Target, is_rebuild: bool) -> Option<Preparation> {
-    let (layout, token_count) = (&target.layout, target.layout.tokens().len());
-    let start = target
-        .offered_tokens
-        .max(layout.boundaries().count_shared_tokens());
-    let position = shared.find_cached_end(layout, start);
-    if position + MIN_PRIVATE_PREAMBLE_TOKENS > token_count {
-        target.offered_tokens = token_count;
-        return None;
-    }
-    Some(Preparation {
-        layout: layout.clone(),
-        end: (position + 1)
-            .next_multiple_of(BLOCK_TOKENS)
-            .min(token_count),
-        is_rebuild,
-    })
-}
-
-pub async fn run_preparation(
-    shared: &Arc<Shared>,
-    context: &mut Context,
-    preparation: Preparation,
-    interrupt: &CancellationToken,
-) -> Result<(), EngineError> {
-    let Preparation {
-        layout,
-        end,
-        is_rebuild,
-    } = preparation;
-    // The offer queue is short, and would drop this step's blocks.
-    if interrupt
-        .run_until_cancelled(shared.cache.wait_for_offered_blocks())
-        .await
-        .is_none()
-    {
-        return Ok(());
-    }
-    let step = Layout::new(
-        &shared.key_space,
-        layout.tokens()[..end].to_vec(),
-        layout.boundaries(),
-    );
-    let started_at = Instant::now();
-    let result = Prefill::new(shared, context, &step, Goal::Prefix, interrupt)
-        .run_locally()
-        .await;
-    let is_complete = context.tokens().len() == end;
-    {
-        let State {
-            prefixes,
-            rebuild_budget,
-            conversations,
-            ..
-        } = &mut *shared.household.state.lock();
-        if is_rebuild {
-            let duration_s = started_at.elapsed().as_secs_f64();
-            rebuild_budget.spend(REBUILD_LIMIT, duration_s, shared.get_uptime_s());
-            shared.record_event(Event::BackgroundCompute { duration_s });
-        }
-        let targets =
-            (prefixes.entries.iter_mut()).flat_map(|entry| entry.targets.iter_mut().flatten());
-        let next_turns = conversations
-            .iter_mut()
-            .map(|conversation| &mut conversation.next_turn);
-        for target in targets
-            .chain(next_turns)
-            .filter(|target| target.layout.tokens() == layout.tokens())
-        {
-            if result.is_err() {
-                target.offered_tokens = layout.tokens().len();
-            } else if is_complete {
-                target.offered_tokens = end;
+    /// Next turns come first, then prefixes on texts in effect, then those on staged texts.
+    pub fn find_preparation(&self) -> Option<Preparation> {
+        let state = &mut *self.state.lock();
+        let mut conversations: Vec<_> = state.conversations.iter_mut().collect();
+        conversations.sort_by_key(|conversation| std::cmp::Reverse(conversation.answer_bytes));
+        for conversation in conversations {
+            if let Some(step) = self.find_step(&mut conversation.next_turn, false) {
+                return Some(step);
             }
         }
-    }
-    result?;
-    if is_complete {
-        shared
-            .cache
-            .history
-            .lock()
-            .usage
-            .record_new_private_blocks(&layout);
-        let mut ids = step.list_blocks();
-        ids.retain(|id| id.scope == Scope::Private);
-        shared.cache.offer_blocks(Offer {
-            blocks: context.cache_selected_blocks(shared, ids).await?,
-            is_background: false,
-            template_use: None,
-        });
-    }
-    Ok(())
-}
-
-/// Imports the cached prefix that is expected to save the next prompt the most tokens. Returns the
-/// time at which that choice may change.
-pub async fn preload_prefix(
-    shared: &Arc<Shared>,
-    context: &mut Context,
-    interrupt: &CancellationToken,
-) -> Result<Option<Instant>, EngineError> {
-    // Reading a prefix again costs far less than computing one again.
-    if !shared.policy.preloads_prefix || context.has_uncached_state(shared) {
-        return Ok(None);
-    }
-    let (layout, expiry) = select_prefix(shared, context.get_reusable_tokens());
-    if let Some(layout) = layout {
-        Prefill::new(shared, context, &layout, Goal::Prefix, interrupt)
-            .restore_prefix()
-            .await?;
-    }
-    Ok(expiry)
-}
-
-/// Returns the best cached prefix, unless `engine_tokens` are as good, and when that choice expires.
-fn select_prefix(shared: &Shared, engine_tokens: &[Token]) -> (Option<Layout>, Option<Instant>) {
-    let state = shared.household.state.lock();
-    let mut candidates = Vec::new();
-    for entry in &state.prefixes.entries {
-        // Most text is never seen a second time.
-        let weight = entry.use_count * if entry.is_recurring { 1.0 } else { 0.5 };
-        let targets = entry
-            .targets
-            .iter()
-            .flatten()
-            .filter(|target| !target.is_staged);
-        candidates.extend(targets.map(|target| (&target.layout, weight)));
-    }
-    // A follow-up is taken to be half as likely as a new conversation, and likelier after a long
-    // answer than after a title or a tag.
-    let weight = candidates
-        .iter()
-        .map(|(_, weight)| weight)
-        .sum::<f64>()
-        .max(1.0)
-        / 2.0;
-    let conversations = (state.conversations.iter())
-        .filter(|conversation| conversation.follow_up_deadline > Instant::now());
-    let total_bytes: usize = conversations
-        .clone()
-        .map(|conversation| conversation.answer_bytes)
-        .sum();
-    for conversation in conversations.clone() {
-        let share = conversation.answer_bytes as f64 / total_bytes as f64;
-        candidates.push((&conversation.next_turn.layout, weight * share));
-    }
-    let estimate_saving = |tokens: &[Token]| -> f64 {
-        (candidates.iter())
-            .map(|(layout, weight)| weight * count_common_tokens(layout.tokens(), tokens) as f64)
-            .sum()
-    };
-    let mut best = (estimate_saving(engine_tokens), None);
-    for (layout, _) in &candidates {
-        let saving = estimate_saving(&layout.tokens()[..shared.find_cached_end(layout, 0)]);
-        if saving > best.0 {
-            best = (saving, Some(*layout));
+        if !self.env.policy.rebuilds_prefixes
+            || state
+                .rebuild_budget
+                .is_exhausted(REBUILD_LIMIT, self.env.get_uptime_s())
+        {
+            return None;
         }
+        let mut targets: Vec<_> = (state.prefixes.entries.iter_mut())
+            .filter(|entry| entry.is_recurring)
+            .flat_map(|entry| entry.targets.iter_mut().flatten())
+            .collect();
+        targets.sort_by_key(|target| target.is_staged);
+        targets
+            .into_iter()
+            .find_map(|target| self.find_step(target, true))
     }
-    let expiry = conversations
-        .map(|conversation| conversation.follow_up_deadline)
-        .min();
-    (best.1.cloned(), expiry)
+
+    fn find_step(&self, target: &mut Target, is_rebuild: bool) -> Option<Preparation> {
+        let (layout, token_count) = (&target.layout, target.layout.tokens().len());
+        let start = target
+            .offered_tokens
+            .max(layout.boundaries().count_shared_tokens());
+        let position = self.cache.find_cached_end(layout, start);
+        if position + MIN_PRIVATE_PREAMBLE_TOKENS > token_count {
+            target.offered_tokens = token_count;
+            return None;
+        }
+        Some(Preparation {
+            layout: layout.clone(),
+            end: (position + 1)
+                .next_multiple_of(BLOCK_TOKENS)
+                .min(token_count),
+            is_rebuild,
+        })
+    }
+
+    pub async fn run_preparation(
+        &self,
+        sequence: &mut EngineSequence,
+        preparation: Preparation,
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError> {
+        let Preparation {
+            layout,
+            end,
+            is_rebuild,
+        } = preparation;
+        // The write queue is short, and would drop this step's blocks.
+        if interrupt
+            .run_until_cancelled(self.cache.wait_for_pending_writes())
+            .await
+            .is_none()
+        {
+            return Ok(());
+        }
+        let step = Layout::new(
+            &self.env.key_space,
+            layout.tokens()[..end].to_vec(),
+            layout.boundaries(),
+        );
+        let started_at = Instant::now();
+        let result = Prefill::new(&self.prefiller, sequence, &step, Goal::Prefix, interrupt)
+            .run_locally()
+            .await;
+        let is_complete = sequence.tokens().len() == end;
+        {
+            let State {
+                prefixes,
+                rebuild_budget,
+                conversations,
+                ..
+            } = &mut *self.state.lock();
+            if is_rebuild {
+                let duration_s = started_at.elapsed().as_secs_f64();
+                rebuild_budget.spend(REBUILD_LIMIT, duration_s, self.env.get_uptime_s());
+                self.env
+                    .record_event(Event::BackgroundCompute { duration_s });
+            }
+            let targets =
+                (prefixes.entries.iter_mut()).flat_map(|entry| entry.targets.iter_mut().flatten());
+            let next_turns = conversations
+                .iter_mut()
+                .map(|conversation| &mut conversation.next_turn);
+            for target in targets
+                .chain(next_turns)
+                .filter(|target| target.layout.tokens() == layout.tokens())
+            {
+                if result.is_err() {
+                    target.offered_tokens = layout.tokens().len();
+                } else if is_complete {
+                    target.offered_tokens = end;
+                }
+            }
+        }
+        result?;
+        if is_complete {
+            self.cache.lock_usage().record_new_private_blocks(&layout);
+            let mut ids = step.list_blocks();
+            ids.retain(|id| id.scope == Scope::Private);
+            self.cache.request_write(WriteRequest {
+                blocks: sequence.cache_selected_blocks(ids).await?,
+                is_background: false,
+                template_use: None,
+            });
+        }
+        Ok(())
+    }
+
+    /// Imports the cached prefix that is expected to save the next prompt the most tokens. Returns the
+    /// time at which that choice may change.
+    pub async fn preload_prefix(
+        &self,
+        sequence: &mut EngineSequence,
+        interrupt: &CancellationToken,
+    ) -> Result<Option<Instant>, EngineError> {
+        // Reading a prefix again costs far less than computing one again.
+        if !self.env.policy.preloads_prefix || sequence.has_uncached_state() {
+            return Ok(None);
+        }
+        let (layout, expiry) = self.select_prefix(sequence.get_reusable_tokens());
+        if let Some(layout) = layout {
+            Prefill::new(&self.prefiller, sequence, &layout, Goal::Prefix, interrupt)
+                .restore_prefix()
+                .await?;
+        }
+        Ok(expiry)
+    }
+
+    /// Returns the best cached prefix, unless `engine_tokens` are as good, and when that choice expires.
+    fn select_prefix(&self, engine_tokens: &[Token]) -> (Option<Layout>, Option<Instant>) {
+        let state = self.state.lock();
+        let mut candidates = Vec::new();
+        for entry in &state.prefixes.entries {
+            // Most text is never seen a second time.
+            let weight = entry.use_count * if entry.is_recurring { 1.0 } else { 0.5 };
+            let targets = entry
+                .targets
+                .iter()
+                .flatten()
+                .filter(|target| !target.is_staged);
+            candidates.extend(targets.map(|target| (&target.layout, weight)));
+        }
+        // A follow-up is taken to be half as likely as a new conversation, and likelier after a long
+        // answer than after a title or a tag.
+        let weight = candidates
+            .iter()
+            .map(|(_, weight)| weight)
+            .sum::<f64>()
+            .max(1.0)
+            / 2.0;
+        let conversations = (state.conversations.iter())
+            .filter(|conversation| conversation.follow_up_deadline > Instant::now());
+        let total_bytes: usize = conversations
+            .clone()
+            .map(|conversation| conversation.answer_bytes)
+            .sum();
+        for conversation in conversations.clone() {
+            let share = conversation.answer_bytes as f64 / total_bytes as f64;
+            candidates.push((&conversation.next_turn.layout, weight * share));
+        }
+        let estimate_saving = |tokens: &[Token]| -> f64 {
+            (candidates.iter())
+                .map(|(layout, weight)| {
+                    weight * count_common_tokens(layout.tokens(), tokens) as f64
+                })
+                .sum()
+        };
+        let mut best = (estimate_saving(engine_tokens), None);
+        for (layout, _) in &candidates {
+            let saving = estimate_saving(&layout.tokens()[..self.cache.find_cached_end(layout, 0)]);
+            if saving > best.0 {
+                best = (saving, Some(*layout));
+            }
+        }
+        let expiry = conversations
+            .map(|conversation| conversation.follow_up_deadline)
+            .min();
+        (best.1.cloned(), expiry)
+    }
 }

@@ -1,13 +1,14 @@
 //! Predicts the household's next prompts. Other boxes learn nothing of this, and the prefixes reach
 //! flash only encrypted. See journal/idle-preparation.md.
 
-mod idle;
+pub mod idle;
 mod prefixes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use derive_new::new;
 use kvmesh_core::Token;
 use kvmesh_core::budget::Budget;
 use kvmesh_core::codec::{decode, encode};
@@ -20,14 +21,11 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-pub use idle::{
-    Preparation, REBUILD_ALLOWANCE, find_preparation, lay_out_next_prefix, preload_prefix,
-    run_preparation,
-};
-
-use crate::shared::Shared;
-use crate::submission::lay_out_prompt;
-use prefixes::{Prefix, PrefixTable, Target};
+use self::prefixes::{Prefix, PrefixTable, Target};
+use crate::cache::BlockCache;
+use crate::environment::Environment;
+use crate::prefill::Prefiller;
+use crate::templates::TemplateRegistry;
 
 const FILE_PATH: &str = "state/household";
 const FORMAT_VERSION: u8 = 1;
@@ -38,13 +36,8 @@ const MAX_CONVERSATION_COUNT: usize = 6;
 /// How long after an answer its conversation is expected to continue.
 const FOLLOW_UP_PERIOD: Duration = Duration::from_secs(90);
 
-pub struct Household {
-    state: Mutex<State>,
-    prefixes_changed: Notify,
-}
-
 #[derive(Default)]
-struct State {
+pub struct State {
     prefixes: PrefixTable,
     rebuild_budget: Budget,
     /// Newest first.
@@ -58,6 +51,18 @@ struct Conversation {
     follow_up_deadline: Instant,
 }
 
+#[derive(new)]
+pub struct Household {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    cache: Arc<BlockCache>,
+    prefiller: Arc<Prefiller>,
+    #[new(into)]
+    state: Mutex<State>,
+    #[new(default)]
+    prefixes_changed: Notify,
+}
+
 impl Household {
     /// The length of the longest recent conversation that `tokens` continue.
     pub fn count_continued_tokens(&self, tokens: &[Token]) -> usize {
@@ -67,7 +72,7 @@ impl Household {
             .fold(0, |count, prefix| count.max(prefix.len()))
     }
 
-    pub async fn load(disk: &dyn Disk, store: &Store) -> Self {
+    pub async fn load_state(disk: &dyn Disk, store: &Store) -> State {
         let load_state = async {
             let content = store.decrypt(&disk.read(FILE_PATH).await.ok()?).await?;
             let (entries, rebuild_budget) =
@@ -78,26 +83,21 @@ impl Household {
                 ..State::default()
             })
         };
-        Self {
-            state: Mutex::new(load_state.await.unwrap_or_default()),
-            prefixes_changed: Notify::new(),
-        }
+        load_state.await.unwrap_or_default()
     }
-}
 
-impl Shared {
     /// Learns from a prompt that ended with `answer`, which may be incomplete.
     pub fn record_conversation(&self, prompt: &Prompt, shared_prefix_bytes: usize, answer: &str) {
         let Prompt::Chat { messages, tools } = prompt else {
             return;
         };
-        if self.key_space.alignment_tokens == usize::MAX {
+        if self.env.key_space.alignment_tokens == usize::MAX {
             return;
         }
         let prefix = self.extract_prefix(messages, tools, shared_prefix_bytes);
         // A client sends a call back in another form, and at once.
         let is_continuable = !answer.is_empty() && !answer.contains(ToolCall::OPENING_TAG);
-        let next_turn = (self.policy.prepares_next_turn && is_continuable).then(|| {
+        let next_turn = (self.env.policy.prepares_next_turn && is_continuable).then(|| {
             let (history, answer_prefix) = split_answer_prefix(messages);
             let answer = Message::new(Role::Assistant, format!("{answer_prefix}{answer}"));
             let messages = [history, &[answer, Message::new(Role::User, "")]].concat();
@@ -108,9 +108,9 @@ impl Shared {
                 shared_prefix_bytes,
             )
         });
-        let mut state = self.household.state.lock();
+        let mut state = self.state.lock();
         if (prefix.text.is_some() || !tools.is_empty()) && state.prefixes.record_use(prefix) {
-            self.household.prefixes_changed.notify_one();
+            self.prefixes_changed.notify_one();
         }
         if let Some(layout) = next_turn.flatten() {
             state.conversations.insert(
@@ -127,7 +127,7 @@ impl Shared {
 
     /// Has the prefixes that extend one of the templates `names` tokenized and computed again.
     pub fn invalidate_prefixes(&self, names: &BTreeSet<String>) {
-        for entry in &mut self.household.state.lock().prefixes.entries {
+        for entry in &mut self.state.lock().prefixes.entries {
             if entry
                 .prefix
                 .base_name
@@ -137,25 +137,23 @@ impl Shared {
                 entry.targets = None;
             }
         }
-        self.work.wake_scheduler();
     }
 
     /// Has the prefixes computed again for whose blocks `is_lost` holds.
     pub fn rebuild_prefixes_with(&self, is_lost: impl Fn(&[BlockId]) -> bool) {
-        for entry in &mut self.household.state.lock().prefixes.entries {
+        for entry in &mut self.state.lock().prefixes.entries {
             let targets = entry.targets.iter_mut().flatten();
             for target in targets.filter(|target| is_lost(&target.layout.list_blocks())) {
                 target.offered_tokens = 0;
             }
         }
-        self.work.wake_scheduler();
     }
 
     /// Saves the recurring prefixes. A wholly marked one has nothing private to rebuild.
     pub async fn save_prefixes(&self) {
-        let _writer = self.state_writer.lock().await;
+        let _writer = self.env.lock_state_files().await;
         let content = {
-            let state = self.household.state.lock();
+            let state = self.state.lock();
             let entries: Vec<_> = (state.prefixes.entries.iter())
                 .filter(|entry| entry.is_recurring && !entry.prefix.is_wholly_marked())
                 .collect();
@@ -163,9 +161,9 @@ impl Shared {
         };
         let save = async {
             commit_file(
-                &*self.platform.disk,
+                &*self.env.platform.disk,
                 FILE_PATH,
-                self.store.encrypt(&content).await?,
+                self.env.store.encrypt(&content).await?,
             )
             .await
         };
@@ -184,7 +182,7 @@ impl Shared {
             .take_while(|message| message.role == Role::System)
             .map(|message| &message.content);
         let text = texts.next();
-        let base = text.and_then(|text| self.published.lock().find_base(text));
+        let base = text.and_then(|text| self.templates.get_published_index().find_base(text));
         let base_bytes = base.as_ref().map_or(0, |base| base.text.len());
         Prefix {
             base_name: base.map(|base| base.name.clone()),
@@ -199,8 +197,8 @@ impl Shared {
     fn lay_out_prefix(&self, prefix: &Prefix, is_staged: bool) -> Option<Layout> {
         let base_text = match &prefix.base_name {
             Some(name) => self
-                .published
-                .lock()
+                .templates
+                .get_published_index()
                 .get(&(is_staged, name.clone()))?
                 .text
                 .clone(),
@@ -237,10 +235,13 @@ impl Shared {
         let lay_out_variant = |continuation| {
             let (mut messages, tools) = (messages.to_vec(), tools.to_vec());
             messages[index].content.push(continuation);
-            lay_out_prompt(self, &Prompt::Chat { messages, tools }, shared_prefix_bytes).ok()
+            self.templates
+                .lay_out_prompt(&Prompt::Chat { messages, tools }, shared_prefix_bytes)
+                .ok()
         };
         let (layout, other) = (lay_out_variant('a')?, lay_out_variant('0')?);
         let end = self
+            .env
             .key_space
             .align_down(count_common_tokens(layout.tokens(), other.tokens()));
         let boundaries = layout.boundaries();
@@ -249,17 +250,17 @@ impl Shared {
             ..boundaries
         };
         Some(Layout::new(
-            &self.key_space,
+            &self.env.key_space,
             layout.tokens()[..end].to_vec(),
             boundaries,
         ))
     }
-}
 
-pub async fn run_prefix_saver(shared: Arc<Shared>) {
-    loop {
-        shared.household.prefixes_changed.notified().await;
-        shared.save_prefixes().await;
-        tokio::time::sleep(MIN_SAVE_INTERVAL).await;
+    pub async fn run_prefix_saver(self: Arc<Self>) {
+        loop {
+            self.prefixes_changed.notified().await;
+            self.save_prefixes().await;
+            tokio::time::sleep(MIN_SAVE_INTERVAL).await;
+        }
     }
 }

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use crate::TEMPLATE_DIRECTORY;
-
+/// Texts and certificates of templates, relative to the data directory.
+pub const TEMPLATE_DIRECTORY: &str = "templates";
 /// About 3,000 typical templates.
 const MAX_LIBRARY_BYTES: usize = 16 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 1024;

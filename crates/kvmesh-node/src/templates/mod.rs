@@ -1,22 +1,23 @@
 //! The templates that this box knows as text, and their tokens and blocks.
 
-mod library;
-mod published;
+pub mod library;
+mod prompts;
+pub mod published;
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 use std::sync::Arc;
 
+use derive_new::new;
 use kvmesh_core::Token;
 use kvmesh_core::key::{BlockId, KeyHash, derive_shared_chain};
 use kvmesh_core::layout::{Boundaries, Layout};
 use kvmesh_core::template::{TemplateText, TemplateVersion};
-use kvmesh_platform::Disk;
+use parking_lot::Mutex;
 
-pub use library::Library;
-pub use published::{PublishedText, PublishedTexts};
-
-use crate::background::Purpose;
-use crate::shared::Shared;
+use self::library::Library;
+use self::published::{PublishedText, PublishedTexts};
+use crate::environment::Environment;
 
 /// A published or marked template, on the current text of its base.
 pub struct Template {
@@ -35,7 +36,19 @@ impl Template {
     }
 }
 
-impl Shared {
+/// The published, registered and marked texts that this box knows.
+#[derive(new)]
+pub struct TemplateRegistry {
+    env: Arc<Environment>,
+    #[new(default)]
+    published: Mutex<PublishedTexts>,
+    #[new(default)]
+    resident_texts: Mutex<Vec<String>>,
+    #[new(default)]
+    library: Library,
+}
+
+impl TemplateRegistry {
     pub fn get_published_texts(&self) -> Vec<Arc<PublishedText>> {
         self.published.lock().list_texts()
     }
@@ -44,7 +57,7 @@ impl Shared {
     /// the context is skipped.
     pub fn load_published_texts(&self) -> BTreeSet<String> {
         let (mut current_names, mut changed_names) = (BTreeSet::new(), BTreeSet::new());
-        let templates = (self.mesh.iter()).flat_map(|mesh| mesh.get_published_templates());
+        let templates = (self.env.mesh.iter()).flat_map(|mesh| mesh.get_published_templates());
         for template in templates {
             for (text, is_staged) in [(template.text, false), (template.staged_text, true)] {
                 let Some(text) = text else { continue };
@@ -64,10 +77,10 @@ impl Shared {
                         version: template.version,
                         is_staged,
                         text,
-                        blocks: derive_shared_chain(&self.key_space.fingerprint, &tokens),
+                        blocks: derive_shared_chain(&self.env.key_space.fingerprint, &tokens),
                         trusted_boxes: template.trusted_boxes.clone(),
                         template_id: TemplateText::from_name(template.name.clone())
-                            .derive_id(&self.key_space.fingerprint),
+                            .derive_id(&self.env.key_space.fingerprint),
                     });
                 }
                 current_names.insert(name);
@@ -84,7 +97,7 @@ impl Shared {
     }
 
     pub fn count_published_tokens(&self, tokens: &[Token]) -> usize {
-        (self.published.lock()).count_matching_tokens(&self.key_space.fingerprint, tokens)
+        (self.published.lock()).count_matching_tokens(&self.env.key_space.fingerprint, tokens)
     }
 
     /// The length of the longest text that the resident registered and `message` starts with.
@@ -121,12 +134,12 @@ impl Shared {
         (layout.boundaries().is_marked() || base == Some(anchor)).then(|| {
             Arc::new(Template {
                 version: TemplateVersion {
-                    id: text.derive_id(&self.key_space.fingerprint),
+                    id: text.derive_id(&self.env.key_space.fingerprint),
                     anchor,
                 },
                 text,
                 base,
-                chain: derive_shared_chain(&self.key_space.fingerprint, layout.tokens()),
+                chain: derive_shared_chain(&self.env.key_space.fingerprint, layout.tokens()),
                 layout,
             })
         })
@@ -149,41 +162,47 @@ impl Shared {
             marked: tokens.len(),
             preamble: 0,
         };
-        Some(Layout::new(&self.key_space, tokens, boundaries))
+        Some(Layout::new(&self.env.key_space, tokens, boundaries))
     }
 
     fn encode_template(&self, text: &str) -> Option<Vec<Token>> {
-        let mut tokens = self.tokenizer.encode_template(text).ok()?;
-        tokens.truncate(self.key_space.align_down(tokens.len()));
-        (1..self.model_info.context_tokens)
+        let mut tokens = self.env.tokenizer.encode_template(text).ok()?;
+        tokens.truncate(self.env.key_space.align_down(tokens.len()));
+        (1..self.env.model_info.context_tokens)
             .contains(&tokens.len())
             .then_some(tokens)
     }
 
-    /// Stops serving the text and the state of `text` at once, and then deletes its blocks.
-    pub fn withdraw_text(self: &Arc<Self>, text: &str) {
-        let template = self.resolve_template(self.split_marked_text(text));
-        let Some(template) = template.filter(|template| !template.is_published()) else {
-            return;
-        };
-        self.library.withdraw_text(template.version.id, text);
-        let shared = self.clone();
-        self.platform.spawn(async move {
-            // Waits for the queued prompts, which would cache the blocks again.
-            shared.run_job(Purpose::Attestation, template.clone()).await;
-            shared.cache.wait_for_offered_blocks().await;
-            for id in template.layout.list_template_blocks() {
-                if shared.library.list_certificates(&id).is_empty() {
-                    shared.remove_cached_block(&id).await;
-                }
-            }
-            // After a failure, the blocks may reappear in the summary, but are not served.
-            let _ = shared
-                .platform
-                .disk
-                .sync_directory(kvmesh_store::BLOCK_DIRECTORY)
-                .await;
-            shared.report_withdrawal(template.version).await;
+    pub fn remove_expired_texts(&self) {
+        (self.library).remove_expired(self.env.get_uptime_s(), |key| {
+            self.env.store.get(key).is_some()
         });
+    }
+
+    /// The texts that this box's prompts marked, and those that its resident registered.
+    pub fn list_own_texts(&self) -> Vec<Arc<TemplateText>> {
+        let resident_texts = self.resident_texts.lock().clone();
+        (self.library.list_marked_texts().into_iter())
+            .map(|(_, text)| text)
+            .chain(
+                resident_texts
+                    .iter()
+                    .map(|text| self.split_marked_text(text)),
+            )
+            .collect()
+    }
+
+    pub fn library(&self) -> &Library {
+        &self.library
+    }
+
+    /// Holds a lock until the result is dropped.
+    pub fn get_published_index(&self) -> impl Deref<Target = PublishedTexts> {
+        self.published.lock()
+    }
+
+    /// Returns the previous texts.
+    pub fn replace_resident_texts(&self, texts: &[String]) -> Vec<String> {
+        std::mem::replace(&mut *self.resident_texts.lock(), texts.to_vec())
     }
 }

@@ -16,8 +16,8 @@ use kvmesh_core::trace::LookupId;
 use kvmesh_net::transport::{Service, Stream, TransportError};
 use rand::RngExt;
 
-use super::{Request, Response, STALL_TIMEOUT, SliceRange};
-use crate::shared::{Peers, Shared};
+use super::messages::{Request, Response, STALL_TIMEOUT, SliceRange};
+use crate::environment::{Environment, Peers};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DownloadError {
@@ -41,7 +41,7 @@ pub enum DownloadError {
 /// For each requested block, call `read_header` and then `read_slice` from its last slice down.
 /// Dropping a download cancels it.
 pub struct Download<'a> {
-    shared: &'a Shared,
+    env: &'a Environment,
     stream: Stream,
     /// The last one that the holder sent.
     pub certificate: Option<Arc<Certificate>>,
@@ -51,7 +51,7 @@ pub struct Download<'a> {
 
 impl<'a> Download<'a> {
     pub async fn start(
-        shared: &'a Shared,
+        env: &'a Environment,
         peers: &Peers,
         holder: NodeId,
         lookup_id: LookupId,
@@ -72,7 +72,7 @@ impl<'a> Download<'a> {
         };
         let has_slices = blocks.iter().any(|(_, slices)| !slices.is_empty());
         let request = Request {
-            needs_certificate: shared.policy.attests && has_slices,
+            needs_certificate: env.policy.attests && has_slices,
             lookup_id,
             max_upload_count,
             ranges: blocks.iter().map(create_range).collect(),
@@ -84,7 +84,7 @@ impl<'a> Download<'a> {
             .await?;
         stream.write_frame(encode(&request).into()).await?;
         Ok(Self {
-            shared,
+            env,
             stream,
             certificate: None,
             received_bytes: 0,
@@ -100,11 +100,11 @@ impl<'a> Download<'a> {
         match response {
             Response::Certificate(_) => Err(DownloadError::Untrusted),
             Response::Header(header) => {
-                let header = header.verify(&self.shared.key_space.fingerprint, id)?;
+                let header = header.verify(&self.env.key_space.fingerprint, id)?;
                 // A producer could otherwise sign a huge block to exhaust the requester's memory.
                 let max_slice_bytes = 2
                     * kvmesh_core::block::SLICE_TOKENS
-                    * self.shared.model_info.uncoded_state_bytes_per_token;
+                    * self.env.model_info.uncoded_state_bytes_per_token;
                 let is_plausible = header
                     .slices
                     .iter()
@@ -129,12 +129,12 @@ impl<'a> Download<'a> {
             .read_frame(header.slices[slice_index].length_bytes as usize)
             .await?;
         let padding_bytes = get_slice_range(&header.id, slice_index).len()
-            * self.shared.model_info.padding_bytes_per_token;
+            * self.env.model_info.padding_bytes_per_token;
         if padding_bytes > 0 {
             self.read_frame(padding_bytes).await?;
         }
         self.received_bytes += bytes.len() + padding_bytes;
-        self.shared.status.lock().fetched_bytes += (bytes.len() + padding_bytes) as u64;
+        self.env.lock_status().fetched_bytes += (bytes.len() + padding_bytes) as u64;
         Ok(header.verify_slice(slice_index, bytes)?)
     }
 
@@ -148,16 +148,16 @@ impl<'a> Download<'a> {
 
 /// Downloads the headers of `ids` in order, as far as `holder` serves them.
 pub async fn download_headers(
-    shared: &Shared,
+    env: &Environment,
     holder: NodeId,
     ids: &[BlockId],
 ) -> Vec<VerifiedHeader> {
     let mut headers = Vec::new();
     let ranges: Vec<_> = ids.iter().map(|id| (*id, 0..0)).collect();
-    let lookup_id = shared.rng.lock().random();
-    if let Some(peers) = &shared.peers
+    let lookup_id = env.lock_rng().random();
+    if let Some(peers) = &env.peers
         && let Ok(mut download) =
-            Download::start(shared, peers, holder, lookup_id, u8::MAX, &ranges).await
+            Download::start(env, peers, holder, lookup_id, u8::MAX, &ranges).await
     {
         for id in ids {
             let Ok(header) = download.read_header(id).await else {
@@ -171,19 +171,18 @@ pub async fn download_headers(
 
 /// Downloads `ids` in order, as far as `holder` serves them.
 pub async fn download_whole_blocks(
-    shared: &Shared,
+    env: &Environment,
     holder: NodeId,
     ids: &[BlockId],
 ) -> Vec<VerifiedBlock> {
     let mut blocks = Vec::new();
-    let Some(peers) = &shared.peers else {
+    let Some(peers) = &env.peers else {
         return blocks;
     };
     let ranges: Vec<_> = ids.iter().map(|id| (*id, 0..count_slices(id))).collect();
-    let lookup_id = shared.rng.lock().random();
+    let lookup_id = env.lock_rng().random();
     let result: Result<(), DownloadError> = async {
-        let mut download =
-            Download::start(shared, peers, holder, lookup_id, u8::MAX, &ranges).await?;
+        let mut download = Download::start(env, peers, holder, lookup_id, u8::MAX, &ranges).await?;
         for id in ids {
             let header = download.read_header(id).await?;
             let mut slices = Vec::new();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use derive_new::new;
 use kvmesh_core::attestation::Certificate;
 use kvmesh_core::block::{SLICE_TOKENS, get_slice_range};
 use kvmesh_core::budget::BudgetLimit;
@@ -19,8 +20,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
-use super::{Request, Response, STALL_TIMEOUT, SliceRange};
-use crate::shared::Shared;
+use super::messages::{Request, Response, STALL_TIMEOUT, SliceRange};
+use crate::environment::Environment;
+use crate::templates::TemplateRegistry;
+use crate::trust::Trust;
 
 /// The windows of three uploads fit a link's queue, so that summary deltas still get through.
 const MAX_UPLOAD_COUNT: usize = 3;
@@ -40,50 +43,59 @@ const MEMBER_LIMIT: BudgetLimit = BudgetLimit {
 /// A block is read and verified whole, even for an empty range.
 const BLOCK_READ_COST_TOKENS: f64 = 16.0;
 
+#[derive(new)]
+pub struct Uploader {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    trust: Arc<Trust>,
+}
+
 struct UploadServer {
-    shared: Arc<Shared>,
+    uploader: Arc<Uploader>,
     upload_slots: Semaphore,
     member_budgets: Mutex<RateLimiter<NodeId>>,
 }
 
-pub async fn run_upload_server(shared: Arc<Shared>, mut streams: mpsc::Receiver<Stream>) {
-    let server = Arc::new(UploadServer {
-        shared,
-        upload_slots: Semaphore::new(MAX_UPLOAD_COUNT),
-        member_budgets: Mutex::new(RateLimiter::new(MEMBER_LIMIT)),
-    });
-    let stream_slots = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
-    let mut members = BTreeMap::<NodeId, Arc<Semaphore>>::new();
-    while let Some(mut stream) = streams.recv().await {
-        // Each of a member's streams holds a reference to the semaphore of its uploads.
-        members.retain(|_, upload_slots| Arc::strong_count(upload_slots) > 1);
-        let member_slots = (members.entry(stream.peer()))
-            .or_insert_with(|| Arc::new(Semaphore::new(MAX_MEMBER_UPLOAD_COUNT)));
-        if Arc::strong_count(member_slots) > MAX_MEMBER_STREAM_COUNT {
-            continue;
-        }
-        let member_slots = member_slots.clone();
-        let Ok(stream_slot) = stream_slots.clone().try_acquire_owned() else {
-            continue;
-        };
-        let task_server = server.clone();
-        server.shared.platform.spawn(async move {
-            if task_server
-                .serve_stream(&mut stream, &member_slots)
-                .await
-                .is_some()
-            {
-                let _ = timeout(SLICE_TIMEOUT, stream.finish()).await;
-            }
-            drop(stream_slot);
+impl Uploader {
+    pub async fn run_upload_server(self: Arc<Self>, mut streams: mpsc::Receiver<Stream>) {
+        let server = Arc::new(UploadServer {
+            uploader: self,
+            upload_slots: Semaphore::new(MAX_UPLOAD_COUNT),
+            member_budgets: Mutex::new(RateLimiter::new(MEMBER_LIMIT)),
         });
+        let stream_slots = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
+        let mut members = BTreeMap::<NodeId, Arc<Semaphore>>::new();
+        while let Some(mut stream) = streams.recv().await {
+            // Each of a member's streams holds a reference to the semaphore of its uploads.
+            members.retain(|_, upload_slots| Arc::strong_count(upload_slots) > 1);
+            let member_slots = (members.entry(stream.peer()))
+                .or_insert_with(|| Arc::new(Semaphore::new(MAX_MEMBER_UPLOAD_COUNT)));
+            if Arc::strong_count(member_slots) > MAX_MEMBER_STREAM_COUNT {
+                continue;
+            }
+            let member_slots = member_slots.clone();
+            let Ok(stream_slot) = stream_slots.clone().try_acquire_owned() else {
+                continue;
+            };
+            let task_server = server.clone();
+            server.uploader.env.platform.spawn(async move {
+                if task_server
+                    .serve_stream(&mut stream, &member_slots)
+                    .await
+                    .is_some()
+                {
+                    let _ = timeout(SLICE_TIMEOUT, stream.finish()).await;
+                }
+                drop(stream_slot);
+            });
+        }
     }
 }
 
 impl UploadServer {
     /// Returns `None` if the stream failed or was cancelled.
     async fn serve_stream(&self, stream: &mut Stream, member_slots: &Semaphore) -> Option<()> {
-        let (shared, requester) = (&self.shared, stream.peer());
+        let (uploader, requester) = (&self.uploader, stream.peer());
         let frame = timeout(
             SLICE_TIMEOUT,
             stream.read_frame(MAX_REQUEST_BYTES, STALL_TIMEOUT),
@@ -97,7 +109,7 @@ impl UploadServer {
             max_upload_count,
             ranges,
         } = decode(&frame).ok()?;
-        shared.record_event(Event::LookupReceived {
+        uploader.env.record_event(Event::LookupReceived {
             requester,
             lookup_id,
             keys: ranges.iter().map(|range| range.key).collect(),
@@ -111,19 +123,24 @@ impl UploadServer {
             .ok()
             .zip(member_slots.try_acquire().ok());
         let Some(_slots) = slots.filter(|_| is_admitted) else {
-            shared.status.lock().refused_upload_count += 1;
+            uploader.env.lock_status().refused_upload_count += 1;
             let other_holder = self.find_other_holder(&ranges.first()?.key, requester);
             return write_frame(stream, encode(&Response::Busy { other_holder }).into()).await;
         };
         let mut sent_certificate: Option<Certificate> = None;
         for range in ranges {
             // A block without a certificate is withdrawn, or not signed yet.
-            let id = (shared.store.get(&range.key).map(|stored| stored.id)).filter(|id| {
+            let id = (uploader.env.store.get(&range.key).map(|stored| stored.id)).filter(|id| {
                 id.scope == Scope::Shared
-                    && !(shared.policy.attests && shared.library.list_certificates(id).is_empty())
+                    && !(uploader.env.policy.attests
+                        && uploader
+                            .templates
+                            .library()
+                            .list_certificates(id)
+                            .is_empty())
             });
-            let certificate =
-                (id.filter(|_| needs_certificate)).and_then(|id| shared.find_certificate(&id));
+            let certificate = (id.filter(|_| needs_certificate))
+                .and_then(|id| uploader.trust.find_certificate(&id));
             let is_served = id.is_some() && certificate.is_some() == needs_certificate;
             if let Some(certificate) =
                 certificate.filter(|new| sent_certificate.as_ref() != Some(new))
@@ -140,9 +157,9 @@ impl UploadServer {
 
     /// Returns whether this box has the block.
     async fn send_range(&self, stream: &mut Stream, range: SliceRange) -> Option<bool> {
-        let shared = &self.shared;
+        let uploader = &self.uploader;
         (self.member_budgets.lock()).spend(stream.peer(), BLOCK_READ_COST_TOKENS);
-        let Some(block) = shared.store.read(&range.key).await else {
+        let Some(block) = uploader.env.store.read(&range.key).await else {
             return Some(false);
         };
         write_frame(
@@ -152,13 +169,14 @@ impl UploadServer {
         .await?;
         let padding = Bytes::from(vec![
             0;
-            SLICE_TOKENS * shared.model_info.padding_bytes_per_token
+            SLICE_TOKENS
+                * uploader.env.model_info.padding_bytes_per_token
         ]);
         for slice_index in (usize::from(range.start)..usize::from(range.end)).rev() {
             let bytes = block.slices().get(slice_index)?.bytes().clone();
             let token_count = get_slice_range(block.id(), slice_index).len();
-            let padding_bytes = token_count * shared.model_info.padding_bytes_per_token;
-            shared.status.lock().uploaded_bytes += (bytes.len() + padding_bytes) as u64;
+            let padding_bytes = token_count * uploader.env.model_info.padding_bytes_per_token;
+            uploader.env.lock_status().uploaded_bytes += (bytes.len() + padding_bytes) as u64;
             self.member_budgets
                 .lock()
                 .spend(stream.peer(), token_count as f64);
@@ -171,9 +189,10 @@ impl UploadServer {
     }
 
     fn find_other_holder(&self, key: &BlockKey, requester: NodeId) -> Option<NodeId> {
-        let holders = self.shared.find_holders(key.to_key_hash());
+        let holders = self.uploader.env.find_holders(key.to_key_hash());
         let mut neighbors = self
-            .shared
+            .uploader
+            .env
             .list_neighbor_rates()
             .into_iter()
             .map(|(neighbor, _)| neighbor);

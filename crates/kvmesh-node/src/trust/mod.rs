@@ -1,36 +1,59 @@
 //! Decides whose state may be used. See journal/trust.md.
 
+pub mod accepted_header;
 mod audit;
-mod certification;
+pub mod blocklist;
+mod certificates;
+pub mod evidence;
 mod legacy;
 
-use kvmesh_core::attestation::{Certificate, Provenance, rank_verifiers, select_signers};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use derive_new::new;
+use kvmesh_core::attestation::{
+    ASKED_VERIFIER_COUNT, Certificate, Provenance, rank_verifiers, select_signers,
+};
 use kvmesh_core::block::VerifiedHeader;
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::{BlockId, KeyHash};
+use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use kvmesh_core::layout::Layout;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
-pub use audit::{Blocklist, Evidence, audit_cached_blocks};
-pub use legacy::{Quarantine, recompute_legacy_blocks};
+use self::blocklist::Blocklist;
+use crate::environment::Environment;
+use crate::templates::TemplateRegistry;
 
-use crate::shared::Shared;
+/// Checks signatures and provenance, and keeps the results of audits.
+#[derive(new)]
+pub struct Trust {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    blocklist: Blocklist,
+    #[new(default)]
+    blocklist_changed: Notify,
+    /// Of the legacy blocks that are not recomputed yet.
+    #[new(default)]
+    quarantined_headers: Mutex<BTreeMap<BlockKey, VerifiedHeader>>,
+}
 
-impl Shared {
+impl Trust {
     /// The boxes with this fingerprint that qualify as verifiers for `anchor`. The first two are
     /// also the template's rendezvous boxes.
     pub fn select_verifiers(&self, anchor: KeyHash) -> Vec<NodeId> {
-        let Some(peers) = &self.peers else {
+        let Some(peers) = &self.env.peers else {
             return Vec::new();
         };
         let members = peers.mesh.get_members();
         let compatible_ids = (members.iter())
-            .filter(|member| member.fingerprint == self.key_space.fingerprint)
+            .filter(|member| member.fingerprint == self.env.key_space.fingerprint)
             .map(|member| member.id);
         rank_verifiers(anchor, compatible_ids)
     }
 
     fn is_valid_signer(&self, id: &NodeId) -> bool {
-        let is_member = (self.mesh.as_ref()).is_some_and(|mesh| mesh.get_member(id).is_some());
+        let is_member = (self.env.mesh.as_ref()).is_some_and(|mesh| mesh.get_member(id).is_some());
         is_member && !self.blocklist.contains_box(id)
     }
 
@@ -45,7 +68,7 @@ impl Shared {
     /// `None` if that text is not published.
     fn find_trusted_origins(&self, certificate: &Certificate) -> Option<(KeyHash, Vec<NodeId>)> {
         let (last_key, _) = certificate.digests().last()?;
-        let published = self.published.lock();
+        let published = self.templates.get_published_index();
         let texts = published.find_by_anchor(last_key.to_key_hash()).iter();
         let mut texts = texts
             .filter(|text| text.get_last_block().key == *last_key)
@@ -92,7 +115,7 @@ impl Shared {
         header: &VerifiedHeader,
         certificate: Option<&Certificate>,
     ) -> Option<Provenance> {
-        if !self.policy.attests {
+        if !self.env.policy.attests {
             return Some(Provenance::default());
         }
         let certificate = certificate?;
@@ -110,7 +133,7 @@ impl Shared {
 
     /// The certificate that this box sends with block `id`.
     pub fn find_certificate(&self, id: &BlockId) -> Option<Certificate> {
-        let mut certificates = self.library.list_certificates(id);
+        let mut certificates = self.templates.library().list_certificates(id);
         // A marked template's certificate covers its published base too, but does not count there.
         certificates.sort_by_cached_key(|(_, certificate)| {
             let is_marked = self.find_trusted_origins(certificate).is_none();
@@ -119,5 +142,16 @@ impl Shared {
         (certificates.into_iter())
             .find(|(anchor, certificate)| self.select_own_signers(*anchor, certificate).is_some())
             .map(|(_, certificate)| certificate)
+    }
+
+    /// The boxes that holders ask in turn, any of which may thus advertise the template.
+    pub fn select_advertisers(&self, anchor: KeyHash) -> Vec<NodeId> {
+        let mut boxes = self.select_verifiers(anchor);
+        boxes.truncate(ASKED_VERIFIER_COUNT);
+        boxes
+    }
+
+    pub fn is_blocked(&self, id: &NodeId) -> bool {
+        self.blocklist.contains_box(id)
     }
 }

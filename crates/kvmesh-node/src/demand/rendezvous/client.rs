@@ -4,24 +4,34 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation};
+use derive_new::new;
+use kvmesh_core::attestation::Attestation;
 use kvmesh_core::codec::{decode, encode_versioned};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockKey, KeyHash};
 use kvmesh_core::template::{Advertisement, TemplateVersion};
 use kvmesh_core::trace::LookupId;
+use kvmesh_net::mesh::Urgency;
 use kvmesh_net::transport::{Priority, Service};
 
-use super::{FORMAT_VERSION, Hint, RENDEZVOUS_BOX_COUNT, Reply, Request, RequestKind};
-use crate::shared::Shared;
+use super::messages::{FORMAT_VERSION, RENDEZVOUS_BOX_COUNT, Reply, Request, RequestKind};
+use super::server::RendezvousServer;
+use crate::cache::BlockCache;
+use crate::demand::advertisements::Advertisements;
+use crate::demand::advertiser::Advertiser;
+use crate::demand::advertiser::holders::Hint;
+use crate::demand::texts::TextExchange;
+use crate::environment::Environment;
+use crate::templates::TemplateRegistry;
+use crate::trust::Trust;
 
 /// A requester computes the front anyway, but a shorter copy would waste one of its three contacts.
 const MIN_HELD_SHARE: f64 = 0.72;
-/// Gives a count within about 12 %.
-const SAMPLE_SIZE: u64 = 64;
 const ATTEMPT_COUNT: u32 = 4;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(6);
+/// Lets an edit reach the new rendezvous box, which cannot resolve the template before.
+const HANDOVER_DELAY: Duration = Duration::from_secs(10);
 /// Names what a lookup is for, within one datagram.
 const MAX_LOOKUP_KEY_COUNT: usize = 32;
 
@@ -31,22 +41,28 @@ pub struct Holding {
     was_holder: bool,
 }
 
-impl Shared {
+#[derive(new)]
+#[allow(clippy::too_many_arguments)]
+pub struct RendezvousClient {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    trust: Arc<Trust>,
+    cache: Arc<BlockCache>,
+    advertisements: Arc<Advertisements>,
+    advertiser: Arc<Advertiser>,
+    texts: Arc<TextExchange>,
+    rendezvous_server: Arc<RendezvousServer>,
+}
+
+impl RendezvousClient {
     pub fn select_rendezvous_boxes(&self, anchor: KeyHash) -> Vec<NodeId> {
-        let mut boxes = self.select_verifiers(anchor);
+        let mut boxes = self.trust.select_verifiers(anchor);
         boxes.truncate(RENDEZVOUS_BOX_COUNT);
         boxes
     }
 
-    /// The boxes that holders ask in turn, any of which may thus advertise the template.
-    pub fn select_advertisers(&self, anchor: KeyHash) -> Vec<NodeId> {
-        let mut boxes = self.select_verifiers(anchor);
-        boxes.truncate(ASKED_VERIFIER_COUNT);
-        boxes
-    }
-
     pub async fn request_attestations(
-        self: &Arc<Self>,
+        &self,
         verifier: NodeId,
         version: TemplateVersion,
         own: Attestation,
@@ -55,15 +71,15 @@ impl Shared {
             .await
     }
 
-    pub async fn report_withdrawal(self: &Arc<Self>, version: TemplateVersion) {
-        for verifier in self.select_advertisers(version.anchor) {
+    pub async fn report_withdrawal(&self, version: TemplateVersion) {
+        for verifier in self.trust.select_advertisers(version.anchor) {
             self.call_rendezvous(verifier, version, 0, RequestKind::Withdraw)
                 .await;
         }
     }
 
     pub async fn request_hints(
-        self: &Arc<Self>,
+        &self,
         rendezvous: NodeId,
         version: TemplateVersion,
         lookup_id: LookupId,
@@ -74,9 +90,9 @@ impl Shared {
             .call_rendezvous(rendezvous, version, lookup_id, RequestKind::Lookup { keys })
             .await?
             .hints;
-        hints.retain(|hint| hint.holder != self.local_id());
+        hints.retain(|hint| hint.holder != self.env.local_id());
         // Such a transfer would gain little, and delay the summaries that cross the same relays.
-        if (self.peers.as_ref()?.mesh.transport()).are_relays_congested() {
+        if (self.env.peers.as_ref()?.mesh.transport()).are_relays_congested() {
             hints.clear();
         }
         Some(hints)
@@ -84,12 +100,13 @@ impl Shared {
 
     /// Tells the rendezvous boxes, in the background, about a use and whether this box is a holder.
     pub fn report_use(self: &Arc<Self>, version: TemplateVersion, lookup_id: LookupId) {
-        if self.get_sample_weight(version, lookup_id) == 0 {
+        if self.advertisements.get_sample_weight(version, lookup_id) == 0 {
             return;
         }
         let template = self
+            .texts
             .find_text(&version.id)
-            .and_then(|text| self.resolve_template(text));
+            .and_then(|text| self.templates.resolve_template(text));
         let is_holder = template.is_some_and(|template| {
             self.is_holder(&Advertisement::new(
                 version,
@@ -97,11 +114,11 @@ impl Shared {
                 &template.layout,
             ))
         });
-        let shared = self.clone();
-        self.platform.spawn(async move {
+        let client = self.clone();
+        self.env.platform.spawn(async move {
             let mut is_backup = false;
-            for rendezvous in shared.select_rendezvous_boxes(version.anchor) {
-                is_backup |= shared
+            for rendezvous in client.select_rendezvous_boxes(version.anchor) {
+                is_backup |= client
                     .call_rendezvous(
                         rendezvous,
                         version,
@@ -117,27 +134,14 @@ impl Shared {
         });
     }
 
-    /// The number of uses that one stands for. Those of a popular template are sampled by their
-    /// `lookup_id`, so that its rendezvous box gets no more reports than any other.
-    pub(super) fn get_sample_weight(&self, version: TemplateVersion, lookup_id: LookupId) -> u64 {
-        let advertisement = self.demand.advertisements.lock().get(&version);
-        let use_count = advertisement.map_or(0, |(_, template)| template.use_count as u64);
-        let period = (use_count / SAMPLE_SIZE).max(1);
-        if lookup_id.is_multiple_of(period) {
-            period
-        } else {
-            0
-        }
-    }
-
     fn is_holder(&self, template: &Advertisement) -> bool {
         let blocks: Vec<_> = template.iter_blocks().collect();
         let held_blocks = blocks
             .iter()
             .rev()
-            .take_while(|(key_hash, ..)| self.store.contains_hash(*key_hash));
+            .take_while(|(key_hash, ..)| self.env.store.contains_hash(*key_hash));
         let held_token_count: usize = held_blocks.map(|(_, token_count, _)| token_count).sum();
-        let pinned_blocks = self.cache.pinned_blocks.lock();
+        let pinned_blocks = self.cache.get_pinned_blocks();
         let needed_blocks = blocks
             .iter()
             .filter(|(key_hash, ..)| !pinned_blocks.contains(key_hash));
@@ -147,13 +151,15 @@ impl Shared {
 
     /// The advertised templates that contain one of `keys`. Call this before the store changes.
     pub fn list_holdings<'a>(&self, keys: impl Iterator<Item = &'a BlockKey>) -> Vec<Holding> {
-        let key_hashes = &BTreeSet::from_iter(keys.map(BlockKey::to_key_hash))
-            - &self.cache.pinned_blocks.lock();
+        let key_hashes =
+            &BTreeSet::from_iter(keys.map(BlockKey::to_key_hash)) - &self.cache.get_pinned_blocks();
         // If every box copies every template, a neighbor's summary always has the nearest holder.
-        if !self.policy.uses_rendezvous || (self.policy.replicates && !self.is_flash_scarce()) {
+        if !self.env.policy.uses_rendezvous
+            || (self.env.policy.replicates && !self.advertisements.is_flash_scarce())
+        {
             return Vec::new();
         }
-        let templates = self.list_advertisements(|template| {
+        let templates = self.advertisements.list_advertisements(|template| {
             template
                 .key_hashes
                 .iter()
@@ -177,24 +183,24 @@ impl Shared {
             if is_holder == was_holder {
                 continue;
             }
-            let (shared, version) = (self.clone(), template.version);
-            self.platform.spawn(async move {
-                if let Some(rendezvous) = shared.select_rendezvous_boxes(version.anchor).first() {
+            let (client, version) = (self.clone(), template.version);
+            self.env.platform.spawn(async move {
+                if let Some(rendezvous) = client.select_rendezvous_boxes(version.anchor).first() {
                     let kind = RequestKind::Holding { is_holder };
-                    shared.call_rendezvous(*rendezvous, version, 0, kind).await;
+                    client.call_rendezvous(*rendezvous, version, 0, kind).await;
                 }
             });
         }
     }
 
-    pub(super) async fn call_rendezvous(
-        self: &Arc<Self>,
+    pub async fn call_rendezvous(
+        &self,
         rendezvous: NodeId,
         version: TemplateVersion,
         lookup_id: LookupId,
         kind: RequestKind,
     ) -> Option<Reply> {
-        let peers = self.peers.as_ref()?;
+        let peers = self.env.peers.as_ref()?;
         let is_lookup = matches!(kind, RequestKind::Lookup { .. });
         let request = Request {
             version,
@@ -202,8 +208,11 @@ impl Shared {
             position: peers.neighbors.get_position(),
             kind,
         };
-        if rendezvous == self.local_id() {
-            return Some(self.handle_rendezvous_request(rendezvous, request));
+        if rendezvous == self.env.local_id() {
+            return Some(
+                self.rendezvous_server
+                    .handle_rendezvous_request(rendezvous, request),
+            );
         }
         let (transport, payload) = (
             peers.mesh.transport(),
@@ -229,5 +238,62 @@ impl Shared {
                 .await
         };
         decode(&response?).ok()
+    }
+
+    /// Passes on the advertised templates whose base is among `edited_names`. Without names, passes
+    /// on all that an earlier edit or a change of the members moved to another box.
+    pub fn hand_over_templates(self: &Arc<Self>, edited_names: Option<&BTreeSet<String>>) {
+        let mut texts = self.advertiser.lock_table().list_advertised();
+        texts.retain(|text| {
+            edited_names.is_none_or(|names| text.base_name.iter().any(|name| names.contains(name)))
+        });
+        for template in texts
+            .into_iter()
+            .filter_map(|text| self.templates.resolve_template(text))
+        {
+            let version = template.version;
+            let verifiers = self.trust.select_advertisers(version.anchor);
+            let current = self.advertisements.get_index().get(&version);
+            if current.is_some_and(|(signer, _)| signer == self.env.local_id())
+                && verifiers.contains(&self.env.local_id())
+            {
+                continue;
+            }
+            let client = self.clone();
+            self.env.platform.spawn(async move {
+                tokio::time::sleep(HANDOVER_DELAY).await;
+
+                let use_count = client
+                    .advertiser
+                    .lock_table()
+                    .get_use_count(&version.id, client.env.get_uptime_s())
+                    as f32;
+                for verifier in verifiers {
+                    let kind = RequestKind::Handover { use_count };
+                    if client
+                        .call_rendezvous(verifier, version, 0, kind)
+                        .await
+                        .is_none()
+                    {
+                        continue;
+                    }
+                    if verifier != client.env.local_id() {
+                        let now_s = client.env.get_uptime_s();
+                        (client.templates.library()).insert_text(
+                            version.id,
+                            &template.text,
+                            false,
+                            now_s,
+                        );
+                        let slot = client
+                            .advertiser
+                            .lock_table()
+                            .end_advertisement(&version.id);
+                        client.advertiser.clear_slots(slot, Urgency::Lazy);
+                    }
+                    break;
+                }
+            });
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use derive_new::new;
 use kvmesh_core::codec::{decode_versioned, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockKey;
@@ -12,47 +13,66 @@ use kvmesh_net::transport::Datagram;
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 
-use super::{FORMAT_VERSION, Hint, Reply, Request, RequestKind};
-use crate::shared::Shared;
+use super::messages::{FORMAT_VERSION, Reply, Request, RequestKind};
+use crate::demand::advertisements::Advertisements;
+use crate::demand::advertiser::Advertiser;
+use crate::demand::advertiser::holders::Hint;
+use crate::demand::verifier::Verifier;
+use crate::environment::Environment;
+use crate::trust::Trust;
 
-impl Shared {
-    pub(super) fn handle_rendezvous_request(
-        self: &Arc<Self>,
-        requester: NodeId,
-        request: Request,
-    ) -> Reply {
+#[derive(new)]
+pub struct RendezvousServer {
+    env: Arc<Environment>,
+    trust: Arc<Trust>,
+    advertisements: Arc<Advertisements>,
+    advertiser: Arc<Advertiser>,
+    verifier: Arc<Verifier>,
+}
+
+impl RendezvousServer {
+    pub fn handle_rendezvous_request(&self, requester: NodeId, request: Request) -> Reply {
         let Request {
             version,
             lookup_id,
             position,
             kind,
         } = request;
-        let (template_id, now_s) = (version.id, self.get_uptime_s());
-        let weight = self.get_sample_weight(version, lookup_id) as f64;
+        let (template_id, now_s) = (version.id, self.env.get_uptime_s());
+        let weight = self.advertisements.get_sample_weight(version, lookup_id) as f64;
         let mut reply = Reply::default();
-        let table = &self.demand.rendezvous_table;
+
         let needs_verification = match kind {
             RequestKind::Holding { is_holder } => {
-                table
-                    .lock()
-                    .set_holder(&template_id, requester, is_holder.then_some(position));
+                self.advertiser.lock_table().set_holder(
+                    &template_id,
+                    requester,
+                    is_holder.then_some(position),
+                );
                 false
             }
             RequestKind::Lookup { keys } => {
-                table
-                    .lock()
-                    .record_use(template_id, requester, lookup_id, weight, now_s);
-                reply.hints = table
-                    .lock()
-                    .take_hints(&template_id, requester, &position, now_s);
+                self.advertiser.lock_table().record_use(
+                    template_id,
+                    requester,
+                    lookup_id,
+                    weight,
+                    now_s,
+                );
+                reply.hints = self.advertiser.lock_table().take_hints(
+                    &template_id,
+                    requester,
+                    &position,
+                    now_s,
+                );
                 if reply.hints.is_empty() {
                     reply.hints.extend(
                         keys.first()
                             .and_then(|key| self.find_nearby_hint(key, &position)),
                     );
                 }
-                if requester != self.local_id() {
-                    self.record_event(Event::LookupReceived {
+                if requester != self.env.local_id() {
+                    self.env.record_event(Event::LookupReceived {
                         requester,
                         lookup_id,
                         keys,
@@ -64,40 +84,53 @@ impl Shared {
                 is_holder,
                 is_backup,
             } => {
-                table
-                    .lock()
-                    .record_use(template_id, requester, lookup_id, weight, now_s);
-                table
-                    .lock()
-                    .set_holder(&template_id, requester, is_holder.then_some(position));
+                self.advertiser.lock_table().record_use(
+                    template_id,
+                    requester,
+                    lookup_id,
+                    weight,
+                    now_s,
+                );
+                self.advertiser.lock_table().set_holder(
+                    &template_id,
+                    requester,
+                    is_holder.then_some(position),
+                );
                 !is_backup
             }
             RequestKind::Attest(attestation) => {
-                table
-                    .lock()
+                self.advertiser
+                    .lock_table()
                     .adopt_template(template_id, requester, 1.0, now_s);
-                self.receive_attestations(version, requester, &[*attestation]);
-                let certificate = self.get_signed_certificate(version);
+                self.verifier
+                    .receive_attestations(version, requester, &[*attestation]);
+                let certificate = self.trust.get_signed_certificate(version);
                 reply
                     .attestations
                     .extend(certificate.iter().flat_map(|own| own.attestations()));
                 true
             }
             RequestKind::Handover { use_count } => {
-                table
-                    .lock()
-                    .adopt_template(template_id, requester, use_count.into(), now_s);
+                self.advertiser.lock_table().adopt_template(
+                    template_id,
+                    requester,
+                    use_count.into(),
+                    now_s,
+                );
                 true
             }
             RequestKind::Withdraw => {
-                let slot = table.lock().withdraw_user(&template_id, requester);
-                self.clear_slots(slot, Urgency::Normal);
+                let slot = self
+                    .advertiser
+                    .lock_table()
+                    .withdraw_user(&template_id, requester);
+                self.advertiser.clear_slots(slot, Urgency::Normal);
                 false
             }
         };
         if needs_verification {
-            reply.is_pending = self.start_verification(version, requester);
-            self.update_advertisement(version);
+            reply.is_pending = self.verifier.start_verification(version, requester);
+            self.advertiser.update_advertisement(version);
         }
         reply
     }
@@ -105,9 +138,11 @@ impl Shared {
     /// Partial copies are not reported, but those near this box are known.
     fn find_nearby_hint(&self, key: &BlockKey, requester_position: &Position) -> Option<Hint> {
         let holder = *self
+            .env
             .find_holders(key.to_key_hash())
-            .choose(&mut *self.rng.lock())?;
+            .choose(&mut *self.env.lock_rng())?;
         let predicted_bytes_per_s = self
+            .env
             .peers
             .as_ref()?
             .neighbors
@@ -118,19 +153,19 @@ impl Shared {
             predicted_bytes_per_s: predicted_bytes_per_s.map(|rate| rate as f32),
         })
     }
-}
 
-pub async fn run_rendezvous_server(shared: Arc<Shared>, mut requests: mpsc::Receiver<Datagram>) {
-    while let Some(Datagram {
-        peer,
-        payload,
-        responder,
-    }) = requests.recv().await
-    {
-        if let (Ok(request), Some(responder)) =
-            (decode_versioned(FORMAT_VERSION, &payload), responder)
+    pub async fn run_rendezvous_server(self: Arc<Self>, mut requests: mpsc::Receiver<Datagram>) {
+        while let Some(Datagram {
+            peer,
+            payload,
+            responder,
+        }) = requests.recv().await
         {
-            responder.respond(&encode(&shared.handle_rendezvous_request(peer, request)));
+            if let (Ok(request), Some(responder)) =
+                (decode_versioned(FORMAT_VERSION, &payload), responder)
+            {
+                responder.respond(&encode(&self.handle_rendezvous_request(peer, request)));
+            }
         }
     }
 }

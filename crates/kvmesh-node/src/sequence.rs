@@ -10,21 +10,29 @@ use kvmesh_core::block::{
     SLICE_TOKENS, VerifiedBlock, VerifiedSlice, count_slices, get_slice_range,
 };
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId};
-use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
-use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, Snapshot, StateReuse};
+use kvmesh_core::layout::{Boundaries, KeySpace, Layout, count_common_tokens};
+use kvmesh_engine::{
+    Engine, EngineError, GeneratedToken, ModelInfo, Sampling, Snapshot, StateReuse,
+};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::cache::{MEMORY_TIER_BYTES, Offer};
-use crate::shared::Shared;
-use crate::transfer::AcceptedHeader;
+use crate::cache::memory::MEMORY_TIER_BYTES;
+use crate::cache::{BlockCache, WriteRequest};
+use crate::environment::Environment;
+use crate::trust::Trust;
+use crate::trust::accepted_header::AcceptedHeader;
 
 /// The measured prefill rate averages over about this many tokens.
 const RATE_WINDOW_TOKENS: f64 = 1024.0;
 /// Keeps the rate finite for an engine without compute delay.
 const MIN_TIME_PER_TOKEN: Duration = Duration::from_micros(1);
 
-pub struct Context {
+pub struct EngineSequence {
+    env: Arc<Environment>,
+    trust: Arc<Trust>,
+    cache: Arc<BlockCache>,
+
     engine: Box<dyn Engine>,
     /// The tokens whose state equals that of a prefill. The engine may hold more.
     tokens: Vec<Token>,
@@ -59,16 +67,21 @@ impl SuspendedSequence {
 }
 
 /// A snapshot starts at a multiple of this, so it may need this many of the prompt's tokens.
-pub fn count_min_snapshot_tokens(shared: &Shared) -> usize {
-    shared
-        .key_space
-        .alignment_tokens
-        .clamp(SLICE_TOKENS, BLOCK_TOKENS)
+pub fn count_min_snapshot_tokens(key_space: &KeySpace) -> usize {
+    key_space.alignment_tokens.clamp(SLICE_TOKENS, BLOCK_TOKENS)
 }
 
-impl Context {
-    pub fn new(engine: Box<dyn Engine>) -> Self {
+impl EngineSequence {
+    pub fn new(
+        env: Arc<Environment>,
+        trust: Arc<Trust>,
+        cache: Arc<BlockCache>,
+        engine: Box<dyn Engine>,
+    ) -> Self {
         Self {
+            env,
+            trust,
+            cache,
             engine,
             tokens: Vec::new(),
             boundaries: Boundaries::default(),
@@ -84,7 +97,7 @@ impl Context {
         &self.tokens
     }
 
-    /// The tokens that a prompt may reuse. See [`Context::keep_prefix`].
+    /// The tokens that a prompt may reuse. See [`EngineSequence::keep_prefix`].
     pub fn get_reusable_tokens(&self) -> &[Token] {
         let limit = if self.is_background {
             self.boundaries.count_shared_tokens()
@@ -95,20 +108,19 @@ impl Context {
     }
 
     /// Whether the engine has the only copy of a block or more of a prompt.
-    pub fn has_uncached_state(&self, shared: &Shared) -> bool {
-        let layout = Layout::new(&shared.key_space, self.tokens.clone(), self.boundaries);
-        let end = shared.key_space.align_down(self.tokens.len());
-        !self.is_background && shared.count_missing_tokens(&layout, 0..end) >= BLOCK_TOKENS
+    pub fn has_uncached_state(&self) -> bool {
+        let layout = Layout::new(&self.env.key_space, self.tokens.clone(), self.boundaries);
+        let end = self.env.key_space.align_down(self.tokens.len());
+        !self.is_background && self.cache.count_missing_tokens(&layout, 0..end) >= BLOCK_TOKENS
     }
 
     /// Suspends the prompt with `layout`. The snapshot omits leading tokens beyond `max_tokens`.
     pub async fn suspend(
         &mut self,
-        shared: &Shared,
         layout: &Layout,
         max_tokens: usize,
     ) -> Result<SuspendedSequence, EngineError> {
-        let unit = count_min_snapshot_tokens(shared);
+        let unit = count_min_snapshot_tokens(&self.env.key_space);
         let min_start = self
             .engine
             .token_count()
@@ -120,7 +132,8 @@ impl Context {
             Some(_) => usize::MAX,
             None => self.tokens.len().saturating_sub(max_tokens / 2),
         };
-        let start = shared
+        let start = self
+            .cache
             .count_stored_tokens(layout)
             .min(max_omitted_tokens)
             .max(min_start)
@@ -135,20 +148,20 @@ impl Context {
         })
     }
 
-    /// Requires at least the tokens before the snapshot of `sequence`.
-    pub async fn resume(&mut self, sequence: SuspendedSequence) -> Result<(), EngineError> {
-        let start = sequence.token_range().start;
+    /// Requires at least the tokens before the snapshot of `suspended`.
+    pub async fn resume(&mut self, suspended: SuspendedSequence) -> Result<(), EngineError> {
+        let start = suspended.token_range().start;
         assert!(
-            self.tokens[..start] == sequence.tokens[..start],
+            self.tokens[..start] == suspended.tokens[..start],
             "the tokens before position {start} differ"
         );
         self.truncate(start).await?;
-        if !sequence.provenance.is_local() {
-            self.imports.push((start, sequence.provenance));
+        if !suspended.provenance.is_local() {
+            self.imports.push((start, suspended.provenance));
         }
-        self.engine.resume(sequence.snapshot).await?;
-        (self.tokens, self.pending_token) = (sequence.tokens, sequence.pending_token);
-        self.fetched_headers = sequence.fetched_headers;
+        self.engine.resume(suspended.snapshot).await?;
+        (self.tokens, self.pending_token) = (suspended.tokens, suspended.pending_token);
+        self.fetched_headers = suspended.fetched_headers;
         Ok(())
     }
 
@@ -168,12 +181,11 @@ impl Context {
     /// job's text and see when either ends, so a shorter duration would confirm a guess.
     pub async fn keep_prefix(
         &mut self,
-        shared: &Shared,
         layout: &Layout,
         is_background: bool,
     ) -> Result<(), EngineError> {
         let provenance = self.get_provenance(usize::MAX);
-        if !shared.is_trusted(&provenance) || (is_background && !provenance.is_local()) {
+        if !self.trust.is_trusted(&provenance) || (is_background && !provenance.is_local()) {
             self.erase_state().await?;
         }
         let shared_token_count = layout.boundaries().count_shared_tokens();
@@ -191,7 +203,7 @@ impl Context {
         {
             token_count = token_count.min(*start);
         }
-        self.truncate(shared.key_space.align_down(token_count))
+        self.truncate(self.env.key_space.align_down(token_count))
             .await
     }
 
@@ -237,7 +249,6 @@ impl Context {
     /// Computes `tokens` from the current position on, until `interrupt` is cancelled.
     pub async fn prefill(
         &mut self,
-        shared: &Shared,
         tokens: &[Token],
         interrupt: &CancellationToken,
     ) -> Result<(), EngineError> {
@@ -246,12 +257,12 @@ impl Context {
         self.tokens
             .extend(&tokens[start..self.engine.token_count()]);
         let token_count = self.tokens.len() - start;
-        if token_count >= shared.model_info.prefill_step_tokens && !interrupt.is_cancelled() {
+        if token_count >= self.env.model_info.prefill_step_tokens && !interrupt.is_cancelled() {
             let token_time_s = (started_at.elapsed() / token_count as u32)
                 .max(MIN_TIME_PER_TOKEN)
                 .as_secs_f64();
             let weight = (token_count as f64 / RATE_WINDOW_TOKENS).min(0.5);
-            let rate = &mut shared.status.lock().prefill_tokens_per_s;
+            let rate = &mut self.env.lock_status().prefill_tokens_per_s;
             *rate = ((1.0 - weight) / *rate + weight * token_time_s).recip();
         }
         Ok(())
@@ -261,38 +272,31 @@ impl Context {
         self.engine.set_sampling(sampling).await
     }
 
-    pub async fn generate_token(
-        &mut self,
-        shared: &Arc<Shared>,
-    ) -> Result<Option<GeneratedToken>, EngineError> {
-        self.offer_deferred_blocks(shared).await?;
+    pub async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
+        self.write_deferred_blocks().await?;
         let generated = self.engine.generate_token().await?;
         let appended_token = std::mem::replace(
             &mut self.pending_token,
             generated.as_ref().map(|generated| generated.token),
         );
-        if shared.model_info.state_reuse == StateReuse::AnyPosition {
+        if self.env.model_info.state_reuse == StateReuse::AnyPosition {
             self.tokens.extend(appended_token);
         }
         Ok(generated)
     }
 
-    pub async fn export_block(
-        &mut self,
-        shared: &Arc<Shared>,
-        id: BlockId,
-    ) -> Result<VerifiedBlock, EngineError> {
+    pub async fn export_block(&mut self, id: BlockId) -> Result<VerifiedBlock, EngineError> {
         let ranges = (0..count_slices(&id))
             .map(|index| get_slice_range(&id, index))
             .collect();
         let block = VerifiedBlock::sign(
-            shared.key_space.fingerprint,
+            self.env.key_space.fingerprint,
             id,
             self.engine.export(ranges).await?,
-            &shared.key_pair,
+            &self.env.key_pair,
         )
         .with_provenance(self.get_provenance(id.token_range().end));
-        shared.audit_legacy_block(&block);
+        self.trust.audit_legacy_block(&block);
         Ok(block)
     }
 
@@ -300,32 +304,29 @@ impl Context {
     /// Returns those that may be offered now, and defers the others until flash has caught up.
     pub async fn cache_blocks(
         &mut self,
-        shared: &Arc<Shared>,
         layout: &Layout,
     ) -> Result<Vec<VerifiedBlock>, EngineError> {
-        self.cache_selected_blocks(shared, layout.list_blocks())
-            .await
+        self.cache_selected_blocks(layout.list_blocks()).await
     }
 
-    /// Like [`Context::cache_blocks`], for some blocks of a layout.
+    /// Like [`EngineSequence::cache_blocks`], for some blocks of a layout.
     pub async fn cache_selected_blocks(
         &mut self,
-        shared: &Arc<Shared>,
         mut ids: Vec<BlockId>,
     ) -> Result<Vec<VerifiedBlock>, EngineError> {
         ids.retain(|id| {
-            id.token_range().end <= self.tokens.len() && shared.store.get(&id.key).is_none()
+            id.token_range().end <= self.tokens.len() && self.env.store.get(&id.key).is_none()
         });
         let mut entries = Vec::new();
-        for id in &ids[..count_leading_blocks(shared, &ids, MEMORY_TIER_BYTES)] {
-            entries.push(self.load_block(shared, *id).await?);
+        for id in &ids[..count_leading_blocks(&self.env.model_info, &ids, MEMORY_TIER_BYTES)] {
+            entries.push(self.load_block(*id).await?);
         }
         // The front is inserted last, so that it stays longest in the memory tier.
         for entry in entries.iter().rev() {
-            shared.cache.memory.lock().insert(entry.clone());
+            self.cache.lock_memory_tier().insert(entry.clone());
         }
         self.deferred_blocks = ids;
-        self.take_deferred_blocks(shared).await
+        self.take_deferred_blocks().await
     }
 
     pub fn has_deferred_blocks(&self) -> bool {
@@ -337,12 +338,13 @@ impl Context {
     }
 
     /// Offers the next deferred blocks, unless earlier ones still wait for flash.
-    pub async fn offer_deferred_blocks(&mut self, shared: &Arc<Shared>) -> Result<(), EngineError> {
-        if self.has_deferred_blocks() && !shared.cache.has_offered_blocks() {
+    pub async fn write_deferred_blocks(&mut self) -> Result<(), EngineError> {
+        if self.has_deferred_blocks() && !self.cache.has_pending_writes() {
             self.deferred_blocks
-                .retain(|id| shared.store.get(&id.key).is_none());
-            shared.cache.offer_blocks(Offer {
-                blocks: self.take_deferred_blocks(shared).await?,
+                .retain(|id| self.env.store.get(&id.key).is_none());
+            let blocks = self.take_deferred_blocks().await?;
+            self.cache.request_write(WriteRequest {
+                blocks,
                 is_background: self.is_background,
                 template_use: None,
             });
@@ -350,31 +352,25 @@ impl Context {
         Ok(())
     }
 
-    async fn take_deferred_blocks(
-        &mut self,
-        shared: &Arc<Shared>,
-    ) -> Result<Vec<VerifiedBlock>, EngineError> {
-        let free_bytes = shared.cache.count_free_offer_bytes();
-        let block_count = count_leading_blocks(shared, &self.deferred_blocks, free_bytes);
+    async fn take_deferred_blocks(&mut self) -> Result<Vec<VerifiedBlock>, EngineError> {
+        let free_bytes = self.cache.count_free_write_bytes();
+        let block_count =
+            count_leading_blocks(&self.env.model_info, &self.deferred_blocks, free_bytes);
         let ids: Vec<_> = self.deferred_blocks.drain(..block_count).collect();
         let mut blocks = Vec::new();
         for id in ids {
-            blocks.push(self.load_block(shared, id).await?);
+            blocks.push(self.load_block(id).await?);
         }
         Ok(blocks)
     }
 
     /// Returns the block from the memory tier, or else from the engine.
-    async fn load_block(
-        &mut self,
-        shared: &Arc<Shared>,
-        id: BlockId,
-    ) -> Result<VerifiedBlock, EngineError> {
-        let cached = shared.cache.memory.lock().get(&id.key);
-        if let Some(block) = cached.filter(|block| shared.is_trusted(block.provenance())) {
+    async fn load_block(&mut self, id: BlockId) -> Result<VerifiedBlock, EngineError> {
+        let cached = self.cache.lock_memory_tier().get(&id.key);
+        if let Some(block) = cached.filter(|block| self.trust.is_trusted(block.provenance())) {
             return Ok(block);
         }
-        let mut block = self.export_block(shared, id).await?;
+        let mut block = self.export_block(id).await?;
         for fetched in &self.fetched_headers {
             block.adopt_header(&fetched.header, &fetched.provenance);
         }
@@ -383,8 +379,8 @@ impl Context {
 }
 
 /// The number of leading `ids` whose payload starts within the first `limit_bytes`.
-fn count_leading_blocks(shared: &Shared, ids: &[BlockId], limit_bytes: usize) -> usize {
-    let bytes_per_token = shared.model_info.state_bytes_per_token;
+fn count_leading_blocks(model_info: &ModelInfo, ids: &[BlockId], limit_bytes: usize) -> usize {
+    let bytes_per_token = model_info.state_bytes_per_token;
     let mut offset_bytes = 0;
     let starts_within_limit = |id: &&BlockId| {
         let start_bytes = offset_bytes;

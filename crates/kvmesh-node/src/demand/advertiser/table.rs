@@ -10,8 +10,7 @@ use kvmesh_core::trace::LookupId;
 use kvmesh_net::mesh::{MemberTopic, Urgency};
 use serde::{Deserialize, Serialize};
 
-use super::Hint;
-use super::holders::HolderList;
+use super::holders::{Hint, HolderList};
 use super::uses::{RECENT_USE_COUNT, UseCounter};
 
 const MAX_TEMPLATE_COUNT: usize = 1024;
@@ -217,12 +216,12 @@ impl RendezvousTable {
         let slot = match self.0[template_id].slot.or_else(free_slot) {
             Some(slot) => slot,
             None => {
-                let weakest_id = self.find_least_used(now_s, |entry| {
+                let victim_id = self.find_least_used(now_s, |entry| {
                     entry.slot.is_some() && entry.uses.get_count(now_s) < use_count
                 })?;
-                let weakest = self.0.get_mut(&weakest_id)?;
-                weakest.text = None;
-                weakest.slot.take()?
+                let victim = self.0.get_mut(&victim_id)?;
+                victim.text = None;
+                victim.slot.take()?
             }
         };
         let entry = self.0.get_mut(template_id)?;

@@ -1,31 +1,24 @@
-//! The state that a node's tasks share. Only `fetch_turn` and `state_writer` are held across an await.
+//! What every component of a node needs: its identity, model, store, mesh, clock and counters.
 
 use std::sync::Arc;
 
+use derive_new::new;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_core::key::KeyHash;
 use kvmesh_core::layout::KeySpace;
-use kvmesh_core::template::TemplateVersion;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::{ModelInfo, Tokenizer};
 use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
 use kvmesh_net::neighbors::Neighbors;
 use kvmesh_platform::Platform;
 use kvmesh_store::Store;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use crate::cache::Cache;
-use crate::demand::Demand;
-use crate::household::Household;
-use crate::scheduler::WorkQueue;
+use crate::policy::Policy;
+use crate::status::NodeStatus;
 use crate::summaries::Summaries;
-use crate::task_set::TaskSet;
-use crate::templates::{Library, PublishedTexts};
-use crate::transfer::{FetchTurn, ImportMeter};
-use crate::trust::{Blocklist, Quarantine};
-use crate::{HolderLocator, NodeStatus, Policy};
 
 /// Present if the box is enrolled and its policy uses peers.
 pub struct Peers {
@@ -34,7 +27,10 @@ pub struct Peers {
     pub summaries: Summaries,
 }
 
-pub struct Shared {
+/// The public fields are constants, and handles of services that guard their own state.
+#[derive(new)]
+#[allow(clippy::too_many_arguments)]
+pub struct Environment {
     pub platform: Platform,
     pub policy: Policy,
     pub key_pair: KeyPair,
@@ -42,33 +38,19 @@ pub struct Shared {
     pub model_info: ModelInfo,
     pub tokenizer: Arc<dyn Tokenizer>,
     pub store: Store,
-    pub cache: Cache,
-    pub work: WorkQueue,
-    pub household: Household,
-    pub fetch_turn: FetchTurn,
-    pub import_meter: Mutex<ImportMeter>,
     pub mesh: Option<Mesh>,
     pub peers: Option<Peers>,
-    pub locator: Option<Arc<dyn HolderLocator>>,
-    pub published: Mutex<PublishedTexts>,
-    pub resident_texts: Mutex<Vec<String>>,
-    pub library: Library,
-    pub blocklist: Blocklist,
-    pub quarantine: Quarantine,
-    pub certifications: TaskSet<TemplateVersion>,
-    /// With the requester of each.
-    pub verifications: TaskSet<(TemplateVersion, NodeId)>,
-    pub evidence_collections: TaskSet<NodeId>,
-    pub demand: Demand,
-    pub status: Mutex<NodeStatus>,
-    pub rng: Mutex<StdRng>,
-    pub state_writer: tokio::sync::Mutex<()>,
-    pub started_at: Instant,
     /// The total of earlier runs.
-    pub previous_uptime_s: f64,
+    previous_uptime_s: f64,
+    #[new(value = "Instant::now()")]
+    started_at: Instant,
+    status: Mutex<NodeStatus>,
+    rng: Mutex<StdRng>,
+    #[new(default)]
+    state_writer: tokio::sync::Mutex<()>,
 }
 
-impl Shared {
+impl Environment {
     /// The box's clock for ages and budgets. Calendar time is unusable without a real-time clock.
     pub fn get_uptime_s(&self) -> f64 {
         self.previous_uptime_s + self.started_at.elapsed().as_secs_f64()
@@ -85,7 +67,7 @@ impl Shared {
     }
 
     pub fn get_prefill_tokens_per_s(&self) -> f64 {
-        self.status.lock().prefill_tokens_per_s
+        self.lock_status().prefill_tokens_per_s
     }
 
     pub fn convert_to_tokens(&self, bytes: f64) -> f64 {
@@ -126,5 +108,18 @@ impl Shared {
         {
             tracing::warn!("cannot publish a record of {topic:?}: {error}");
         }
+    }
+
+    pub fn lock_status(&self) -> MutexGuard<'_, NodeStatus> {
+        self.status.lock()
+    }
+
+    pub fn lock_rng(&self) -> MutexGuard<'_, StdRng> {
+        self.rng.lock()
+    }
+
+    /// Held while a file of the node's state is written.
+    pub async fn lock_state_files(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.state_writer.lock().await
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use derive_new::new;
 use kvmesh_core::Token;
 use kvmesh_core::block::get_slice_range;
 use kvmesh_core::fetch::{CostModel, Plan, Transfer};
@@ -15,11 +16,19 @@ use kvmesh_core::trace::{Event, LookupId};
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::download::{Download, DownloadError};
-use super::meters::RateMeter;
-use super::{AcceptedHeader, Inbox, STALL_TIMEOUT};
-use crate::shared::{Peers, Shared};
-use crate::{FetchMode, Node};
+use crate::cache::BlockCache;
+use crate::demand::advertisements::Advertisements;
+use crate::demand::rendezvous::client::RendezvousClient;
+use crate::environment::{Environment, Peers};
+use crate::locator::HolderLocator;
+use crate::policy::FetchMode;
+use crate::prefill::Prefiller;
+use crate::transfer::download::{Download, DownloadError};
+use crate::transfer::messages::STALL_TIMEOUT;
+use crate::transfer::meters::RateMeter;
+use crate::transfer::reorder_buffer::ReorderBuffer;
+use crate::trust::Trust;
+use crate::trust::accepted_header::AcceptedHeader;
 
 /// After the second failure in a row. It doubles with each further one, so that queues drain.
 const FIRST_BACKOFF: Duration = STALL_TIMEOUT.saturating_mul(4);
@@ -27,19 +36,33 @@ const FIRST_BACKOFF: Duration = STALL_TIMEOUT.saturating_mul(4);
 /// Held by the one prompt that may fetch before the engine takes it up, and then until its first
 /// round ends, so that a later prompt takes no airtime from it. Has the shared tokens of the last
 /// holder that the engine took up.
-pub type FetchTurn = tokio::sync::Mutex<Vec<Token>>;
+pub type PrefetchLock = tokio::sync::Mutex<Vec<Token>>;
+
+/// What the fetches of all prompts share.
+#[derive(new)]
+pub struct Fetcher {
+    env: Arc<Environment>,
+    trust: Arc<Trust>,
+    cache: Arc<BlockCache>,
+    prefiller: Arc<Prefiller>,
+    advertisements: Arc<Advertisements>,
+    rendezvous: Arc<RendezvousClient>,
+    locator: Option<Arc<dyn HolderLocator>>,
+    #[new(default)]
+    prefetch_lock: PrefetchLock,
+}
 
 pub struct Fetch {
-    pub shared: Arc<Shared>,
+    pub fetcher: Arc<Fetcher>,
     pub layout: Layout,
     pub lookup_id: LookupId,
     /// Set if the prompt has a template and the policy uses rendezvous boxes.
     pub version: Option<TemplateVersion>,
-    pub inbox: Arc<Inbox>,
+    pub buffer: Arc<ReorderBuffer>,
     pub submitted_at: Instant,
 }
 
-struct Session<'a> {
+struct FetchSession<'a> {
     fetch: &'a Fetch,
     peers: &'a Peers,
     plan: Plan,
@@ -48,7 +71,7 @@ struct Session<'a> {
     peak_rates: BTreeMap<NodeId, f64>,
 }
 
-impl Drop for Session<'_> {
+impl Drop for FetchSession<'_> {
     fn drop(&mut self) {
         for (holder, bytes_per_s) in &self.peak_rates {
             self.peers.neighbors.report_transfer(holder, *bytes_per_s);
@@ -57,23 +80,23 @@ impl Drop for Session<'_> {
 }
 
 impl Fetch {
-    /// Fills the inbox until it is closed or nothing more is worth fetching.
+    /// Fills the buffer until it is closed or nothing more is worth fetching.
     pub async fn run(self) {
-        if let Some(peers) = &self.shared.peers {
+        if let Some(peers) = &self.fetcher.env.peers {
             tokio::select! {
                 biased;
-                () = self.inbox.wait_until_closed() => {}
+                () = self.buffer.wait_until_closed() => {}
                 () = self.run_rounds(peers) => {}
             }
         }
-        self.inbox.close();
+        self.buffer.close();
     }
 
     async fn run_rounds(&self, peers: &Peers) {
-        let inbox = &self.inbox;
-        let mut turn = self.wait_for_turn().await;
-        let is_overlapped = self.shared.policy.fetch_mode != FetchMode::Sequential;
-        let mut session = Session {
+        let buffer = &self.buffer;
+        let mut prefetch_guard = self.wait_for_prefetch_lock().await;
+        let is_overlapped = self.fetcher.env.policy.fetch_mode != FetchMode::Sequential;
+        let mut session = FetchSession {
             fetch: self,
             peers,
             plan: Plan::new(
@@ -90,20 +113,20 @@ impl Fetch {
         }
         let first_round = async {
             session.run_round().await;
-            if !inbox.is_started() {
-                inbox.wait_until_started().await;
+            if !buffer.is_started() {
+                buffer.wait_until_started().await;
                 session.read_summaries();
                 session.run_round().await;
             }
         };
         let record_start = async {
-            inbox.wait_until_started().await;
-            if let Some(tokens) = turn.as_deref_mut() {
+            buffer.wait_until_started().await;
+            if let Some(tokens) = prefetch_guard.as_deref_mut() {
                 *tokens = self.get_shared_tokens().to_vec();
             }
         };
         futures::join!(first_round, record_start);
-        drop(turn);
+        drop(prefetch_guard);
 
         // Another box may be computing the same blocks, and a holder that was slow or busy may recover.
         while let Some(delay) = session.update_plan().compute_round_delay() {
@@ -114,23 +137,24 @@ impl Fetch {
     }
 
     fn measure_costs(&self) -> CostModel {
-        let shared = &self.shared;
+        let fetcher = &self.fetcher;
         let (prefill_rate, neighbors) = (
-            shared.get_prefill_tokens_per_s(),
-            shared.list_neighbor_rates(),
+            fetcher.env.get_prefill_tokens_per_s(),
+            fetcher.env.list_neighbor_rates(),
         );
-        let median_token_count = shared
-            .demand
+        let median_token_count = fetcher
             .advertisements
-            .lock()
+            .get_index()
             .compute_median_token_count();
         let boundaries = self.layout.boundaries();
         let own_token_count = boundaries.count_shared_tokens() - boundaries.count_base_tokens();
         CostModel {
-            bytes_per_token: shared.model_info.state_bytes_per_token as f64,
+            bytes_per_token: fetcher.env.model_info.state_bytes_per_token as f64,
             prefill_rate,
             // A pause of the process during one import must not end all fetching.
-            import_s_per_token: (shared.import_meter.lock().get_s_per_token())
+            import_s_per_token: fetcher
+                .prefiller
+                .get_import_s_per_token()
                 .min(0.5 / prefill_rate),
             typical_rate: neighbors
                 .get(neighbors.len() / 2)
@@ -140,16 +164,19 @@ impl Fetch {
     }
 
     /// Returns `None` if the engine takes up the prompt first.
-    async fn wait_for_turn(&self) -> Option<MutexGuard<'_, Vec<Token>>> {
-        let may_fetch_early = self.shared.policy.fetch_mode == FetchMode::Overlapped;
-        let turn = tokio::select! {
+    async fn wait_for_prefetch_lock(&self) -> Option<MutexGuard<'_, Vec<Token>>> {
+        let may_fetch_early = self.fetcher.env.policy.fetch_mode == FetchMode::Overlapped;
+        let prefetch_guard = tokio::select! {
             biased;
-            turn = self.shared.fetch_turn.lock(), if may_fetch_early => turn,
-            () = self.inbox.wait_until_started() => return None,
+            prefetch_guard = self.fetcher.prefetch_lock.lock(), if may_fetch_early => prefetch_guard,
+            () = self.buffer.wait_until_started() => return None,
         };
         // The running prompt leaves these tokens in the engine, though perhaps not yet in the cache.
-        (self.inbox).predict_position(count_common_tokens(&turn, self.get_shared_tokens()));
-        Some(turn)
+        (self.buffer).predict_position(count_common_tokens(
+            &prefetch_guard,
+            self.get_shared_tokens(),
+        ));
+        Some(prefetch_guard)
     }
 
     fn get_shared_tokens(&self) -> &[Token] {
@@ -157,37 +184,41 @@ impl Fetch {
     }
 }
 
-impl Session<'_> {
+impl FetchSession<'_> {
     fn read_summaries(&mut self) {
-        let shared = &self.fetch.shared;
+        let fetcher = &self.fetch.fetcher;
         self.plan.start_round(
             self.fetch.measure_costs(),
-            &shared.list_neighbor_rates(),
-            |id| shared.find_holders(id.key.to_key_hash()),
+            &fetcher.env.list_neighbor_rates(),
+            |id| fetcher.env.find_holders(id.key.to_key_hash()),
         );
     }
 
     fn update_progress(&mut self) {
         let Fetch {
-            inbox,
+            buffer,
             submitted_at,
             ..
         } = self.fetch;
         self.plan.update_progress(
             submitted_at.elapsed().as_secs_f64(),
-            inbox.count_buffered_tokens(),
-            |token_range| inbox.is_needed(token_range),
+            buffer.count_buffered_tokens(),
+            |token_range| buffer.is_needed(token_range),
         );
     }
 
     /// An earlier prompt may have cached a block, and a read may have found one damaged.
     fn update_plan(&mut self) -> &mut Plan {
-        let Fetch { shared, layout, .. } = self.fetch;
+        let Fetch {
+            fetcher, layout, ..
+        } = self.fetch;
         self.plan.update_cache(|id| {
-            let cached_id = shared.find_cached_block(layout, id.token_range().start);
+            let cached_id = fetcher
+                .cache
+                .find_cached_block(layout, id.token_range().start);
             cached_id.map_or(0, |id| id.token_range().end)
         });
-        (self.plan).retain_holders(|holder| !shared.blocklist.contains_box(holder));
+        (self.plan).retain_holders(|holder| !fetcher.trust.is_blocked(holder));
         self.update_progress();
         &mut self.plan
     }
@@ -195,8 +226,8 @@ impl Session<'_> {
     fn start_transfer(&mut self) -> Option<Transfer> {
         // A transfer would stall, and delay the summaries. The next round tries again.
         let is_congested = self.plan.is_overlapped && self.peers.mesh.transport().is_congested();
-        let is_disabled = self.fetch.shared.policy.fetch_mode == FetchMode::Disabled;
-        if is_disabled || is_congested || self.fetch.inbox.is_full() {
+        let is_disabled = self.fetch.fetcher.env.policy.fetch_mode == FetchMode::Disabled;
+        if is_disabled || is_congested || self.fetch.buffer.is_full() {
             return None;
         }
         self.update_plan().start_transfer()
@@ -207,7 +238,7 @@ impl Session<'_> {
         self.run_transfers().await;
         if let Some(version) = self.fetch.version
             && self.update_plan().is_worth_lookup()
-            && !self.fetch.inbox.is_full()
+            && !self.fetch.buffer.is_full()
         {
             self.ask_rendezvous(version).await;
             self.run_transfers().await;
@@ -215,8 +246,8 @@ impl Session<'_> {
     }
 
     async fn apply_locator(&mut self) {
-        let shared = &self.fetch.shared;
-        let Some(locator) = &shared.locator else {
+        let fetcher = &self.fetch.fetcher;
+        let Some(locator) = &fetcher.locator else {
             return;
         };
         let ids = self.update_plan().list_needed_blocks();
@@ -224,7 +255,12 @@ impl Session<'_> {
             return;
         }
         let candidates = locator
-            .locate_holders(&Node::from_shared(shared), self.fetch.lookup_id, &ids)
+            .locate_holders(
+                self.peers,
+                &fetcher.env.model_info,
+                self.fetch.lookup_id,
+                &ids,
+            )
             .await;
 
         self.plan.clear_holders();
@@ -237,35 +273,38 @@ impl Session<'_> {
 
     /// A path that was neither measured nor predicted gets a try, at the lowest useful rate.
     fn estimate_rate(&self, peer: &NodeId, predicted_bytes_per_s: Option<f64>) -> f64 {
-        let shared = &self.fetch.shared;
+        let fetcher = &self.fetch.fetcher;
         let measured_bytes_per_s =
             (self.peers.neighbors.get_path(peer)).map(|path| path.bytes_per_s);
         measured_bytes_per_s.or(predicted_bytes_per_s).map_or_else(
-            || 1.2 * shared.get_prefill_tokens_per_s(),
-            |bytes_per_s| shared.convert_to_tokens(bytes_per_s),
+            || 1.2 * fetcher.env.get_prefill_tokens_per_s(),
+            |bytes_per_s| fetcher.env.convert_to_tokens(bytes_per_s),
         )
     }
 
     async fn ask_rendezvous(&mut self, version: TemplateVersion) {
         let Fetch {
-            ref shared,
+            ref fetcher,
             ref layout,
             lookup_id,
             ..
         } = *self.fetch;
-        for rendezvous in shared.select_rendezvous_boxes(version.anchor) {
-            let contact = Some(rendezvous).filter(|id| *id != shared.local_id());
+        for rendezvous in fetcher.rendezvous.select_rendezvous_boxes(version.anchor) {
+            let contact = Some(rendezvous).filter(|id| *id != fetcher.env.local_id());
             let keys = self
                 .update_plan()
                 .claim_lookup(contact, layout.boundaries().count_base_tokens());
             if keys.is_empty() {
                 return;
             }
-            let hints = shared.request_hints(rendezvous, version, lookup_id, keys.clone());
+            let hints =
+                fetcher
+                    .rendezvous
+                    .request_hints(rendezvous, version, lookup_id, keys.clone());
             let Some(hints) = hints.await else { continue };
             // A neighbor's summary is more precise than a hint, once it shows the template.
             let summarized_holders: Vec<_> = (layout.list_template_blocks().iter())
-                .flat_map(|id| shared.find_holders(id.key.to_key_hash()))
+                .flat_map(|id| fetcher.env.find_holders(id.key.to_key_hash()))
                 .collect();
             for hint in hints
                 .iter()
@@ -310,7 +349,7 @@ impl Session<'_> {
         block_id: &BlockId,
         error: DownloadError,
     ) -> bool {
-        let (shared, holder, plan) = (&self.fetch.shared, transfer.holder, &mut self.plan);
+        let (fetcher, holder, plan) = (&self.fetch.fetcher, transfer.holder, &mut self.plan);
         tracing::debug!("fetch from {holder:?} failed: {error}");
         match error {
             DownloadError::Missing => plan.record_missing_block(holder, block_id),
@@ -321,14 +360,14 @@ impl Session<'_> {
                 if is_transient && (failure_count > 1 || !plan.is_overlapped) {
                     self.peers.neighbors.report_timeout(&holder);
                 }
-                shared.status.lock().failed_fetch_count += 1;
+                fetcher.env.lock_status().failed_fetch_count += 1;
                 // A queued prompt loses nothing: it cannot be computed yet, and gets another round.
-                if self.fetch.inbox.is_started() {
-                    shared.record_event(Event::FetchAbandoned {
+                if self.fetch.buffer.is_started() {
+                    fetcher.env.record_event(Event::FetchAbandoned {
                         lookup_id: self.fetch.lookup_id,
                         holder,
                     });
-                    self.fetch.inbox.set_abandoned_flag();
+                    self.fetch.buffer.set_abandoned_flag();
                 }
                 return true;
             }
@@ -348,13 +387,13 @@ impl Session<'_> {
             has_alternative,
         } = *transfer;
         let Fetch {
-            ref shared,
+            ref fetcher,
             lookup_id,
             ..
         } = *self.fetch;
         let max_upload_count = if has_alternative { 0 } else { u8::MAX };
         let mut download = Download::start(
-            shared,
+            &fetcher.env,
             self.peers,
             holder,
             lookup_id,
@@ -368,7 +407,9 @@ impl Session<'_> {
             let header = download.read_header(id).await?;
             let certificate = download.certificate.clone();
             let provenance =
-                shared.accept_header(&self.fetch.layout, &header, certificate.as_deref());
+                fetcher
+                    .trust
+                    .accept_header(&self.fetch.layout, &header, certificate.as_deref());
             let accepted = Arc::new(AcceptedHeader {
                 header: header.clone(),
                 provenance: provenance.ok_or(DownloadError::Untrusted)?,
@@ -376,8 +417,8 @@ impl Session<'_> {
             });
             let mut slices = Vec::new();
             for slice_index in slice_indexes.clone().rev() {
-                if get_slice_range(id, slice_index).end <= self.fetch.inbox.get_position()
-                    || self.fetch.inbox.is_full()
+                if get_slice_range(id, slice_index).end <= self.fetch.buffer.get_position()
+                    || self.fetch.buffer.is_full()
                 {
                     return Ok(());
                 }
@@ -398,15 +439,16 @@ impl Session<'_> {
                 // A sequential fetch uses whole blocks only.
                 if self.plan.is_overlapped || slice_index == slice_indexes.start {
                     for slice in slices.drain(..) {
-                        self.fetch.inbox.insert_slice(slice, &accepted);
+                        self.fetch.buffer.insert_slice(slice, &accepted);
                     }
                 }
                 if let Some(bytes_per_s) = meter.compute_recent_rate() {
                     self.update_progress();
-                    if !self
-                        .plan
-                        .record_rate(holder, id, shared.convert_to_tokens(bytes_per_s))
-                    {
+                    if !self.plan.record_rate(
+                        holder,
+                        id,
+                        fetcher.env.convert_to_tokens(bytes_per_s),
+                    ) {
                         return Ok(());
                     }
                 }

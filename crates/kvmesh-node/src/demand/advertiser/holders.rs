@@ -7,8 +7,6 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::Position;
 use serde::{Deserialize, Serialize};
 
-use super::Hint;
-
 const MAX_HOLDER_COUNT: usize = 64;
 /// The requester contacts two at most, but may have measured paths to some of the others.
 const HINT_COUNT: usize = 8;
@@ -17,6 +15,12 @@ const HINT_LIMIT: BudgetLimit = BudgetLimit {
     burst: 3.0,
     refill_per_s: 0.3,
 };
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hint {
+    pub holder: NodeId,
+    pub predicted_bytes_per_s: Option<f32>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Holder {

@@ -4,14 +4,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use derive_new::new;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, KeyHash};
 use kvmesh_core::placement::{BlockSupply, Neighborhood, TemplateDemand, compute_wait_cost};
 use kvmesh_core::template::Advertisement;
 
-use super::usage::BlockRole;
-use crate::FetchMode;
-use crate::shared::Shared;
+use crate::cache::BlockCache;
+use crate::cache::usage::BlockRole;
+use crate::demand::advertisements::Advertisements;
+use crate::environment::Environment;
+use crate::policy::FetchMode;
 
 /// A template is known only once it was used, and its count is advertised in steps.
 const PRIOR_USE_COUNT: f64 = 1.0;
@@ -22,9 +25,17 @@ const PROBATION_BUDGET_SHARE: f64 = 0.4;
 /// The probability that the latest conversation continues, relative to a repeat of its preamble.
 const FOLLOW_UP_FACTOR: f64 = 0.2;
 
+/// The sources of a [`Valuation`].
+#[derive(new)]
+pub struct Valuator {
+    env: Arc<Environment>,
+    cache: Arc<BlockCache>,
+    advertisements: Arc<Advertisements>,
+}
+
 /// A snapshot of what the value of a block depends on.
 pub struct Valuation<'a> {
-    shared: &'a Shared,
+    valuator: &'a Valuator,
     /// Fastest first.
     neighbor_rates: Vec<(NodeId, f64)>,
     neighborhood: Neighborhood,
@@ -42,10 +53,10 @@ pub struct CopyGain {
 }
 
 impl<'a> Valuation<'a> {
-    pub fn new(shared: &'a Shared) -> Self {
-        let peers =
-            (shared.peers.as_ref()).filter(|_| shared.policy.fetch_mode != FetchMode::Disabled);
-        let neighbor_rates = peers.map_or_else(Vec::new, |_| shared.list_neighbor_rates());
+    pub fn new(valuator: &'a Valuator) -> Self {
+        let peers = (valuator.env.peers.as_ref())
+            .filter(|_| valuator.env.policy.fetch_mode != FetchMode::Disabled);
+        let neighbor_rates = peers.map_or_else(Vec::new, |_| valuator.env.list_neighbor_rates());
         let distant_bytes_per_s = peers.and_then(|peers| {
             peers
                 .neighbors
@@ -54,17 +65,19 @@ impl<'a> Valuation<'a> {
         });
         let rates: Vec<f64> = neighbor_rates.iter().map(|(_, rate)| *rate).collect();
         // Without a prior, the first templates would seem more popular than this box's own texts.
-        let prior_use_count = shared.count_members() as f64;
+        let prior_use_count = valuator.env.count_members() as f64;
         Self {
-            shared,
+            valuator,
             neighborhood: Neighborhood::new(
-                shared.get_prefill_tokens_per_s(),
+                valuator.env.get_prefill_tokens_per_s(),
                 &rates,
-                shared.convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)),
+                valuator
+                    .env
+                    .convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)),
             ),
             neighbor_rates,
-            total_use_count: shared.demand.advertisements.lock().total_use_count + prior_use_count,
-            pinned_blocks: shared.cache.pinned_blocks.lock().clone(),
+            total_use_count: valuator.advertisements.get_index().total_use_count + prior_use_count,
+            pinned_blocks: valuator.cache.get_pinned_blocks(),
         }
     }
 
@@ -78,7 +91,8 @@ impl<'a> Valuation<'a> {
         let blocks: Vec<_> = (template.iter_blocks())
             .filter(|(key_hash, ..)| !self.pinned_blocks.contains(key_hash))
             .collect();
-        let (Some(peers), Some((last_key_hash, ..))) = (&self.shared.peers, blocks.last()) else {
+        let (Some(peers), Some((last_key_hash, ..))) = (&self.valuator.env.peers, blocks.last())
+        else {
             return Vec::new();
         };
         let create_supply = |&(key_hash, token_count, stored_token_count)| BlockSupply {
@@ -96,11 +110,9 @@ impl<'a> Valuation<'a> {
         let demand = TemplateDemand {
             own_share: neighbor_share
                 + self
-                    .shared
+                    .valuator
                     .cache
-                    .history
-                    .lock()
-                    .usage
+                    .lock_usage()
                     .estimate_preference(last_key_hash),
             neighbor_share,
         };
@@ -146,7 +158,8 @@ impl<'a> Valuation<'a> {
         let is_valued = |key_hash: &KeyHash| key_hashes.contains(&u64::from_le_bytes(key_hash.0));
         let mut values = BTreeMap::new();
         for template in self
-            .shared
+            .valuator
+            .advertisements
             .list_advertisements(|template| template.key_hashes.iter().any(is_valued))
         {
             let reserve_value = self.evaluate_reserve(&template);
@@ -165,17 +178,17 @@ impl<'a> Valuation<'a> {
     /// The value per token of a user's complete copy, which rendezvous boxes name to the whole mesh.
     /// Neighborhoods count on such copies, and keep only the back of a rare template.
     fn evaluate_reserve(&self, template: &Advertisement) -> f64 {
-        let history = self.shared.cache.history.lock();
+        let usage_table = self.valuator.cache.lock_usage();
         let usage = template
             .key_hashes
             .last()
-            .and_then(|key_hash| history.usage.get(key_hash));
+            .and_then(|key_hash| usage_table.get(key_hash));
         let front_tokens = 2.0 * BLOCK_TOKENS as f64;
-        let saving =
-            compute_wait_cost(front_tokens / self.shared.get_prefill_tokens_per_s()) / front_tokens;
+        let saving = compute_wait_cost(front_tokens / self.valuator.env.get_prefill_tokens_per_s())
+            / front_tokens;
         // The demand grows with the count, but the other users' copies serve most of it.
         let use_count = f64::from(template.use_count) + PRIOR_USE_COUNT;
-        let share = self.shared.count_members() as f64 / self.total_use_count / use_count;
+        let share = self.valuator.env.count_members() as f64 / self.total_use_count / use_count;
         usage.map_or(0.0, |_| RESERVE_FACTOR * share * saving)
     }
 
@@ -184,14 +197,16 @@ impl<'a> Valuation<'a> {
         &self,
         blocks: impl Iterator<Item = &'b BlockId>,
     ) -> Vec<(KeyHash, f64)> {
-        let shared = self.shared;
-        let prefill_tokens_per_s = shared.get_prefill_tokens_per_s();
-        let mut probation_tokens =
-            PROBATION_BUDGET_SHARE * shared.convert_to_tokens(shared.cache.budget_bytes as f64);
+        let valuator = self.valuator;
+        let prefill_tokens_per_s = valuator.env.get_prefill_tokens_per_s();
+        let mut probation_tokens = PROBATION_BUDGET_SHARE
+            * valuator
+                .env
+                .convert_to_tokens(valuator.cache.budget_bytes() as f64);
         let mut values = Vec::new();
-        let history = shared.cache.history.lock();
+        let usage_table = valuator.cache.lock_usage();
         let mut used_blocks: Vec<_> = blocks
-            .filter_map(|id| Some((id, history.usage.get(&id.key.to_key_hash())?)))
+            .filter_map(|id| Some((id, usage_table.get(&id.key.to_key_hash())?)))
             .collect();
         used_blocks.sort_by_key(|(id, usage)| {
             (
@@ -201,8 +216,8 @@ impl<'a> Valuation<'a> {
             )
         });
         for (id, usage) in used_blocks {
-            let age_prompts = history.usage.get_prompt_count() - usage.last_prompt_number;
-            let mut share = history.usage.estimate_share(&usage);
+            let age_prompts = usage_table.get_prompt_count() - usage.last_prompt_number;
+            let mut share = usage_table.estimate_share(&usage);
             if usage.role == BlockRole::Conversation {
                 share *= FOLLOW_UP_FACTOR * 0.1f64.powi(age_prompts.min(9) as i32);
             } else if !usage.is_reused {

@@ -5,9 +5,9 @@ use std::ops::Range;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId};
 use kvmesh_core::layout::Layout;
 
-use crate::shared::Shared;
+use super::BlockCache;
 
-impl Shared {
+impl BlockCache {
     /// The first position from `start` on that no cached block contains.
     pub fn find_cached_end(&self, layout: &Layout, start: usize) -> usize {
         (self.iter_cached_blocks(layout, start).last()).map_or(start, |id| id.token_range().end)
@@ -16,7 +16,7 @@ impl Shared {
     /// The number of leading tokens whose blocks are on flash.
     pub fn count_stored_tokens(&self, layout: &Layout) -> usize {
         let ids = self.iter_cached_blocks(layout, 0);
-        (ids.take_while(|id| self.store.get(&id.key).is_some())
+        (ids.take_while(|id| self.env.store.get(&id.key).is_some())
             .last())
         .map_or(0, |id| id.token_range().end)
     }

@@ -5,22 +5,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use kvmesh_core::attestation::{Certificate, Provenance};
-use kvmesh_core::block::{SLICE_TOKENS, VerifiedHeader, VerifiedSlice};
+use kvmesh_core::attestation::Provenance;
+use kvmesh_core::block::{SLICE_TOKENS, VerifiedSlice};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+
+use crate::trust::accepted_header::AcceptedHeader;
 
 /// The state that a prompt may hold before the engine takes it up.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 
-/// A fetched header whose signatures were accepted.
-pub struct AcceptedHeader {
-    pub header: VerifiedHeader,
-    pub provenance: Provenance,
-    pub certificate: Option<Arc<Certificate>>,
-}
-
-pub struct Inbox {
+pub struct ReorderBuffer {
     state: Mutex<State>,
     started: CancellationToken,
     is_suspended: AtomicBool,
@@ -53,7 +48,7 @@ impl State {
     }
 }
 
-impl Inbox {
+impl ReorderBuffer {
     /// No slice arrives once `closed` is cancelled.
     pub fn new(closed: CancellationToken) -> Self {
         Self {
@@ -65,12 +60,12 @@ impl Inbox {
     }
 
     pub fn new_closed() -> Self {
-        let inbox = Self::new(CancellationToken::new());
-        inbox.close();
-        inbox
+        let buffer = Self::new(CancellationToken::new());
+        buffer.close();
+        buffer
     }
 
-    /// Assumes, until [`Inbox::start`], that the engine will have the tokens before `position`.
+    /// Assumes, until [`ReorderBuffer::start`], that the engine will have the tokens before `position`.
     pub fn predict_position(&self, position: usize) {
         let mut state = self.state.lock();
         if !self.is_started() {

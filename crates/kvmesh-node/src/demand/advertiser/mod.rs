@@ -1,0 +1,151 @@
+//! A rendezvous box's advertisements: publishing and withdrawing them.
+
+pub mod holders;
+pub mod table;
+mod uses;
+
+use std::sync::Arc;
+
+use derive_new::new;
+use kvmesh_core::attestation::Attestation;
+use kvmesh_core::codec::encode;
+use kvmesh_core::key::BLOCK_TOKENS;
+use kvmesh_core::template::{Advertisement, TemplateVersion};
+use kvmesh_net::mesh::{MemberTopic, Urgency};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::advertisements::Advertisements;
+use super::advertiser::table::{AdvertisedState, RendezvousTable};
+use crate::environment::Environment;
+use crate::templates::TemplateRegistry;
+use crate::trust::Trust;
+
+/// A text that ends with the time of day is used for a minute.
+const MIN_VARIANT_LIFETIME_S: f64 = 150.0;
+
+#[derive(new)]
+pub struct Advertiser {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    trust: Arc<Trust>,
+    advertisements: Arc<Advertisements>,
+    #[new(into)]
+    table: Mutex<RendezvousTable>,
+}
+
+impl Advertiser {
+    /// The attestations that another box needs besides its own, once this box has them all.
+    pub fn list_advertised_attestations(
+        &self,
+        version: TemplateVersion,
+    ) -> Option<Vec<Attestation>> {
+        if !self.env.policy.attests {
+            return Some(Vec::new());
+        }
+        let certificate = self.trust.get_signed_certificate(version)?;
+        let is_marked = self
+            .templates
+            .get_published_index()
+            .find_by_anchor(version.anchor)
+            .is_empty();
+        let signers = if is_marked {
+            vec![self.env.local_id()]
+        } else {
+            self.trust
+                .select_own_signers(version.anchor, &certificate)?
+                .into()
+        };
+        signers
+            .iter()
+            .map(|id| certificate.get_attestation(id))
+            .collect()
+    }
+
+    /// Whether `template` only changes the end of a known text, and has not been in use for long.
+    fn is_transient_variant(&self, template: &Advertisement) -> bool {
+        let (version, front) = (
+            template.version,
+            &template.key_hashes[..template.key_hashes.len() - 1],
+        );
+        let is_sibling = |other: &Advertisement| {
+            other.version.id != version.id
+                && other.version.anchor == version.anchor
+                && other.key_hashes.starts_with(front)
+        };
+        let is_short =
+            ((template.token_count - template.published_token_count) as usize) < BLOCK_TOKENS / 4;
+        template.is_marked()
+            && (is_short
+                || !self
+                    .advertisements
+                    .list_advertisements(is_sibling)
+                    .is_empty())
+            && !self
+                .table
+                .lock()
+                .is_recurring(&version.id, MIN_VARIANT_LIFETIME_S)
+    }
+
+    /// Tells the mesh if the template is trending, newly attested or much more popular.
+    pub fn update_advertisement(&self, version: TemplateVersion) -> Option<()> {
+        self.table.lock().contains(&version.id).then_some(())?;
+        let text = self.templates.library().get_text(&version.id)?;
+        let attestations = self.list_advertised_attestations(version);
+        let certificate = self.templates.library().get_certificate(version);
+        let current = self.advertisements.get_index().get(&version);
+        // An advertisement without matching signatures is of no use to the holders.
+        let current = current.filter(|(_, current)| {
+            let is_confirmed = |attestation: &&Attestation| {
+                (certificate.as_ref()).is_some_and(|own| own.is_confirmed_by(attestation))
+            };
+            let confirmed_count = current.attestations.iter().filter(is_confirmed).count();
+            confirmed_count >= attestations.as_ref().map_or(0, Vec::len)
+        });
+        let state = match (&attestations, current) {
+            (None, _) => AdvertisedState::Unattested,
+            (Some(_), None) => AdvertisedState::Missing,
+            (Some(_), Some((_, current))) => AdvertisedState::Current(current.use_count.into()),
+        };
+        let now_s = self.env.get_uptime_s();
+        let urgency = (self.table.lock()).claim_advertisement(&version.id, state, now_s)?;
+        let template = self.templates.resolve_template(text)?;
+        let description = Advertisement::new(version, template.base, &template.layout);
+        (template.version == version && !self.is_transient_variant(&description)).then_some(())?;
+        let assignment = (self.table.lock()).assign_slot(&version.id, &template.text, now_s)?;
+        let advertisement = Advertisement {
+            use_count: assignment.use_count as f32,
+            sponsor: assignment.sole_user.filter(|_| !template.is_published()),
+            attestations: attestations.unwrap_or_default(),
+            trending_text: (urgency == Urgency::Immediate).then(|| (*template.text).clone()),
+            ..description
+        };
+        let topic = MemberTopic::TemplateAdvertisement;
+        self.env
+            .publish_record(topic, assignment.slot, encode(&advertisement), urgency);
+        self.env
+            .mesh
+            .as_ref()?
+            .set_advertisement_priority(assignment.slot, (assignment.use_count - 0.5) as u16);
+        Some(())
+    }
+
+    pub fn withdraw_expired_advertisements(&self) {
+        let slots = (self.table.lock()).remove_expired(self.env.get_uptime_s());
+        self.clear_slots(slots, Urgency::Lazy);
+    }
+
+    pub fn clear_slots(&self, slots: impl IntoIterator<Item = u16>, urgency: Urgency) {
+        for slot in slots {
+            self.env.publish_record(
+                MemberTopic::TemplateAdvertisement,
+                slot,
+                Vec::new(),
+                urgency,
+            );
+        }
+    }
+
+    pub fn lock_table(&self) -> MutexGuard<'_, RendezvousTable> {
+        self.table.lock()
+    }
+}

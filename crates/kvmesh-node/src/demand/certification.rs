@@ -1,0 +1,136 @@
+//! How a holder gets the two signatures of its template.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use derive_new::new;
+use kvmesh_core::attestation::ASKED_VERIFIER_COUNT;
+use kvmesh_core::template::TemplateVersion;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep};
+
+use super::advertisements::Advertisements;
+use super::advertiser::Advertiser;
+use super::rendezvous::client::RendezvousClient;
+use super::verifier::Verifier;
+use crate::environment::Environment;
+use crate::jobs::Purpose;
+use crate::task_set::TaskSet;
+use crate::templates::published::PublishedText;
+use crate::templates::{Template, TemplateRegistry};
+use crate::trust::Trust;
+use crate::work_queue::WorkQueue;
+
+/// Added to the expected duration of a verifier's computation: its text pull and a prompt of its own.
+const VERIFICATION_MARGIN: Duration = Duration::from_secs(10);
+const INITIAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// After a failure, prompts with the template cause no request to its verifiers for this long.
+const RETRY_DELAY: Duration = Duration::from_secs(120);
+/// Per maintenance interval, so that a mesh without working verifiers stays quiet.
+const MAX_RETRIED_TEMPLATE_COUNT: usize = 4;
+
+#[derive(new)]
+#[allow(clippy::too_many_arguments)]
+pub struct Certifier {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    trust: Arc<Trust>,
+    work: Arc<WorkQueue>,
+    advertisements: Arc<Advertisements>,
+    advertiser: Arc<Advertiser>,
+    verifier: Arc<Verifier>,
+    rendezvous: Arc<RendezvousClient>,
+    #[new(default)]
+    certifications: TaskSet<TemplateVersion>,
+}
+
+impl Certifier {
+    /// Makes this box's state of `template` servable, in the background.
+    pub fn start_certification(self: &Arc<Self>, template: Arc<Template>) {
+        let version = template.version;
+        if !self.env.policy.attests || self.env.peers.is_none() || self.trust.is_attested(version) {
+            return;
+        }
+        let certifier = self.clone();
+        self.certifications
+            .spawn(&self.env.platform, version, async move {
+                if certifier.trust.get_signed_certificate(version).is_none() {
+                    certifier
+                        .work
+                        .run_job(Purpose::Attestation, template.clone())
+                        .await;
+                }
+                certifier.collect_attestations(&template).await;
+                certifier.advertiser.update_advertisement(version);
+                if !certifier.trust.is_attested(version) {
+                    sleep(RETRY_DELAY).await;
+                }
+            });
+    }
+
+    async fn collect_attestations(&self, template: &Template) -> Option<()> {
+        let version = template.version;
+        let own = self
+            .trust
+            .get_signed_certificate(version)?
+            .get_attestation(&self.env.local_id())?;
+        let compute_s = template.layout.tokens().len() as f64 / self.env.get_prefill_tokens_per_s();
+        let timeout = Duration::from_secs_f64(compute_s) + VERIFICATION_MARGIN;
+        // Hundreds of boxes may be here at once, and an advertisement will bring the signatures.
+        let is_advertised = self.advertisements.get_index().get(&version).is_some();
+        if (is_advertised || !self.trust.is_origin(template)) && !self.trust.is_attested(version) {
+            sleep(timeout).await;
+        }
+        let mut verifiers = self.trust.select_verifiers(version.anchor);
+        verifiers.retain(|id| *id != self.env.local_id() && !self.trust.is_blocked(id));
+        for verifier in verifiers.into_iter().take(ASKED_VERIFIER_COUNT) {
+            let (deadline, mut interval) = (Instant::now() + 2 * timeout, INITIAL_POLL_INTERVAL);
+            while !self.trust.is_attested(version) && Instant::now() < deadline {
+                let Some(reply) = self
+                    .rendezvous
+                    .request_attestations(verifier, version, own)
+                    .await
+                else {
+                    break;
+                };
+                self.verifier
+                    .receive_attestations(version, verifier, &reply.attestations);
+                if !reply.is_pending {
+                    break;
+                }
+                sleep(interval).await;
+                interval = (2 * interval).min(timeout / 4);
+            }
+        }
+        Some(())
+    }
+
+    /// Certifies the templates whose origin this box is: after a start, a publication or a failure,
+    /// and after new members displaced a verifier.
+    pub fn certify_own_templates(self: &Arc<Self>) {
+        for text in self.templates.get_published_texts() {
+            if text.trusted_boxes.contains(&self.env.local_id()) {
+                self.certify_published_text(&text);
+            }
+        }
+        let mut texts = self.templates.list_own_texts();
+        texts.shuffle(&mut *self.env.lock_rng());
+        (texts.into_iter())
+            .filter_map(|text| self.templates.resolve_template(text))
+            .filter(|template| {
+                self.has_last_block(template) && !self.trust.is_attested(template.version)
+            })
+            .take(MAX_RETRIED_TEMPLATE_COUNT)
+            .for_each(|template| self.start_certification(template));
+    }
+
+    pub fn certify_published_text(self: &Arc<Self>, text: &PublishedText) {
+        if let Some(template) = self.templates.resolve_published(text.get_anchor()) {
+            self.start_certification(template);
+        }
+    }
+
+    fn has_last_block(&self, template: &Template) -> bool {
+        (template.chain.last()).is_some_and(|id| self.env.store.get(&id.key).is_some())
+    }
+}

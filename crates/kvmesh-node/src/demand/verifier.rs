@@ -1,0 +1,144 @@
+//! The verifier's side of a certification, and the collection of evidence after a mismatch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use derive_new::new;
+use kvmesh_core::attestation::{Attestation, Certificate, Provenance};
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::template::TemplateVersion;
+use tokio::time::sleep;
+
+use super::advertiser::Advertiser;
+use super::member_share::MemberShares;
+use super::texts::TextExchange;
+use crate::budgets::BackgroundBudgets;
+use crate::environment::Environment;
+use crate::jobs::Purpose;
+use crate::task_set::TaskSet;
+use crate::templates::TemplateRegistry;
+use crate::transfer::download::download_headers;
+use crate::trust::Trust;
+use crate::work_queue::WorkQueue;
+
+/// Per peer, because a request with any invalid signature costs a tokenization and a connection.
+const EVIDENCE_INTERVAL: Duration = Duration::from_secs(5);
+/// A requester is charged only once its text has arrived, and could fill all tasks by withholding texts.
+const MAX_REQUESTER_VERIFICATION_COUNT: usize = 16;
+
+#[derive(new)]
+#[allow(clippy::too_many_arguments)]
+pub struct Verifier {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    trust: Arc<Trust>,
+    budgets: Arc<BackgroundBudgets>,
+    work: Arc<WorkQueue>,
+    member_shares: Arc<MemberShares>,
+    advertiser: Arc<Advertiser>,
+    texts: Arc<TextExchange>,
+    /// With the requester of each.
+    #[new(default)]
+    verifications: TaskSet<(TemplateVersion, NodeId)>,
+    #[new(default)]
+    evidence_collections: TaskSet<NodeId>,
+}
+
+impl Verifier {
+    /// Adds the matching `attestations`. If that of `peer` itself differs, one of the two boxes is wrong.
+    pub fn receive_attestations(
+        self: &Arc<Self>,
+        version: TemplateVersion,
+        peer: NodeId,
+        attestations: &[Attestation],
+    ) -> Option<()> {
+        // More signatures would only cost flash writes.
+        if !self.trust.is_attested(version) {
+            self.trust.store_attestations(version, attestations);
+        }
+        let certificate = self.trust.get_signed_certificate(version)?;
+        (attestations.iter())
+            .find(|entry| entry.signer == peer && !certificate.is_confirmed_by(entry))?;
+        let this = self.clone();
+        self.evidence_collections
+            .spawn(&self.env.platform, peer, async move {
+                this.collect_evidence(peer, version, &certificate).await;
+                sleep(EVIDENCE_INTERVAL).await;
+            });
+        Some(())
+    }
+
+    /// Starts to compute a template as its verifier, at the expense of `requester`, which has its
+    /// text. Returns whether an attestation is still to come.
+    pub fn start_verification(
+        self: &Arc<Self>,
+        version: TemplateVersion,
+        requester: NodeId,
+    ) -> bool {
+        let running = self.verifications.list_keys();
+        if running.iter().any(|(other, _)| *other == version) {
+            return true;
+        }
+        let requested_count = running.iter().filter(|(_, id)| *id == requester).count();
+        let is_refused = !self.env.policy.attests
+            || requested_count >= MAX_REQUESTER_VERIFICATION_COUNT
+            || self.trust.get_signed_certificate(version).is_some()
+            || self.templates.library().is_withdrawn(&version.id)
+            || !self.budgets.has_attestation_budget()
+            || self.member_shares.is_member_share_spent(requester)
+            || !self
+                .trust
+                .select_verifiers(version.anchor)
+                .contains(&self.env.local_id());
+        if is_refused {
+            return false;
+        }
+        let this = self.clone();
+        self.verifications
+            .spawn(&self.env.platform, (version, requester), async move {
+                let template = this.texts.obtain_template(requester, version).await;
+                // The operator is responsible for the cost of a published template. A marked one costs its
+                // base too, which this box may have to compute for each suffix.
+                let token_count = template.as_ref().map_or(Some(0), |template| {
+                    (!template.is_published()).then(|| template.layout.tokens().len())
+                });
+                let is_admitted = requester == this.env.local_id()
+                    || token_count
+                        .is_none_or(|count| this.member_shares.admit_member_job(requester, count));
+                if let Some(template) = template.filter(|_| is_admitted) {
+                    this.work.run_job(Purpose::Verification, template).await;
+                    this.advertiser.update_advertisement(version);
+                }
+            })
+    }
+
+    /// `peer` attested other state than this box computed for `certificate`. An attestation does not
+    /// show its digests, so this gets the signed headers of `peer` as evidence.
+    async fn collect_evidence(
+        &self,
+        peer: NodeId,
+        version: TemplateVersion,
+        certificate: &Certificate,
+    ) {
+        let text = (self.templates.library().get_text(&version.id))
+            .filter(|_| !self.trust.is_blocked(&peer));
+        let Some(template) = text.and_then(|text| self.templates.resolve_template(text)) else {
+            return;
+        };
+        // An error spreads to all later blocks, and the front is evicted first.
+        let ids: Vec<_> = template.chain.iter().rev().copied().collect();
+        for header in download_headers(&self.env, peer, &ids).await {
+            let expected_digest = (certificate.get_digest(&header.id))
+                .filter(|digest| *digest != header.compute_payload_digest());
+            if let Some(expected_digest) = expected_digest.filter(|_| header.producer == peer) {
+                let sources = Provenance {
+                    signers: [peer].into(),
+                    has_unrecorded_source: false,
+                };
+                return self
+                    .trust
+                    .report_wrong_state(&header, expected_digest, &sources);
+            }
+        }
+    }
+}

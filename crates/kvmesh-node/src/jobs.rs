@@ -1,0 +1,148 @@
+//! The jobs that wait for the engine.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::Token;
+use kvmesh_core::layout::{KeySpace, Layout, count_common_tokens};
+use kvmesh_core::trace::LookupId;
+use kvmesh_engine::{Prompt, Sampling};
+use kvmesh_platform::Deferral;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::cache::BlockCache;
+use crate::priority::Progress;
+use crate::prompt_monitor::PromptMonitor;
+use crate::request::{CompletionEvent, TokenSources};
+use crate::sequence::SuspendedSequence;
+use crate::templates::Template;
+use crate::transfer::reorder_buffer::ReorderBuffer;
+use crate::trust::accepted_header::AcceptedHeader;
+
+pub struct PromptJob {
+    pub layout: Layout,
+    pub template: Option<Arc<Template>>,
+    pub lookup_id: LookupId,
+    pub prompt: Prompt,
+    pub shared_prefix_bytes: usize,
+    /// The leading tokens that repeat a recent conversation with its last answer.
+    pub continued_tokens: usize,
+    pub state: JobState,
+    pub sampling: Sampling,
+    pub max_tokens: usize,
+    pub submitted_at: Instant,
+    pub events: mpsc::UnboundedSender<CompletionEvent>,
+    pub monitor: Arc<PromptMonitor>,
+    pub cancellation: CancellationToken,
+    pub buffer: Arc<ReorderBuffer>,
+    /// Lets the disk finish its operations while the engine finishes a background job's step.
+    pub disk_deferral: Option<Deferral>,
+    pub _close_buffer_on_drop: DropGuard,
+}
+
+/// What a prompt has reached in its runs so far.
+#[derive(Default)]
+pub struct JobState {
+    pub suspended: Option<SuspendedSequence>,
+    pub sources: TokenSources,
+    pub generated_tokens: usize,
+    pub answer: Vec<u8>,
+    pub run_time: Duration,
+}
+
+impl PromptJob {
+    /// The progress of a waiting job, if it got an engine that holds `engine_tokens`.
+    pub fn predict_progress(
+        &self,
+        key_space: &KeySpace,
+        cache: &BlockCache,
+        engine_tokens: &[Token],
+    ) -> Progress {
+        let position =
+            key_space.align_down(count_common_tokens(engine_tokens, self.layout.tokens()));
+        let snapshot_range = self
+            .state
+            .suspended
+            .as_ref()
+            .map(SuspendedSequence::token_range);
+        // Someone waits for a next turn, although the box may have had no idle time to prepare it.
+        let position = match snapshot_range {
+            Some(_) => position,
+            None => position.max(self.continued_tokens),
+        };
+        self.measure_progress(cache, position, snapshot_range, Instant::now())
+    }
+
+    pub fn measure_progress(
+        &self,
+        cache: &BlockCache,
+        position: usize,
+        snapshot_range: Option<Range<usize>>,
+        started_at: Instant,
+    ) -> Progress {
+        let Range { start, end } = snapshot_range.unwrap_or_default();
+        let ranges = [
+            position..start,
+            position.max(end)..self.layout.tokens().len(),
+        ];
+        Progress {
+            missing_tokens: ranges
+                .into_iter()
+                .map(|range| cache.count_missing_tokens(&self.layout, range))
+                .sum(),
+            generated_tokens: self.state.generated_tokens,
+            wait: (started_at - self.submitted_at).saturating_sub(self.state.run_time),
+        }
+    }
+
+    pub fn send_event(&self, event: CompletionEvent) {
+        // A client that left has cancelled the job.
+        let _ = self.events.send(event);
+    }
+}
+
+/// In order of urgency.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    Published,
+    /// Stays in memory until demand appears here, so that 600 copies cause no deltas.
+    Trending,
+    /// For another box. The copy reaches flash like any other, if it is worth that.
+    Verification,
+    /// Of a template that this box used or is trusted for.
+    Attestation,
+    Replica,
+}
+
+pub struct BackgroundJob {
+    pub purpose: Purpose,
+    pub layout: Layout,
+    /// `None` for a staged text, which no box serves yet.
+    pub template: Option<Arc<Template>>,
+    /// Audited even if their blocks were not cached.
+    pub fetched_headers: Vec<Arc<AcceptedHeader>>,
+    /// Fires when the job has ended or was dropped.
+    pub finished: Option<DropGuard>,
+}
+
+impl BackgroundJob {
+    pub fn new(purpose: Purpose, template: Arc<Template>) -> Self {
+        Self {
+            purpose,
+            layout: template.layout.clone(),
+            template: Some(template),
+            fetched_headers: Vec::new(),
+            finished: None,
+        }
+    }
+
+    pub fn is_duplicate(&self, other: &Self) -> bool {
+        other.finished.is_none()
+            && other.fetched_headers.is_empty()
+            && self.purpose == other.purpose
+            && self.layout.tokens() == other.layout.tokens()
+    }
+}

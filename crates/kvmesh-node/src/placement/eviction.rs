@@ -1,0 +1,107 @@
+//! Values the stored and offered blocks, and decides which of them stay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use derive_new::new;
+use kvmesh_core::block::VerifiedBlock;
+use kvmesh_core::eviction::{ValuedBlock, select_victims, sort_by_value};
+use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
+
+use super::pinning::Pinner;
+use super::valuation::{Valuation, Valuator};
+use crate::cache::BlockCache;
+use crate::environment::Environment;
+
+/// A new block must be this much more valuable than the one that it replaces. Every replacement
+/// costs flash writes and a delta to each neighbor.
+const REPLACEMENT_FACTOR: f64 = 2.0;
+
+pub struct AdmissionPlan {
+    pub admitted_keys: BTreeSet<BlockKey>,
+    pub evicted_keys: Vec<BlockKey>,
+}
+
+#[derive(new)]
+pub struct Evictor {
+    env: Arc<Environment>,
+    cache: Arc<BlockCache>,
+    pinner: Arc<Pinner>,
+    valuator: Arc<Valuator>,
+}
+
+impl Evictor {
+    pub fn plan_admission(&self, offered_blocks: &[VerifiedBlock]) -> AdmissionPlan {
+        let mut plan = AdmissionPlan {
+            admitted_keys: offered_blocks.iter().map(|block| block.id().key).collect(),
+            evicted_keys: Vec::new(),
+        };
+        let sizes = (offered_blocks.iter()).map(|block| self.env.store.compute_size_bytes(block));
+        if self.env.store.get_used_bytes() + sizes.sum::<u64>() <= self.cache.budget_bytes() {
+            return plan;
+        }
+        let mut blocks = self.rank_blocks(offered_blocks);
+        if self.env.policy.evicts_by_value {
+            for block in blocks.iter_mut().filter(|block| block.is_offered) {
+                block.value /= REPLACEMENT_FACTOR;
+            }
+        }
+        for victim in select_victims(blocks, self.cache.budget_bytes()) {
+            if !plan.admitted_keys.remove(&victim.id.key) {
+                plan.evicted_keys.push(victim.id.key);
+            }
+        }
+        plan
+    }
+
+    /// Least recently used first.
+    fn evaluate_recency(&self, blocks: &[BlockId]) -> BTreeMap<KeyHash, f64> {
+        let usage_table = self.cache.lock_usage();
+        (blocks.iter().map(|id| id.key.to_key_hash()))
+            .filter_map(|key_hash| {
+                Some((
+                    key_hash,
+                    usage_table.get(&key_hash)?.last_prompt_number as f64,
+                ))
+            })
+            .collect()
+    }
+
+    /// The stored blocks and `offered_blocks`, least valuable first.
+    pub fn rank_blocks(&self, offered_blocks: &[VerifiedBlock]) -> Vec<ValuedBlock> {
+        let stored = (self.env.store.list_blocks().into_iter())
+            .map(|block| (block.id, (block.size_bytes, false)));
+        let offered = (offered_blocks.iter()).map(|block| {
+            (
+                *block.id(),
+                (self.env.store.compute_size_bytes(block), true),
+            )
+        });
+        // An offered block replaces a suspended one with its key.
+        let sizes: BTreeMap<_, _> = stored.chain(offered).collect();
+        let ids: Vec<_> = sizes.keys().copied().collect();
+        let pinned_blocks = self.pinner.update_pinned_blocks();
+        let values = if self.env.policy.evicts_by_value {
+            Valuation::new(&self.valuator).evaluate_held_blocks(&ids)
+        } else {
+            self.evaluate_recency(&ids)
+        };
+        let create_block = |(id, (size_bytes, is_offered)): (BlockId, _)| {
+            let key_hash = id.key.to_key_hash();
+            let value = if pinned_blocks.contains(&key_hash) {
+                f64::INFINITY
+            } else {
+                values.get(&key_hash).copied().unwrap_or(0.0)
+            };
+            ValuedBlock {
+                id,
+                size_bytes,
+                value,
+                is_offered,
+            }
+        };
+        let mut blocks: Vec<_> = sizes.into_iter().map(create_block).collect();
+        sort_by_value(&mut blocks);
+        blocks
+    }
+}

@@ -1,0 +1,7 @@
+//! Decides which blocks this box computes, saves and evicts.
+
+pub mod eviction;
+pub mod pinning;
+pub mod planner;
+pub mod saver;
+pub mod valuation;

@@ -1,0 +1,390 @@
+//! Chooses the templates that an idle box copies, by computing them. See journal/planner.md.
+//!
+//! A box looks at all templates only after an advertisement or a neighbor's summary has changed, so
+//! a mesh without missing copies stays silent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use derive_new::new;
+use kvmesh_core::eviction::compute_price;
+use kvmesh_core::key::{BLOCK_TOKENS, KeyHash};
+use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
+use parking_lot::Mutex;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::eviction::Evictor;
+use super::pinning::Pinner;
+use super::saver::Saver;
+use super::valuation::{CopyGain, Valuation, Valuator};
+use crate::budgets::BackgroundBudgets;
+use crate::cache::BlockCache;
+use crate::demand::advertisements::Advertisements;
+use crate::demand::certification::Certifier;
+use crate::demand::member_share::MemberShares;
+use crate::demand::pacing::Pacer;
+use crate::demand::texts::TextExchange;
+use crate::environment::Environment;
+use crate::jobs::{BackgroundJob, Purpose};
+use crate::templates::TemplateRegistry;
+use crate::work_queue::WorkQueue;
+
+/// A copy must be this much more valuable than the blocks that it displaces. The margin over the
+/// factor for admission allows for neighbors' copies that appear meanwhile.
+const COPY_FACTOR: f64 = 2.5;
+/// A copy costs a text and a delta however little of it is kept. They are priced as this much flash.
+const COPY_OVERHEAD_TOKENS: f64 = 256.0;
+/// The time until neighbors see a copy, relative to the time to compute it.
+const STAGE_FACTOR: f64 = 1.5;
+/// In delta intervals. A copy that waits for its delta keeps no neighbor from making it too.
+const SCARCE_CREDIT_INTERVALS: f64 = 0.3;
+/// Bounds the time for which a review occupies the thread that also serves prompts.
+const MAX_REVIEWED_TEMPLATE_COUNT: usize = 256;
+const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+
+struct Candidate {
+    due_time: Instant,
+    /// The gain per computed token.
+    priority: f64,
+}
+
+/// Receives advertisements, and runs the planner.
+#[derive(new)]
+#[allow(clippy::too_many_arguments)]
+pub struct Replicator {
+    env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
+    cache: Arc<BlockCache>,
+    budgets: Arc<BackgroundBudgets>,
+    work: Arc<WorkQueue>,
+    advertisements: Arc<Advertisements>,
+    pacer: Arc<Pacer>,
+    member_shares: Arc<MemberShares>,
+    texts: Arc<TextExchange>,
+    certifier: Arc<Certifier>,
+    pinner: Arc<Pinner>,
+    valuator: Arc<Valuator>,
+    evictor: Arc<Evictor>,
+    saver: Arc<Saver>,
+    /// Advertised since the last review.
+    #[new(default)]
+    changed_versions: Mutex<BTreeSet<TemplateVersion>>,
+    #[new(default)]
+    advertisement_arrived: Notify,
+}
+
+struct Planner {
+    replicator: Arc<Replicator>,
+    candidates: BTreeMap<TemplateVersion, Candidate>,
+    /// Consecutive attempts that left the copy missing: no text, an interruption or no admission.
+    attempt_counts: BTreeMap<TemplateVersion, u32>,
+    /// The value per token that a copy needs, as of the last review.
+    price: f64,
+    review_time: Instant,
+    /// What the last review depended on.
+    reviewed_state: Option<(u64, u64, usize, bool)>,
+}
+
+impl Replicator {
+    pub fn handle_advertisement(
+        &self,
+        version: TemplateVersion,
+        trending_text: Option<TemplateText>,
+    ) {
+        if !self.env.policy.replicates || self.env.peers.is_none() {
+            return;
+        }
+        let template =
+            trending_text.and_then(|text| self.templates.resolve_template(Arc::new(text)));
+        if let Some(template) = template.filter(|template| template.version == version)
+            && let Some((advertiser, _)) = { self.advertisements.get_index().get(&version) }
+            && self
+                .member_shares
+                .admit_member_job(advertiser, template.layout.tokens().len())
+        {
+            self.work
+                .push_background_job(BackgroundJob::new(Purpose::Trending, template));
+        }
+        self.changed_versions.lock().insert(version);
+        self.advertisement_arrived.notify_one();
+    }
+
+    pub async fn run_planner(self: Arc<Self>) {
+        // The budget is not saved, and after a power cut the catalogs need the airtime first.
+        if self.env.store.get_used_bytes() > 0 {
+            self.pacer.charge_delta();
+        }
+        self.templates.library().wait_until_loaded().await;
+        let mut planner = Planner {
+            review_time: Instant::now() + self.pacer.get_packet_debt(),
+            replicator: self.clone(),
+            candidates: BTreeMap::new(),
+            attempt_counts: BTreeMap::new(),
+            price: 0.0,
+            reviewed_state: None,
+        };
+        loop {
+            if Instant::now() >= planner.review_time {
+                planner.review_all_templates();
+            }
+            let versions = std::mem::take(&mut *self.changed_versions.lock());
+            // Several at once follow an edit, which has made stored blocks worthless.
+            if versions.len() > 1 {
+                planner.update_price();
+            }
+            let templates: Vec<_> = versions
+                .iter()
+                .filter_map(|version| self.advertisements.get_advertisement(version))
+                .collect();
+            planner.review_templates(
+                templates
+                    .into_iter()
+                    .map(|(_, template)| template)
+                    .collect(),
+            );
+            if let Some(version) = planner.take_best_candidate() {
+                planner.copy_template(version).await;
+                tokio::task::yield_now().await;
+            } else {
+                let due_times = planner
+                    .candidates
+                    .values()
+                    .map(|candidate| candidate.due_time);
+                let deadline = due_times.fold(planner.review_time, Instant::min);
+                let _ = timeout_at(deadline, self.advertisement_arrived.notified()).await;
+            }
+        }
+    }
+}
+
+impl Planner {
+    fn review_all_templates(&mut self) {
+        let replicator = self.replicator.clone();
+        let interval = replicator
+            .pacer
+            .get_delta_interval()
+            .max(MIN_REVIEW_INTERVAL);
+        self.review_time =
+            Instant::now() + interval.mul_f64(replicator.env.lock_rng().random_range(0.5..1.5));
+        let state = (
+            replicator.advertisements.get_index().change_count,
+            replicator
+                .env
+                .peers
+                .iter()
+                .map(|peers| peers.summaries.get_change_count())
+                .sum(),
+            replicator.env.list_neighbor_rates().len(),
+            replicator.budgets.has_replica_budget(),
+        );
+        if self.reviewed_state.replace(state) == Some(state)
+            || !replicator.budgets.has_replica_budget()
+        {
+            return;
+        }
+        replicator.pinner.queue_published_jobs(false);
+        self.update_price();
+        let templates = replicator.advertisements.list_advertisements(|_| true);
+        if templates.len() > MAX_REVIEWED_TEMPLATE_COUNT {
+            self.reviewed_state = None;
+        }
+        let sample = (templates
+            .sample(&mut *replicator.env.lock_rng(), MAX_REVIEWED_TEMPLATE_COUNT))
+        .cloned()
+        .collect();
+        self.review_templates(sample);
+        self.attempt_counts.retain(|version, _| {
+            self.candidates.contains_key(version)
+                || replicator
+                    .advertisements
+                    .get_advertisement(version)
+                    .is_some_and(|(_, template)| {
+                        !template
+                            .key_hashes
+                            .iter()
+                            .any(|key_hash| replicator.env.store.contains_hash(*key_hash))
+                    })
+        });
+    }
+
+    fn update_price(&mut self) {
+        let replicator = &self.replicator;
+        let staged_blocks = replicator.cache.lock_memory_tier().list_staged();
+        let staged_bytes: u64 = staged_blocks
+            .iter()
+            .map(|block| replicator.env.store.compute_size_bytes(block))
+            .sum();
+        let copy_bytes =
+            (2 * BLOCK_TOKENS * replicator.env.model_info.state_bytes_per_token) as u64;
+        let needed_bytes = (replicator.env.store.get_used_bytes() + staged_bytes + copy_bytes)
+            .saturating_sub(replicator.cache.budget_bytes());
+        self.price = match needed_bytes {
+            0 => 0.0,
+            _ => {
+                COPY_FACTOR
+                    * compute_price(
+                        &replicator.evictor.rank_blocks(&staged_blocks),
+                        needed_bytes,
+                    )
+            }
+        };
+    }
+
+    fn evaluate_copies(&self, templates: &[Arc<Advertisement>]) -> Vec<Option<CopyGain>> {
+        if templates.is_empty() {
+            return Vec::new();
+        }
+        let replicator = &self.replicator;
+        let valuation = Valuation::new(&replicator.valuator);
+        let staged_hashes = replicator.cache.lock_memory_tier().list_staged_hashes();
+        let evaluate_copy = |template: &Arc<Advertisement>| {
+            // Without a certificate, as after an upgrade, stored blocks serve no neighbor.
+            let is_signed = !replicator.env.policy.attests
+                || replicator
+                    .templates
+                    .library()
+                    .has_certificate(template.version);
+            let is_held = |key_hash: &KeyHash| {
+                (is_signed || Some(key_hash) != template.key_hashes.last())
+                    && (staged_hashes.contains(key_hash)
+                        || replicator.env.store.contains_hash(*key_hash))
+            };
+            let copy = valuation.evaluate_copy(template, self.price, is_held);
+            (copy.gain > self.price * COPY_OVERHEAD_TOKENS
+                && !replicator
+                    .templates
+                    .library()
+                    .is_withdrawn(&template.version.id))
+            .then_some(copy)
+        };
+        templates.iter().map(evaluate_copy).collect()
+    }
+
+    fn review_templates(&mut self, templates: Vec<Arc<Advertisement>>) {
+        let replicator = &self.replicator;
+        for (template, copy) in templates.iter().zip(self.evaluate_copies(&templates)) {
+            let previous = self.candidates.remove(&template.version);
+            let Some(CopyGain { gain, token_count }) = copy else {
+                continue;
+            };
+            let draw_due_time = || {
+                let compute_s = token_count as f64 / replicator.env.get_prefill_tokens_per_s();
+                // With flash for everything, all boxes copy. A few go first, to supply the text.
+                // Without signatures, only the earlier holders know the template on its new base.
+                let duration_s = if replicator.advertisements.is_flash_scarce()
+                    && !template.attestations.is_empty()
+                {
+                    compute_s * STAGE_FACTOR
+                } else {
+                    0.0
+                };
+                let attempt_count = self
+                    .attempt_counts
+                    .get(&template.version)
+                    .map_or(0, |count| *count);
+                let backoff = MIN_REVIEW_INTERVAL * (4_u32.pow(attempt_count.min(7)) - 1);
+                Instant::now()
+                    + backoff
+                    + replicator
+                        .pacer
+                        .draw_suppression_delay(Duration::from_secs_f64(duration_s))
+            };
+            let candidate = Candidate {
+                due_time: previous.map_or_else(draw_due_time, |previous| previous.due_time),
+                // Neighbors have the same list, and should start at different ends of it.
+                priority: gain / token_count as f64 * replicator.env.lock_rng().random::<f64>(),
+            };
+            self.candidates.insert(template.version, candidate);
+        }
+    }
+
+    fn take_best_candidate(&mut self) -> Option<TemplateVersion> {
+        let now = Instant::now();
+        let (&version, _) = (self.candidates.iter())
+            .filter(|(_, candidate)| candidate.due_time <= now)
+            .max_by(|left, right| left.1.priority.total_cmp(&right.1.priority))?;
+        self.candidates.remove(&version);
+        Some(version)
+    }
+
+    async fn copy_template(&mut self, version: TemplateVersion) -> Option<()> {
+        let replicator = self.replicator.clone();
+        let (advertiser, advertisement) = replicator.advertisements.get_advertisement(&version)?;
+        let evaluate_copy = || {
+            let copy = self.evaluate_copies(std::slice::from_ref(&advertisement))[0];
+            copy.filter(|_| replicator.budgets.has_replica_budget())
+        };
+        let size_bytes =
+            evaluate_copy()?.token_count * replicator.env.model_info.state_bytes_per_token;
+        replicator
+            .cache
+            .lock_memory_tier()
+            .request_staging(size_bytes);
+        while replicator.cache.lock_memory_tier().is_group_full() {
+            replicator.cache.notify_staging_change();
+            let _ = timeout(
+                replicator
+                    .pacer
+                    .get_delta_interval()
+                    .max(MIN_REVIEW_INTERVAL),
+                replicator.saver.wait_for_saved_group(),
+            )
+            .await;
+        }
+        let credit = replicator.pacer.get_delta_interval().mul_f64(
+            if replicator.advertisements.is_flash_scarce() {
+                SCARCE_CREDIT_INTERVALS
+            } else {
+                2.0
+            },
+        );
+        sleep(replicator.pacer.get_packet_debt().saturating_sub(credit)).await;
+        // A neighbor may have saved a copy meanwhile.
+        evaluate_copy()?;
+        *self.attempt_counts.entry(version).or_default() += 1;
+        self.reviewed_state = None;
+        let members = replicator
+            .member_shares
+            .list_paying_members(advertiser, &advertisement);
+        (members.iter().all(|member| {
+            replicator
+                .member_shares
+                .fits_member_share(member, &advertisement)
+        }))
+        .then_some(())?;
+        let template = replicator
+            .texts
+            .obtain_advertised_template(advertiser, &advertisement)
+            .await;
+        let missing_blocks = (template.iter().flat_map(|template| &template.chain))
+            .filter(|id| !replicator.cache.is_cached(id));
+        let token_count = missing_blocks.map(|id| usize::from(id.token_count)).sum();
+        for member in members {
+            replicator
+                .member_shares
+                .admit_member_job(member, token_count);
+        }
+        let template = template.filter(|template| {
+            Advertisement::new(version, template.base, &template.layout).key_hashes
+                == advertisement.key_hashes
+        })?;
+        replicator
+            .work
+            .run_job(Purpose::Replica, template.clone())
+            .await;
+        if advertisement.attestations.is_empty()
+            && replicator.templates.library().has_certificate(version)
+        {
+            replicator.certifier.start_certification(template);
+        }
+        // One copy hardly changes the price in a large cache.
+        if self.price == 0.0 || size_bytes as u64 > replicator.cache.budget_bytes() / 64 {
+            self.update_price();
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,160 @@
+//! Writes blocks to flash, off the path of any prompt.
+//!
+//! A save costs a delta to each neighbor, however many blocks it has. A prompt's blocks are saved at
+//! once. Copies are staged in memory, where this box's prompts can use them, and saved in groups.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use derive_new::new;
+use kvmesh_core::block::VerifiedBlock;
+use kvmesh_core::key::Scope;
+use rand::RngExt;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::eviction::Evictor;
+use crate::budgets::BackgroundBudgets;
+use crate::cache::{BlockCache, WriteRequest};
+use crate::demand::advertisements::Advertisements;
+use crate::demand::pacing::Pacer;
+use crate::demand::rendezvous::client::RendezvousClient;
+use crate::environment::Environment;
+
+/// In delta intervals: half an hour with 600 boxes. A power cut loses the copies of that time.
+const MAX_GROUP_AGE_INTERVALS: f64 = 8.0;
+/// In delta intervals.
+const MAX_JITTER_INTERVALS: f64 = 0.5;
+
+#[derive(new)]
+pub struct Saver {
+    env: Arc<Environment>,
+    cache: Arc<BlockCache>,
+    budgets: Arc<BackgroundBudgets>,
+    advertisements: Arc<Advertisements>,
+    pacer: Arc<Pacer>,
+    rendezvous: Arc<RendezvousClient>,
+    evictor: Arc<Evictor>,
+    /// Held from an admission decision until its last write.
+    #[new(default)]
+    writer: tokio::sync::Mutex<()>,
+    #[new(default)]
+    group_saved: Notify,
+}
+
+impl Saver {
+    pub async fn run_saver(self: Arc<Self>, mut write_requests: mpsc::Receiver<WriteRequest>) {
+        self.env.platform.spawn(self.clone().save_staged_groups());
+        while let Some(mut request) = write_requests.recv().await {
+            let payload_bytes = self.cache.count_payload_bytes(&request.blocks);
+            // A prompt that uses a staged copy, perhaps before private text, does not hasten its delta.
+            request
+                .blocks
+                .retain(|block| !self.cache.lock_memory_tier().is_staged(block.id()));
+            // Staged copies share the delta that this save causes anyway.
+            if self
+                .save_blocks(request.blocks, request.is_background)
+                .await
+            {
+                self.save_staged_blocks().await;
+            }
+            self.cache.finish_write_request(payload_bytes);
+            let is_stored = |key_hash: &_| self.env.store.contains_hash(*key_hash);
+            self.cache.lock_usage().prune_entries(is_stored);
+            if let Some((version, lookup_id)) = request.template_use {
+                self.rendezvous.report_use(version, lookup_id);
+            }
+        }
+    }
+
+    /// Saves a group when it is full, when it has a neighborhood's first copy, or when it is old.
+    async fn save_staged_groups(self: Arc<Self>) {
+        let cache = &self.cache;
+        loop {
+            while !cache.lock_memory_tier().has_staged_blocks() {
+                cache.wait_for_staging_change().await;
+            }
+            let age_factor = MAX_GROUP_AGE_INTERVALS * self.env.lock_rng().random_range(0.5..1.5);
+            let deadline = Instant::now() + self.pacer.get_delta_interval().mul_f64(age_factor);
+            while cache.lock_memory_tier().has_staged_blocks() {
+                if cache.lock_memory_tier().is_group_full() || Instant::now() >= deadline {
+                    // All boxes may have computed the same templates, and be here at once.
+                    let jitter = self.env.lock_rng().random_range(0.0..MAX_JITTER_INTERVALS);
+                    let earliest_time =
+                        Instant::now() + self.pacer.get_delta_interval().mul_f64(jitter);
+                    self.pacer.wait_for_packet_budget().await;
+                    tokio::time::sleep_until(earliest_time + Duration::from_secs(1)).await;
+                } else if self.has_first_copy() {
+                    self.pacer.wait_for_packet_budget().await;
+                    sleep(self.pacer.draw_suppression_delay(Duration::ZERO)).await;
+                    if !self.has_first_copy() {
+                        continue;
+                    }
+                } else {
+                    let _ = timeout_at(deadline, cache.wait_for_staging_change()).await;
+                    continue;
+                }
+                self.save_staged_blocks().await;
+                break;
+            }
+        }
+    }
+
+    /// Whether neighbors need a staged block soon. If flash is scarce, each copy was made for them.
+    fn has_first_copy(&self) -> bool {
+        let pinned_blocks = self.cache.get_pinned_blocks();
+        let is_scarce = self.advertisements.is_flash_scarce();
+        let blocks = self.cache.lock_memory_tier().list_staged();
+        (blocks.iter().map(|block| block.id().key.to_key_hash())).any(|key_hash| {
+            (is_scarce && !pinned_blocks.contains(&key_hash))
+                || self.env.find_holders(key_hash).is_empty()
+        })
+    }
+
+    pub async fn save_staged_blocks(&self) {
+        let blocks = self.cache.lock_memory_tier().list_staged();
+        self.save_blocks(blocks.clone(), true).await;
+        self.cache.lock_memory_tier().unstage_blocks(&blocks);
+        self.group_saved.notify_one();
+    }
+
+    /// Saves those of `blocks` that are worth their flash. Returns whether any of them is shared.
+    async fn save_blocks(&self, mut blocks: Vec<VerifiedBlock>, is_background: bool) -> bool {
+        let _writer = self.writer.lock().await;
+        blocks.retain(|block| self.env.store.get(&block.id().key).is_none());
+        if blocks.is_empty() {
+            return false;
+        }
+        let plan = self.evictor.plan_admission(&blocks);
+        blocks.retain(|block| plan.admitted_keys.contains(&block.id().key));
+        let holdings = self
+            .rendezvous
+            .list_holdings(plan.evicted_keys.iter().chain(&plan.admitted_keys));
+        let has_shared_block = blocks.iter().any(|block| block.id().scope == Scope::Shared);
+        if has_shared_block {
+            self.pacer.charge_delta();
+        }
+        for key in &plan.evicted_keys {
+            self.env.store.remove(key).await;
+        }
+        for block in &blocks {
+            if let Err(error) = self.env.store.save(block).await {
+                tracing::warn!("cannot save block {:?}: {error}", block.id().key);
+                self.env.lock_status().failed_save_count += 1;
+                continue;
+            }
+            self.cache.lock_memory_tier().remove(&block.id().key);
+            let size_bytes = self.env.store.compute_size_bytes(block);
+            self.env.lock_status().flash_written_bytes += size_bytes;
+            if is_background {
+                self.budgets.charge_write(size_bytes);
+            }
+        }
+        self.rendezvous.report_changed_holdings(holdings);
+        has_shared_block
+    }
+
+    pub async fn wait_for_saved_group(&self) {
+        self.group_saved.notified().await;
+    }
+}

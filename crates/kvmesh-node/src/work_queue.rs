@@ -1,0 +1,250 @@
+//! The prompts and background jobs that wait for the engine, and which of them runs next.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use derive_new::new;
+use kvmesh_core::Token;
+use kvmesh_core::trace::LookupId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::cache::BlockCache;
+use crate::environment::Environment;
+use crate::jobs::{BackgroundJob, PromptJob, Purpose};
+use crate::priority::Progress;
+use crate::request::SubmitError;
+use crate::sequence::count_min_snapshot_tokens;
+use crate::templates::Template;
+
+/// The least urgent job is dropped beyond this.
+const MAX_BACKGROUND_JOB_COUNT: usize = 64;
+/// Each has a sampler and a grammar, besides its share of the snapshot tokens.
+const MAX_SUSPENDED_PROMPT_COUNT: usize = 6;
+
+#[derive(Default)]
+struct QueueState {
+    prompts: VecDeque<PromptJob>,
+    /// Most urgent first.
+    background_jobs: VecDeque<BackgroundJob>,
+    running_job: Option<(Purpose, CancellationToken)>,
+    /// Interrupts the household's running preparation.
+    preparation: Option<CancellationToken>,
+    /// Ends the idle period, with its preload.
+    idle_period: CancellationToken,
+}
+
+/// `Preparation` is a step of the household's idle work.
+pub enum Work<Preparation> {
+    Prompt(Box<PromptJob>),
+    Background(Box<BackgroundJob>, CancellationToken),
+    Preparation(Preparation, CancellationToken),
+    Idle(CancellationToken),
+}
+
+#[derive(new)]
+pub struct WorkQueue {
+    env: Arc<Environment>,
+    cache: Arc<BlockCache>,
+    prompt_capacity: usize,
+    #[new(default)]
+    state: Mutex<QueueState>,
+    #[new(default)]
+    prompt_added: Notify,
+}
+
+impl WorkQueue {
+    /// Returns when this box has computed and signed `template`, or has skipped the job.
+    pub async fn run_job(&self, purpose: Purpose, template: Arc<Template>) {
+        let finished = CancellationToken::new();
+        self.push_background_job(BackgroundJob {
+            finished: Some(finished.clone().drop_guard()),
+            ..BackgroundJob::new(purpose, template)
+        });
+        finished.cancelled().await;
+    }
+
+    pub fn count_prompts(&self) -> usize {
+        self.state.lock().prompts.len()
+    }
+
+    /// Whether a new prompt would wait for nothing but the interruption of a background job.
+    pub fn has_only_background_job(&self) -> bool {
+        let state = self.state.lock();
+        state.running_job.is_some() && state.prompts.is_empty()
+    }
+
+    pub fn push_prompt(&self, job: PromptJob) -> Result<(), SubmitError> {
+        let mut state = self.state.lock();
+        state.prompts.retain(|job| !job.cancellation.is_cancelled());
+        if state.prompts.len() >= self.prompt_capacity.max(1) {
+            return Err(SubmitError::QueueFull {
+                queue_capacity: self.prompt_capacity,
+            });
+        }
+        state.prompts.push_back(job);
+        state
+            .running_job
+            .iter()
+            .for_each(|(_, interrupt)| interrupt.cancel());
+        state.preparation.iter().for_each(CancellationToken::cancel);
+        state.idle_period.cancel();
+        self.prompt_added.notify_one();
+        Ok(())
+    }
+
+    pub fn push_background_job(&self, job: BackgroundJob) {
+        let mut state = self.state.lock();
+        if state
+            .background_jobs
+            .iter()
+            .any(|other| other.is_duplicate(&job))
+        {
+            return;
+        }
+        let preempted_job = state
+            .running_job
+            .iter()
+            .filter(|(priority, _)| job.purpose < *priority);
+        preempted_job.for_each(|(_, interrupt)| interrupt.cancel());
+        if precedes_household(job.purpose) {
+            state.preparation.iter().for_each(CancellationToken::cancel);
+        }
+        let index = state
+            .background_jobs
+            .partition_point(|other| other.purpose <= job.purpose);
+        state.background_jobs.insert(index, job);
+        state.background_jobs.truncate(MAX_BACKGROUND_JOB_COUNT);
+        state.idle_period.cancel();
+    }
+
+    /// Makes an idle scheduler look for work again.
+    pub fn wake_scheduler(&self) {
+        self.state.lock().idle_period.cancel();
+    }
+
+    /// The tokens that one more snapshot may hold.
+    pub fn count_free_snapshot_tokens(&self) -> usize {
+        let state = self.state.lock();
+        let sequences = state
+            .prompts
+            .iter()
+            .filter_map(|job| job.state.suspended.as_ref());
+        if sequences.clone().count() >= MAX_SUSPENDED_PROMPT_COUNT {
+            return 0;
+        }
+        let held_tokens = sequences.map(|sequence| sequence.token_range().len()).sum();
+        self.env
+            .model_info
+            .max_snapshot_tokens
+            .saturating_sub(held_tokens)
+    }
+
+    /// The waiting prompt that should interrupt the `running` one, which got the engine at
+    /// `started_at` and needs a snapshot of at least `snapshot_tokens`.
+    pub fn find_preemptor(
+        &self,
+        engine_tokens: &[Token],
+        running: Progress,
+        snapshot_tokens: usize,
+        started_at: Instant,
+    ) -> Option<LookupId> {
+        let required_tokens = snapshot_tokens.max(count_min_snapshot_tokens(&self.env.key_space));
+        if !self.env.policy.preempts || self.count_free_snapshot_tokens() < required_tokens {
+            return None;
+        }
+        let state = self.state.lock();
+        let is_eligible = |job: &PromptJob, progress: &Progress| {
+            !job.cancellation.is_cancelled() && progress.may_preempt(&running, started_at.elapsed())
+        };
+        let index = self.select_prompt(&state, engine_tokens, is_eligible)?;
+        Some(state.prompts[index].lookup_id)
+    }
+
+    /// An interrupted job resumes before others of its priority: the engine may still hold its state.
+    pub fn return_background_job(&self, job: BackgroundJob) {
+        let mut state = self.state.lock();
+        let index = state
+            .background_jobs
+            .partition_point(|other| other.purpose < job.purpose);
+        state.background_jobs.insert(index, job);
+    }
+
+    pub async fn wait_for_prompt(&self) {
+        while self.count_prompts() == 0 {
+            self.prompt_added.notified().await;
+        }
+    }
+
+    pub fn return_prompt(&self, job: PromptJob) {
+        self.state.lock().prompts.push_front(job);
+    }
+
+    pub fn pop_work<Preparation>(
+        &self,
+        engine_tokens: &[Token],
+        preemptor: Option<LookupId>,
+        find_preparation: impl FnOnce() -> Option<Preparation>,
+    ) -> Work<Preparation> {
+        let mut state = self.state.lock();
+        (state.running_job, state.preparation) = (None, None);
+        let index = match state
+            .prompts
+            .iter()
+            .position(|job| Some(job.lookup_id) == preemptor)
+        {
+            None if self.env.policy.preempts && state.prompts.len() > 1 => {
+                self.select_prompt(&state, engine_tokens, |_, _| true)
+            }
+            index => index,
+        };
+        if let Some(job) = state.prompts.remove(index.unwrap_or(0)) {
+            return Work::Prompt(Box::new(job));
+        }
+        let interrupt = CancellationToken::new();
+        let has_urgent_job = state
+            .background_jobs
+            .front()
+            .is_some_and(|job| precedes_household(job.purpose));
+        if !has_urgent_job && let Some(preparation) = find_preparation() {
+            state.preparation = Some(interrupt.clone());
+            Work::Preparation(preparation, interrupt)
+        } else if let Some(job) = state.background_jobs.pop_front() {
+            state.running_job = Some((job.purpose, interrupt.clone()));
+            Work::Background(Box::new(job), interrupt)
+        } else {
+            state.idle_period = interrupt.clone();
+            Work::Idle(interrupt)
+        }
+    }
+}
+
+/// Other boxes see when these jobs end, which therefore must not depend on private prefixes.
+fn precedes_household(purpose: Purpose) -> bool {
+    purpose < Purpose::Replica
+}
+
+impl WorkQueue {
+    /// The index of the eligible prompt with the lowest rank.
+    fn select_prompt(
+        &self,
+        state: &QueueState,
+        engine_tokens: &[Token],
+        is_eligible: impl Fn(&PromptJob, &Progress) -> bool,
+    ) -> Option<usize> {
+        let ranks = state.prompts.iter().enumerate().filter_map(|(index, job)| {
+            let progress = job.predict_progress(&self.env.key_space, &self.cache, engine_tokens);
+            is_eligible(job, &progress).then(|| {
+                (
+                    progress.compute_rank(self.env.get_prefill_tokens_per_s()),
+                    index,
+                )
+            })
+        });
+        ranks
+            .min_by(|left, right| left.0.total_cmp(&right.0))
+            .map(|(_, index)| index)
+    }
+}
