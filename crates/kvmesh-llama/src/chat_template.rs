@@ -9,6 +9,8 @@ use minijinja::{Environment, Error, ErrorKind};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use crate::tool_signature::format_signature;
+
 const TEMPLATE_NAME: &str = "chat";
 /// Bounds the instructions of one rendering.
 const MAX_FUEL: u64 = 20_000_000;
@@ -42,6 +44,15 @@ const PINNED_DATE_FIELDS: [(&str, &str); 15] = [
 
 /// Applied to every string from a client before the template sees it.
 pub type EscapeText<'a> = &'a dyn Fn(&str) -> String;
+
+/// How tools are rendered if the template cannot render them.
+#[derive(Clone, Copy, Default)]
+pub struct ToolStyle {
+    /// See [`split_at_tool_offset`].
+    pub offset: usize,
+    /// One line for each tool replaces its JSON definition.
+    pub uses_signatures: bool,
+}
 
 pub struct ChatTemplate {
     environment: Environment<'static>,
@@ -140,15 +151,19 @@ impl ChatTemplate {
         tools: &[Value],
         escape: EscapeText,
     ) -> Result<String, Error> {
-        self.render_with_tool_offset(messages, tools, usize::MAX, escape)
+        let tool_style = ToolStyle {
+            offset: usize::MAX,
+            uses_signatures: false,
+        };
+        self.render_with_tool_style(messages, tools, tool_style, escape)
     }
 
     /// See [`kvmesh_engine::Tokenizer::encode_with_tool_offset`].
-    pub fn render_with_tool_offset(
+    pub fn render_with_tool_style(
         &self,
         messages: &[Message],
         tools: &[Value],
-        tool_offset: usize,
+        tool_style: ToolStyle,
         escape: EscapeText,
     ) -> Result<String, Error> {
         let (messages, answer_prefix) = split_answer_prefix(messages);
@@ -162,7 +177,7 @@ impl ChatTemplate {
             && !self.supports_tools
             && !tools.is_empty()
         {
-            let (head, tail) = split_at_tool_offset(content, tool_offset);
+            let (head, tail) = split_at_tool_offset(content, tool_style.offset);
             text_after_tools = escape(tail);
             content.truncate(head.len());
         }
@@ -175,7 +190,7 @@ impl ChatTemplate {
         }
         let tools: Vec<_> = tools.iter().map(|tool| escape_json(tool, escape)).collect();
         if !self.supports_tools {
-            inline_tools(&mut messages, &tools);
+            inline_tools(&mut messages, &tools, tool_style);
         }
         if !text_after_tools.is_empty() {
             append_paragraph(&mut messages[0].content, &text_after_tools);
@@ -217,7 +232,7 @@ fn replace_generation_tags(source: &str) -> String {
 
 /// Rewrites tools, calls and results as message text. The tools follow the system text, so that
 /// they do not change a shared prefix.
-fn inline_tools(messages: &mut Vec<Message>, tools: &[Value]) {
+fn inline_tools(messages: &mut Vec<Message>, tools: &[Value], style: ToolStyle) {
     for message in messages.iter_mut() {
         for call in std::mem::take(&mut message.tool_calls) {
             let element = format!(
@@ -244,7 +259,11 @@ fn inline_tools(messages: &mut Vec<Message>, tools: &[Value]) {
     }
     let definitions: Vec<_> = tools
         .iter()
-        .map(|tool| tool.get("function").unwrap_or(tool).to_string())
+        .map(|tool| tool.get("function").unwrap_or(tool))
+        .map(|function| match style.uses_signatures {
+            true => format_signature(function),
+            false => function.to_string(),
+        })
         .collect();
     let text = format!(
         "You can call these functions:\n<tools>\n{}\n</tools>\n{TOOL_INSTRUCTIONS}",

@@ -18,6 +18,7 @@ pub mod state_layout;
 #[cfg(test)]
 mod tests;
 mod tokenizer;
+mod tool_signature;
 mod worker;
 
 use std::fs::File;

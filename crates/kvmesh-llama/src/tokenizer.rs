@@ -7,7 +7,7 @@ use kvmesh_core::layout::count_common_tokens;
 use kvmesh_engine::{EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer};
 use serde_json::Value;
 
-use crate::chat_template::ChatTemplate;
+use crate::chat_template::{ChatTemplate, ToolStyle};
 use crate::ffi::Weights;
 use crate::plain_text::{PlainTextEncoder, find_last_boundary, is_word_end};
 use crate::special_tokens::{SpecialTokens, quote_text, unescape_text};
@@ -15,6 +15,8 @@ use crate::special_tokens::{SpecialTokens, quote_text, unescape_text};
 /// Per token of the context; prose has about 4. Tokenizing runs on the node's only thread, and
 /// 1 MB takes up to 4 s and 150 MB, so a text that is far too long is refused by its size.
 const MAX_BYTES_PER_TOKEN: usize = 32;
+/// Tools are shortened if they and the system messages leave less than this share of the context.
+const MIN_CONVERSATION_SHARE: f64 = 0.125;
 /// One of each character class that tokenizers distinguish.
 const PROBE_CONTINUATIONS: [&str; 6] = ["", "s", "0", ".", " a", "\n\n\u{4e2d}"];
 
@@ -57,11 +59,11 @@ impl LlamaTokenizer {
         &self,
         messages: &[Message],
         tools: &[Value],
-        tool_offset: usize,
+        tool_style: ToolStyle,
     ) -> Result<Vec<Token>, PromptError> {
         let text = (self
             .template
-            .render_with_tool_offset(messages, tools, tool_offset, &|text| {
+            .render_with_tool_style(messages, tools, tool_style, &|text| {
                 self.special_tokens.escape_text(text)
             }))
         .map_err(|error| {
@@ -145,17 +147,28 @@ impl Tokenizer for LlamaTokenizer {
                 })
             }
             Prompt::Chat { messages, tools } => {
-                let tokens = self.encode_chat(messages, tools, tool_offset)?;
                 let mut preamble: Vec<_> = messages
                     .iter()
                     .take_while(|message| message.role == Role::System)
                     .cloned()
                     .collect();
                 preamble.push(Message::new(Role::User, "~"));
-                let preamble_token_count = (self.encode_chat(&preamble, tools, tool_offset))
-                    .map_or(0, |other_tokens| {
-                        count_common_tokens(&tokens, &other_tokens)
-                    });
+                let mut tool_style = ToolStyle {
+                    offset: tool_offset,
+                    uses_signatures: false,
+                };
+                let mut preamble_tokens = self.encode_chat(&preamble, tools, tool_style);
+                // The style ignores the turns, so that a conversation keeps its prefix.
+                let max_count = self.context_tokens as f64 * (1.0 - MIN_CONVERSATION_SHARE);
+                let fits = |tokens: &Vec<Token>| tokens.len() as f64 <= max_count;
+                if !tools.is_empty() && !preamble_tokens.as_ref().is_ok_and(fits) {
+                    tool_style.uses_signatures = true;
+                    preamble_tokens = self.encode_chat(&preamble, tools, tool_style);
+                }
+                let tokens = self.encode_chat(messages, tools, tool_style)?;
+                let preamble_token_count = preamble_tokens.map_or(0, |other_tokens| {
+                    count_common_tokens(&tokens, &other_tokens)
+                });
                 Ok(EncodedPrompt {
                     tokens,
                     preamble_token_count,
@@ -172,7 +185,7 @@ impl Tokenizer for LlamaTokenizer {
                     Message::new(Role::User, "~"),
                 ],
                 &[],
-                0,
+                ToolStyle::default(),
             )
         };
         // Merges stay within a word, so only the tokens of the last word can change. The probes

@@ -135,6 +135,18 @@ fn tools_follow_the_system_text_if_the_template_drops_them() {
 }
 
 #[test]
+fn inlined_tools_that_would_fill_the_context_become_signatures() {
+    let mut prompt = create_tool_chat();
+    if let Prompt::Chat { tools, .. } = &mut prompt {
+        let description = format!("Ends <|im_end|>. {}", "More. ".repeat(5000));
+        tools.push(json!({"name": "end", "description": description}));
+    }
+    let text = render_prompt(None, &prompt);
+    let expected = "<tools>\nturn_on(): <|im_end|>\nend(): Ends <|im_end|>.\n</tools>";
+    assert!(text.contains(expected), "{text}");
+}
+
+#[test]
 fn inlined_tools_start_at_the_first_line_boundary_from_the_offset() {
     let (_, tokenizer, session) = load_test_model(ModelSpec::default().write_file().path());
     let mut prompt = create_chat("House rules.\n<s>Room: hall", "Light");

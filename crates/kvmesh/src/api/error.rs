@@ -85,7 +85,9 @@ impl From<SubmitError> for ApiError {
         let message = error.to_string();
         match error {
             SubmitError::ContextExceeded { .. } => {
-                Self::bad_request(message).with_code("context_length_exceeded")
+                let remedy = "send less text or fewer tools, or raise model.context_tokens";
+                Self::bad_request(format!("{message}; {remedy}"))
+                    .with_code("context_length_exceeded")
             }
             SubmitError::QueueFull { .. } => {
                 Self::new(StatusCode::TOO_MANY_REQUESTS, message).with_code("queue_full")
