@@ -113,6 +113,7 @@ def run_mesh(boxes: list[Box]) -> Iterator[None]:
             stack.enter_context(run_process([*box.command, "serve", "--log-level=error"]))
         wait_until(lambda: all((box.directory / "endpoint.json").exists() for box in boxes))
         wait_until(lambda: all(len(box.list_link_rates()) == len(boxes) - 1 for box in boxes))
+        boxes[0].run_command("invite", "--close", invitation_path, "--yes")
         yield
 
 

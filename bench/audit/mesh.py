@@ -94,6 +94,8 @@ class Mesh:
             lambda: all(node.count_reachable_neighbors() == len(node_ips) - 1 for node in self.nodes),
             "all nodes are neighbors",
         )
+        closure_options = ("--operator-key", self.key_path, "--url", self.nodes[0].url, "--yes")
+        run_kvmesh(self.binary, "invite", "--close", invitation_path, *closure_options)
         node_ids = [(node.get_status() or {})["membership"]["id"] for node in self.nodes]
         directories = [node.directory for node in self.nodes]
         self.record = Record(

@@ -35,9 +35,12 @@ first_box init >/dev/null
 first_box invite invitation --join-address "$(print_address 1)" >/dev/null
 first_box join invitation --label 1A --keep-invitation
 second_box join invitation --label 1B --keep-invitation
-third_box join invitation --label 1C
+first_box invite later-invitation --join-address "$(print_address 1)" >/dev/null
+third_box join later-invitation --label 1C
 start_box first_box "$(print_address 1)"
 start_box second_box "$(print_address 2)"
+wait_until has_neighbor first_box
+first_box invite --close invitation --yes >/dev/null
 check_computation first_box Room
 # It joins now, so the second box is the verifier.
 KVMESH_CONFIG=slow.toml start_box third_box "$(print_address 3)"

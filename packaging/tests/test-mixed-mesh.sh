@@ -125,6 +125,9 @@ for index in "${!boxes[@]}"; do
     start_box "${box%?}" "$box"
 done
 check_all_boxes "every box lists all" 'length == 6' members
+run_on new old1 invite --close old-invitation --yes >/dev/null
+run_on new new1 invite --close new-invitation --yes >/dev/null
+check_all_boxes "closures spread" 'map(select(.is_invitation_closed)) | length == 6' members
 
 check_edits old new1
 # The new program edits only through a box that retains revisions.
@@ -160,8 +163,6 @@ boxes=(old1 new1 old2 new2)
 run_on new new1 revoke old3 --yes >/dev/null 2>&1
 run_on old old1 revoke new3 --yes >/dev/null 2>&1
 check_all_boxes "revocations spread in both directions" 'length == 4' members
-run_on new old1 invite --close old-invitation --yes >/dev/null
-check_all_boxes "a closure spreads" 'map(select(.is_invitation_closed)) | length == 3' members
 
 stop_box new2
 start_box old new2

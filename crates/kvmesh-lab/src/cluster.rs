@@ -11,7 +11,7 @@ use kvmesh_core::identity::KeyPair;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::StandInConfig;
 use kvmesh_engine::{EngineProfile, Message, Prompt, Role};
-use kvmesh_net::mesh::{Credentials, Invitation, Operator};
+use kvmesh_net::mesh::{Credentials, Invitation, Operator, SignedChange};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Policy, TokenSources};
 use kvmesh_platform::Disk;
@@ -81,13 +81,25 @@ impl ClusterSettings {
         Operator::new(KeyPair::from_seed(self.derive_operator_seed()))
     }
 
-    /// Returns the invitation that enrols all nodes.
-    pub fn create_invitation(&self) -> Invitation {
+    /// Returns the invitation that enrols all nodes, except one that joins with the open invitation.
+    fn create_invitation(&self) -> Invitation {
         (self.create_operator()).create_invitation(self.derive_seed("invitation"))
+    }
+
+    /// Returns an invitation that the lab does not close at the start.
+    pub fn create_open_invitation(&self) -> Invitation {
+        (self.create_operator()).create_invitation(self.derive_seed("open invitation"))
     }
 
     pub fn create_credentials(&self, node: usize, label: String) -> Credentials {
         Credentials::enrol(&self.create_invitation(), self.derive_node_key(node), label)
+    }
+
+    /// The signatures of a node count only after this. It also admits the nodes that start later.
+    pub fn sign_invitation_closure(&self) -> Result<SignedChange> {
+        let ids = (0..self.scenario.node_count).map(|node| self.derive_node_key(node).public_key());
+        let (operator, invitation) = (self.create_operator(), self.create_invitation().id());
+        Ok(operator.sign_closure_with_boxes(invitation, ids.collect())?)
     }
 
     pub fn derive_operator_seed(&self) -> [u8; 32] {

@@ -176,6 +176,16 @@ impl Operator {
             (members.get(id))
                 .is_none_or(|member| member.invitation != invitation || is_kept(member))
         });
+        self.sign_closure_with_boxes(invitation, admitted_boxes)
+    }
+
+    /// `admitted_boxes` need not have joined yet.
+    pub fn sign_closure_with_boxes(
+        &self,
+        invitation: PublicKey,
+        mut admitted_boxes: Vec<NodeId>,
+    ) -> Result<SignedChange, MeshError> {
+        admitted_boxes.sort_unstable();
         let closure = InvitationClosure {
             invitation,
             admitted_boxes,

@@ -59,7 +59,7 @@ pub enum Action {
     },
     /// The operator revokes `revoked_node` through `node`.
     Revoke { node: usize, revoked_node: usize },
-    /// The operator closes, through `node`, the invitation that enrolled all nodes.
+    /// The operator closes, through `node`, the invitation that enrolled the last node.
     CloseInvitation { node: usize },
     /// The revoked node asks members for blocks.
     ProbeRevoked,

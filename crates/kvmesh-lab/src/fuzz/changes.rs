@@ -141,8 +141,10 @@ impl ChangeLog {
                 [None, None],
             ),
             Request::CloseInvitation => {
-                let signed = operator
-                    .sign_invitation_closure(&view, cluster.settings().create_invitation().id())?;
+                let signed = operator.sign_invitation_closure(
+                    &view,
+                    cluster.settings().create_open_invitation().id(),
+                )?;
                 (Subject::InvitationClosure, signed, [None, None])
             }
         };

@@ -57,9 +57,18 @@ impl<'a> FaultyCluster<'a> {
             case.list_late_nodes(),
             wrong_positions.create_engine_wrapper(),
         );
+        let unconfirmed_node = (case.injections.iter())
+            .any(|injection| matches!(injection.action, Action::CloseInvitation { .. }))
+            .then(|| settings.scenario.node_count - 1);
+        let start = SimulatedCluster::start_without(
+            settings,
+            true,
+            &late_nodes,
+            unconfirmed_node,
+            Some(wrapper),
+        );
         Ok(Self {
-            inner: SimulatedCluster::start_without(settings, true, &late_nodes, Some(wrapper))
-                .await?,
+            inner: start.await?,
             findings: Findings::default(),
             case,
             settings,

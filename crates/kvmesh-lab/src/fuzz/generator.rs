@@ -355,7 +355,7 @@ impl Generator {
         };
         match (self.rng.random_range(0..20), self.roles.revoked_node) {
             (0..4, Some(revoked_node)) => self.inject(Action::Revoke { node, revoked_node }),
-            // A closed invitation rightly refuses a later join.
+            // The last node may be late, and a closed invitation would rightly refuse it.
             (4, _) if self.roles.late_nodes.is_empty() => {
                 self.inject(Action::CloseInvitation { node })
             }

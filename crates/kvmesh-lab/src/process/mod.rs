@@ -115,8 +115,15 @@ impl ProcessCluster {
         if self.settings.node_policy.uses_peers {
             self.wait_until_nodes_have_neighbors(started_count).await?;
         }
+        self.close_invitation().await?;
         wait_until_mesh_is_idle(self).await;
         Ok(())
+    }
+
+    /// Requires node 0 to be running.
+    async fn close_invitation(&self) -> Result<()> {
+        let closure = self.settings.sign_invitation_closure()?;
+        kvmesh::operator::apply_change(&self.nodes[0].get_url(), closure).await
     }
 
     /// Moves a simulated node's files into the node's data directory.

@@ -63,7 +63,7 @@ pub fn load_or_create_snapshot(directory: &Path, settings: &ClusterSettings) -> 
 
 async fn create_snapshot(settings: &ClusterSettings) -> Result<Snapshot> {
     let cluster = SimulatedCluster::new(settings, true);
-    cluster.enrol_nodes().await?;
+    cluster.enrol_nodes(None).await?;
     cluster.commission_nodes(INSTALLATION_INTERVAL).await?;
     cluster.flush_nodes().await;
     let read_files = |node| cluster.network.get_disk(node).copy_files("");

@@ -69,24 +69,28 @@ impl SimulatedCluster {
     /// runtime with a paused clock. With `is_compact`, blocks are small in memory and on the
     /// simulated disks, but keep their full size on the links and in the budgets.
     pub async fn start(settings: &ClusterSettings, is_compact: bool) -> Result<Self> {
-        Self::start_without(settings, is_compact, &[], None).await
+        Self::start_without(settings, is_compact, &[], None, None).await
     }
 
-    /// Like `start`, but `late_nodes` are only enrolled.
+    /// Like `start`, but `late_nodes` are only enrolled, and `unconfirmed_node` joins with the open
+    /// invitation.
     pub async fn start_without(
         settings: &ClusterSettings,
         is_compact: bool,
         late_nodes: &[usize],
+        unconfirmed_node: Option<usize>,
         engine_wrapper: Option<EngineWrapper>,
     ) -> Result<Self> {
         let directory = std::env::var_os(mesh_cache::DIRECTORY_VARIABLE);
-        let Some(directory) = directory.filter(|_| late_nodes.is_empty()) else {
+        let Some(directory) =
+            directory.filter(|_| late_nodes.is_empty() && unconfirmed_node.is_none())
+        else {
             let mut cluster = Self::new(settings, is_compact);
             cluster.engine_wrapper = engine_wrapper;
             cluster
                 .founding_nodes
                 .retain(|node| !late_nodes.contains(node));
-            cluster.enrol_nodes().await?;
+            cluster.enrol_nodes(unconfirmed_node).await?;
             cluster.commission_nodes(INSTALLATION_INTERVAL).await?;
             return Ok(cluster);
         };
@@ -130,9 +134,15 @@ impl SimulatedCluster {
         }
     }
 
-    async fn enrol_nodes(&self) -> Result<()> {
+    async fn enrol_nodes(&self, unconfirmed_node: Option<usize>) -> Result<()> {
         for node in 0..self.count_nodes() {
-            let credentials = (self.settings).create_credentials(node, format!("flat {node}"));
+            let (settings, label) = (&self.settings, format!("flat {node}"));
+            let credentials = if unconfirmed_node == Some(node) {
+                let key_pair = settings.derive_node_key(node);
+                Credentials::enrol(&settings.create_open_invitation(), key_pair, label)
+            } else {
+                settings.create_credentials(node, label)
+            };
             credentials.save(&self.network.get_disk(node)).await?;
         }
         Ok(())
@@ -145,12 +155,21 @@ impl SimulatedCluster {
             tokio::time::sleep(start_interval).await;
         }
         self.wait_until_joined().await?;
+        self.close_invitation().await?;
         tokio::time::sleep(COMMISSIONING_PERIOD).await;
         // A real building is installed over weeks, so the lab's few minutes of it have free routes.
         if let Some(config) = self.settings.routing.get_hwmp_config() {
             self.network.enable_path_discovery(config);
         }
         Ok(())
+    }
+
+    async fn close_invitation(&self) -> Result<()> {
+        let (mesh, closure) = (self.get_mesh(0)?, self.settings.sign_invitation_closure()?);
+        self.run_on_node(0, async move {
+            Ok(mesh.submit_change(&closure.encoded).await.map(drop)?)
+        })
+        .await
     }
 
     pub fn network(&self) -> &SimNetwork {

@@ -175,6 +175,13 @@ impl Mesh {
         self.lock_state().records.is_invitation_closed(invitation)
     }
 
+    /// Whether the operator has listed the member `id` when closing its invitation.
+    pub fn is_confirmed_member(&self, id: &NodeId) -> bool {
+        let records = &self.lock_state().records;
+        (records.members().get(id))
+            .is_some_and(|member| records.is_invitation_closed(&member.invitation))
+    }
+
     /// In name order.
     pub fn get_published_templates(&self) -> Vec<PublishedTemplate> {
         let state = self.lock_state();
@@ -187,9 +194,10 @@ impl Mesh {
         templates
     }
 
-    /// See [`kvmesh_records::RecordSet::has_trusted_only_members`].
-    pub fn has_trusted_only_members(&self) -> bool {
-        self.lock_state().records.has_trusted_only_members()
+    /// See [`kvmesh_records::RecordSet::has_trusted_only`].
+    pub fn is_sole_trusted_box(&self) -> bool {
+        let local_id = self.local_id();
+        self.lock_state().records.has_trusted_only(&local_id)
     }
 
     pub fn get_records(&self, topic: MemberTopic) -> Vec<MemberRecord> {

@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 const ANSWER_TOKENS: usize = 8;
+const INVITATION_SEED: [u8; 32] = [3; 32];
 
 pub async fn sleep_seconds(duration_s: u64) {
     sleep(Duration::from_secs(duration_s)).await;
@@ -188,6 +189,13 @@ pub fn create_operator() -> Operator {
 
 impl TestMesh {
     pub async fn start(node_count: usize, settings: Settings) -> Self {
+        let mesh = Self::start_with_open_invitation(node_count, settings).await;
+        mesh.close_invitation(0..node_count).await;
+        sleep_seconds(240).await;
+        mesh
+    }
+
+    pub async fn start_with_open_invitation(node_count: usize, settings: Settings) -> Self {
         let mut mesh = Self {
             network: SimNetwork::new(LinkConfig::flat(node_count)),
             nodes: Vec::new(),
@@ -197,8 +205,18 @@ impl TestMesh {
             let node = mesh.start_node(index).await;
             mesh.nodes.push(node);
         }
-        sleep_seconds(300).await;
+        sleep_seconds(60).await;
         mesh
+    }
+
+    /// Closes the invitation through node 0, and expels the nodes that are not in `kept_indexes`.
+    pub async fn close_invitation(&self, kept_indexes: impl IntoIterator<Item = usize>) {
+        let operator = create_operator();
+        let ids = kept_indexes.into_iter().map(|index| self.get_id(index));
+        let invitation = operator.create_invitation(INVITATION_SEED).id();
+        let closure = operator.sign_closure_with_boxes(invitation, ids.collect());
+        let encoded = closure.unwrap().encoded;
+        self.get_mesh(0).submit_change(&encoded).await.unwrap();
     }
 
     async fn start_node(&self, index: usize) -> Node {
@@ -218,7 +236,7 @@ impl TestMesh {
         });
         let mesh_config = MeshConfig {
             credentials: Credentials::enrol(
-                &create_operator().create_invitation([3; 32]),
+                &create_operator().create_invitation(INVITATION_SEED),
                 key_pair.clone(),
                 format!("flat {index}"),
             ),

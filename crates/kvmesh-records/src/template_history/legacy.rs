@@ -3,6 +3,8 @@
 
 use std::collections::BTreeSet;
 
+use kvmesh_core::identity::NodeId;
+
 use super::{Revision, RevisionId};
 use crate::content::Content;
 use crate::record::derive_slot;
@@ -79,32 +81,30 @@ impl LegacyHistory {
 }
 
 impl RecordSet {
-    /// Whether the records prove that every box that a template has ever trusted is still a member.
+    /// Whether the records prove that `id` is the only box that any template has ever trusted.
     ///
-    /// An edit inherits the trusted boxes, revoked ones included, unless it follows a removal. So
-    /// after a revocation, every version that could be a removal must be stored.
-    pub fn has_trusted_only_members(&self) -> bool {
-        let has_revocation = self.iter_topic(Topic::Revocation).next().is_some();
+    /// An edit inherits the trusted boxes, unless it follows a removal. So every version that could
+    /// be a removal must be stored. A set without templates proves nothing: its files may be lost.
+    pub fn has_trusted_only(&self, id: &NodeId) -> bool {
         let backups: BTreeSet<_> = (self.iter_topic(Topic::TemplateHistory))
             .filter_map(|record| match &record.content {
                 Content::TemplateHistory(body) => Some((derive_slot(&body.name), body.version)),
                 _ => None,
             })
             .collect();
-        self.iter_topic(Topic::Template).all(|latest| {
-            let is_stored = |version| {
-                backups.contains(&(latest.header.key.slot, version))
-                    || (self.iter_versions(latest)).any(|record| record.header.version == version)
-            };
-            let mut templates =
-                (self.iter_versions(latest)).filter_map(|record| record.decode_template());
-            templates.all(|template| {
-                template
-                    .trusted_boxes
-                    .iter()
-                    .all(|id| self.members().contains_key(id))
-            }) && (!has_revocation || (2..latest.header.version).all(is_stored))
-        })
+        let mut latest_records = self.iter_topic(Topic::Template).peekable();
+        latest_records.peek().is_some()
+            && latest_records.all(|latest| {
+                let is_stored = |version| {
+                    backups.contains(&(latest.header.key.slot, version))
+                        || (self.iter_versions(latest))
+                            .any(|record| record.header.version == version)
+                };
+                let mut templates =
+                    (self.iter_versions(latest)).filter_map(|record| record.decode_template());
+                templates.all(|template| template.trusted_boxes.iter().all(|other| other == id))
+                    && (2..latest.header.version).all(is_stored)
+            })
     }
 }
 

@@ -25,7 +25,7 @@ use crate::viewer::ViewerOptions;
 pub use enrolment::{check_image_files, enrol_from_image, load_join_addresses};
 pub use key_file::KeyOptions;
 pub use key_file::write_key_file;
-pub use publication::publish_template;
+pub use publication::{apply_change, publish_template};
 pub(crate) use secret_file::SECRET_HEADERS;
 pub use secret_file::read_secret_file;
 pub(crate) use session::check_operator;

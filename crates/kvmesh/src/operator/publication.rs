@@ -1,6 +1,6 @@
-//! Publishes a template without prompts or a journal, for programs such as the lab.
+//! Makes changes without prompts or a journal, for programs such as the lab.
 
-use kvmesh_net::mesh::{Operator, TemplateEdit};
+use kvmesh_net::mesh::{Operator, SignedChange, TemplateEdit};
 
 use super::requests::submit_change;
 use super::template_view::TemplateView;
@@ -26,4 +26,10 @@ pub async fn publish_template(
         submit_change(&client, &change, None)
     };
     tokio::task::spawn_blocking(publish).await?
+}
+
+/// Submits `change` through the box at `url`. Resolves when it is confirmed.
+pub async fn apply_change(url: &str, change: SignedChange) -> anyhow::Result<()> {
+    let client = Client::new(url, None);
+    tokio::task::spawn_blocking(move || submit_change(&client, &change, None)).await?
 }

@@ -11,7 +11,7 @@ use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
-use kvmesh_net::mesh::{Credentials, MeshView, Operator, SignedChange, TemplateEdit};
+use kvmesh_net::mesh::{Credentials, Invitation, MeshView, Operator, SignedChange, TemplateEdit};
 use kvmesh_platform::os::{OsDisk, TraceRecord};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -110,6 +110,14 @@ impl TestBox {
             .mesh
             .join_addresses
             .extend(first_box.map(|first_box| first_box.config.mesh.listen_address));
+    }
+
+    /// Makes the signatures of the boxes with `labels` count. They may join later.
+    pub fn close_invitation(&self, labels: &[&str]) {
+        let ids = (labels.iter()).map(|label| create_credentials(label).key_pair.public_key());
+        let closure =
+            create_operator().sign_closure_with_boxes(create_invitation().id(), ids.collect());
+        run_future(kvmesh::operator::apply_change(&self.url, closure.unwrap())).unwrap();
     }
 
     pub fn start_process(&mut self) {
@@ -449,11 +457,11 @@ pub fn create_operator() -> Operator {
 /// The key depends on `label` alone.
 pub fn create_credentials(label: &str) -> Credentials {
     let key_pair = KeyPair::from_seed(Digest::compute(label.as_bytes()).0);
-    Credentials::enrol(
-        &create_operator().create_invitation([2; 32]),
-        key_pair,
-        label,
-    )
+    Credentials::enrol(&create_invitation(), key_pair, label)
+}
+
+fn create_invitation() -> Invitation {
+    create_operator().create_invitation([2; 32])
 }
 
 pub fn create_chat_request(system_text: &str, question: &str) -> Value {

@@ -26,6 +26,7 @@ fn start_member(label: &str, first_box: Option<&TestBox>, model_version: u32) ->
 /// Returns the only box that serves the state of `text`, a box whose catalog says so, and the verifier.
 fn start_holder_and_requester(text: &str) -> (TestBox, TestBox, TestBox) {
     let holder = start_member("holder", None, 0);
+    holder.close_invitation(&["holder", "verifier", "requester", "other"]);
     let mut verifier = start_member("verifier", Some(&holder), 0);
     holder.wait_for_summary("verifier", &[]);
     holder.check_answer(text, "first", true);

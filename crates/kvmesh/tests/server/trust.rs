@@ -24,13 +24,25 @@ const FULL_BLOCK_TOKENS: usize = 768;
 /// Slow enough that fetching over loopback pays.
 const PREFILL_TOKENS_PER_S: f64 = 200.0;
 const DISHONEST_LABEL: &str = "dishonest";
+const LABELS: [&str; 6] = [
+    DISHONEST_LABEL,
+    "office",
+    "victim",
+    "control",
+    "witness",
+    "verifier",
+];
 
 fn start_member(label: &str, first_box: Option<&TestBox>, policy: Policy) -> TestBox {
-    TestBox::start_with(|test_box| {
+    let test_box = TestBox::start_with(|test_box| {
         test_box.enrol_box(label, first_box);
         test_box.config.lab.policy = Some(policy);
         test_box.get_stand_in().prefill_tokens_per_s = Some(PREFILL_TOKENS_PER_S);
-    })
+    });
+    if first_box.is_none() {
+        test_box.close_invitation(&LABELS);
+    }
+    test_box
 }
 
 /// Waits until `test_box` has saved `text_count` texts, and returns their full shared blocks.
