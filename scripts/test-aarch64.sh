@@ -12,7 +12,7 @@ test_command=(cargo test --locked -p kvmesh-codec -p kvmesh-llama --lib --target
 fingerprints=()
 for QEMU_CPU in cortex-a53 cortex-a76; do
     export QEMU_CPU
-    "${test_command[@]}" -- kernel codec invariance
+    "${test_command[@]}" -- kernel entropy codec invariance
     # On one core, the test does not repeat itself for other thread counts.
     taskset -c 0 "${test_command[@]}" -- --ignored invariance
     fingerprints+=("$("${test_command[@]}" -- --ignored --nocapture built_in_calibration | grep -o 'fingerprint .*')")

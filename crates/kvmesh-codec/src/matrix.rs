@@ -5,11 +5,10 @@
 use std::ops::Range;
 use std::slice::Chunks;
 
+use bytemuck::Zeroable;
 use bytes::Bytes;
 
-use crate::kernel::{
-    GROUP_PAIRS, Kernel, PANEL_COLUMNS, RowPair, Sums, TILE_TOKENS, WideGroup, slice_tile,
-};
+use crate::kernel::{Kernel, PANEL_COLUMNS, Sums, TILE_TOKENS, WeightGroup, WideGroup, slice_tile};
 use crate::segment::{TileSplit, convert_to_narrow};
 
 pub enum Matrix {
@@ -58,32 +57,30 @@ impl DenseMatrix {
         self.scales.len() / PANEL_COLUMNS
     }
 
-    fn get_panel(&self, index: usize) -> &[RowPair] {
-        let pair_count = self.count_panels() * GROUP_PAIRS;
-        &self.weights.as_chunks().0[index * pair_count..][..pair_count]
+    /// Returns the existing panels among `indexes`.
+    fn get_panels(&self, indexes: Range<usize>) -> &[WeightGroup] {
+        let get_offset = |index: usize| index.min(self.count_panels()) * self.count_panels();
+        &self.weights.as_chunks().0[get_offset(indexes.start)..get_offset(indexes.end)]
     }
 
     /// Splits the existing panels among `indexes` into at most `part_count` parts.
-    fn split_panels(&self, indexes: Range<usize>, part_count: usize) -> Chunks<'_, RowPair> {
-        let panel_count = self.count_panels();
-        let get_offset = |index: usize| index.min(panel_count) * panel_count * GROUP_PAIRS;
-        let pairs = &self.weights.as_chunks().0[get_offset(indexes.start)..get_offset(indexes.end)];
-        pairs.chunks(pairs.len() / part_count.max(1) + 1)
+    fn split_panels(&self, indexes: Range<usize>, part_count: usize) -> Chunks<'_, WeightGroup> {
+        let groups = self.get_panels(indexes);
+        groups.chunks(groups.len() / part_count.max(1) + 1)
     }
 
     #[inline(always)]
     fn add_wide_product(&self, kernel: impl Kernel, input: &[WideGroup], output: &mut [f32]) {
         let panel_count = self.count_panels();
-        let tile_count = input.len() / (TILE_TOKENS * panel_count);
+        let tiles = input.chunks_exact(TILE_TOKENS * panel_count);
         let mut panel = Vec::new();
         // A panel stays in the L1 cache while all tiles use it.
         for index in 0..panel_count {
-            convert_wide_panel(kernel, self.get_panel(index), &mut panel);
-            let mut next_weights = self.split_panels(index + 1..index + 2, tile_count);
-            for (tile_index, tile) in input.chunks_exact(TILE_TOKENS * panel_count).enumerate() {
-                kernel.prefetch_pairs(next_weights.next().unwrap_or_default());
-                let tile = slice_tile(tile, 0..panel_count);
-                let sums = kernel.multiply_wide(tile, panel.as_chunks().0);
+            convert_wide_panel(kernel, self.get_panels(index..index + 1), &mut panel);
+            let mut next_weights = self.split_panels(index + 1..index + 2, tiles.len());
+            for (tile_index, tile) in tiles.clone().enumerate() {
+                kernel.prefetch_weights(next_weights.next().unwrap_or_default());
+                let sums = kernel.multiply_wide(slice_tile(tile, 0..panel_count), &panel);
                 self.add_sums(&sums, tile_index, index, output);
             }
         }
@@ -97,42 +94,39 @@ impl DenseMatrix {
         for (narrow_group, group) in narrow_input.iter_mut().zip(input) {
             *narrow_group = convert_to_narrow(group);
         }
-        let (mut tiles, mut wide_pair_count) = (Vec::new(), 0);
+        let (mut tiles, mut wide_group_count) = (Vec::new(), 0);
         for (tile, narrow_tile) in (input.chunks(tile_length)).zip(narrow_input.chunks(tile_length))
         {
             let split = TileSplit::new(kernel, tile);
-            wide_pair_count = wide_pair_count.max(split.wide_group_count * GROUP_PAIRS);
+            wide_group_count = wide_group_count.max(split.wide_group_count);
             tiles.push((tile, narrow_tile, split));
         }
 
         let mut wide_panels = [Vec::new(), Vec::new()];
-        let zeros = kernel.convert_narrow_pair(&RowPair::default());
-        let mut narrow_panels = vec![[zeros; 2]; panel_count * GROUP_PAIRS];
+        let mut narrow_panels = [Vec::new(), Vec::new()];
         for first_index in (0..panel_count).step_by(2) {
-            // After an odd number of panels, the second side's sums are unused.
-            let indexes = first_index..panel_count.min(first_index + 2);
-            for (side, index) in indexes.clone().enumerate() {
-                let panel = self.get_panel(index);
-                convert_wide_panel(kernel, &panel[..wide_pair_count], &mut wide_panels[side]);
-                for (narrow_pairs, row_pair) in narrow_panels.iter_mut().zip(panel) {
-                    narrow_pairs[side] = kernel.convert_narrow_pair(row_pair);
-                }
+            for side in 0..2 {
+                // After an odd number of panels, the second side's sums are unused.
+                let index = (first_index + side).min(panel_count - 1);
+                let panel = self.get_panels(index..index + 1);
+                convert_wide_panel(kernel, &panel[..wide_group_count], &mut wide_panels[side]);
+                convert_narrow_panel(kernel, panel, &mut narrow_panels[side]);
             }
-            let mut next_weights = self.split_panels(indexes.end..indexes.end + 2, tiles.len());
+            let mut next_weights = self.split_panels(first_index + 2..first_index + 4, tiles.len());
             for (tile_index, (tile, narrow_tile, split)) in tiles.iter().enumerate() {
-                kernel.prefetch_pairs(next_weights.next().unwrap_or_default());
+                kernel.prefetch_weights(next_weights.next().unwrap_or_default());
                 let mut sums = [Sums::default(); 2];
                 let groups = 0..split.wide_group_count;
-                for (sums, panel) in sums.iter_mut().zip(&wide_panels).take(indexes.len()) {
-                    let panel = &panel.as_chunks().0[groups.clone()];
-                    *sums = kernel.multiply_wide(slice_tile(tile, groups.clone()), panel);
+                for (sums, panel) in sums.iter_mut().zip(&wide_panels) {
+                    *sums = kernel
+                        .multiply_wide(slice_tile(tile, groups.clone()), &panel[groups.clone()]);
                 }
                 for segment in &split.segments {
                     let tile = slice_tile(narrow_tile, segment.groups.clone());
-                    let panels = &narrow_panels.as_chunks().0[segment.groups.clone()];
+                    let panels = [0, 1].map(|side| &narrow_panels[side][segment.groups.clone()]);
                     kernel.multiply_narrow(segment, tile, panels, &mut sums);
                 }
-                for (sums, index) in sums.iter().zip(indexes.clone()) {
+                for (sums, index) in sums.iter().zip(first_index..panel_count) {
                     self.add_sums(sums, tile_index, index, output);
                 }
             }
@@ -156,10 +150,26 @@ impl DenseMatrix {
 }
 
 #[inline(always)]
-fn convert_wide_panel<K: Kernel>(kernel: K, panel: &[RowPair], output: &mut Vec<K::WidePair>) {
-    output.resize(panel.len(), kernel.convert_wide_pair(&RowPair::default()));
-    for (wide_pair, row_pair) in output.iter_mut().zip(panel) {
-        *wide_pair = kernel.convert_wide_pair(row_pair);
+fn convert_wide_panel<K: Kernel>(
+    kernel: K,
+    panel: &[WeightGroup],
+    output: &mut Vec<K::WideWeights>,
+) {
+    output.resize(panel.len(), Zeroable::zeroed());
+    for (output, weights) in output.iter_mut().zip(panel) {
+        *output = kernel.convert_wide_weights(weights);
+    }
+}
+
+#[inline(always)]
+fn convert_narrow_panel<K: Kernel>(
+    kernel: K,
+    panel: &[WeightGroup],
+    output: &mut Vec<K::NarrowWeights>,
+) {
+    output.resize(panel.len(), Zeroable::zeroed());
+    for (output, weights) in output.iter_mut().zip(panel) {
+        *output = kernel.convert_narrow_weights(weights);
     }
 }
 

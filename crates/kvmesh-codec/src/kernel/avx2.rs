@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{GROUP_PAIRS, Kernel, NarrowGroup, RowPair, Sums, TILE_TOKENS, Tile, WideGroup};
+use super::{GROUP_PAIRS, Kernel, NarrowGroup, Sums, TILE_TOKENS, Tile, WeightGroup, WideGroup};
 use crate::segment::Segment;
 
 /// One step's weights, or one token's sums.
@@ -20,8 +20,8 @@ impl Avx2 {
 }
 
 impl Kernel for Avx2 {
-    type WidePair = Vectors;
-    type NarrowPair = __m256i;
+    type WideWeights = [Vectors; GROUP_PAIRS];
+    type NarrowWeights = [__m256i; GROUP_PAIRS];
 
     fn run_vectorized(self, function: impl FnOnce()) {
         #[target_feature(enable = "avx2")]
@@ -33,8 +33,8 @@ impl Kernel for Avx2 {
     }
 
     #[inline(always)]
-    fn prefetch_pairs(self, row_pairs: &[RowPair]) {
-        for cache_line in row_pairs.iter().step_by(2) {
+    fn prefetch_weights(self, weights: &[WeightGroup]) {
+        for cache_line in weights.as_flattened().as_chunks::<64>().0 {
             // SAFETY: a prefetch has no effect on the program.
             unsafe { _mm_prefetch::<_MM_HINT_T1>(cache_line.as_ptr().cast()) };
         }
@@ -58,21 +58,28 @@ impl Kernel for Avx2 {
     }
 
     #[inline(always)]
-    fn convert_wide_pair(self, row_pair: &RowPair) -> Vectors {
-        let [left, right]: [__m128i; 2] = cast(*row_pair);
-        // SAFETY: the CPU has AVX2.
-        unsafe { [_mm256_cvtepi8_epi16(left), _mm256_cvtepi8_epi16(right)] }
+    fn convert_wide_weights(self, weights: &WeightGroup) -> Self::WideWeights {
+        let mut output = [cast([0; 8]); 2 * GROUP_PAIRS];
+        for (output, bytes) in output.iter_mut().zip(weights.as_chunks::<16>().0) {
+            // SAFETY: the CPU has AVX2.
+            *output = unsafe { _mm256_cvtepi8_epi16(cast(*bytes)) };
+        }
+        cast(output)
     }
 
     /// One factor must be unsigned, so the weights get an offset of 128.
     #[inline(always)]
-    fn convert_narrow_pair(self, row_pair: &RowPair) -> __m256i {
-        // SAFETY: the CPU has AVX2.
-        unsafe { _mm256_xor_si256(cast(*row_pair), _mm256_set1_epi8(i8::MIN)) }
+    fn convert_narrow_weights(self, weights: &WeightGroup) -> Self::NarrowWeights {
+        let mut output: Self::NarrowWeights = cast(*weights);
+        for row_pair in &mut output {
+            // SAFETY: the CPU has AVX2.
+            *row_pair = unsafe { _mm256_xor_si256(*row_pair, _mm256_set1_epi8(i8::MIN)) };
+        }
+        output
     }
 
     #[inline(always)]
-    fn multiply_wide(self, tile: Tile<WideGroup>, panel: &[[Vectors; GROUP_PAIRS]]) -> Sums {
+    fn multiply_wide(self, tile: Tile<WideGroup>, panel: &[Self::WideWeights]) -> Sums {
         // SAFETY: the CPU has AVX2.
         unsafe { multiply_wide(tile, panel.as_flattened()) }
     }
@@ -82,11 +89,18 @@ impl Kernel for Avx2 {
         self,
         segment: &Segment,
         tile: Tile<NarrowGroup>,
-        panels: &[[Vectors; GROUP_PAIRS]],
+        [left, right]: [&[Self::NarrowWeights]; 2],
         sums: &mut [Sums; 2],
     ) {
         // SAFETY: the CPU has AVX2.
-        unsafe { multiply_narrow(segment, tile, panels.as_flattened(), sums) }
+        unsafe {
+            multiply_narrow(
+                segment,
+                tile,
+                [left.as_flattened(), right.as_flattened()],
+                sums,
+            )
+        }
     }
 }
 
@@ -94,9 +108,13 @@ impl Kernel for Avx2 {
 #[target_feature(enable = "avx2")]
 fn multiply_wide(tile: Tile<WideGroup>, panel: &[Vectors]) -> Sums {
     let mut sums = [[_mm256_setzero_si256(); 2]; TILE_TOKENS];
-    accumulate_products(tile, panel, &mut sums, |sum, weights, pair| {
-        _mm256_add_epi32(sum, _mm256_madd_epi16(weights, pair))
-    });
+    accumulate_products(
+        tile,
+        panel.len(),
+        |index| panel[index],
+        &mut sums,
+        |sum, weights, pair| _mm256_add_epi32(sum, _mm256_madd_epi16(weights, pair)),
+    );
     cast(sums)
 }
 
@@ -105,7 +123,7 @@ fn multiply_wide(tile: Tile<WideGroup>, panel: &[Vectors]) -> Sums {
 fn multiply_narrow(
     segment: &Segment,
     tile: Tile<NarrowGroup>,
-    panels: &[Vectors],
+    [left, right]: [&[__m256i]; 2],
     sums: &mut [Sums; 2],
 ) {
     let mut narrow_sums = [[_mm256_setzero_si256(); 2]; TILE_TOKENS];
@@ -113,9 +131,15 @@ fn multiply_narrow(
         // Cancels the weights' offset.
         *sums = [_mm256_set1_epi16(-128 * input_sum); 2];
     }
-    accumulate_products(tile, panels, &mut narrow_sums, |sum, weights, pair| {
-        _mm256_add_epi16(sum, _mm256_maddubs_epi16(weights, pair))
-    });
+    let right = &right[..left.len()];
+    let get_weights = |index| [left[index], right[index]];
+    accumulate_products(
+        tile,
+        left.len(),
+        get_weights,
+        &mut narrow_sums,
+        |sum, weights, pair| _mm256_add_epi16(sum, _mm256_maddubs_epi16(weights, pair)),
+    );
     for (token, narrow_sums) in narrow_sums.into_iter().enumerate() {
         for (sums, narrow_sums) in sums.iter_mut().zip(narrow_sums) {
             let [left, right]: Vectors = cast(sums[token]);
@@ -133,18 +157,19 @@ fn multiply_narrow(
 #[target_feature(enable = "avx2")]
 fn accumulate_products<Group: bytemuck::Pod>(
     tile: Tile<Group>,
-    weights: &[Vectors],
+    pair_count: usize,
+    get_weights: impl Fn(usize) -> Vectors,
     sums: &mut [Vectors; TILE_TOKENS],
     multiply_add: impl Fn(__m256i, __m256i, __m256i) -> __m256i,
 ) {
-    let get_pairs = |token| &bytemuck::cast_slice::<_, [u8; 4]>(tile[token])[..weights.len()];
+    let get_pairs = |token| &bytemuck::cast_slice::<_, [u8; 4]>(tile[token])[..pair_count];
     let rows = [get_pairs(0), get_pairs(1), get_pairs(2), get_pairs(3)];
-    let steps = (weights.iter().zip(rows[0]).zip(rows[1]).zip(rows[2])).zip(rows[3]);
-    for ((((weights, first), second), third), fourth) in steps {
-        for (pair, sums) in [first, second, third, fourth].into_iter().zip(&mut *sums) {
-            let pair = _mm256_set1_epi32(cast(*pair));
+    for index in 0..pair_count {
+        let weights = get_weights(index);
+        for (row, sums) in rows.iter().zip(&mut *sums) {
+            let pair = _mm256_set1_epi32(cast(row[index]));
             for (sum, weights) in sums.iter_mut().zip(weights) {
-                *sum = multiply_add(*sum, *weights, pair);
+                *sum = multiply_add(*sum, weights, pair);
             }
         }
     }

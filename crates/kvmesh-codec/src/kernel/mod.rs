@@ -5,12 +5,16 @@ mod avx2;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod portable;
+#[cfg(target_arch = "aarch64")]
+mod sdot;
 
 #[cfg(target_arch = "x86_64")]
-pub use avx2::Avx2 as VectorKernel;
+pub use avx2::Avx2;
 #[cfg(target_arch = "aarch64")]
-pub use neon::Neon as VectorKernel;
+pub use neon::Neon;
 pub use portable::Portable;
+#[cfg(target_arch = "aarch64")]
+pub use sdot::Sdot;
 
 use crate::segment::Segment;
 
@@ -20,8 +24,8 @@ pub const PANEL_COLUMNS: usize = 16;
 pub const GROUP_PAIRS: usize = 8;
 pub const GROUP_CHANNELS: usize = 2 * GROUP_PAIRS;
 
-/// Two rows of a panel as signed bytes, interleaved by column.
-pub type RowPair = [u8; 2 * PANEL_COLUMNS];
+/// A group's rows of a panel as signed bytes. Each pair of rows is interleaved by column.
+pub type WeightGroup = [u8; GROUP_CHANNELS * PANEL_COLUMNS];
 pub type WideGroup = [i16; GROUP_CHANNELS];
 /// Each pair of inputs is repeated, because a 32-bit broadcast is only a load.
 pub type NarrowGroup = [[i8; 4]; GROUP_PAIRS];
@@ -32,8 +36,8 @@ pub type Sums = [[i32; PANEL_COLUMNS]; TILE_TOKENS];
 /// A value proves that the CPU has the kernel's instructions. Weights are converted to the
 /// kernel's layout once, and then used for all tiles.
 pub trait Kernel: Copy {
-    type WidePair: Copy;
-    type NarrowPair: Copy;
+    type WideWeights: Copy + bytemuck::Zeroable;
+    type NarrowWeights: Copy + bytemuck::Zeroable;
 
     /// What is inlined into `function` is compiled for the kernel's instruction set.
     fn run_vectorized(self, function: impl FnOnce()) {
@@ -41,7 +45,7 @@ pub trait Kernel: Copy {
     }
 
     /// Starts to load weights from memory.
-    fn prefetch_pairs(self, _: &[RowPair]) {}
+    fn prefetch_weights(self, _: &[WeightGroup]) {}
 
     /// Returns the wrapping sum of the inputs, and the sum of their magnitudes up to 255 each.
     #[inline(always)]
@@ -53,37 +57,47 @@ pub trait Kernel: Copy {
         )
     }
 
-    fn convert_wide_pair(self, row_pair: &RowPair) -> Self::WidePair;
+    fn convert_wide_weights(self, weights: &WeightGroup) -> Self::WideWeights;
 
-    fn convert_narrow_pair(self, row_pair: &RowPair) -> Self::NarrowPair;
+    fn convert_narrow_weights(self, weights: &WeightGroup) -> Self::NarrowWeights;
 
     /// Multiplies `tile` by `panel`, which has as many groups.
-    fn multiply_wide(self, tile: Tile<WideGroup>, panel: &[[Self::WidePair; GROUP_PAIRS]]) -> Sums;
+    fn multiply_wide(self, tile: Tile<WideGroup>, panel: &[Self::WideWeights]) -> Sums;
 
     /// Adds the products of `tile` and two panels to `sums`. Both have the groups of `segment`.
-    /// With 8-bit inputs and 16-bit sums, an instruction does twice the work of a wide one.
+    /// With 8-bit inputs, an instruction does twice the work of a wide one.
     fn multiply_narrow(
         self,
         segment: &Segment,
         tile: Tile<NarrowGroup>,
-        panels: &[[[Self::NarrowPair; 2]; GROUP_PAIRS]],
+        panels: [&[Self::NarrowWeights]; 2],
         sums: &mut [Sums; 2],
     );
 }
 
-/// Evaluates `$body` with `$kernel` bound to the fastest kernel of this CPU.
+/// Runs `$body` with `$kernel` bound to the fastest kernel of this CPU.
 macro_rules! run_with_kernel {
     (|$kernel:ident| $body:expr) => {
         'dispatch: {
-            #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
-            if let Some($kernel) = $crate::kernel::VectorKernel::detect() {
-                break 'dispatch $crate::kernel::Kernel::run_vectorized(
-                    $kernel,
+            use $crate::kernel::*;
+            #[cfg(target_arch = "x86_64")]
+            if let Some($kernel) = Avx2::detect() {
+                break 'dispatch $kernel.run_vectorized(
                     #[inline(always)]
                     || $body,
                 );
             }
-            let $kernel = $crate::kernel::Portable;
+            #[cfg(target_arch = "aarch64")]
+            if let Some($kernel) = Sdot::detect() {
+                break 'dispatch $kernel.run_vectorized(
+                    #[inline(always)]
+                    || $body,
+                );
+            } else if let Some($kernel) = Neon::detect() {
+                $body;
+                break 'dispatch;
+            }
+            let $kernel = Portable;
             $body
         }
     };

@@ -4,13 +4,14 @@ use std::arch::aarch64::*;
 
 use bytemuck::cast;
 
-use super::{GROUP_PAIRS, Kernel, NarrowGroup, RowPair, Sums, TILE_TOKENS, Tile, WideGroup};
+use super::{
+    GROUP_CHANNELS, GROUP_PAIRS, Kernel, NarrowGroup, Sums, TILE_TOKENS, Tile, WeightGroup,
+    WideGroup,
+};
 use crate::segment::Segment;
 
-/// By row, and by half of the columns.
-type WidePair = [[int16x8_t; 2]; 2];
-/// By row.
-type NarrowPair = [int8x16_t; 2];
+type WideRow = [int16x8_t; 2];
+type RowPair = [int8x16_t; 2];
 
 #[derive(Clone, Copy)]
 pub struct Neon(());
@@ -22,27 +23,28 @@ impl Neon {
 }
 
 impl Kernel for Neon {
-    type WidePair = WidePair;
-    type NarrowPair = NarrowPair;
+    type WideWeights = [WideRow; GROUP_CHANNELS];
+    type NarrowWeights = [RowPair; GROUP_PAIRS];
 
     #[inline(always)]
-    fn convert_wide_pair(self, row_pair: &RowPair) -> WidePair {
+    fn convert_wide_weights(self, weights: &WeightGroup) -> Self::WideWeights {
+        let rows: [int8x16_t; GROUP_CHANNELS] = cast(self.convert_narrow_weights(weights));
         // SAFETY: the CPU has NEON.
-        let widen_row = |row| unsafe { [vmovl_s8(vget_low_s8(row)), vmovl_high_s8(row)] };
-        self.convert_narrow_pair(row_pair).map(widen_row)
+        rows.map(|row| unsafe { [vmovl_s8(vget_low_s8(row)), vmovl_high_s8(row)] })
     }
 
     #[inline(always)]
-    fn convert_narrow_pair(self, row_pair: &RowPair) -> NarrowPair {
-        let [left, right] = cast(*row_pair);
+    fn convert_narrow_weights(self, weights: &WeightGroup) -> Self::NarrowWeights {
+        let interleaved_pairs: Self::NarrowWeights = cast(*weights);
         // SAFETY: the CPU has NEON.
-        unsafe { [vuzp1q_s8(left, right), vuzp2q_s8(left, right)] }
+        interleaved_pairs
+            .map(|[left, right]| unsafe { [vuzp1q_s8(left, right), vuzp2q_s8(left, right)] })
     }
 
     #[inline(always)]
-    fn multiply_wide(self, tile: Tile<WideGroup>, panel: &[[WidePair; GROUP_PAIRS]]) -> Sums {
+    fn multiply_wide(self, tile: Tile<WideGroup>, panel: &[Self::WideWeights]) -> Sums {
         // SAFETY: the CPU has NEON.
-        unsafe { multiply_wide(tile, panel.as_flattened().as_flattened()) }
+        unsafe { multiply_wide(tile, panel.as_flattened()) }
     }
 
     #[inline(always)]
@@ -50,17 +52,17 @@ impl Kernel for Neon {
         self,
         _: &Segment,
         tile: Tile<NarrowGroup>,
-        panels: &[[[NarrowPair; 2]; GROUP_PAIRS]],
+        [left, right]: [&[Self::NarrowWeights]; 2],
         sums: &mut [Sums; 2],
     ) {
         // SAFETY: the CPU has NEON.
-        unsafe { multiply_narrow(tile, panels.as_flattened(), sums) }
+        unsafe { multiply_narrow(tile, [left.as_flattened(), right.as_flattened()], sums) }
     }
 }
 
 #[inline]
 #[target_feature(enable = "neon")]
-fn multiply_wide(tile: Tile<WideGroup>, rows: &[[int16x8_t; 2]]) -> Sums {
+fn multiply_wide(tile: Tile<WideGroup>, rows: &[WideRow]) -> Sums {
     let (row_quads, _) = rows.as_chunks::<4>();
     let tile = tile.map(|inputs| &inputs.as_flattened().as_chunks::<4>().0[..row_quads.len()]);
     let mut sums = [[vdupq_n_s32(0); 4]; TILE_TOKENS];
@@ -78,7 +80,7 @@ fn multiply_wide(tile: Tile<WideGroup>, rows: &[[int16x8_t; 2]]) -> Sums {
 #[target_feature(enable = "neon")]
 fn accumulate_row<const LANE: i32>(
     sums: &mut [[int32x4_t; 4]; TILE_TOKENS],
-    [left, right]: [int16x8_t; 2],
+    [left, right]: WideRow,
     inputs: [int16x4_t; TILE_TOKENS],
 ) {
     for (sums, inputs) in sums.iter_mut().zip(inputs) {
@@ -91,14 +93,14 @@ fn accumulate_row<const LANE: i32>(
 
 #[inline]
 #[target_feature(enable = "neon")]
-fn multiply_narrow(tile: Tile<NarrowGroup>, panels: &[[NarrowPair; 2]], sums: &mut [Sums; 2]) {
-    let tile = tile.map(|inputs| &inputs.as_flattened()[..panels.len()]);
+fn multiply_narrow(tile: Tile<NarrowGroup>, panels: [&[RowPair]; 2], sums: &mut [Sums; 2]) {
+    let tile = tile.map(|inputs| &inputs.as_flattened()[..panels[0].len()]);
     let mut narrow_sums = [[[vdupq_n_s16(0); 2]; 2]; TILE_TOKENS];
-    for (index, row_pairs) in panels.iter().enumerate() {
+    for (index, (left_rows, right_rows)) in panels[0].iter().zip(panels[1]).enumerate() {
         for row in 0..2 {
             for (inputs, sums) in tile.iter().zip(&mut narrow_sums) {
                 let input = vdupq_n_s8(inputs[index][row]);
-                for ([left, right], rows) in sums.iter_mut().zip(row_pairs) {
+                for ([left, right], rows) in sums.iter_mut().zip([left_rows, right_rows]) {
                     *left = vmlal_s8(*left, vget_low_s8(rows[row]), vget_low_s8(input));
                     *right = vmlal_high_s8(*right, rows[row], input);
                 }

@@ -2,32 +2,33 @@
 
 use std::array::from_fn;
 
-use super::{GROUP_PAIRS, Kernel, NarrowGroup, PANEL_COLUMNS, RowPair, Sums, Tile, WideGroup};
+use super::{
+    GROUP_CHANNELS, Kernel, NarrowGroup, PANEL_COLUMNS, Sums, Tile, WeightGroup, WideGroup,
+};
 use crate::segment::Segment;
 
-/// Two rows of a panel.
-type Rows = [[i16; PANEL_COLUMNS]; 2];
+type Rows = [[i16; PANEL_COLUMNS]; GROUP_CHANNELS];
 
 #[derive(Clone, Copy)]
 pub struct Portable;
 
 impl Kernel for Portable {
-    type WidePair = Rows;
-    type NarrowPair = Rows;
+    type WideWeights = Rows;
+    type NarrowWeights = Rows;
 
-    fn convert_wide_pair(self, row_pair: &RowPair) -> Rows {
-        from_fn(|row| from_fn(|column| (row_pair[2 * column + row] as i8).into()))
+    fn convert_wide_weights(self, weights: &WeightGroup) -> Rows {
+        let get_weight = |row, column| weights[(row / 2 * PANEL_COLUMNS + column) * 2 + row % 2];
+        from_fn(|row: usize| from_fn(|column: usize| (get_weight(row, column) as i8).into()))
     }
 
-    fn convert_narrow_pair(self, row_pair: &RowPair) -> Rows {
-        self.convert_wide_pair(row_pair)
+    fn convert_narrow_weights(self, weights: &WeightGroup) -> Rows {
+        self.convert_wide_weights(weights)
     }
 
-    fn multiply_wide(self, tile: Tile<WideGroup>, panel: &[[Rows; GROUP_PAIRS]]) -> Sums {
-        let rows = panel.as_flattened().as_flattened();
+    fn multiply_wide(self, tile: Tile<WideGroup>, panel: &[Rows]) -> Sums {
         tile.map(|inputs| {
             let mut sums = [0_i32; PANEL_COLUMNS];
-            for (input, weights) in inputs.as_flattened().iter().zip(rows) {
+            for (input, weights) in inputs.as_flattened().iter().zip(panel.as_flattened()) {
                 for (sum, weight) in sums.iter_mut().zip(weights) {
                     *sum = sum.wrapping_add(i32::from(*input) * i32::from(*weight));
                 }
@@ -40,14 +41,15 @@ impl Kernel for Portable {
         self,
         _: &Segment,
         tile: Tile<NarrowGroup>,
-        panels: &[[[Rows; 2]; GROUP_PAIRS]],
+        panels: [&[Rows]; 2],
         sums: &mut [Sums; 2],
     ) {
-        for (side, sums) in sums.iter_mut().enumerate() {
+        for (panel, sums) in panels.iter().zip(sums) {
+            let (row_pairs, _) = panel.as_flattened().as_chunks::<2>();
             for (inputs, sums) in tile.iter().zip(sums) {
                 let mut narrow_sums = [0_i16; PANEL_COLUMNS];
-                for (pair, rows) in inputs.as_flattened().iter().zip(panels.as_flattened()) {
-                    for (input, weights) in pair.iter().zip(&rows[side]) {
+                for (pair, rows) in inputs.as_flattened().iter().zip(row_pairs) {
+                    for (input, weights) in pair.iter().zip(rows) {
                         for (sum, weight) in narrow_sums.iter_mut().zip(weights) {
                             *sum += i16::from(*input) * weight;
                         }
