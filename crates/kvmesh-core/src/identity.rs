@@ -82,7 +82,7 @@ impl PublicKey {
         is_valid: impl FnOnce() -> bool,
     ) -> bool {
         let arguments = [self.0, message, *signature.r_bytes(), *signature.s_bytes()];
-        memoize_output("Ed25519", &arguments, || is_valid().then(Default::default)).is_some()
+        memoize_output("Ed25519", &arguments, || is_valid().then_some([])).is_some()
     }
 }
 

@@ -1,40 +1,105 @@
-//! Memoizes elliptic-curve operations in a simulation, whose nodes share one thread and repeat each
-//! other's. It changes no result. A box never enables it. See journal/simulator.md.
+//! Memoizes pure functions in a simulation, whose nodes share one thread and repeat each other's
+//! work. It changes no result. A box never enables it. See journal/simulator.md.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use crate::digest::Digest;
 
-type Output = [u8; 32];
+/// Most slots are for signatures, whose output is empty.
+const RING_BYTES_PER_SLOT: usize = 32;
 
 thread_local! {
-    /// A direct-mapped cache of outputs, each with its input's digest. Empty while disabled.
-    static SLOTS: RefCell<Vec<(Digest, Output)>> = const { RefCell::new(Vec::new()) };
+    static MEMO: RefCell<Option<Memo>> = const { RefCell::new(None) };
+}
+
+/// Allocates nothing after its creation, because that would count toward a simulated node's heap.
+struct Memo {
+    /// Direct-mapped. Each has an input's digest, and its output's offsets in all that was written.
+    slots: Vec<(Digest, Range<usize>)>,
+    /// The latest outputs. None wraps around the end.
+    ring: Vec<u8>,
+    written_bytes: usize,
+}
+
+impl Memo {
+    fn get_slot_index(&self, key: &Digest) -> usize {
+        u64::from_le_bytes(std::array::from_fn(|index| key.0[index])) as usize % self.slots.len()
+    }
+
+    fn get(&self, key: &Digest) -> Option<Vec<u8>> {
+        let (cached_key, offsets) = &self.slots[self.get_slot_index(key)];
+        let is_intact = offsets.is_empty() || self.written_bytes - offsets.start <= self.ring.len();
+        (cached_key == key && is_intact)
+            .then(|| self.ring[offsets.start % self.ring.len()..][..offsets.len()].to_vec())
+    }
+
+    fn insert(&mut self, key: Digest, output: &[u8]) {
+        let (index, capacity) = (self.get_slot_index(&key), self.ring.len());
+        if output.len() > capacity {
+            return;
+        }
+        let mut start = self.written_bytes;
+        if start % capacity + output.len() > capacity {
+            start = start.next_multiple_of(capacity);
+        }
+        self.ring[start % capacity..][..output.len()].copy_from_slice(output);
+        self.written_bytes = start + output.len();
+        self.slots[index] = (key, start..self.written_bytes);
+    }
 }
 
 /// Gives this thread a new cache of `slot_count` outputs, which may be secrets.
 pub fn enable_memoization(slot_count: usize) {
-    SLOTS.set(vec![Default::default(); slot_count]);
+    MEMO.set((slot_count > 0).then(|| Memo {
+        slots: vec![Default::default(); slot_count],
+        ring: vec![0; slot_count * RING_BYTES_PER_SLOT],
+        written_bytes: 0,
+    }));
 }
 
-/// Returns the result of `compute`, which must depend only on `function_name` and `arguments`.
-/// `None` is never cached.
-pub fn memoize_output(
+/// Returns the result of `compute`, which must depend only on `function_name` and `input`. `None`
+/// is never cached.
+pub fn try_memoize_bytes(
     function_name: &str,
-    arguments: &[[u8; 32]],
-    compute: impl FnOnce() -> Option<Output>,
-) -> Option<Output> {
-    let slot_count = SLOTS.with_borrow(Vec::len);
-    if slot_count == 0 {
+    input: &[u8],
+    compute: impl FnOnce() -> Option<Vec<u8>>,
+) -> Option<Vec<u8>> {
+    if MEMO.with_borrow(Option::is_none) {
         return compute();
     }
-    let key = Digest::compute(&[function_name.as_bytes(), &[0], arguments.as_flattened()].concat());
-    let index = u64::from_le_bytes(std::array::from_fn(|index| key.0[index])) as usize % slot_count;
-    let (cached_key, cached_output) = SLOTS.with_borrow(|slots| slots[index]);
-    if cached_key == key {
-        return Some(cached_output);
+    let key = Digest::compute(&[function_name.as_bytes(), &[0], input].concat());
+    MEMO.with_borrow(|memo| memo.as_ref()?.get(&key))
+        .or_else(|| {
+            let output = compute()?;
+            MEMO.with_borrow_mut(|memo| memo.as_mut().map(|memo| memo.insert(key, &output)));
+            Some(output)
+        })
+}
+
+/// Like [`try_memoize_bytes`], for a function that cannot fail.
+pub fn memoize_bytes(
+    function_name: &str,
+    input: &[u8],
+    compute: impl FnOnce() -> Vec<u8>,
+) -> Vec<u8> {
+    try_memoize_bytes(function_name, input, || Some(compute())).expect("`compute` has an output")
+}
+
+/// Like [`try_memoize_bytes`], for keys. Without a memo, no secret is copied to the heap.
+pub fn memoize_output<const LENGTH: usize>(
+    function_name: &str,
+    arguments: &[[u8; 32]],
+    compute: impl FnOnce() -> Option<[u8; LENGTH]>,
+) -> Option<[u8; LENGTH]> {
+    if MEMO.with_borrow(Option::is_none) {
+        return compute();
     }
-    compute().inspect(|&output| SLOTS.with_borrow_mut(|slots| slots[index] = (key, output)))
+    try_memoize_bytes(function_name, arguments.as_flattened(), || {
+        compute().map(Vec::from)
+    })?
+    .try_into()
+    .ok()
 }
 
 #[cfg(test)]
@@ -52,6 +117,23 @@ mod tests {
         enable_memoization(1);
         assert_eq!([call("f", 0, 1), call("f", 0, 2)], [1, 1]);
         assert_eq!([call("g", 0, 3), call("g", 1, 4)], [3, 4]);
+    }
+
+    #[test]
+    fn overwritten_or_oversized_output_is_computed_again() {
+        enable_memoization(16);
+        let mut hit_count = 0;
+        for step in 0..2000_usize {
+            let input = (step * step % 7) as u8;
+            let expected = vec![input; 1 + 150 * usize::from(input)];
+            hit_count += 1;
+            let actual = memoize_bytes("f", &[input], || {
+                hit_count -= 1;
+                expected.clone()
+            });
+            assert_eq!(actual, expected, "step is {step}");
+        }
+        assert!((1..1990).contains(&hit_count), "hit_count is {hit_count}");
     }
 
     #[test]

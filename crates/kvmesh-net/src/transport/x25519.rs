@@ -67,7 +67,7 @@ impl Dh for X25519KeyPair {
         let peer_key = *peer_key.first_chunk().ok_or(snow::Error::Dh)?;
         // Both sides compute the same secret.
         let arguments = [public_key.min(peer_key), public_key.max(peer_key)];
-        let shared = memoize_output("X25519 shared secret", &arguments, || {
+        let shared = memoize_output::<KEY_BYTES>("X25519 shared secret", &arguments, || {
             let peer_key = UnparsedPublicKey::new(&X25519, peer_key);
             let copy_secret = |shared: &[u8]| shared.try_into().map_err(drop);
             agree(self.get_key()?, peer_key, (), copy_secret).ok()

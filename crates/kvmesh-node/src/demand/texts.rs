@@ -9,6 +9,7 @@ use bytes::Bytes;
 use derive_new::new;
 use kvmesh_core::codec::{decode, decode_versioned, encode, encode_versioned};
 use kvmesh_core::identity::NodeId;
+use kvmesh_core::memo::{memoize_bytes, try_memoize_bytes};
 use kvmesh_core::template::{
     Advertisement, MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText, TemplateVersion,
 };
@@ -192,11 +193,15 @@ impl TextExchange {
 }
 
 fn compress_text(text: &TemplateText) -> Vec<u8> {
-    compress_to_vec(&encode(text), COMPRESSION_LEVEL)
+    let bytes = encode(text);
+    memoize_bytes("deflate text", &bytes, || {
+        compress_to_vec(&bytes, COMPRESSION_LEVEL)
+    })
 }
 
 fn decompress_text(bytes: &[u8]) -> Option<TemplateText> {
-    decode(&decompress_to_vec_with_limit(bytes, MAX_ENCODED_TEXT_BYTES).ok()?).ok()
+    let decompress = || decompress_to_vec_with_limit(bytes, MAX_ENCODED_TEXT_BYTES).ok();
+    decode(&try_memoize_bytes("inflate text", bytes, decompress)?).ok()
 }
 
 impl TextExchange {

@@ -6,14 +6,13 @@ pub mod blocklist;
 mod certificates;
 pub mod evidence;
 mod legacy;
+mod ranking;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use derive_new::new;
-use kvmesh_core::attestation::{
-    ASKED_VERIFIER_COUNT, Certificate, Provenance, rank_verifiers, select_signers,
-};
+use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Certificate, Provenance, select_signers};
 use kvmesh_core::block::VerifiedHeader;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
@@ -22,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::blocklist::Blocklist;
+use self::ranking::RankingCache;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 
@@ -33,6 +33,8 @@ pub struct Trust {
     blocklist: Blocklist,
     #[new(default)]
     blocklist_changed: Notify,
+    #[new(default)]
+    rankings: Mutex<RankingCache>,
     /// Of the legacy blocks that are not recomputed yet.
     #[new(default)]
     quarantined_headers: Mutex<BTreeMap<BlockKey, VerifiedHeader>>,
@@ -46,10 +48,7 @@ impl Trust {
             return Vec::new();
         };
         let members = peers.mesh.get_members();
-        let compatible_ids = (members.iter())
-            .filter(|member| member.fingerprint == self.env.key_space.fingerprint)
-            .map(|member| member.id);
-        rank_verifiers(anchor, compatible_ids)
+        (self.rankings.lock()).rank_verifiers(anchor, &members, &self.env.key_space.fingerprint)
     }
 
     fn is_valid_signer(&self, id: &NodeId) -> bool {
