@@ -141,7 +141,7 @@ impl LocalSummary {
             distance * 2 + u32::from(self.published.get_bit(index as usize))
         };
         let entries: Vec<u32> = indexes.into_iter().map(encode_entry).collect();
-        (crate::codec::encode(&entries).len() < self.published.byte_count()).then_some(
+        (crate::codec::count_encoded_bytes(&entries) < self.published.byte_count()).then_some(
             UpdateContent::Delta {
                 base_sequence: base.sequence,
                 entries,

@@ -11,7 +11,13 @@ pub struct DecodeError {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_vec(value).expect("message types have a postcard encoding")
+    // Counting is faster than growing the buffer several times.
+    let buffer = Vec::with_capacity(count_encoded_bytes(value));
+    postcard::serialize_with_flavor(value, buffer).expect("message types have a postcard encoding")
+}
+
+pub fn count_encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialized_size(value).expect("message types have a postcard encoding")
 }
 
 /// Decodes exactly one value. The caller bounds the length of `bytes`.

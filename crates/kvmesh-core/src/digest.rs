@@ -7,12 +7,15 @@ macro_rules! define_identifier {
         #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
         pub struct $name(pub [u8; 32]);
 
-        /// Byte order. The first word nearly always decides, which saves map lookups a `memcmp`.
+        /// Byte order. Comparing words saves map lookups a `memcmp`.
         impl Ord for $name {
             #[inline]
             fn cmp(&self, other: &Self) -> std::cmp::Ordering {
-                let get_word = |id: &Self| id.0.first_chunk().copied().map(u64::from_be_bytes);
-                get_word(self).cmp(&get_word(other)).then_with(|| self.0.cmp(&other.0))
+                let get_word = |id: &Self, index: usize| u64::from_be_bytes(id.0.as_chunks().0[index]);
+                (0..4)
+                    .map(|index| get_word(self, index).cmp(&get_word(other, index)))
+                    .find(|ordering| ordering.is_ne())
+                    .unwrap_or(std::cmp::Ordering::Equal)
             }
         }
 

@@ -110,6 +110,11 @@ impl Layout {
     /// The block whose last token is at `end - 1`.
     pub fn derive_block(&self, end: usize) -> BlockId {
         let index = (end - 1) / BLOCK_TOKENS;
+        if let Some(id) = self.full_blocks.get(index)
+            && id.token_range().end == end
+        {
+            return *id;
+        }
         let (parent, tokens) = (
             self.get_parent(end - 1),
             &self.tokens[index * BLOCK_TOKENS..end],

@@ -11,7 +11,7 @@
 use bytes::{Buf, Bytes};
 use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::{BlockError, BlockHeader, VerifiedBlock};
-use kvmesh_core::codec::{DecodeError, decode, encode};
+use kvmesh_core::codec::{DecodeError, count_encoded_bytes, decode, encode};
 use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, Scope};
 
@@ -117,7 +117,19 @@ pub fn encode_block_file(block: &VerifiedBlock) -> Vec<Bytes> {
     let header_length = (header.len() as u16).to_le_bytes();
     let prefix = [&MAGIC[..], &version, &header_length, &header].concat();
     let slices = block.slices().iter().map(|slice| slice.bytes().clone());
-    std::iter::once(prefix.into()).chain(slices).collect()
+    let parts: Vec<Bytes> = std::iter::once(prefix.into()).chain(slices).collect();
+    debug_assert_eq!(
+        parts.iter().map(Bytes::len).sum::<usize>(),
+        count_block_file_bytes(block)
+    );
+    parts
+}
+
+/// The total length of the parts of [`encode_block_file`].
+pub fn count_block_file_bytes(block: &VerifiedBlock) -> usize {
+    let header = (&**block.header(), block.provenance(), Digest::default());
+    let prefix_bytes = MAGIC.len() + size_of_val(&FORMAT_VERSION) + size_of::<u16>();
+    prefix_bytes + count_encoded_bytes(&header) + block.header().count_payload_bytes()
 }
 
 /// Verifies that `content` is block `id` of the model with `fingerprint`.

@@ -19,7 +19,9 @@ use tokio::sync::{Notify, OnceCell, OwnedMutexGuard, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::cipher::{Cipher, ENCRYPTED_MAGIC, OVERHEAD_BYTES};
-use crate::format::{FileName, FormatError, decode_block_file, encode_block_file};
+use crate::format::{
+    FileName, FormatError, count_block_file_bytes, decode_block_file, encode_block_file,
+};
 use crate::index::{Entry, Index};
 use crate::legacy::{LegacyBlock, LegacyReads};
 use crate::suspension::{RetryQueue, retry_suspended_blocks};
@@ -162,7 +164,7 @@ impl Store {
 
     /// What `save` would charge for `block`.
     pub fn compute_size_bytes(&self, block: &VerifiedBlock) -> u64 {
-        let file_bytes: usize = encode_block_file(block).iter().map(|part| part.len()).sum();
+        let file_bytes = count_block_file_bytes(block);
         let overhead_bytes = OVERHEAD_BYTES * usize::from(block.id().scope == Scope::Private);
         self.0
             .add_padding((file_bytes + overhead_bytes) as u64, block.id())
