@@ -8,7 +8,7 @@ use kvmesh_core::identity::NodeId;
 use tokio::time::{sleep, timeout};
 
 use super::Shared;
-use super::storage::Files;
+
 use super::table::Measurement;
 use crate::rate_limiter::RateLimiter;
 
@@ -58,17 +58,27 @@ impl Shared {
     /// Returns whether the state had changed.
     pub(super) async fn save_state(&self) -> bool {
         let mut files = self.files.lock().await;
-        let state = self.state.lock().saved.clone();
+        let changed_state = {
+            let state = &self.state.lock().saved;
+            (*state != files.state).then(|| state.clone())
+        };
+        let neighbors = &changed_state
+            .as_ref()
+            .unwrap_or(&files.state)
+            .table
+            .neighbors;
         let get_address = |id: &NodeId| {
             let listed_address = self.mesh.get_member(id).map(|member| member.address);
             // Two joining boxes link before either has the other's record.
             let address = listed_address.or_else(|| self.mesh.transport().get_peer_address(id));
             Some((*id, address.or(files.addresses.get(id).copied())?))
         };
-        let addresses = (state.table.neighbors.iter().filter_map(get_address)).collect();
-        let new_files = Files { state, addresses };
-        let has_changed = new_files != *files;
-        if let Err(error) = files.update(&*self.platform.disk, new_files).await {
+        let addresses = neighbors.iter().filter_map(get_address).collect();
+        let has_changed = changed_state.is_some() || addresses != files.addresses;
+        if let Err(error) = files
+            .update(&*self.platform.disk, addresses, changed_state)
+            .await
+        {
             tracing::warn!(%error, "cannot save the neighbor set");
         }
         has_changed

@@ -71,7 +71,7 @@ async fn wait_until_unmatched(shared: &Shared) {
 
 fn lacks_matching_neighbor(shared: &Shared) -> bool {
     let matching_count = shared.state.lock().saved.table.count_matching_neighbors();
-    matching_count == 0 && !shared.list_matching_members().is_empty()
+    matching_count == 0 && !shared.list_matching_members(1).is_empty()
 }
 
 /// Returns the nearest measured peer, or else a random one.
@@ -80,7 +80,7 @@ fn choose_peer(
     attempted_peers: &BTreeSet<NodeId>,
     rng: &mut StdRng,
 ) -> Option<NodeId> {
-    let mut peers = shared.list_matching_members();
+    let mut peers = shared.list_matching_members(usize::MAX);
     peers.retain(|id| !attempted_peers.contains(id));
     let get_probe_us = |id: &NodeId| Some((shared.get_measurement(id)?.probe_us, *id));
     let nearest = peers.iter().filter_map(get_probe_us).min();

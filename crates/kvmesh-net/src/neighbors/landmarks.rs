@@ -57,12 +57,14 @@ impl Shared {
         let local_id = self.mesh.local_id();
         let state = self.state.lock();
         let mut distances = Distances::new();
+        let neighbor_distances: Vec<_> = (state.neighbor_distances.iter())
+            .map(|(id, known)| (get_path_us(&state, id), known))
+            .collect();
         // IDs are uniformly random, so the lowest ones are a sample on which all boxes agree.
         for landmark in members.iter().take(LANDMARK_COUNT) {
             let prefix = get_id_prefix(&landmark.id);
-            let through_neighbors = state.neighbor_distances.iter().filter_map(|(id, known)| {
-                Some(known.get(&prefix)?.saturating_add(get_path_us(&state, id)))
-            });
+            let through_neighbors = (neighbor_distances.iter())
+                .filter_map(|(path_us, known)| Some(known.get(&prefix)?.saturating_add(*path_us)));
             let candidates = through_neighbors
                 .chain(state.saved.distances.get(&prefix).copied())
                 .chain((landmark.id == local_id).then_some(0));
@@ -117,18 +119,24 @@ fn get_path_us(state: &State, neighbor: &NodeId) -> u32 {
 
 /// Drops the recipients that would gain nothing, and returns the one that gains the most.
 fn choose_recipient(state: &mut State) -> Option<NodeId> {
-    let mut recipients = std::mem::take(&mut state.distance_recipients);
-    recipients.retain(|id| compute_gain_us(state, id) > 0);
-    state.distance_recipients = recipients;
-    (state.distance_recipients.iter().copied()).max_by_key(|id| compute_gain_us(state, id))
+    if state.distance_recipients.is_empty() {
+        return None;
+    }
+    let noise_us = estimate_noise_us(state);
+    let gains: Vec<_> = (state.distance_recipients.iter())
+        .map(|id| (*id, compute_gain_us(state, id, noise_us)))
+        .filter(|(_, gain_us)| *gain_us > 0)
+        .collect();
+    state.distance_recipients = gains.iter().map(|(id, _)| *id).collect();
+    (gains.into_iter().max_by_key(|(_, gain_us)| *gain_us)).map(|(id, _)| id)
 }
 
 /// Returns by how much this box's distances shorten those of `peer`, if it is a reachable neighbor.
-fn compute_gain_us(state: &State, peer: &NodeId) -> u64 {
+fn compute_gain_us(state: &State, peer: &NodeId, noise_us: u32) -> u64 {
     if !state.is_neighbor(peer) || state.unreachable.contains_key(peer) {
         return 0;
     }
-    let (path_us, noise_us) = (get_path_us(state, peer), estimate_noise_us(state));
+    let path_us = get_path_us(state, peer);
     let known = state.neighbor_distances.get(peer);
     let compute_landmark_gain_us = |(prefix, distance_us): (&IdPrefix, &u32)| {
         let offered_us = distance_us.saturating_add(path_us);

@@ -50,12 +50,13 @@ impl Shared {
         self.mesh.get_members().len() <= self.config.neighbor_count + 1
     }
 
-    /// The other members with this box's fingerprint.
-    pub(super) fn list_matching_members(&self) -> Vec<NodeId> {
+    /// The first `max_count` other members with this box's fingerprint.
+    pub(super) fn list_matching_members(&self, max_count: usize) -> Vec<NodeId> {
         let (fingerprint, local_id) = (self.get_local_fingerprint(), self.mesh.local_id());
         (self.mesh.get_members().iter())
             .filter(|member| member.fingerprint == fingerprint && member.id != local_id)
             .map(|member| member.id)
+            .take(max_count)
             .collect()
     }
 

@@ -85,7 +85,9 @@ impl SearchSchedule {
 
     /// The members with this box's fingerprint, if they are few enough to measure them all.
     pub fn list_minority_peers(&self) -> Option<Vec<NodeId>> {
-        let peers = self.shared.list_matching_members();
+        let peers = self
+            .shared
+            .list_matching_members(self.shared.config.neighbor_count + 1);
         (self.is_large_mesh() && peers.len() <= self.shared.config.neighbor_count).then_some(peers)
     }
 

@@ -20,7 +20,6 @@ const ADDRESSES_FILE: StateFile = StateFile {
     ..STATE_FILE
 };
 
-#[derive(Clone, PartialEq)]
 pub struct Files {
     pub state: SavedState,
     /// Of the neighbors. A power cut or a damaged segment can take a neighbor's membership record,
@@ -40,15 +39,20 @@ impl Files {
         }
     }
 
-    /// Writes the files that differ from `new_files`.
-    pub async fn update(&mut self, disk: &dyn Disk, new_files: Self) -> io::Result<()> {
-        if self.addresses != new_files.addresses {
-            ADDRESSES_FILE.save(disk, &new_files.addresses).await?;
-            self.addresses = new_files.addresses;
+    /// Writes `addresses` if they differ, and `changed_state`.
+    pub async fn update(
+        &mut self,
+        disk: &dyn Disk,
+        addresses: BTreeMap<NodeId, SocketAddr>,
+        changed_state: Option<SavedState>,
+    ) -> io::Result<()> {
+        if self.addresses != addresses {
+            ADDRESSES_FILE.save(disk, &addresses).await?;
+            self.addresses = addresses;
         }
-        if self.state != new_files.state {
-            STATE_FILE.save(disk, &new_files.state).await?;
-            self.state = new_files.state;
+        if let Some(state) = changed_state {
+            STATE_FILE.save(disk, &state).await?;
+            self.state = state;
         }
         Ok(())
     }

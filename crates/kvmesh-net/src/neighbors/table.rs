@@ -249,10 +249,15 @@ impl PeerTable {
             .or(ranked.last())?;
         let max_cost = last_preferred.1.compute_cost() * MAX_COST_RATIO;
         let mut candidates = ranked.iter().filter(|(id, _)| !self.neighbors.contains(id));
+        // A refusal implies that of every costlier peer with the same fingerprint.
+        let mut is_refused = [false; 2];
         let regular = candidates.clone().find(|(id, peer)| {
-            peer.refusal_count == 0
-                && peer.compute_cost() <= max_cost
-                && self.decide_admission(id, neighbor_count, false) != Admission::Refuse
+            let is_refused = &mut is_refused[usize::from(peer.has_same_fingerprint)];
+            if *is_refused || peer.refusal_count > 0 || peer.compute_cost() > max_cost {
+                return false;
+            }
+            *is_refused = self.decide_admission(id, neighbor_count, false) == Admission::Refuse;
+            !*is_refused
         });
         if let Some((id, _)) = regular {
             return Some((*id, false));
