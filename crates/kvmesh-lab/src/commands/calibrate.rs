@@ -37,7 +37,7 @@ pub struct CalibrateOptions {
     /// The engine's threads; use 1 on a busy machine [default: as on a box]
     #[arg(long, value_name = "COUNT")]
     thread_count: Option<usize>,
-    /// How often each operation is timed. Its shortest time counts
+    /// How often each operation is timed. The median of the rounds counts
     #[arg(long, value_name = "COUNT", default_value_t = 5, value_parser = clap::value_parser!(u8).range(1..))]
     round_count: u8,
 }
@@ -62,37 +62,51 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
     config.model.thread_count = options.thread_count;
     let state_format = options.state_format.unwrap_or_default();
     config.model.state_format = Some(state_format);
-    let mut subject = Measurement::new(&config)?;
+    let mut subject = load_reusable_model(&config)?;
     config.model.state_format = Some(StateFormat::F16);
-    let mut reference = Measurement::new(&config)?;
+    let mut reference = load_reusable_model(&config)?;
 
-    let mut tokens = subject.model.tokenizer.encode_template(CALIBRATION_TEXT)?;
-    tokens.truncate(subject.model.info.context_tokens);
+    let mut tokens = subject.tokenizer.encode_template(CALIBRATION_TEXT)?;
+    tokens.truncate(subject.info.context_tokens);
     let block_count = tokens.len() / BLOCK_TOKENS;
     ensure!(block_count > 0, "the model's context holds no whole block");
+    let mut rounds = Vec::new();
     for _ in 0..options.round_count {
+        let (mut cost, mut reference_cost) = <(Cost, Cost)>::default();
         // Alternating after each block exposes both engines to the same load.
         for index in 0..block_count {
-            subject.measure_block(&tokens, index).await?;
-            reference.measure_block(&tokens, index).await?;
+            measure_block(&mut subject, &tokens, index, &mut cost).await?;
+            measure_block(&mut reference, &tokens, index, &mut reference_cost).await?;
         }
+        let reference_s = match state_format {
+            // The ratio of two measurements of one engine would be noise.
+            StateFormat::F16 => cost.prefill_s,
+            _ => reference_cost.prefill_s,
+        };
+        rounds.push((cost, reference_s));
     }
 
-    let (cost, info) = (subject.sum_costs(), &subject.model.info);
-    let reference_s = match state_format {
-        // The ratio of two measurements of one engine would be noise.
-        StateFormat::F16 => cost.prefill_s,
-        _ => reference.sum_costs().prefill_s,
+    // A ratio of minimums would favor short operations, which more often escape all other load.
+    let compute_share = |get_time_s: fn(&Cost) -> f64| {
+        compute_median(
+            rounds
+                .iter()
+                .map(|(cost, reference_s)| get_time_s(cost) / reference_s),
+        )
     };
-    let scale_time = |time_s: f64| time_s / reference_s / CALIBRATED_PREFILL_TOKENS_PER_S;
-    let token_count = block_count * BLOCK_TOKENS;
+    let prefill_share = compute_share(|cost| cost.prefill_s);
+    let import_share = compute_share(|cost| cost.import_s);
+    let export_share = compute_share(|cost| cost.export_s);
+    let snapshot_share = compute_share(|cost| cost.snapshot_s);
+    let scale_share = |share: f64| round_decimal(share / CALIBRATED_PREFILL_TOKENS_PER_S, 6);
+    let (info, token_count) = (&subject.info, block_count * BLOCK_TOKENS);
     let profile = EngineProfile {
-        state_bytes_per_token: cost.state_bytes.div_ceil(token_count),
-        prefill_tokens_per_s: round_decimal(scale_time(cost.prefill_s).recip(), 2),
+        state_bytes_per_token: rounds[0].0.state_bytes.div_ceil(token_count),
+        prefill_tokens_per_s: round_decimal(CALIBRATED_PREFILL_TOKENS_PER_S / prefill_share, 2),
         prefill_step_tokens: info.prefill_step_tokens,
-        import_s_per_token: round_decimal(scale_time(cost.import_s), 6),
-        export_s_per_token: round_decimal(scale_time(cost.export_s), 6),
-        snapshot_s_per_token: Some(round_decimal(scale_time(cost.snapshot_s), 6)),
+        import_s_per_token: scale_share(import_share),
+        export_s_per_token: scale_share(export_share),
+        snapshot_s_per_token: Some(scale_share(snapshot_share)),
         flash_read_bytes_per_s: Some(FLASH_READ_BYTES_PER_S),
         reuses_generated_state: info.state_reuse == StateReuse::AnyPosition,
     };
@@ -106,12 +120,19 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
          {:.1} %, import {:.2} % and export {:.2} %.",
         info.name,
         profile.state_bytes_per_token,
-        token_count as f64 / reference_s,
-        100.0 * cost.prefill_s / reference_s,
-        100.0 * cost.import_s / reference_s,
-        100.0 * cost.export_s / reference_s,
+        token_count as f64 / compute_median(rounds.iter().map(|(_, reference_s)| *reference_s)),
+        100.0 * prefill_share,
+        100.0 * import_share,
+        100.0 * export_share,
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// `values` must not be empty.
+fn compute_median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values[(values.len() - 1) / 2].midpoint(values[values.len() / 2])
 }
 
 fn round_decimal(value: f64, digit_count: i32) -> f64 {
@@ -119,7 +140,7 @@ fn round_decimal(value: f64, digit_count: i32) -> f64 {
     (value * factor).round() / factor
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Cost {
     state_bytes: usize,
     prefill_s: f64,
@@ -129,74 +150,50 @@ struct Cost {
     snapshot_s: f64,
 }
 
-struct Measurement {
-    model: Model,
-    /// The shortest times, by block index.
-    costs: Vec<Cost>,
+fn load_reusable_model(config: &Config) -> Result<Model> {
+    let model = kvmesh::load_model(config)?;
+    if let StateReuse::Unsupported { reason } = &model.info.state_reuse {
+        bail!("the model's state cannot be reused: {reason}");
+    }
+    Ok(model)
 }
 
-impl Measurement {
-    fn new(config: &Config) -> Result<Self> {
-        let model = kvmesh::load_model(config)?;
-        if let StateReuse::Unsupported { reason } = &model.info.state_reuse {
-            bail!("the model's state cannot be reused: {reason}");
-        }
-        let costs = Vec::new();
-        Ok(Self { model, costs })
-    }
+/// Prefills, exports, imports and copies block `index`, and adds that to `cost`. The engine holds
+/// the earlier blocks.
+async fn measure_block(
+    model: &mut Model,
+    tokens: &[Token],
+    index: usize,
+    cost: &mut Cost,
+) -> Result<()> {
+    let id = BlockId {
+        key: BlockKey([0; 32]),
+        parent: BlockKey([0; 32]),
+        index: index.try_into()?,
+        token_count: BLOCK_TOKENS as u16,
+        scope: Scope::Private,
+    };
+    let Range { start, end } = id.token_range();
+    let slice_ranges = (0..count_slices(&id)).map(|index| get_slice_range(&id, index));
+    let (engine, tokens) = (&mut model.engine, &tokens[start..end]);
 
-    /// Prefills, exports, imports and copies block `index`. The engine holds the earlier blocks.
-    async fn measure_block(&mut self, tokens: &[Token], index: usize) -> Result<()> {
-        let id = BlockId {
-            key: BlockKey([0; 32]),
-            parent: BlockKey([0; 32]),
-            index: index.try_into()?,
-            token_count: BLOCK_TOKENS as u16,
-            scope: Scope::Private,
-        };
-        let Range { start, end } = id.token_range();
-        let slice_ranges = (0..count_slices(&id)).map(|index| get_slice_range(&id, index));
-        let (engine, tokens) = (&mut self.model.engine, &tokens[start..end]);
+    engine.truncate(start).await?;
+    let ((), prefill_s) = time_call(engine.prefill(tokens, &CancellationToken::new())).await?;
+    let (slices, export_s) = time_call(engine.export(slice_ranges.collect())).await?;
+    let key_pair = KeyPair::from_seed([0; 32]);
+    let block = VerifiedBlock::sign(model.info.fingerprint, id, slices, &key_pair);
+    engine.truncate(start).await?;
+    let ((), import_s) = time_call(engine.import(tokens, block.slices())).await?;
+    let (copy, copy_s) = time_call(engine.copy_state(start..end)).await?;
+    engine.truncate(start).await?;
+    let ((), append_s) = time_call(engine.append_copy(copy)).await?;
 
-        engine.truncate(start).await?;
-        let ((), prefill_s) = time_call(engine.prefill(tokens, &CancellationToken::new())).await?;
-        let (slices, export_s) = time_call(engine.export(slice_ranges.collect())).await?;
-        let key_pair = KeyPair::from_seed([0; 32]);
-        let block = VerifiedBlock::sign(self.model.info.fingerprint, id, slices, &key_pair);
-        engine.truncate(start).await?;
-        let ((), import_s) = time_call(engine.import(tokens, block.slices())).await?;
-        let (copy, copy_s) = time_call(engine.copy_state(start..end)).await?;
-        engine.truncate(start).await?;
-        let ((), append_s) = time_call(engine.append_copy(copy)).await?;
-        let snapshot_s = copy_s.max(append_s);
-
-        match self.costs.get_mut(index) {
-            Some(cost) => {
-                cost.prefill_s = cost.prefill_s.min(prefill_s);
-                cost.export_s = cost.export_s.min(export_s);
-                cost.import_s = cost.import_s.min(import_s);
-                cost.snapshot_s = cost.snapshot_s.min(snapshot_s);
-            }
-            None => self.costs.push(Cost {
-                state_bytes: block.header().count_payload_bytes(),
-                prefill_s,
-                export_s,
-                import_s,
-                snapshot_s,
-            }),
-        }
-        Ok(())
-    }
-
-    fn sum_costs(&self) -> Cost {
-        self.costs.iter().fold(Cost::default(), |sum, cost| Cost {
-            state_bytes: sum.state_bytes + cost.state_bytes,
-            prefill_s: sum.prefill_s + cost.prefill_s,
-            export_s: sum.export_s + cost.export_s,
-            import_s: sum.import_s + cost.import_s,
-            snapshot_s: sum.snapshot_s + cost.snapshot_s,
-        })
-    }
+    cost.state_bytes += block.header().count_payload_bytes();
+    cost.prefill_s += prefill_s;
+    cost.export_s += export_s;
+    cost.import_s += import_s;
+    cost.snapshot_s += copy_s.max(append_s);
+    Ok(())
 }
 
 /// Returns the output of `call` and its duration in seconds.
