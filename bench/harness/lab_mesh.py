@@ -62,7 +62,7 @@ def wait_for_endpoint(process: subprocess.Popen[bytes], data_directory: Path) ->
     return dict(json.loads(path.read_text()))
 
 
-def send_chat(url: str, request: dict[str, Any], is_marked: bool = False) -> Answer:
+def send_chat(url: str, request: dict[str, Any], is_marked: bool = False, timeout_s: float = TIMEOUT_S) -> Answer:
     """Stream a chat completion. is_marked declares the whole first message shareable."""
     headers = {"Content-Type": "application/json"}
     if is_marked:
@@ -70,7 +70,7 @@ def send_chat(url: str, request: dict[str, Any], is_marked: bool = False) -> Ans
     body = json.dumps({**request, "stream": True, "stream_options": {"include_usage": True}}).encode()
     http_request = urllib.request.Request(f"{url}/v1/chat/completions", body, headers)
     text, first_token_s, start_time = "", None, time.monotonic()
-    with urllib.request.urlopen(http_request, timeout=TIMEOUT_S) as response:
+    with urllib.request.urlopen(http_request, timeout=timeout_s) as response:
         for line in response:
             if not line.startswith(b"data: {"):
                 continue

@@ -1,0 +1,87 @@
+#!/usr/bin/env python3
+"""Print a real-model box's peak RSS after each of the stages that fill its buffers, cumulatively."""
+
+import argparse
+import json
+import re
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness.lab_mesh import BINARY_DIRECTORY, MODEL_PATH, Answer, Node, read_peak_rss_mb, run_mesh, send_chat
+from harness.real_model import create_request
+from harness.real_words import WordSource
+
+# Leaves room for the chat format, a question and its answer.
+FREE_TOKENS = 200
+# Their last blocks stay in memory, and fill the node's memory tier.
+CONVERSATION_COUNT = 56
+CONVERSATION_TOKENS = 210
+# New blocks reach the neighbors' catalogs within this time.
+CATALOG_DELAY_S = 30
+PROMPT_TIMEOUT_S = 1800
+
+
+def configure_node(node: Node, context_tokens: int, thread_count: int) -> None:
+    path = Path(node.command[-1])
+    text = re.sub(r"context_tokens = \d+", f"context_tokens = {context_tokens}", path.read_text())
+    path.write_text(re.sub(r"thread_count = \d+", f"thread_count = {thread_count}", text))
+    node.restart()
+
+
+def measure_stages(holders: list[Node], node: Node, context_tokens: int, executor: ThreadPoolExecutor) -> None:
+    source = WordSource(MODEL_PATH)
+
+    def send_text(target: Node, name: str, token_count: int = context_tokens - FREE_TOKENS) -> Answer:
+        text = f"{name} " + " ".join(source.select_words(name, token_count))
+        request = create_request(text, "Write a long story about this text.")
+        return send_chat(target.url, request, is_marked=name == "template", timeout_s=PROMPT_TIMEOUT_S)
+
+    def print_stage(name: str, **details: object) -> None:
+        print(json.dumps({"stage": name, "peak_rss_mb": round(read_peak_rss_mb(node.pid)), **details}), flush=True)
+
+    print_stage("start")
+    template_futures = [executor.submit(send_text, holder, "template") for holder in holders]
+    prefill_s = send_text(node, "private").first_token_s
+    print_stage("a prompt that fills the context", prefill_s=round(prefill_s))
+
+    for future in template_futures:
+        future.result()
+    time.sleep(CATALOG_DELAY_S)
+    print_stage("a fetch that fills the context", **send_text(node, "template").usage_chunk["kvmesh"])
+
+    send_chat(node.url, create_request("Reply in JSON.", "Hello.") | {"response_format": {"type": "json_object"}})
+    for index in range(CONVERSATION_COUNT):
+        send_text(node, str(index), CONVERSATION_TOKENS)
+    print_stage("a grammar and many conversations")
+
+    future = executor.submit(send_text, node, "preempted")
+    time.sleep(0.6 * prefill_s)
+    first_token_times_s = []
+    while not future.done():
+        first_token_times_s.append(send_text(node, "command", 10).first_token_s)
+        time.sleep(0.1 * prefill_s)
+    future.result()
+    print_stage("a long prompt that is preempted", command_ttft_s=[round(time_s, 1) for time_s in first_token_times_s])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--context-tokens", type=int, default=4096)
+    parser.add_argument("--thread-count", type=int, default=4, help="of the measured box; the two others use half")
+    parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
+    arguments = parser.parse_args()
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_mesh(arguments.binary_directory, Path(directory), "--nodes=3", "--link-mbps=1000") as [*holders, node],
+        ThreadPoolExecutor() as executor,
+    ):
+        for holder in holders:
+            configure_node(holder, arguments.context_tokens, max(1, arguments.thread_count // 2))
+        configure_node(node, arguments.context_tokens, arguments.thread_count)
+        measure_stages(holders, node, arguments.context_tokens, executor)
+
+
+if __name__ == "__main__":
+    main()
