@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use kvmesh::config::Config;
+use kvmesh::config::{Config, MIN_DEFAULT_CONTEXT_TOKENS};
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_engine::{Model, Prompt, Tokenizer};
 
@@ -38,6 +38,7 @@ impl RealModel {
     pub fn load(path: &Path) -> Result<Self> {
         let mut config = Config::default();
         config.model.path = Some(path.into());
+        config.model.context_tokens = Some(MIN_DEFAULT_CONTEXT_TOKENS);
         config.model.thread_count = Some(1);
         let Model {
             info, tokenizer, ..

@@ -29,7 +29,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let load_scorer = |state_format| {
         Scorer::load(&LlamaConfig {
             model_path: case.model_path.clone(),
-            context_tokens: 8192,
+            context_tokens: Some(8192),
             thread_count: 1,
             state_format,
         })

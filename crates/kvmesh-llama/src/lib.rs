@@ -6,6 +6,7 @@
 mod calibration;
 pub mod chat_template;
 mod coded_state;
+mod context_length;
 mod ffi;
 mod grammar;
 mod plain_text;
@@ -30,6 +31,8 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_engine::{EngineError, Model, ModelInfo, StateReuse};
 use serde::{Deserialize, Serialize};
 
+pub use crate::context_length::MIN_DEFAULT_CONTEXT_TOKENS;
+use crate::context_length::{read_memory_limit_bytes, select_context_tokens};
 use crate::ffi::Weights;
 pub use crate::scorer::Scorer;
 use crate::session::Session;
@@ -39,7 +42,6 @@ use crate::tokenizer::LlamaTokenizer;
 const FINGERPRINT_CONTEXT: &str = "kvmesh llama.cpp 0.1.161 fingerprint 1";
 /// Small models gain little from more threads, and a box has four cores.
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
-pub const DEFAULT_CONTEXT_TOKENS: usize = 4096;
 pub const MAX_THREAD_COUNT: usize = 256;
 
 /// The data type of the keys and values. Boxes share state only if their formats are equal.
@@ -64,7 +66,8 @@ pub struct LlamaConfig {
     /// A GGUF file.
     pub model_path: PathBuf,
     /// Limits prompt plus answer. It is reduced to the length that the model was trained for.
-    pub context_tokens: usize,
+    /// The default depends on the model's size and the machine's memory.
+    pub context_tokens: Option<usize>,
     pub thread_count: usize,
     pub state_format: StateFormat,
 }
@@ -74,7 +77,7 @@ impl Default for LlamaConfig {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             model_path: PathBuf::new(),
-            context_tokens: DEFAULT_CONTEXT_TOKENS,
+            context_tokens: None,
             state_format: StateFormat::default(),
             thread_count: core_count.min(MAX_DEFAULT_THREAD_COUNT),
         }
@@ -127,7 +130,9 @@ fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Sess
         return Err(LoadError::UnsupportedCpu(feature));
     }
     check_range("thread_count", config.thread_count, 1, MAX_THREAD_COUNT)?;
-    check_range("context_tokens", config.context_tokens, 1, 1 << 24)?;
+    if let Some(context_tokens) = config.context_tokens {
+        check_range("context_tokens", context_tokens, 1, 1 << 24)?;
+    }
     let path = &config.model_path;
     let reject_model = |reason| LoadError::InvalidModel {
         path: path.clone(),
@@ -139,8 +144,15 @@ fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Sess
     if hash_file(path)? != file_digest {
         return Err(reject_model("it changed while it was loaded".into()));
     }
-    let context_tokens = config
-        .context_tokens
+    let select_default = || {
+        let token_bytes = weights.estimate_f16_bytes_per_token();
+        select_context_tokens(
+            weights.count_bytes(),
+            token_bytes,
+            read_memory_limit_bytes(),
+        )
+    };
+    let context_tokens = (config.context_tokens.unwrap_or_else(select_default))
         .min(weights.get_trained_context_tokens());
     let tokenizer = LlamaTokenizer::new(weights.clone(), context_tokens).map_err(reject_model)?;
     let capacity_tokens = context_tokens.max(probe::REQUIRED_CONTEXT_TOKENS);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use kvmesh_engine::EngineProfile;
-pub use kvmesh_llama::StateFormat;
+pub use kvmesh_llama::{MIN_DEFAULT_CONTEXT_TOKENS, StateFormat};
 use kvmesh_node::Policy;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -36,7 +36,8 @@ pub struct ModelConfig {
     pub path: Option<PathBuf>,
     /// The name that clients use. It lets a box change its file without breaking clients.
     pub name: Option<String>,
-    pub context_tokens: usize,
+    /// The default is 8192 if the box's memory holds that with the model, and otherwise 4096.
+    pub context_tokens: Option<usize>,
     /// The default is the number of CPUs, at most 4.
     pub thread_count: Option<usize>,
     /// The default is `coded`, but `f16` on a box that was upgraded from 0.4.0 or earlier.
@@ -125,7 +126,7 @@ impl Default for ModelConfig {
         Self {
             path: None,
             name: None,
-            context_tokens: kvmesh_llama::DEFAULT_CONTEXT_TOKENS,
+            context_tokens: None,
             state_format: None,
             thread_count: None,
             default_temperature: 0.0,
@@ -196,7 +197,7 @@ impl Config {
         for (key, value, range) in [
             (
                 "model.context_tokens",
-                Some(self.model.context_tokens as f64),
+                self.model.context_tokens.map(|count| count as f64),
                 256.0..=1_048_576.0,
             ),
             (

@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use futures::future::try_join_all;
-use kvmesh::config::{Config, StandInSettings};
+use kvmesh::config::{Config, MIN_DEFAULT_CONTEXT_TOKENS, StandInSettings};
 use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::Operator;
 use kvmesh_platform::Disk;
@@ -251,6 +251,8 @@ impl ProcessCluster {
         } = &self.engine;
         if model_path.is_some() {
             config.model.path.clone_from(model_path);
+            // As on a box with 512 MB.
+            config.model.context_tokens = Some(MIN_DEFAULT_CONTEXT_TOKENS);
             // The nodes share this machine's CPUs, and idle ggml threads spin.
             config.model.thread_count = Some(1);
             config.lab.throttle_tokens_per_s = *prefill_tokens_per_s;

@@ -83,6 +83,30 @@ impl Weights {
         unsafe { sys::llama_model_n_ctx_train(self.model.as_ptr()) as usize }
     }
 
+    pub fn count_bytes(&self) -> u64 {
+        // SAFETY: the model is valid.
+        unsafe { sys::llama_model_size(self.model.as_ptr()) }
+    }
+
+    /// Assumes that all layers have the keys of the first one, and values of the same size.
+    pub fn estimate_f16_bytes_per_token(&self) -> u64 {
+        let model = self.model.as_ptr();
+        // SAFETY: the model is valid.
+        let [layer_count, width, head_count, key_head_count] = unsafe {
+            [
+                sys::llama_model_n_layer(model),
+                sys::llama_model_n_embd(model),
+                sys::llama_model_n_head(model),
+                sys::llama_model_n_head_kv(model),
+            ]
+        }
+        .map(|count| count as u64);
+        let architecture = self.read_metadata_value("general.architecture");
+        let head_size = self.read_metadata_value(&format!("{architecture}.attention.key_length"));
+        let head_size = head_size.parse().unwrap_or(width / head_count.max(1));
+        2 * layer_count * key_head_count * head_size * size_of::<u16>() as u64
+    }
+
     /// Returns the architecture feature that prevents splitting the state by position, if any.
     pub fn find_unsplittable_feature(&self) -> Option<&'static str> {
         let model = self.model.as_ptr();
@@ -107,23 +131,31 @@ impl Weights {
 
     pub fn read_metadata(&self) -> ModelMetadata {
         let model = self.model.as_ptr();
-        let mut license = [0; 256];
-        // SAFETY: the model is valid. llama.cpp truncates a value to the buffer, and terminates
-        // every string with NUL.
+        // SAFETY: the model is valid, and the name is terminated with NUL.
         unsafe {
-            sys::llama_model_meta_val_str(
-                model,
-                c"general.license".as_ptr(),
-                license.as_mut_ptr(),
-                license.len(),
-            );
             ModelMetadata {
                 parameter_count: sys::llama_model_n_params(model),
                 quantization: copy_string(sys::llama_ftype_name(sys::llama_model_ftype(model)))
                     .unwrap_or_default(),
-                license: copy_string(license.as_ptr()).unwrap_or_default(),
+                license: self.read_metadata_value("general.license"),
                 chat_template: self.get_chat_template().unwrap_or_default(),
             }
+        }
+    }
+
+    /// Returns an empty string if the file lacks `key`.
+    fn read_metadata_value(&self, key: &str) -> String {
+        let (key, mut value) = (CString::new(key).unwrap_or_default(), [0; 256]);
+        // SAFETY: the model is valid. llama.cpp truncates a value to the buffer, and terminates it
+        // with NUL.
+        unsafe {
+            sys::llama_model_meta_val_str(
+                self.model.as_ptr(),
+                key.as_ptr(),
+                value.as_mut_ptr(),
+                value.len(),
+            );
+            copy_string(value.as_ptr()).unwrap_or_default()
         }
     }
 

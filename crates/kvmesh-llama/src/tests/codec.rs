@@ -8,9 +8,9 @@ use rand::{RngExt, SeedableRng};
 use super::generated_calibration::CalibrationSpec;
 use super::generated_model::ModelSpec;
 use super::{get_real_model_path, load_with_settings, prefill_tokens};
-use crate::StateFormat;
 use crate::probe::hash_logits;
 use crate::state_layout::Slice;
+use crate::{LlamaConfig, StateFormat, load_session};
 
 #[test]
 fn unusable_calibration_gives_the_f16_fingerprint_and_a_reason() {
@@ -63,6 +63,26 @@ fn fingerprint_depends_on_the_calibration() {
     };
     assert_eq!(get_fingerprint(1), get_fingerprint(1));
     assert_ne!(get_fingerprint(1), get_fingerprint(2));
+}
+
+#[test]
+fn fingerprint_does_not_depend_on_the_context_length() {
+    let file = ModelSpec::default().write_file();
+    let _calibration = CalibrationSpec::default().write_file(file.path());
+    let [short, long] = [700, 2048].map(|context_tokens| {
+        let config = LlamaConfig {
+            model_path: file.path().into(),
+            context_tokens: Some(context_tokens),
+            thread_count: 1,
+            ..LlamaConfig::default()
+        };
+        let (info, _, session) = load_session(&config).unwrap();
+        assert_eq!(info.context_tokens, context_tokens);
+        let estimate = session.weights().estimate_f16_bytes_per_token();
+        assert_eq!(estimate, info.uncoded_state_bytes_per_token as u64);
+        info.fingerprint
+    });
+    assert_eq!(short, long);
 }
 
 #[test]

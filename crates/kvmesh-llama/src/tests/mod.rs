@@ -48,7 +48,7 @@ fn load_with_settings(
     EXCLUSIVE_ACCESS.with(|_| ());
     let config = LlamaConfig {
         model_path: path.into(),
-        context_tokens: 2048,
+        context_tokens: Some(2048),
         thread_count,
         state_format,
     };

@@ -103,7 +103,7 @@ fn real_model_with_a_smaller_context_keeps_the_shared_texts() {
     share_text(&test_box, "long.txt", &"Be brief. ".repeat(1000));
     share_text(&test_box, "short.txt", "Be brief.");
     test_box.stop_process(Signal::TERM);
-    test_box.config.model.context_tokens = 256;
+    test_box.config.model.context_tokens = Some(256);
     test_box.start_process();
     share_text(&test_box, "new.txt", "Be kind.");
     assert_eq!(

@@ -1,0 +1,80 @@
+//! The context length of a box whose configuration names none. See `journal/memory.md`.
+
+use std::fs::read_to_string;
+use std::path::Path;
+
+pub const MIN_DEFAULT_CONTEXT_TOKENS: usize = 4096;
+/// Holds the prompt of a home with many devices. A longer one would take too long to compute.
+const MAX_DEFAULT_CONTEXT_TOKENS: usize = 8192;
+/// What a box needs besides the weights and the context's state if all its buffers are full, as
+/// `bench/measure_memory.py` prints it.
+const BUFFER_BYTES: u64 = 270_000_000;
+/// For the operating system and the page cache.
+const FREE_MEMORY_SHARE: f64 = 0.25;
+
+pub fn select_context_tokens(
+    weight_bytes: u64,
+    state_bytes_per_token: u64,
+    memory_bytes: u64,
+) -> usize {
+    let state_bytes = MAX_DEFAULT_CONTEXT_TOKENS as u64 * state_bytes_per_token;
+    let required_bytes = weight_bytes + state_bytes + BUFFER_BYTES;
+    if required_bytes as f64 <= (1.0 - FREE_MEMORY_SHARE) * memory_bytes as f64 {
+        MAX_DEFAULT_CONTEXT_TOKENS
+    } else {
+        MIN_DEFAULT_CONTEXT_TOKENS
+    }
+}
+
+/// Returns the machine's memory, or the limit of this process's cgroup if that is less. The package's
+/// systemd unit hides `/proc/meminfo`, on which the `sysinfo` crate relies.
+pub fn read_memory_limit_bytes() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let machine_bytes = machine.totalram * u64::from(machine.mem_unit);
+    let cgroups = read_to_string("/proc/self/cgroup").unwrap_or_default();
+    machine_bytes.min(read_cgroup_limit(Path::new("/sys/fs/cgroup"), &cgroups).unwrap_or(u64::MAX))
+}
+
+/// `cgroups` has the format of `/proc/self/cgroup`. Only version 2 is supported.
+fn read_cgroup_limit(root: &Path, cgroups: &str) -> Option<u64> {
+    let path = cgroups.lines().find_map(|line| line.strip_prefix("0::/"))?;
+    let read_limit = |ancestor| {
+        let content = read_to_string(root.join(ancestor).join("memory.max")).ok()?;
+        content.trim().parse().ok()
+    };
+    Path::new(path).ancestors().filter_map(read_limit).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn context_is_long_only_if_the_memory_holds_it() {
+        let (small_model, large_model) = ((145_000_000, 23_040), (386_000_000, 40_960));
+        for ((weight_bytes, token_bytes), memory_mib, expected) in [
+            (small_model, 0, 4096),
+            (small_model, 512, 4096),
+            // What Linux reports on a box with 1 GB.
+            (small_model, 906, 8192),
+            (large_model, 1024, 4096),
+            (large_model, 1846, 8192),
+        ] {
+            let actual = select_context_tokens(weight_bytes, token_bytes, memory_mib << 20);
+            assert_eq!(actual, expected, "{weight_bytes} bytes in {memory_mib} MiB");
+        }
+    }
+
+    #[test]
+    fn lowest_limit_of_the_cgroup_and_its_ancestors_applies() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        std::fs::create_dir_all(root.join("a/b")).unwrap();
+        assert_eq!(read_cgroup_limit(root, "0::/a/b\n"), None);
+        for (path, content) in [("", "900\n"), ("a", "700\n"), ("a/b", "max\n")] {
+            std::fs::write(root.join(path).join("memory.max"), content).unwrap();
+        }
+        assert_eq!(read_cgroup_limit(root, "1:cpu:/\n0::/a/b\n"), Some(700));
+        assert_eq!(read_cgroup_limit(root, "0::/\n"), Some(900));
+    }
+}
