@@ -3,10 +3,11 @@
 
 import argparse
 import json
+import math
 import re
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from harness.lab_mesh import BINARY_DIRECTORY, MODEL_PATH, Answer, Node, read_peak_rss_mb, run_mesh, send_chat
@@ -20,6 +21,7 @@ CONVERSATION_COUNT = 56
 CONVERSATION_TOKENS = 210
 # New blocks reach the neighbors' catalogs within this time.
 CATALOG_DELAY_S = 30
+COMMAND_INTERVAL_S = 3
 PROMPT_TIMEOUT_S = 1800
 
 
@@ -46,24 +48,24 @@ def measure_stages(holders: list[Node], node: Node, context_tokens: int, executo
     prefill_s = send_text(node, "private").first_token_s
     print_stage("a prompt that fills the context", prefill_s=round(prefill_s))
 
-    for future in template_futures:
-        future.result()
-    time.sleep(CATALOG_DELAY_S)
+    send_chat(node.url, create_request("Reply in JSON.", "Hello.") | {"response_format": {"type": "json_object"}})
+    # If the box were idle, it might compute the template as its verifier, and fetch nothing.
+    conversation_count, fetch_time = 0, math.inf
+    while conversation_count < CONVERSATION_COUNT or time.monotonic() < fetch_time:
+        send_text(node, str(conversation_count), CONVERSATION_TOKENS)
+        conversation_count += 1
+        if all(future.done() for future in template_futures):
+            fetch_time = min(fetch_time, time.monotonic() + CATALOG_DELAY_S)
+    print_stage("a grammar and many conversations")
     print_stage("a fetch that fills the context", **send_text(node, "template").usage_chunk["kvmesh"])
 
-    send_chat(node.url, create_request("Reply in JSON.", "Hello.") | {"response_format": {"type": "json_object"}})
-    for index in range(CONVERSATION_COUNT):
-        send_text(node, str(index), CONVERSATION_TOKENS)
-    print_stage("a grammar and many conversations")
-
     future = executor.submit(send_text, node, "preempted")
-    time.sleep(0.6 * prefill_s)
-    first_token_times_s = []
-    while not future.done():
-        first_token_times_s.append(send_text(node, "command", 10).first_token_s)
-        time.sleep(0.1 * prefill_s)
-    future.result()
-    print_stage("a long prompt that is preempted", command_ttft_s=[round(time_s, 1) for time_s in first_token_times_s])
+    command_count = 0
+    while not wait([future], timeout=COMMAND_INTERVAL_S).done:
+        send_text(node, "command", 10)
+        command_count += 1
+    prefill_s = round(future.result().first_token_s)
+    print_stage("a long prompt and its answer, preempted", prefill_s=prefill_s, command_count=command_count)
 
 
 def main() -> None:
