@@ -126,6 +126,12 @@ impl EngineSequence {
             .token_count()
             .saturating_sub(max_tokens)
             .next_multiple_of(unit);
+        // The memory tier keeps what the snapshot must omit, which would else be computed again.
+        if min_start > 0 {
+            let mut ids = layout.list_blocks();
+            ids.retain(|id| id.token_range().start < min_start);
+            self.cache_selected_blocks(ids).await?;
+        }
         // Flash can lose its blocks, so a client that still waits relies on them only as far as
         // needed to leave half of `max_tokens` for further snapshots.
         let max_omitted_tokens = match self.pending_token {

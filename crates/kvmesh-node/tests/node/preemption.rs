@@ -48,6 +48,28 @@ fn command_interrupts_a_long_prefill_and_a_long_answer() {
 }
 
 #[test]
+fn interrupted_prefill_that_exceeds_a_snapshot_is_not_repeated() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let (long, first, second) = futures::join!(
+            mesh.ask(0, create_request(&create_text("long", 7680), 0)),
+            ask_after(&mesh, 0, 130.0, create_request("lights", 0)),
+            ask_after(&mesh, 0, 170.0, create_request("heating", 0)),
+        );
+        assert!(
+            first.ttft_s < 0.6 && second.ttft_s < 0.6,
+            "{first:?} {second:?}"
+        );
+        // The prefill takes 180 s, and importing the omitted tokens twice takes 5 s.
+        assert!(
+            long.ttft_s < 186.0 + first.duration_s + second.duration_s,
+            "{}",
+            long.ttft_s
+        );
+    });
+}
+
+#[test]
 fn interrupted_short_answer_does_not_wait_for_a_long_one() {
     run_simulation(async {
         let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
