@@ -12,12 +12,14 @@ import statistics
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from harness.lab_mesh import BINARY_DIRECTORY
+from workload.generator import Workload
 from workload.reference import BUILDERS, write_workloads
 from workload.scoring import score_runs
 from workload.variants import VARIANT_BUILDERS
@@ -53,11 +55,20 @@ class Run:
 
     @property
     def workload_path(self) -> Path:
-        return get_workload_directory(self.root_directory, self.seed) / f"{self.workload}.jsonl"
+        return self.root_directory / "workloads" / str(self.seed) / f"{self.workload}.jsonl"
 
 
-def get_workload_directory(root_directory: Path, seed: int) -> Path:
-    return root_directory / "workloads" / str(seed)
+def find_builder(workload: str) -> Callable[[int, str], Workload]:
+    """Return the builder of a name such as `peak-building`, or exit with the known names."""
+    builders = {
+        f"{builder.__name__.removeprefix('build_').replace('_', '-')}-{topology}": builder
+        for builder in [*BUILDERS, *VARIANT_BUILDERS]
+        for topology in ("building", "flat")
+    }
+    if workload not in builders:
+        print(f"error: unknown workload {workload!r}; expected one of {', '.join(builders)}", file=sys.stderr)
+        sys.exit(ERROR_EXIT_CODE)
+    return builders[workload]
 
 
 def simulate_run(run: Run, lab_path: Path, lab_options: list[str]) -> int:
@@ -155,8 +166,9 @@ def main() -> int:
         for run in runs
         if not (arguments.resume and (run.output_directory / "report.json").exists())
     ]
-    for seed in {run.seed for run in pending_runs if not run.workload_path.exists()}:
-        write_workloads(get_workload_directory(root_directory, seed), seed, [*BUILDERS, *VARIANT_BUILDERS])
+    for run in pending_runs:
+        if not run.workload_path.exists():
+            write_workloads(run.workload_path.parent, run.seed, [find_builder(run.workload)])
     lab_options = [f"--{option}" for option in arguments.lab_option]
     lab_options += [f"--engine-profile={arguments.engine_profile}"] if arguments.engine_profile else []
     with ThreadPoolExecutor(arguments.jobs) as threads:
