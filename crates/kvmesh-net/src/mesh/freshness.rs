@@ -140,7 +140,7 @@ impl Mesh {
     }
 
     pub(super) fn has_heard_member_since(&self, time: Instant) -> bool {
-        !self.transport().list_senders_since(time).is_empty()
+        !self.transport().peers().list_senders_since(time).is_empty()
     }
 
     /// Does nothing if a check is running.

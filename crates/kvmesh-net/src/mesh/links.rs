@@ -15,6 +15,7 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use crate::timing::{add_jitter, advance_deadline};
+use crate::transport::PeerTable;
 
 /// Besides the successor. The members with the shortest round trips replace missing nearby peers.
 pub const NEARBY_LINK_COUNT: usize = 3;
@@ -49,9 +50,6 @@ pub struct Link {
     pub failure_count: u32,
     /// Whether both ends had the same revocations at some time after the last one.
     pub has_all_revocations: bool,
-    /// Whether the peer was heard from. Until then, `last_receive_time` is that of the selection.
-    pub has_contact: bool,
-    pub last_receive_time: Instant,
     /// Whether this box refused a request because it had not caught up.
     pub has_refused_request: bool,
     /// Whether the peer retains superseded records. `None` until a sync has shown it.
@@ -73,8 +71,6 @@ impl Link {
             is_selected_by_peer: false,
             failure_count: 0,
             has_all_revocations: false,
-            has_contact: false,
-            last_receive_time: Instant::now(),
             has_refused_request: false,
             retains_superseded: None,
             pending_ids: BTreeSet::new(),
@@ -113,8 +109,7 @@ pub fn iter_successors(members: &[Arc<Member>], local_id: NodeId) -> impl Iterat
 #[derive(Default)]
 pub struct LinkTable {
     pub links: BTreeMap<NodeId, Link>,
-    /// Smoothed, of every peer that answered a request.
-    pub round_trip_times: BTreeMap<NodeId, Duration>,
+    pub peers: PeerTable,
     nearby_peers: Vec<NodeId>,
     /// Whether `nearby_peers` was set since the start, even if to none.
     pub has_loaded_nearby_peers: bool,
@@ -143,12 +138,8 @@ impl LinkTable {
         if self.has_nearby_peers() {
             return self.nearby_peers.contains(peer);
         }
-        let get_time = |peer| {
-            self.round_trip_times
-                .get(peer)
-                .copied()
-                .unwrap_or(Duration::MAX)
-        };
+        let get_time =
+            |peer| (self.peers.get_status(peer).round_trip_time).unwrap_or(Duration::MAX);
         let faster_links = self
             .links
             .keys()
@@ -174,10 +165,9 @@ impl LinkTable {
         self.links.get(peer).is_some_and(Link::is_selected)
     }
 
-    /// Whether no link has carried a request or response to this box within `period`.
+    /// Whether no link's peer was heard from within `period`.
     pub fn is_silent(&self, period: Duration) -> bool {
-        !(self.links.values())
-            .any(|link| link.has_contact && link.last_receive_time.elapsed() < period)
+        !(self.links.keys()).any(|peer| self.peers.get_status(peer).was_heard_within(period))
     }
 
     pub fn has_working_link(&self) -> bool {
@@ -242,8 +232,7 @@ impl LinkTable {
             .keys()
             .copied()
             .filter(|id| get_reason(id) == Some(SelectionReason::Fallback));
-        let mut measured: Vec<_> = self.round_trip_times.keys().copied().collect();
-        measured.sort_by_key(|id| self.round_trip_times[id]);
+        let measured = self.peers.list_measured_peers();
         let drawn =
             (0..members.len().min(16)).map(|_| members[rng.random_range(0..members.len())].id);
         select(

@@ -105,9 +105,11 @@ impl Mesh {
         state.unsaved_ids = operator_records.map(|record| record.id).collect();
         state.save_deadline = (!state.unsaved_ids.is_empty()).then(Instant::now);
         let state = Arc::new(Mutex::new(state));
+        let transport = Transport::start(platform, &credentials.key_pair, state.clone());
+        state.lock().link_table.peers = transport.peers().clone();
         let inner = Inner {
             platform: platform.clone(),
-            transport: Transport::start(platform, &credentials.key_pair, state.clone()),
+            transport,
             local_id: credentials.key_pair.public_key(),
             operator_key: credentials.operator,
             fingerprint: config.fingerprint,

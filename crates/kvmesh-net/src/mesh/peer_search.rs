@@ -266,7 +266,7 @@ impl Mesh {
             let needs_sync = plan.needs_sync && !self.is_catching_up();
             let mut senders = Vec::new();
             if needs_sync || plan.needs_respondents {
-                senders = self.transport().list_senders_since(poll_time);
+                senders = self.transport().peers().list_senders_since(poll_time);
                 senders.retain(|id| !survey.respondents.contains(id));
                 senders.shuffle(&mut self.lock_state().rng);
                 poll_time = Instant::now();

@@ -250,12 +250,7 @@ impl Mesh {
         policy: RetryPolicy,
     ) -> Option<T> {
         let payload = encode_message(request);
-        let round_trip_time = self
-            .lock_state()
-            .link_table
-            .round_trip_times
-            .get(&peer)
-            .copied();
+        let round_trip_time = self.transport().peers().get_status(&peer).round_trip_time;
         let is_distant = self.lock_state().link_table.is_distant(&peer);
         // A box far from a congested relay sees no sign of it.
         let interval = (round_trip_time
@@ -292,12 +287,9 @@ impl Mesh {
             .call_with_retries(peer, Service::Records, &payload, turn, choose_step)
             .await?;
         // Its small packets would make a distant peer look like a fast link.
-        if matches!(request, Request::ListRevocations { .. }) {
-            return decode_message(&response.payload);
+        if !matches!(request, Request::ListRevocations { .. }) {
+            (transport.peers()).record_round_trip(&peer, response.round_trip_time);
         }
-        let sample = response.round_trip_time;
-        let smoothed = round_trip_time.map_or(sample, |time| sample.max((3 * time + sample) / 4));
-        (self.lock_state().link_table.round_trip_times).insert(peer, smoothed);
         decode_message(&response.payload)
     }
 

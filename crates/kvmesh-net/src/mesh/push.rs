@@ -16,6 +16,7 @@ use super::protocol::{
 };
 use super::state::State;
 use crate::timing::{add_jitter, advance_deadline};
+use crate::transport::PeerStatus;
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
 /// The delay of a membership record grows with the member count, so that the rate of pushes stays
@@ -197,7 +198,12 @@ pub fn create_revocation_pushes<'a>(
 
 /// Sends the pending records inline if they are small, and otherwise announces them, so that the
 /// peer downloads each from one link only. Revocations go first, in a push of their own.
-pub fn create_pushes(link: &mut Link, link_count: usize, record_set: &RecordSet) -> Vec<Push> {
+pub fn create_pushes(
+    link: &mut Link,
+    status: PeerStatus,
+    link_count: usize,
+    record_set: &RecordSet,
+) -> Vec<Push> {
     let mut pending_ids = std::mem::take(&mut link.pending_ids);
     // A peer before 0.5.0 would download and discard them. A sync offers them to any other.
     if link.retains_superseded != Some(true) {
@@ -225,7 +231,7 @@ pub fn create_pushes(link: &mut Link, link_count: usize, record_set: &RecordSet)
     }
     if !records.is_empty() {
         let requests = create_requests(link, records, record_set);
-        let needs_response = requests.len() > 1 || needs_response(link, link_count, records);
+        let needs_response = requests.len() > 1 || needs_response(status, link_count, records);
         if needs_response {
             link.reliable_push_time = Some(Instant::now());
         }
@@ -291,12 +297,12 @@ fn create_announcement_pushes(
 /// A box that misses one push gets the record over its other links. Acknowledgements would double
 /// the packets, so only the operator's records, new members and immediate records get them.
 /// Advertisements, and a member's new address or fingerprint, do only if there are few other links.
-fn needs_response(link: &Link, link_count: usize, records: &[&Arc<Record>]) -> bool {
+fn needs_response(status: PeerStatus, link_count: usize, records: &[&Arc<Record>]) -> bool {
     let has_few_links = link_count < REDUNDANT_LINK_COUNT;
     let is_essential = |record: &&Arc<Record>| match record.header.key.topic {
         Topic::Membership => record.header.version == 1 || has_few_links,
         Topic::Member(MemberTopic::TemplateAdvertisement) if !has_few_links => false,
         topic => topic.is_operator_topic() || record.header.urgency == Urgency::Immediate,
     };
-    records.iter().any(is_essential) || link.last_receive_time.elapsed() > LINK_SILENCE_TIMEOUT
+    records.iter().any(is_essential) || !status.was_heard_within(LINK_SILENCE_TIMEOUT)
 }

@@ -11,6 +11,7 @@ use super::protocol::{Request, RetryPolicy};
 use super::push::{Push, create_pushes};
 use super::state::State;
 use crate::timing::{add_jitter, take_expired};
+use crate::transport::PeerChange;
 
 /// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
 /// and is the only traffic of an idle mesh.
@@ -27,6 +28,7 @@ enum Action {
 impl Mesh {
     pub(super) async fn run_scheduler(self) {
         let wakeup = self.lock_state().scheduler_wakeup.clone();
+        let mut peer_changes = self.transport().peers().subscribe();
         let mut repair_time =
             Instant::now() + add_jitter(REPAIR_INTERVAL, &mut self.lock_state().rng);
         loop {
@@ -55,7 +57,15 @@ impl Mesh {
             for action in actions {
                 self.start_action(action);
             }
-            let _ = tokio::time::timeout_at(next_deadline, wakeup.notified()).await;
+            tokio::select! {
+                biased;
+                Some(change) = peer_changes.recv() => {
+                    if let PeerChange::Recovered(peer) = change {
+                        self.report_peer_recovered(peer);
+                    }
+                }
+                _ = tokio::time::timeout_at(next_deadline, wakeup.notified()) => {}
+            }
         }
     }
 
@@ -172,7 +182,12 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
             ));
         }
         if is_cleared && take_expired(&mut link.push_deadline, now) {
-            let pushes = create_pushes(link, link_count, &state.records);
+            let pushes = create_pushes(
+                link,
+                state.link_table.peers.get_status(&peer),
+                link_count,
+                &state.records,
+            );
             actions.extend(pushes.into_iter().map(|push| Action::Push(peer, push)));
         }
     }

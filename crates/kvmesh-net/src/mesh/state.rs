@@ -301,7 +301,6 @@ impl State {
         let Some(link) = self.link_table.links.get_mut(peer) else {
             return false;
         };
-        (link.has_contact, link.last_receive_time) = (true, Instant::now());
         let had_failed = std::mem::take(&mut link.failure_count) > 0;
         if had_failed {
             self.schedule_link_selection();
@@ -320,6 +319,11 @@ impl State {
         let was_up = self.link_table.links.get(peer).is_some_and(Link::is_up);
         let has_revocation = self.records.has_revocations();
         (self.link_table).record_failure(peer, has_revocation, &mut self.rng);
+        // A running peer refuses a sync until it has caught up, and a congested one drops it.
+        let peers = &self.link_table.peers;
+        if was_up && !peers.get_status(peer).was_heard_within(LINK_LOSS_SILENCE) {
+            peers.record_timeout(*peer);
+        }
         if was_up && self.link_table.is_silent(LINK_LOSS_SILENCE) {
             self.peer_search.record_link_loss();
         }

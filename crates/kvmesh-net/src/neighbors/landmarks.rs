@@ -13,6 +13,7 @@ use kvmesh_core::path::{LANDMARK_COUNT, Position};
 use super::Shared;
 use super::messages::{IdPrefix, Message, get_id_prefix};
 use super::state::State;
+use crate::transport::PeerTable;
 
 const MIN_NOISE_US: u32 = 500;
 
@@ -88,14 +89,14 @@ impl Shared {
     }
 
     pub(super) fn has_distance_recipient(&self) -> bool {
-        choose_recipient(&mut self.state.lock()).is_some()
+        choose_recipient(&mut self.state.lock(), self.mesh.transport().peers()).is_some()
     }
 
     /// Sends this box's distances to one neighbor. Nothing is retransmitted, because each box
     /// hears from many neighbors.
     pub(super) fn send_distances(&self) {
         let mut state = self.state.lock();
-        let Some(peer) = choose_recipient(&mut state) else {
+        let Some(peer) = choose_recipient(&mut state, self.mesh.transport().peers()) else {
             return;
         };
         state.distance_recipients.remove(&peer);
@@ -118,12 +119,13 @@ fn get_path_us(state: &State, neighbor: &NodeId) -> u32 {
 }
 
 /// Drops the recipients that would gain nothing, and returns the one that gains the most.
-fn choose_recipient(state: &mut State) -> Option<NodeId> {
+fn choose_recipient(state: &mut State, peers: &PeerTable) -> Option<NodeId> {
     if state.distance_recipients.is_empty() {
         return None;
     }
     let noise_us = estimate_noise_us(state);
     let gains: Vec<_> = (state.distance_recipients.iter())
+        .filter(|id| peers.get_status(id).is_reachable())
         .map(|id| (*id, compute_gain_us(state, id, noise_us)))
         .filter(|(_, gain_us)| *gain_us > 0)
         .collect();
@@ -131,9 +133,9 @@ fn choose_recipient(state: &mut State) -> Option<NodeId> {
     (gains.into_iter().max_by_key(|(_, gain_us)| *gain_us)).map(|(id, _)| id)
 }
 
-/// Returns by how much this box's distances shorten those of `peer`, if it is a reachable neighbor.
+/// Returns by how much this box's distances shorten those of `peer`, if it is a neighbor.
 fn compute_gain_us(state: &State, peer: &NodeId, noise_us: u32) -> u64 {
-    if !state.is_neighbor(peer) || state.unreachable.contains_key(peer) {
+    if !state.is_neighbor(peer) {
         return 0;
     }
     let path_us = get_path_us(state, peer);

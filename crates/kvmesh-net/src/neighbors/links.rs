@@ -122,8 +122,7 @@ impl Shared {
 
     pub(super) fn remove_neighbor_locked(&self, state: &mut State, peer: &NodeId) {
         if self.config.fixed_neighbors.is_none() && state.saved.table.neighbors.remove(peer) {
-            state.unreachable.remove(peer);
-            state.retry_history.remove_peer(peer);
+            state.ping_times.remove(peer);
             state.goodput_history.remove_peer(peer);
             state.neighbor_distances.remove(peer);
             state.distance_recipients.remove(peer);
@@ -168,7 +167,6 @@ impl Shared {
     }
 
     pub(super) fn confirm_neighbor(&self, peer: &NodeId) -> bool {
-        self.mark_reachable(peer);
         let has_slot_for_all = self.config.uses_discovery() && self.is_small_mesh();
         let mut state = self.state.lock();
         let (is_neighbor, is_proposed) = (state.is_neighbor(peer), state.proposals.contains(peer));
@@ -188,18 +186,5 @@ impl Shared {
             self.send(*peer, &message);
         }
         is_neighbor
-    }
-
-    pub(super) fn mark_reachable(&self, peer: &NodeId) {
-        let mut state = self.state.lock();
-        if state.unreachable.remove(peer).is_none() {
-            return;
-        }
-        state.has_recovery = true;
-        state.send_change(NeighborChange::Recovered(*peer));
-        drop(state);
-        self.recovery_wakeup.notify_one();
-        self.announcement_wakeup.notify_one();
-        self.mesh.report_peer_recovered(*peer);
     }
 }

@@ -31,14 +31,12 @@ mod storage;
 mod table;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{PathEstimate, Position};
 use kvmesh_platform::Platform;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::Instant;
 
 use self::messages::Message;
 use self::state::State;
@@ -46,7 +44,7 @@ use self::storage::Files;
 use self::table::Measurement;
 use crate::mesh::Mesh;
 use crate::rate_limiter::RateLimiter;
-use crate::transport::Service;
+use crate::transport::{PeerStatus, Service};
 
 #[derive(Clone, Debug)]
 pub struct NeighborConfig {
@@ -151,6 +149,11 @@ impl Neighbors {
         platform.spawn(shared.clone().answer_messages(datagrams));
         platform.spawn(shared.clone().follow_members(member_changes));
         platform.spawn(shared.clone().announce_changes());
+        platform.spawn(
+            shared
+                .clone()
+                .follow_peers(mesh.transport().peers().subscribe()),
+        );
         platform.spawn(recovery::retry_unreachable_neighbors(shared.clone()));
         platform.spawn(discovery::run_discovery(shared.clone()));
         if shared.config.uses_discovery() {
@@ -189,8 +192,7 @@ impl Neighbors {
 
     /// Whether `peer` is a neighbor with no outstanding timeout.
     pub fn is_reachable(&self, peer: &NodeId) -> bool {
-        let state = self.0.state.lock();
-        state.is_neighbor(peer) && !state.unreachable.contains_key(peer)
+        self.0.state.lock().is_neighbor(peer) && self.0.get_status(peer).is_reachable()
     }
 
     /// Whether discovery has nothing left to do for the members that this box knows.
@@ -212,23 +214,17 @@ impl Neighbors {
     /// Reports that a request to `peer` timed out. A neighbor then counts as unreachable until it
     /// is heard from or answers a retry.
     pub fn report_timeout(&self, peer: &NodeId) {
-        let mut state = self.0.state.lock();
-        if state.is_neighbor(peer) && !state.unreachable.contains_key(peer) {
-            state.unreachable.insert(*peer, Instant::now());
-            state.retry_history.record_timeout(*peer);
-            self.0.recovery_wakeup.notify_one();
-            self.0.announcement_wakeup.notify_one();
-        }
+        self.0.mesh.transport().peers().record_timeout(*peer);
     }
 
     /// Reports that `peer` answered attempt number `attempt_count` of a request.
     pub fn report_success(&self, peer: &NodeId, attempt_count: u32) {
-        let mut state = self.0.state.lock();
-        if state.is_neighbor(peer) {
-            state.retry_history.record_success(*peer, attempt_count);
-        }
-        drop(state);
-        self.0.mark_reachable(peer);
+        (self.0.mesh.transport().peers()).record_success(peer, attempt_count);
+        self.0
+            .state
+            .lock()
+            .shared_loss
+            .record_success(attempt_count);
     }
 
     /// How many times its base rate a request to `peer` should be repeated: 1 to 16, by the
@@ -239,14 +235,6 @@ impl Neighbors {
         } else {
             self.0.get_retry_factor(peer)
         }
-    }
-
-    /// Whether `peer` was heard from within `period`, and no one-way partition is evident. Its
-    /// silence is then loss.
-    pub fn is_running(&self, peer: &NodeId, period: Duration) -> bool {
-        let receive_time = self.0.mesh.transport().get_receive_time(peer);
-        receive_time.is_some_and(|time| time.elapsed() < period)
-            && !(self.0.state.lock().retry_history).has_repeated_timeouts(peer)
     }
 
     /// Reports a message that only a neighbor would send. Returns whether `peer` is one; if not,
@@ -275,7 +263,7 @@ impl Shared {
             Some(Neighbor {
                 id: *id,
                 path: state.estimate_path(id)?,
-                is_reachable: !state.unreachable.contains_key(id),
+                is_reachable: self.get_status(id).is_reachable(),
             })
         };
         let mut neighbors: Vec<_> = table
@@ -285,6 +273,10 @@ impl Shared {
             .collect();
         neighbors.sort_by(|left, right| right.path.bytes_per_s.total_cmp(&left.path.bytes_per_s));
         neighbors
+    }
+
+    fn get_status(&self, id: &NodeId) -> PeerStatus {
+        self.mesh.transport().peers().get_status(id)
     }
 
     fn get_measurement(&self, id: &NodeId) -> Option<Measurement> {
@@ -298,7 +290,7 @@ impl Shared {
 
     fn get_retry_factor(&self, id: &NodeId) -> f64 {
         let prior_factor = self.get_prior_factor(id);
-        (self.state.lock().retry_history).get_retry_factor(id, prior_factor)
+        (self.state.lock().shared_loss).compute_retry_factor(self.get_status(id), prior_factor)
     }
 
     fn record_measurement(&self, id: NodeId, measurement: Measurement) {

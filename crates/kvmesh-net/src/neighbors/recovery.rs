@@ -11,12 +11,13 @@ use std::time::Duration;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use rand::RngExt;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::messages::{Message, encode};
 use super::{NeighborChange, Shared};
 use crate::rate_limiter::RateLimiter;
-use crate::transport::{Priority, RetryTimer, Service};
+use crate::transport::{PeerChange, Priority, RetryTimer, Service};
 
 /// Between two pings of a box with few unreachable neighbors, at a retry factor of 1.
 const PING_INTERVAL: Duration = Duration::from_secs(4);
@@ -30,8 +31,10 @@ const LONG_OUTAGE: Duration = Duration::from_secs(600);
 const LONG_OUTAGE_PING_CYCLE: Duration = Duration::from_secs(22);
 /// After this time a neighbor's slot goes to another peer.
 const MAX_OUTAGE: Duration = Duration::from_secs(6 * 3600);
-/// A datagram of any service shows that a neighbor is back.
-const CONTACT_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Congestion and the evidence of loss change the cycles.
+const CYCLE_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
+/// After a pause, many pings arrive at once. One pong suffices.
+const MIN_PONG_INTERVAL: Duration = Duration::from_millis(20);
 /// Longer than a summary is repeated, so that a neighbor may have timed out meanwhile.
 const MIN_SUSPICIOUS_SILENCE: Duration = Duration::from_secs(45);
 /// Like that of a request after three attempts.
@@ -52,11 +55,42 @@ struct PingTimer {
 }
 
 impl Shared {
+    pub(super) async fn follow_peers(
+        self: Arc<Self>,
+        mut changes: mpsc::UnboundedReceiver<PeerChange>,
+    ) {
+        while let Some(change) = changes.recv().await {
+            let (PeerChange::Unreachable(peer) | PeerChange::Recovered(peer)) = change;
+            let mut state = self.state.lock();
+            if !state.is_neighbor(&peer) {
+                continue;
+            }
+            if change == PeerChange::Recovered(peer) {
+                state.has_recovery = true;
+                state.send_change(NeighborChange::Recovered(peer));
+            }
+            self.recovery_wakeup.notify_one();
+            self.announcement_wakeup.notify_one();
+        }
+    }
+
+    /// Returns each unreachable neighbor with the time of its timeout.
+    fn list_outages(&self) -> BTreeMap<NodeId, Instant> {
+        (self.state.lock().saved.table.neighbors.iter())
+            .filter_map(|id| Some((*id, self.get_status(id).timeout_time?)))
+            .collect()
+    }
+
     /// A ping shows that this box was unreachable. Silent neighbors may think so too, and two lost
     /// pings of theirs would make a catalog late.
-    pub(super) fn report_ping(&self, peer: NodeId) {
+    pub(super) fn answer_ping(&self, peer: NodeId) {
+        let previous_time = self.state.lock().ping_times.insert(peer, Instant::now());
+        if previous_time.is_some_and(|time| time.elapsed() < MIN_PONG_INTERVAL) {
+            return;
+        }
+        self.send(peer, &Message::Pong);
         let is_silent = |id: &NodeId| {
-            (self.mesh.transport().get_receive_time(id))
+            (self.get_status(id).receive_time)
                 .is_some_and(|time| time.elapsed() > MIN_SUSPICIOUS_SILENCE)
         };
         let silent_ids = (self.list_neighbors().into_iter())
@@ -71,9 +105,8 @@ impl Shared {
     }
 
     pub(super) fn report_possible_heal(&self) {
-        let mut state = self.state.lock();
-        if (state.unreachable.values()).any(|time| time.elapsed() > SHORT_OUTAGE) {
-            state.has_recovery = true;
+        if (self.list_outages().values()).any(|time| time.elapsed() > SHORT_OUTAGE) {
+            self.state.lock().has_recovery = true;
             self.recovery_wakeup.notify_one();
         }
     }
@@ -87,7 +120,7 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
     loop {
         let now = Instant::now();
         let has_recovery = std::mem::take(&mut shared.state.lock().has_recovery);
-        let unreachable = shared.state.lock().unreachable.clone();
+        let unreachable = shared.list_outages();
         timers.retain(|id, _| unreachable.contains_key(id));
         if unreachable.is_empty() {
             shared.recovery_wakeup.notified().await;
@@ -96,12 +129,8 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
         if has_recovery && sweep_end_time <= now && sweep_limiter.try_spend((), 1.0) {
             sweep_end_time = now + SWEEP_DURATION;
         }
-        let mut deadline = now + CONTACT_POLL_INTERVAL;
+        let mut deadline = now + CYCLE_UPDATE_INTERVAL;
         for (id, timeout_time) in &unreachable {
-            if shared.mesh.transport().get_receive_time(id) > Some(*timeout_time) {
-                shared.mark_reachable(id);
-                continue;
-            }
             let outage = now - *timeout_time;
             let is_sweep = now < sweep_end_time;
             let cycle = compute_ping_cycle(&shared, id, outage, unreachable.len(), is_sweep);
@@ -115,9 +144,9 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
             let cycle = (timer.retry_timer.stretch_interval(cycle, PING_RETRY_WEIGHT))
                 .min(cycle.max(PING_CYCLE));
             if timer.time + cycle.mul_f64(timer.cycle_share) <= now {
-                send_ping(&shared, *id, *timeout_time).await;
+                send_ping(&shared, *id).await;
                 (timer.time, timer.cycle_share) = (Instant::now(), rng.random_range(0.98..1.02));
-                if outage > MAX_OUTAGE {
+                if outage > MAX_OUTAGE && !shared.get_status(id).is_reachable() {
                     shared.forget_peer(id);
                 }
             }
@@ -128,12 +157,10 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
 }
 
 /// After a heal, all boxes sweep at once, and a ping often becomes needless before its turn.
-async fn send_ping(shared: &Shared, peer: NodeId, timeout_time: Instant) {
+async fn send_ping(shared: &Shared, peer: NodeId) {
     let transport = shared.mesh.transport();
     let turn = transport.wait_for_turn(None, Priority::Deadline).await;
-    if transport.get_receive_time(&peer) > Some(timeout_time) {
-        shared.mark_reachable(&peer);
-    } else {
+    if !shared.get_status(&peer).is_reachable() {
         transport.send_in_turn(peer, Service::Neighbors, &encode(&Message::Ping), turn);
     }
 }
@@ -153,8 +180,8 @@ fn compute_ping_cycle(
     } else if outage < SHORT_OUTAGE {
         short_cycle.div_f64(shared.get_retry_factor(peer))
     } else if outage < LONG_OUTAGE {
-        let retry_history = &shared.state.lock().retry_history;
-        short_cycle.div_f64(retry_history.get_retry_factor(peer, 1.0))
+        let shared_loss = &shared.state.lock().shared_loss;
+        short_cycle.div_f64(shared_loss.compute_retry_factor(shared.get_status(peer), 1.0))
     } else {
         LONG_OUTAGE_PING_CYCLE.div_f64(shared.get_retry_factor(peer))
     };

@@ -23,9 +23,6 @@ impl Shared {
     }
 
     fn handle_message(self: &Arc<Self>, peer: NodeId, message: Message) -> Vec<u8> {
-        if !matches!(message, Message::Unlink) {
-            self.mark_reachable(&peer);
-        }
         if matches!(message, Message::Probe { .. } | Message::ListPeers { .. }) {
             self.mesh.report_searching_peer(peer);
         }
@@ -75,10 +72,8 @@ impl Shared {
                 }
             }
             Message::Ping => {
-                if self.confirm_neighbor(&peer) && self.state.lock().retry_history.record_ping(peer)
-                {
-                    self.send(peer, &Message::Pong);
-                    self.report_ping(peer);
+                if self.confirm_neighbor(&peer) {
+                    self.answer_ping(peer);
                 }
             }
         }

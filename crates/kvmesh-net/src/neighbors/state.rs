@@ -13,7 +13,7 @@ use super::NeighborChange;
 use super::goodput::GoodputHistory;
 use super::landmarks::Distances;
 use super::pacing::ReceivedProbes;
-use super::retry::RetryHistory;
+use super::retry::SharedLoss;
 use super::table::PeerTable;
 
 /// What survives a restart.
@@ -29,9 +29,9 @@ pub struct SavedState {
 #[derive(Default)]
 pub struct State {
     pub saved: SavedState,
-    /// Neighbors that timed out, and since when.
-    pub unreachable: BTreeMap<NodeId, Instant>,
-    pub retry_history: RetryHistory,
+    pub shared_loss: SharedLoss,
+    /// When each neighbor last pinged this box.
+    pub ping_times: BTreeMap<NodeId, Instant>,
     pub goodput_history: GoodputHistory,
     /// A neighbor recovered, so the other unreachable ones may have too.
     pub has_recovery: bool,

@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 use super::congestion::CongestionControl;
 use super::limits::PeerLimiter;
 use super::packet::{PacketKind, PacketSocket, take_array};
+use super::peers::PeerTable;
 use super::requests::PendingRequests;
 use super::sessions::SessionTable;
 use super::{MAX_DATAGRAM_BYTES, PeerDirectory, Service, ServiceQueues, TransportError};
@@ -66,6 +67,7 @@ pub(super) struct DatagramLayer {
     directory: Arc<dyn PeerDirectory>,
     limiter: Arc<PeerLimiter>,
     pub sessions: Mutex<SessionTable>,
+    pub peers: PeerTable,
     pub congestion_control: CongestionControl,
     pub queues: ServiceQueues<Datagram>,
     /// Starts at random, so that a response from before a restart matches no request.
@@ -96,6 +98,7 @@ impl DatagramLayer {
                 probe_sender,
                 rng,
             )),
+            peers: PeerTable::default(),
             congestion_control: CongestionControl::default(),
             queues: ServiceQueues::new(QUEUE_CAPACITY),
             requests: PendingRequests::default(),
@@ -216,6 +219,7 @@ impl DatagramLayer {
             return false;
         };
         let peer = received.peer;
+        self.peers.record_datagram(peer);
         if received.is_response_deferred {
             let layer = self.clone();
             self.spawner.spawn(Box::pin(async move {

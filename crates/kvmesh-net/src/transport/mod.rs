@@ -8,6 +8,7 @@ mod identify;
 mod limits;
 mod noise;
 mod packet;
+mod peers;
 mod pool;
 mod queueing_delay;
 mod quic_config;
@@ -42,6 +43,7 @@ pub use identify::{Identification, IdentifySchedule, PathLoad};
 use limits::PeerLimiter;
 use packet::{PacketKind, PacketSocket};
 pub use packet::{ServiceTraffic, Traffic, TrafficClass, TrafficCounters, classify_packet};
+pub use peers::{PeerChange, PeerStatus, PeerTable};
 pub use repetition::RepetitionGuard;
 use repetition::RepetitionTable;
 pub use retry::{CallProgress, CallResponse, RetryStep};
@@ -324,14 +326,8 @@ impl Transport {
         sessions.suggest_address(peer, address);
     }
 
-    /// When the last authenticated datagram of `peer` arrived, for any service.
-    pub fn get_receive_time(&self, peer: &NodeId) -> Option<Instant> {
-        self.datagrams.sessions.lock().get_receive_time(peer)
-    }
-
-    /// The peers whose last authenticated datagram arrived at or after `time`.
-    pub fn list_senders_since(&self, time: Instant) -> Vec<NodeId> {
-        self.datagrams.sessions.lock().list_senders_since(time)
+    pub fn peers(&self) -> &PeerTable {
+        &self.datagrams.peers
     }
 
     /// Whether a datagram to `peer` is sent without a handshake first.
@@ -356,6 +352,7 @@ impl Transport {
     /// Drops all sessions and connections with `peer`, after a revocation.
     pub fn disconnect_peer(&self, peer: &NodeId) {
         self.datagrams.sessions.lock().remove_peer(peer);
+        self.datagrams.peers.remove_peer(peer);
         self.control_endpoint.pool.remove_peer(peer);
         self.block_endpoint.pool.remove_peer(peer);
     }

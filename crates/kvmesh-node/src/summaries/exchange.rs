@@ -125,7 +125,7 @@ impl Requester {
 
     fn choose_step(&self, peer: &NodeId, progress: CallProgress) -> RetryStep {
         let contact_period = PART_TIMEOUT.min(progress.total_wait + CONTACT_LEAD_TIME);
-        let is_running = self.neighbors.is_running(peer, contact_period);
+        let is_running = (self.transport.peers().get_status(peer)).is_running(contact_period);
         let (timeout, min_attempt_count) = if is_running {
             (RUNNING_PART_TIMEOUT, MIN_ATTEMPT_COUNT)
         } else if self.neighbors.is_reachable(peer) {

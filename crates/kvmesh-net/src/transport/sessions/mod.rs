@@ -181,16 +181,6 @@ impl SessionTable {
         }
     }
 
-    pub fn get_receive_time(&self, peer: &NodeId) -> Option<Instant> {
-        self.peers.get(peer)?.receive_time
-    }
-
-    pub fn list_senders_since(&self, time: Instant) -> Vec<NodeId> {
-        (self.peers.iter())
-            .filter_map(|(peer, entry)| (entry.receive_time? >= time).then_some(*peer))
-            .collect()
-    }
-
     pub fn has_session(&self, peer: &NodeId) -> bool {
         self.peers
             .get(peer)
