@@ -143,9 +143,9 @@ BUGS = [
     Bug(
         "no catch-up after a start",
         "revoked_contact_after_start",
-        "kvmesh-net/src/mesh/clearance.rs",
-        "is_complete: false",
-        "is_complete: IS_PLANTED",
+        "kvmesh-net/src/mesh/reconcile/gate.rs",
+        "is_open: false",
+        "is_open: IS_PLANTED",
     ),
     Bug(
         "blocks written in place",

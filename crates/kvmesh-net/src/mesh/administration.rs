@@ -32,10 +32,10 @@ impl Mesh {
     }
 
     /// Resolves once this box serves some peers after its start, or sends its summary regardless.
-    pub async fn wait_for_witness(&self) {
+    pub async fn wait_for_synced_peer(&self) {
         let is_pending = || {
-            let clearance = &self.lock_state().clearance;
-            !clearance.is_complete() && !clearance.has_witness() && !clearance.is_overdue()
+            let gate = &self.lock_state().reconciler.gate;
+            !gate.is_open() && !gate.has_synced_peer() && !gate.is_overdue(Instant::now())
         };
         while is_pending() {
             sleep(POLL_INTERVAL).await;
@@ -43,7 +43,7 @@ impl Mesh {
     }
 
     /// Returns whether `peer` accepts this box as a member. It sends an empty push, which every
-    /// release answers, and also a box that has no witness yet.
+    /// release answers, and also a box that has no synced peer yet.
     pub async fn ping_peer(&self, peer: NodeId) -> bool {
         let is_selected = self.lock_state().link_table.is_selected(&peer);
         let request = super::push::create_inline_push(is_selected, &[], Vec::new());
@@ -184,7 +184,7 @@ impl Mesh {
 
     fn get_quorum_size(&self) -> usize {
         let state = self.lock_state();
-        let has_yet_to_join = state.clearance.has_yet_to_join(&state.records);
+        let has_yet_to_join = state.reconciler.gate.has_yet_to_join(&state.records);
         state
             .records
             .members()

@@ -7,6 +7,7 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, is_invitation_full};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::state::State;
 use crate::transport::{PeerDirectory, Service};
@@ -40,7 +41,10 @@ impl PeerDirectory for Mutex<State> {
 
     fn may_serve(&self, peer: &NodeId, service: Service) -> bool {
         let state = self.lock();
-        state.clearance.may_serve(peer, service, &state.records)
+        state
+            .reconciler
+            .gate
+            .may_serve(peer, service, &state.records, Instant::now())
     }
 
     fn get_address(&self, peer: &NodeId) -> Option<SocketAddr> {

@@ -179,7 +179,7 @@ impl Mesh {
         query: TemplateQuery,
     ) -> TemplateResponse {
         let state = &mut *self.lock_state();
-        let running_time = state.clearance.start_time.elapsed();
+        let running_time = state.reconciler.gate.start_time.elapsed();
         let required_time =
             Instant::now() - Duration::from_millis(query.max_age_ms).min(running_time);
         let is_verified = state.freshness.verified_time >= Some(required_time);
@@ -202,7 +202,7 @@ impl Mesh {
                 .map(|time| time.elapsed().as_millis() as u64),
             is_checking,
             member_count: state.records.members().len() as u32,
-            page: (state.is_cleared(&peer)).then(|| ListResponse::create_page(templates)),
+            page: (state.may_serve_records(&peer)).then(|| ListResponse::create_page(templates)),
         }
     }
 

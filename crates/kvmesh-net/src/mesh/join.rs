@@ -10,14 +10,13 @@ use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MembershipBody, Topic, Urgency};
 use rand::seq::IteratorRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Mesh;
 use super::join_schedule::JoinSchedule;
-use super::peer_search::MAX_SMALL_MESH_MEMBER_COUNT;
 use super::protocol::{JoinResponse, Request, RetryPolicy};
+use super::reconcile::{MAX_SMALL_MESH_MEMBER_COUNT, Message, SAMPLING_DURATION};
 use super::state::State;
-use super::survey::SURVEY_DURATION;
 use crate::timing::add_jitter;
 use crate::transport::{Identification, PathLoad};
 
@@ -77,10 +76,10 @@ impl Mesh {
             let is_unconnected = !has_joined && {
                 let state = self.lock_state();
                 (!state.has_synced && !state.link_table.has_nearby_peers())
-                    || (state.clearance.is_join_pending && !state.clearance.is_complete())
+                    || (state.reconciler.gate.is_join_pending && !state.reconciler.gate.is_open())
             };
             let is_overdue = is_unconnected
-                && self.lock_state().clearance.start_time.elapsed() > FIRST_LINK_TIMEOUT;
+                && self.lock_state().reconciler.gate.start_time.elapsed() > FIRST_LINK_TIMEOUT;
             let delay = if !is_overdue && !self.is_isolated() {
                 (interval, schedule) = (MIN_JOIN_INTERVAL, None);
                 if is_unconnected {
@@ -139,9 +138,13 @@ impl Mesh {
     ) -> Option<()> {
         if identification.id == self.local_id() {
             let state = &mut *self.lock_state();
-            state.clearance.is_join_pending = false;
-            // The first box of a new mesh needs no witness.
-            (state.clearance).add_witnesses(&BTreeSet::new(), &state.records);
+            state.reconciler.gate.is_join_pending = false;
+            // The first box of a new mesh needs no synced peer.
+            (state.reconciler.gate).add_synced_peers(
+                &BTreeSet::new(),
+                &state.records,
+                Instant::now(),
+            );
             return None;
         }
         self.lock_state().is_joining = true;
@@ -169,7 +172,7 @@ impl Mesh {
         self.lock_state().has_lossy_join_path |= copy_count > 1;
         let _repetition = self.transport().repeat_packets(address, copy_count);
         if path_load != PathLoad::Overloaded {
-            self.lock_state().peer_search.record_join_peer(peer);
+            self.lock_state().reconcile(Message::Identified(peer));
         }
         // After a failure with copies, the path is measured again, because they may have congested it.
         let (call_count, policy) = match copy_count {
@@ -183,19 +186,18 @@ impl Mesh {
             }
         }
         result?;
-        self.lock_state().clearance.is_join_pending = false;
-        self.lock_state().peer_search.record_join(peer);
+        self.lock_state().reconcile(Message::Joined(peer));
         self.sample_members(peer, path_load).await;
         if copy_count > 1 {
             // The comparison of revocations needs the copies too.
-            let _ = timeout(SURVEY_DURATION, self.wait_for_respondent()).await;
+            let _ = timeout(SAMPLING_DURATION, self.wait_for_respondent()).await;
         }
         Some(())
     }
 
     /// Resolves once this box holds the revocations of a member.
     async fn wait_for_respondent(&self) {
-        while !self.lock_state().peer_search.has_respondent() {
+        while !self.lock_state().reconciler.search.has_respondent() {
             sleep(RESPONDENT_POLL_INTERVAL).await;
         }
     }
@@ -209,7 +211,7 @@ impl Mesh {
     ) -> Identification {
         let mut delay = FIRST_REIDENTIFICATION_DELAY;
         sleep(delay).await;
-        while current.copy_count == 1 && !self.lock_state().peer_search.has_respondent() {
+        while current.copy_count == 1 && !self.lock_state().reconciler.search.has_respondent() {
             let Some(next) = self.run_identify_round(address, schedule).await else {
                 continue;
             };
@@ -280,7 +282,7 @@ fn select_ip(state: &mut State, listed_ip: IpAddr, peer: NodeId, observed_ip: Ip
     }
     if get_rank(observed_ip) > get_rank(listed_ip)
         || state.records.members().len() <= 2
-        || state.peer_search.has_only_one_peer
+        || state.reconciler.search.has_only_one_peer
         || earlier_report.is_some_and(|(other, ip)| other != peer && ip == observed_ip)
     {
         return observed_ip;
@@ -289,9 +291,9 @@ fn select_ip(state: &mut State, listed_ip: IpAddr, peer: NodeId, observed_ip: Ip
     let other_links =
         (state.link_table.links.iter()).filter(|(id, link)| **id != peer && link.is_up());
     if earlier_report.is_none()
-        && let Some(witness) = other_links.map(|(id, _)| *id).choose(&mut state.rng)
+        && let Some(other_peer) = other_links.map(|(id, _)| *id).choose(&mut state.rng)
     {
-        state.schedule_sync(&witness);
+        state.schedule_sync(&other_peer);
     }
     listed_ip
 }

@@ -48,8 +48,6 @@ pub struct Link {
     pub is_selected_by_peer: bool,
     /// Consecutive requests that timed out. Nothing is pushed over a failed link.
     pub failure_count: u32,
-    /// Whether both ends had the same revocations at some time after the last one.
-    pub has_all_revocations: bool,
     /// Whether this box refused a request because it had not caught up.
     pub has_refused_request: bool,
     /// Whether the peer retains superseded records. `None` until a sync has shown it.
@@ -70,7 +68,6 @@ impl Link {
             selection_reason: None,
             is_selected_by_peer: false,
             failure_count: 0,
-            has_all_revocations: false,
             has_refused_request: false,
             retains_superseded: None,
             pending_ids: BTreeSet::new(),
@@ -118,7 +115,6 @@ pub struct LinkTable {
 impl LinkTable {
     /// Returns whether the candidates for links changed.
     pub fn set_nearby_peers(&mut self, peers: Vec<NodeId>) -> bool {
-        self.has_loaded_nearby_peers = true;
         let previous_peers = std::mem::replace(&mut self.nearby_peers, peers);
         !previous_peers
             .into_iter()
@@ -157,8 +153,8 @@ impl LinkTable {
     }
 
     /// Nearest first.
-    pub fn get_nearby_peers(&self) -> Vec<NodeId> {
-        self.nearby_peers.clone()
+    pub fn nearby_peers(&self) -> &[NodeId] {
+        &self.nearby_peers
     }
 
     pub fn is_selected(&self, peer: &NodeId) -> bool {
@@ -276,7 +272,7 @@ impl LinkTable {
         is_kept
     }
 
-    pub fn record_failure(&mut self, peer: &NodeId, has_revocation: bool, rng: &mut StdRng) {
+    pub fn record_failure(&mut self, peer: &NodeId, may_lack_revocation: bool, rng: &mut StdRng) {
         let factor = if self.is_distant(peer) {
             DISTANT_RETRY_FACTOR
         } else {
@@ -286,7 +282,7 @@ impl LinkTable {
             return;
         };
         let interval = MIN_RETRY_INTERVAL * (1 << link.failure_count.min(8));
-        let max_interval = if has_revocation && !link.has_all_revocations {
+        let max_interval = if may_lack_revocation {
             MAX_REVOCATION_RETRY_INTERVAL
         } else {
             MAX_RETRY_INTERVAL
@@ -309,7 +305,6 @@ impl LinkTable {
     /// Notes a new revocation, and retries the failed links soon.
     pub fn record_revocation(&mut self, rng: &mut StdRng) {
         for link in self.links.values_mut() {
-            link.has_all_revocations = false;
             if !link.is_up() {
                 let delay = add_jitter(MIN_RETRY_INTERVAL, rng);
                 advance_deadline(&mut link.sync_deadline, Instant::now() + delay);
@@ -317,17 +312,14 @@ impl LinkTable {
         }
     }
 
-    pub fn record_equal_revocations(&mut self, peer: &NodeId) {
-        if let Some(link) = self.links.get_mut(peer) {
-            link.has_all_revocations = true;
-        }
-    }
-
-    /// Pushes wait while their peer fails `is_cleared`.
-    pub fn get_next_deadline(&self, is_cleared: impl Fn(&NodeId) -> bool) -> Option<Instant> {
+    /// Pushes wait while their peer fails `may_serve_records`.
+    pub fn get_next_deadline(
+        &self,
+        may_serve_records: impl Fn(&NodeId) -> bool,
+    ) -> Option<Instant> {
         let get_deadlines = |(peer, link): (&NodeId, &Link)| {
             [
-                link.push_deadline.filter(|_| is_cleared(peer)),
+                link.push_deadline.filter(|_| may_serve_records(peer)),
                 link.sync_deadline.filter(|_| !link.is_syncing),
             ]
         };

@@ -5,25 +5,22 @@
 
 mod administration;
 mod broadcast;
-mod clearance;
 mod directory;
+mod driver;
 mod freshness;
 mod join;
 mod join_schedule;
 mod links;
 mod named_templates;
-mod peer_search;
 mod persistence;
 mod protocol;
 mod pull;
 mod push;
+mod reconcile;
 mod revocations;
-mod scheduler;
 mod server;
-mod spreading;
 mod state;
 mod superseded_sync;
-mod survey;
 mod sync;
 mod template_check;
 mod template_download;
@@ -50,6 +47,7 @@ pub use kvmesh_records::{
     NamedTemplateEntry, Operator, PublishedTemplate, REPLICA_COUNT, RecordError, Revision,
     RevisionId, SignedChange, TemplateEdit, TemplateHistory, TemplateRevision, Urgency, ViewScope,
 };
+use reconcile::Message;
 use state::State;
 
 /// After a power cut, the syncs of this many boxes saturate the channel that the summaries need.
@@ -126,14 +124,11 @@ impl Mesh {
         mesh.lock_state().schedule_link_selection();
         let datagrams = mesh.transport().receive_datagrams(Service::Records);
         platform.spawn(mesh.clone().serve_requests(datagrams));
-        platform.spawn(mesh.clone().run_scheduler());
+        platform.spawn(mesh.clone().run_driver());
         platform.spawn(mesh.clone().run_batcher());
         platform.spawn(mesh.clone().submit_withheld_records());
         platform.spawn(mesh.clone().keep_joined());
         platform.spawn(mesh.clone().retry_unread_segments());
-        platform.spawn(mesh.clone().find_peers());
-        platform.spawn(mesh.clone().spread_revocations());
-        platform.spawn(mesh.clone().catch_up_after_pauses());
         Ok(mesh)
     }
 
@@ -257,6 +252,9 @@ impl Mesh {
     /// Tells the mesh its reachable neighbors, nearest first. Records travel over a few of them.
     pub fn set_nearby_peers(&self, peers: Vec<NodeId>) {
         let mut state = self.lock_state();
+        if !std::mem::replace(&mut state.link_table.has_loaded_nearby_peers, true) {
+            state.reconcile(Message::NeighborsLoaded);
+        }
         if state.link_table.set_nearby_peers(peers) {
             state.schedule_link_selection();
         }
@@ -264,11 +262,19 @@ impl Mesh {
 
     /// Tells the mesh that `peer` restarted or is reachable again, so it may have missed records.
     pub fn report_peer_recovered(&self, peer: NodeId) {
-        self.lock_state().schedule_sync(&peer);
         // In a congested mesh, running peers seem to recover all the time.
-        if !self.transport().is_congested() && self.lock_state().records.has_revocations() {
-            self.start_revocation_comparison(peer);
+        let is_congested = self.transport().is_congested();
+        let mut state = self.lock_state();
+        state.schedule_sync(&peer);
+        if !is_congested {
+            state.reconcile(Message::Recovered(peer));
         }
+    }
+
+    /// Tells the mesh that `peer` is looking for neighbors. Until it has some, its few distant links
+    /// may all be down, and the dissemination of a revocation finds it only by chance.
+    pub fn report_searching_peer(&self, peer: NodeId) {
+        self.lock_state().reconcile(Message::Contact(peer));
     }
 
     /// Writes state that is otherwise saved lazily.

@@ -61,7 +61,7 @@ impl Mesh {
                 &mut state.save_deadline,
                 Instant::now() + SAVE_RETRY_INTERVAL,
             );
-            state.scheduler_wakeup.notify_one();
+            state.driver_wakeup.notify_one();
         }
         result
     }

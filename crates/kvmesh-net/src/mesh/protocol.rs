@@ -133,7 +133,7 @@ pub struct TemplateResponse {
     /// Whether the sender is running a check.
     pub is_checking: bool,
     pub member_count: u32,
-    /// Empty if the digests are equal. `None` until the sender has a witness.
+    /// Empty if the digests are equal. `None` until the sender has a synced peer.
     pub page: Option<ListResponse>,
 }
 
@@ -268,8 +268,8 @@ impl Mesh {
             }
         };
         let transport = self.transport();
-        let is_distant_survey =
-            is_distant && policy.attempt_count == 1 && self.lock_state().clearance.is_complete();
+        let is_distant_sample =
+            is_distant && policy.attempt_count == 1 && self.lock_state().reconciler.gate.is_open();
         let turn = if !policy.is_urgent {
             transport
                 .wait_for_turn(
@@ -277,8 +277,8 @@ impl Mesh {
                     self.select_background_priority(&peer, policy.is_expedited),
                 )
                 .await
-        } else if is_distant_survey && transport.was_recently_congested() {
-            // A survey takes congested relays for a partition, and would add to their queues.
+        } else if is_distant_sample && transport.was_recently_congested() {
+            // Peer sampling takes congested relays for a partition, and would add to their queues.
             self.wait_for_turn_briefly(peer).await?
         } else {
             transport.wait_for_turn(None, Priority::Revocation).await

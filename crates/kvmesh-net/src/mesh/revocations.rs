@@ -2,12 +2,11 @@
 //! packets, and a box answers even before it has caught up.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordKey};
+use tokio::time::Instant;
 
 use super::Mesh;
 use super::protocol::{
@@ -15,16 +14,8 @@ use super::protocol::{
 };
 use super::pull::MIN_RECORD_BYTES;
 use super::push::create_revocation_pushes;
+use super::reconcile::Message;
 use super::state::State;
-
-/// Per peer, for the comparisons that the peer's own messages cause.
-pub const COMPARISON_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 1.0,
-    refill_per_s: 0.25,
-};
-
-/// A box that joined before a revocation has found its neighbors this long after it.
-const RECENT_REVOCATION_PERIOD: Duration = Duration::from_secs(600);
 
 impl State {
     /// The revocations after `cursor`, preceded by this box's membership record. A joining box
@@ -45,7 +36,7 @@ impl State {
         cursor: Option<RecordKey>,
     ) -> ListResponse {
         if digest == self.records.compute_revocation_digest() {
-            self.link_table.record_equal_revocations(peer);
+            self.reconcile(Message::Acknowledged(*peer));
             return ListResponse::default();
         }
         ListResponse::create_page(self.iter_offered_revocations(cursor))
@@ -53,9 +44,16 @@ impl State {
 }
 
 impl Mesh {
+    pub(super) async fn compare_revocations(self, peer: NodeId) {
+        let request_time = Instant::now();
+        if self.exchange_revocations(peer).await.is_some() {
+            (self.lock_state()).reconcile(Message::Compared(peer, request_time));
+        }
+    }
+
     /// Downloads the revocations that only `peer` has, and offers it those that it lacks. Sends
     /// one request, and returns `None` if that or a download fails.
-    pub(super) async fn compare_revocations(&self, peer: NodeId) -> Option<()> {
+    async fn exchange_revocations(&self, peer: NodeId) -> Option<()> {
         let digest = self.lock_state().records.compute_revocation_digest();
         let create_request = |cursor| Request::ListRevocations { digest, cursor };
         let page: ListResponse = (self.call_peer(
@@ -67,21 +65,21 @@ impl Mesh {
         if page.announcements.is_empty() {
             let mut state = self.lock_state();
             if digest == state.records.compute_revocation_digest() {
-                state.link_table.record_equal_revocations(&peer);
+                state.reconcile(Message::Acknowledged(peer));
             }
-            state.peer_search.add_respondent(peer);
+            state.reconcile(Message::Downloaded(peer));
             return Some(());
         }
 
-        self.lock_state().clearance.download_count += 1;
+        self.lock_state().reconciler.gate.download_count += 1;
         let peer_ids = self
             .download_listing(peer, page, true, create_request)
             .await;
-        self.lock_state().clearance.download_count -= 1;
+        self.lock_state().reconciler.gate.download_count -= 1;
         let peer_ids = peer_ids?;
         let requests = {
             let mut state = self.lock_state();
-            state.peer_search.add_respondent(peer);
+            state.reconcile(Message::Downloaded(peer));
             if (state.records.iter_revocations(None)).all(|record| peer_ids.contains(&record.id)) {
                 return Some(());
             }
@@ -102,7 +100,7 @@ impl Mesh {
         peer: NodeId,
         announcements: &[Announcement],
     ) -> Option<()> {
-        let (missing, has_witness) = {
+        let (missing, has_synced_peer) = {
             let state = self.lock_state();
             let missing: Vec<_> = (announcements.iter())
                 .map(|announcement| (announcement.id, announcement.size_bytes as usize))
@@ -111,9 +109,9 @@ impl Mesh {
                         && state.needs_record(id)
                 })
                 .collect();
-            (missing, state.clearance.has_witness())
+            (missing, state.reconciler.gate.has_synced_peer())
         };
-        let policy = if has_witness {
+        let policy = if has_synced_peer {
             RetryPolicy::NORMAL.with_urgency(true)
         } else {
             RetryPolicy::PERSISTENT
@@ -124,24 +122,5 @@ impl Mesh {
             self.lock_state().receive_records(peer, &encoded);
         }
         Some(())
-    }
-
-    /// Tells the mesh that `peer` is looking for neighbors. Until it has some, its few distant links
-    /// may all be down, and the surveys of a new revocation find it only by chance.
-    pub fn report_searching_peer(&self, peer: NodeId) {
-        let revocation_time = self.lock_state().last_revocation_time;
-        if revocation_time.is_some_and(|time| time.elapsed() < RECENT_REVOCATION_PERIOD) {
-            self.start_revocation_comparison(peer);
-        }
-    }
-
-    /// Compares in the background, within [`COMPARISON_LIMIT`].
-    pub(super) fn start_revocation_comparison(&self, peer: NodeId) {
-        if self.lock_state().comparison_limiter.try_spend(peer, 1.0) {
-            let mesh = self.clone();
-            self.inner.platform.spawn(async move {
-                mesh.compare_revocations(peer).await;
-            });
-        }
     }
 }

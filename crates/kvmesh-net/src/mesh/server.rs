@@ -13,6 +13,7 @@ use super::protocol::{
     Announcement, CompareResponse, JoinResponse, ListResponse, MAX_CHUNK_BYTES, Request,
     decode_message, encode_message,
 };
+use super::reconcile::Message;
 use crate::transport::Datagram;
 
 /// With the longest labels, three membership records fit in one datagram.
@@ -49,7 +50,7 @@ impl Mesh {
         }
     }
 
-    /// Until `peer` is cleared, it gets only revocations and this box's membership record.
+    /// Until the gate is open to `peer`, it gets only revocations and this box's membership record.
     fn is_withheld(&self, peer: NodeId, request: &Request) -> bool {
         let state = self.lock_state();
         let is_public = |record: &Arc<Record>| {
@@ -57,7 +58,7 @@ impl Mesh {
             key.topic.is_revocation_topic()
                 || (key.topic, key.signer) == (Topic::Membership, state.local_id)
         };
-        !state.is_cleared(&peer)
+        !state.may_serve_records(&peer)
             && match request {
                 Request::Compare { .. }
                 | Request::List { .. }
@@ -81,8 +82,7 @@ impl Mesh {
         if let Some(link) = state.link_table.links.get_mut(&peer) {
             link.has_refused_request = true;
         }
-        drop(state);
-        self.start_revocation_comparison(peer);
+        state.reconcile(Message::Contact(peer));
     }
 
     fn handle_request(&self, peer: NodeId, request: Request) -> Vec<u8> {
@@ -131,15 +131,13 @@ impl Mesh {
                     bucket_digests.push(state.records.superseded().compute_digest().to_le_bytes());
                 }
                 // A sync can take minutes in a congested mesh, which a revocation cannot wait for.
-                let may_lack_revocation = !bucket_digests.is_empty()
-                    && state.records.has_revocations()
-                    && (state.link_table.links.get(&peer))
-                        .is_none_or(|link| !link.has_all_revocations);
+                state.reconcile(if bucket_digests.is_empty() {
+                    Message::Acknowledged(peer)
+                } else {
+                    Message::Contact(peer)
+                });
                 drop(state);
                 self.offer_tree(peer);
-                if may_lack_revocation {
-                    self.start_revocation_comparison(peer);
-                }
                 encode_message(&CompareResponse {
                     observed_address,
                     bucket_digests,
@@ -210,7 +208,7 @@ impl Mesh {
         let state = &mut *self.lock_state();
         let members = state.records.get_member_list();
         let local_id = state.local_id;
-        let sample_count = if state.is_cleared(&joining_peer) {
+        let sample_count = if state.may_serve_records(&joining_peer) {
             JOIN_SAMPLE_COUNT
         } else {
             1

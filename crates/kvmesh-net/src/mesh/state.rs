@@ -16,13 +16,11 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::broadcast::BroadcastState;
-use super::clearance::Clearance;
 use super::freshness::Freshness;
 use super::links::{Link, LinkTable};
-use super::peer_search::PeerSearch;
 use super::pull::{EXPEDITED_LIMIT, PullQueue};
 use super::push::BurstDetector;
-use super::revocations::COMPARISON_LIMIT;
+use super::reconcile::{Context, Message, Reconciler};
 use super::{MeshChange, MeshConfig};
 use crate::rate_limiter::RateLimiter;
 use crate::timing::{add_jitter, advance_deadline};
@@ -51,23 +49,17 @@ pub struct State {
     pub unsaved_ids: BTreeSet<RecordId>,
     pub save_deadline: Option<Instant>,
     pub selection_deadline: Option<Instant>,
-    pub clearance: Clearance,
+    pub reconciler: Reconciler,
     pub freshness: Freshness,
-    pub peer_search: PeerSearch,
     pub expedited_limiter: RateLimiter,
-    pub comparison_limiter: RateLimiter<NodeId>,
-    /// Wakes the task that spreads a new revocation.
-    pub revocation_wakeup: Arc<Notify>,
     /// Wakes the task that acts on the deadlines.
-    pub scheduler_wakeup: Arc<Notify>,
+    pub driver_wakeup: Arc<Notify>,
     pub subscribers: Vec<mpsc::UnboundedSender<MeshChange>>,
     /// Peers that lost their membership and may still have a session.
     pub removed_peers: Vec<NodeId>,
     /// The invitations of peers that were authorized by certificate and are not listed yet.
     pub unlisted_peers: BTreeMap<NodeId, PublicKey>,
     deferred_records: VecDeque<Arc<Record>>,
-    /// When this process last accepted a new revocation or invitation closure.
-    pub last_revocation_time: Option<Instant>,
     /// When this process last learned of a new member.
     pub last_growth_time: Option<Instant>,
     pub admission: Admission,
@@ -78,7 +70,7 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(config: &MeshConfig, stored_records: &[Arc<Record>], rng: StdRng) -> Self {
+    pub fn new(config: &MeshConfig, stored_records: &[Arc<Record>], mut rng: StdRng) -> Self {
         let credentials = config.credentials.clone();
         let records = RecordSet::from_stored(credentials.operator, stored_records);
         let local_id = credentials.key_pair.public_key();
@@ -86,6 +78,13 @@ impl State {
             !config.join_addresses.is_empty() && records.members().keys().all(|id| *id == local_id);
         Self {
             own_records: OwnRecords::new(credentials, &records),
+            reconciler: Reconciler::new(
+                Instant::now(),
+                local_id,
+                records.members().len(),
+                is_join_pending,
+                &mut rng,
+            ),
             local_id,
             records,
             link_table: LinkTable::default(),
@@ -97,18 +96,13 @@ impl State {
             unsaved_ids: BTreeSet::new(),
             save_deadline: None,
             selection_deadline: None,
-            clearance: Clearance::new(local_id, is_join_pending),
             freshness: Freshness::new(),
-            peer_search: PeerSearch::new(),
             expedited_limiter: RateLimiter::new(EXPEDITED_LIMIT),
-            comparison_limiter: RateLimiter::new(COMPARISON_LIMIT),
-            revocation_wakeup: Arc::default(),
-            scheduler_wakeup: Arc::default(),
+            driver_wakeup: Arc::default(),
             subscribers: Vec::new(),
             removed_peers: Vec::new(),
             unlisted_peers: BTreeMap::new(),
             deferred_records: VecDeque::new(),
-            last_revocation_time: None,
             last_growth_time: None,
             admission: Admission::default(),
             unconfirmed_address: None,
@@ -218,7 +212,7 @@ impl State {
         if !self.register_for_broadcast(record, &removed_records) {
             self.schedule_push(record, holders, !removed_records.is_empty());
         }
-        self.scheduler_wakeup.notify_one();
+        self.driver_wakeup.notify_one();
         match &record.content {
             Content::Membership(member) => {
                 if removed_records.is_empty() {
@@ -237,7 +231,7 @@ impl State {
             Content::TemplateHistory(_) | Content::NamedTemplate(_) => {}
             Content::Revocation(_) | Content::InvitationClosure(_) => {
                 self.link_table.record_revocation(&mut self.rng);
-                self.revocation_wakeup.notify_one();
+                self.reconcile(Message::NewRevocation);
                 for (peer, invitation) in self.unlisted_peers.clone() {
                     if !self.records.is_admitted(&peer, &invitation) {
                         self.remove_peer(peer);
@@ -250,7 +244,7 @@ impl State {
 
     /// Requests to the old address of `member` may have failed, and must not wait for their retry.
     fn record_new_address(&mut self, member: NodeId) {
-        self.peer_search.record_new_address(member);
+        self.reconcile(Message::NewAddress(member));
         if (self.link_table.links.get(&member)).is_some_and(|link| !link.is_up()) {
             self.schedule_sync(&member);
         }
@@ -280,19 +274,19 @@ impl State {
         if self.selection_deadline.is_none() {
             self.selection_deadline =
                 Some(Instant::now() + add_jitter(LINK_SELECTION_DELAY, &mut self.rng));
-            self.scheduler_wakeup.notify_one();
+            self.driver_wakeup.notify_one();
         }
     }
 
     pub fn select_links_now(&mut self) {
         self.selection_deadline = Some(Instant::now());
-        self.scheduler_wakeup.notify_one();
+        self.driver_wakeup.notify_one();
     }
 
     pub fn schedule_sync(&mut self, peer: &NodeId) {
         if let Some(link) = self.link_table.links.get_mut(peer) {
             link.sync_deadline = Some(Instant::now());
-            self.scheduler_wakeup.notify_one();
+            self.driver_wakeup.notify_one();
         }
     }
 
@@ -317,21 +311,43 @@ impl State {
 
     pub fn record_failure(&mut self, peer: &NodeId) {
         let was_up = self.link_table.links.get(peer).is_some_and(Link::is_up);
-        let has_revocation = self.records.has_revocations();
-        (self.link_table).record_failure(peer, has_revocation, &mut self.rng);
+        let may_lack_revocation =
+            self.records.has_revocations() && !self.reconciler.has_acknowledged(peer);
+        (self.link_table).record_failure(peer, may_lack_revocation, &mut self.rng);
         // A running peer refuses a sync until it has caught up, and a congested one drops it.
         let peers = &self.link_table.peers;
         if was_up && !peers.get_status(peer).was_heard_within(LINK_LOSS_SILENCE) {
             peers.record_timeout(*peer);
         }
         if was_up && self.link_table.is_silent(LINK_LOSS_SILENCE) {
-            self.peer_search.record_link_loss();
+            self.reconcile(Message::LinksLost);
         }
         self.select_links_now();
     }
 
+    pub fn reconcile(&mut self, message: Message) {
+        let (reconciler, mut context) = self.split_reconciler();
+        reconciler.handle_message(message, &mut context);
+        self.driver_wakeup.notify_one();
+    }
+
+    /// The driver adds what it knows to the context before a timeout.
+    pub fn split_reconciler(&mut self) -> (&mut Reconciler, Context<'_>) {
+        let context = Context {
+            now: Instant::now(),
+            local_id: self.local_id,
+            records: &self.records,
+            peers: &self.link_table.peers,
+            neighbors: self.link_table.nearby_peers(),
+            rng: &mut self.rng,
+            is_congested: false,
+            is_catching_up: self.is_joining,
+        };
+        (&mut self.reconciler, context)
+    }
+
     /// Whether `peer` gets records other than revocations.
-    pub fn is_cleared(&self, peer: &NodeId) -> bool {
-        self.clearance.is_cleared(peer, &self.records)
+    pub fn may_serve_records(&self, peer: &NodeId) -> bool {
+        self.reconciler.gate.is_open_to(peer, &self.records)
     }
 }

@@ -65,7 +65,7 @@ impl Mesh {
         for id in missing_ids {
             state.queue_push(&peer, id, Duration::ZERO);
         }
-        state.scheduler_wakeup.notify_one();
+        state.driver_wakeup.notify_one();
         Some(())
     }
 }

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Mesh;
 use super::protocol::{CompareResponse, ListResponse, Request, RetryPolicy};
+use super::reconcile::Message;
 
 /// Bounds the memory and the requests of one sync, at about 60,000 records.
 pub const MAX_PAGE_COUNT: usize = 512;
@@ -24,7 +25,7 @@ impl Mesh {
         let mut state = self.lock_state();
         state.has_synced = true;
         (state.freshness.first_sync_time).get_or_insert_with(Instant::now);
-        state.peer_search.record_sync(peer);
+        state.reconcile(Message::Synced(peer));
         Some(())
     }
 
@@ -78,7 +79,7 @@ impl Mesh {
         for id in missing_ids {
             state.queue_push(&peer, id, Duration::ZERO);
         }
-        state.scheduler_wakeup.notify_one();
+        state.driver_wakeup.notify_one();
         Some(())
     }
 
@@ -135,14 +136,14 @@ impl Mesh {
         let mut state = self.lock_state();
         state.record_contact(&peer);
         if response.bucket_digests.is_empty() {
-            state.link_table.record_equal_revocations(&peer);
+            state.reconcile(Message::Acknowledged(peer));
         } else if let Some(link) = state.link_table.links.get_mut(&peer) {
             link.retains_superseded = Some(response.bucket_digests.len() > BUCKET_COUNT);
         }
         let mut digests = response.bucket_digests;
         // The total digest of a peer before 0.5.0 omits the superseded records.
         if digests == state.records.bucket_digests().map(u64::to_le_bytes) {
-            state.link_table.record_equal_revocations(&peer);
+            state.reconcile(Message::Acknowledged(peer));
             digests.clear();
         }
         Some(digests)

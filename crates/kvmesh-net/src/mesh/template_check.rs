@@ -44,7 +44,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Between two queries of a coordinator that will report the end of its check, unless it fails.
 const COORDINATOR_POLL_INTERVAL: Duration = Duration::from_secs(4);
-/// A starting peer withholds its templates until it has a witness, and may never get one.
+/// A starting peer withholds its templates until it has a synced peer, and may never get one.
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Until then, a check that has enough reports still waits for its downloads.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -147,7 +147,7 @@ impl TemplateCheck<'_> {
     /// In ID order.
     fn list_neighbors(&self) -> Vec<NodeId> {
         let state = self.mesh.lock_state();
-        let mut neighbors = state.link_table.get_nearby_peers();
+        let mut neighbors = state.link_table.nearby_peers().to_vec();
         neighbors.retain(|id| state.records.members().contains_key(id));
         neighbors.sort();
         neighbors
@@ -202,7 +202,7 @@ impl TemplateCheck<'_> {
         let state = self.mesh.lock_state();
         let iter_reports = || peers.values().filter_map(|peer| peer.report);
         let lists_all_members = state.has_synced
-            || (!state.clearance.has_yet_to_join(&state.records)
+            || (!state.reconciler.gate.has_yet_to_join(&state.records)
                 && iter_reports().all(|report| report.member_count <= members.len() + 1));
         let has_report = |id| peers.get(id).is_some_and(|peer| peer.report.is_some());
         let has_queried_all =

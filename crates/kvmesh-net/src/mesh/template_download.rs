@@ -61,7 +61,7 @@ impl TemplateDownloader {
             }
         };
         let download = async {
-            let is_neighbor = (mesh.lock_state().link_table.get_nearby_peers()).contains(&peer);
+            let is_neighbor = (mesh.lock_state().link_table.nearby_peers()).contains(&peer);
             let _guard = timeout(LOCK_TIMEOUT, self.locks[usize::from(is_neighbor)].lock()).await;
             if is_missing() {
                 mesh.download_urgently(peer, announcement).await?;

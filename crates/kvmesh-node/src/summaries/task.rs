@@ -154,7 +154,7 @@ impl SyncTask {
         self.publication_time = None;
         self.replica.lock().local.publish();
         // Until then, the transport would drop every summary.
-        self.mesh.wait_for_witness().await;
+        self.mesh.wait_for_synced_peer().await;
         let mut resumptions = self.mesh.transport().subscribe_to_resumptions();
         let mut next_turn = None;
         loop {

@@ -182,7 +182,7 @@ impl Mesh {
                 }
             }
         }
-        state.scheduler_wakeup.notify_one();
+        state.driver_wakeup.notify_one();
     }
 
     /// Boxes before 0.5.0 are not in the tree.
@@ -192,7 +192,7 @@ impl Mesh {
             for id in ids {
                 state.queue_push(&peer, *id, Duration::ZERO);
             }
-            state.scheduler_wakeup.notify_one();
+            state.driver_wakeup.notify_one();
         }
     }
 
@@ -235,7 +235,7 @@ impl Mesh {
         batch: &RelayedBatch,
         needs_response: bool,
     ) -> Option<()> {
-        self.lock_state().is_cleared(&peer).then_some(())?;
+        self.lock_state().may_serve_records(&peer).then_some(())?;
         let sender_status = self.lock_state().get_tree(epoch)?.get_status();
         let chunks = batch.compressed.chunks(CHUNK_BYTES);
         let chunk_count = chunks.len() as u8;

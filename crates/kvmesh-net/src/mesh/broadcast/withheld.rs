@@ -146,7 +146,7 @@ impl Mesh {
         let state = self.lock_state();
         !has_legacy_link
             && state.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT
-            && state.clearance.is_complete()
+            && state.reconciler.gate.is_open()
             && (state.broadcast.batcher_failure_time)
                 .is_none_or(|time| time.elapsed() > BATCHER_RETRY_INTERVAL)
     }
@@ -308,7 +308,7 @@ impl State {
             .collect();
         for record in records {
             self.schedule_push(&record, &[], false);
-            self.scheduler_wakeup.notify_one();
+            self.driver_wakeup.notify_one();
         }
     }
 }

@@ -1,4 +1,5 @@
-//! Acts on the deadlines in [`State`]: selects links, pushes, syncs and saves.
+//! The driver: passes the time and the transport's events to [`State`], and starts the requests and
+//! saves that are due.
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tokio::time::Instant;
 use super::Mesh;
 use super::protocol::{Request, RetryPolicy};
 use super::push::{Push, create_pushes};
+use super::reconcile::{Message, Transmit};
 use super::state::State;
 use crate::timing::{add_jitter, take_expired};
 use crate::transport::PeerChange;
@@ -21,28 +23,36 @@ enum Action {
     Push(NodeId, Push),
     Unlink(NodeId),
     Sync(NodeId, RetryPolicy),
+    Reconcile(Transmit),
     Disconnect(NodeId),
     Save,
 }
 
 impl Mesh {
-    pub(super) async fn run_scheduler(self) {
-        let wakeup = self.lock_state().scheduler_wakeup.clone();
+    pub(super) async fn run_driver(self) {
+        let wakeup = self.lock_state().driver_wakeup.clone();
         let mut peer_changes = self.transport().peers().subscribe();
+        let mut resumptions = self.transport().subscribe_to_resumptions();
         let mut repair_time =
             Instant::now() + add_jitter(REPAIR_INTERVAL, &mut self.lock_state().rng);
         loop {
+            let is_congested = self.transport().is_congested();
             let (actions, next_deadline) = {
                 let state = &mut *self.lock_state();
                 if repair_time <= Instant::now() {
                     repair_time = Instant::now() + add_jitter(REPAIR_INTERVAL, &mut state.rng);
                     schedule_repair(state);
                 }
+                let (reconciler, mut context) = state.split_reconciler();
+                context.is_congested = is_congested;
+                context.is_catching_up |= self.inner.sync_lock.try_lock().is_err();
+                reconciler.handle_timeout(&mut context);
                 let actions = collect_due_actions(state);
                 let deadlines = [
                     state
                         .link_table
-                        .get_next_deadline(|peer| state.is_cleared(peer)),
+                        .get_next_deadline(|peer| state.may_serve_records(peer)),
+                    state.reconciler.poll_timeout(),
                     state.selection_deadline,
                     state.save_deadline,
                 ];
@@ -59,6 +69,7 @@ impl Mesh {
             }
             tokio::select! {
                 biased;
+                Ok(()) = resumptions.changed() => self.handle_resumption(),
                 Some(change) = peer_changes.recv() => {
                     if let PeerChange::Recovered(peer) = change {
                         self.report_peer_recovered(peer);
@@ -70,19 +81,15 @@ impl Mesh {
     }
 
     /// The links stopped pushing during a pause, and would retry only minutes later.
-    pub(super) async fn catch_up_after_pauses(self) {
-        let mut resumptions = self.transport().subscribe_to_resumptions();
-        while resumptions.changed().await.is_ok() {
-            self.expect_congestion();
-            let mut state = self.lock_state();
-            for link in state.link_table.links.values_mut() {
-                link.sync_deadline = Some(Instant::now());
-            }
-            state.peer_search.record_link_loss();
-            state.freshness.record_pause();
-            state.freshness.first_sync_time = None;
-            state.scheduler_wakeup.notify_one();
+    fn handle_resumption(&self) {
+        self.expect_congestion();
+        let mut state = self.lock_state();
+        for link in state.link_table.links.values_mut() {
+            link.sync_deadline = Some(Instant::now());
         }
+        state.reconcile(Message::LinksLost);
+        state.freshness.record_pause();
+        state.freshness.first_sync_time = None;
     }
 
     fn start_action(&self, action: Action) {
@@ -96,13 +103,22 @@ impl Mesh {
             }
             Action::Unlink(peer) => self.send_request(peer, &Request::Unlink),
             Action::Sync(peer, policy) => platform.spawn(mesh.sync_link(peer, policy)),
+            Action::Reconcile(transmit) => platform.spawn(async move {
+                match transmit {
+                    Transmit::CompareRevocations(peer) => mesh.compare_revocations(peer).await,
+                    Transmit::Sync(peer) => _ = mesh.sync_with_peer(peer, RetryPolicy::PROBE).await,
+                    Transmit::ExchangeAddresses(peer) => {
+                        _ = mesh.request_join(peer, RetryPolicy::NORMAL).await
+                    }
+                }
+            }),
             Action::Disconnect(peer) => self.transport().disconnect_peer(&peer),
             Action::Save => platform.spawn(async move { mesh.flush().await }),
         }
     }
 
     async fn push_reliably(self, peer: NodeId, push: Push) {
-        // The survey of `spreading` also carries a revocation over distant links, with fewer packets.
+        // The dissemination also carries a revocation over distant links, with fewer packets.
         let is_urgent = push.has_revocation && !self.lock_state().link_table.is_distant(&peer);
         let policy = RetryPolicy::NORMAL.with_urgency(is_urgent);
         for request in push.requests {
@@ -123,7 +139,7 @@ impl Mesh {
         if result.is_none() {
             state.record_failure(&peer);
         }
-        state.scheduler_wakeup.notify_one();
+        state.driver_wakeup.notify_one();
     }
 }
 
@@ -146,6 +162,7 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
         .drain(..)
         .map(Action::Disconnect)
         .collect();
+    actions.extend(std::iter::from_fn(|| state.reconciler.poll_transmit()).map(Action::Reconcile));
     if take_expired(&mut state.save_deadline, now) {
         actions.push(Action::Save);
     }
@@ -166,8 +183,8 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
     let links = state.link_table.links.values();
     let link_count = links.filter(|link| link.is_up()).count();
     for (&peer, link) in &mut state.link_table.links {
-        let is_cleared = state.clearance.is_cleared(&peer, &state.records);
-        if is_cleared && std::mem::take(&mut link.has_refused_request) {
+        let may_serve_records = state.reconciler.gate.is_open_to(&peer, &state.records);
+        if may_serve_records && std::mem::take(&mut link.has_refused_request) {
             link.sync_deadline = Some(now);
         }
         if !link.is_syncing && take_expired(&mut link.sync_deadline, now) {
@@ -181,7 +198,7 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
                 },
             ));
         }
-        if is_cleared && take_expired(&mut link.push_deadline, now) {
+        if may_serve_records && take_expired(&mut link.push_deadline, now) {
             let pushes = create_pushes(
                 link,
                 state.link_table.peers.get_status(&peer),

@@ -1,7 +1,8 @@
-//! Which peers a box serves after a start. No I/O happens here.
+//! Which peers a box serves after a start.
 //!
 //! A box cannot tell that its disk is old and lacks a revocation. It therefore serves a peer only
-//! once it holds all revocations of a witness other than that peer. See journal/revocation.md.
+//! once it holds all revocations of a *synced peer* other than that peer.
+//! See journal/revocation.md.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,38 +13,38 @@ use tokio::time::Instant;
 
 use crate::transport::Service;
 
-/// With two, every peer has a witness other than itself.
-pub const WITNESS_COUNT: usize = 2;
-/// After this time a box without a witness sends its summary, because two connected neighbors owe
-/// each other their catalogs within 30 s even if they reach no third box.
+/// With two, every peer has a synced peer other than itself.
+pub const SYNCED_PEER_COUNT: usize = 2;
+/// After this time a box without a synced peer sends its summary, because two connected neighbors
+/// owe each other their catalogs within 30 s even if they reach no third box.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub struct Clearance {
+pub struct RevocationSyncGate {
     local_id: NodeId,
     pub start_time: Instant,
     /// Whether this box started without other members, and no join address has responded since.
     pub is_join_pending: bool,
     /// The comparisons that are downloading a revocation, which may be that of a served peer.
     pub download_count: usize,
-    witnesses: BTreeSet<NodeId>,
-    is_complete: bool,
+    synced_peers: BTreeSet<NodeId>,
+    is_open: bool,
 }
 
-impl Clearance {
-    pub fn new(local_id: NodeId, is_join_pending: bool) -> Self {
+impl RevocationSyncGate {
+    pub fn new(start_time: Instant, local_id: NodeId, is_join_pending: bool) -> Self {
         Self {
             local_id,
-            start_time: Instant::now(),
+            start_time,
             is_join_pending,
             download_count: 0,
-            witnesses: BTreeSet::new(),
-            is_complete: false,
+            synced_peers: BTreeSet::new(),
+            is_open: false,
         }
     }
 
     /// Whether this box serves every member, for the rest of the process.
-    pub fn is_complete(&self) -> bool {
-        self.is_complete
+    pub fn is_open(&self) -> bool {
+        self.is_open
     }
 
     /// A box that has yet to join lists no other member, but is not alone. The last box of a mesh
@@ -52,38 +53,49 @@ impl Clearance {
         self.is_join_pending && !records.has_revocations()
     }
 
-    pub fn has_witness(&self) -> bool {
-        !self.witnesses.is_empty()
+    pub fn has_synced_peer(&self) -> bool {
+        !self.synced_peers.is_empty()
     }
 
-    pub fn is_overdue(&self) -> bool {
-        self.start_time.elapsed() >= CATCH_UP_TIMEOUT
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        now >= self.start_time + CATCH_UP_TIMEOUT
     }
 
     /// Accepts `peers`, all of whose revocations are in `records`, unless a download is running.
     /// A dishonest peer can prolong a download, so that exception ends with [`CATCH_UP_TIMEOUT`].
-    pub fn add_witnesses(&mut self, peers: &BTreeSet<NodeId>, records: &RecordSet) {
-        if self.is_complete || (self.download_count > 0 && !self.is_overdue()) {
+    pub fn add_synced_peers(
+        &mut self,
+        peers: &BTreeSet<NodeId>,
+        records: &RecordSet,
+        now: Instant,
+    ) {
+        if self.is_open || (self.download_count > 0 && !self.is_overdue(now)) {
             return;
         }
-        self.witnesses.extend(peers);
-        self.is_complete = self.witnesses.len() >= WITNESS_COUNT
-            || self.lists_only(records, |id| self.witnesses.contains(id));
+        self.synced_peers.extend(peers);
+        self.is_open = self.synced_peers.len() >= SYNCED_PEER_COUNT
+            || self.lists_only(records, |id| self.synced_peers.contains(id));
     }
 
     /// Whether `peer` gets records other than revocations, blocks, texts and hints.
-    pub fn is_cleared(&self, peer: &NodeId, records: &RecordSet) -> bool {
-        self.is_complete
-            || self.witnesses.iter().any(|witness| witness != peer)
+    pub fn is_open_to(&self, peer: &NodeId, records: &RecordSet) -> bool {
+        self.is_open
+            || self.synced_peers.iter().any(|other| other != peer)
             || self.lists_only(records, |id| id == peer)
     }
 
-    pub fn may_serve(&self, peer: &NodeId, service: Service, records: &RecordSet) -> bool {
+    pub fn may_serve(
+        &self,
+        peer: &NodeId,
+        service: Service,
+        records: &RecordSet,
+        now: Instant,
+    ) -> bool {
         match service {
             // The mesh filters its own messages, and neighbor discovery carries only distances.
             Service::Records | Service::Neighbors => true,
-            Service::Summaries if self.is_overdue() => true,
-            _ => self.is_cleared(peer, records),
+            Service::Summaries if self.is_overdue(now) => true,
+            _ => self.is_open_to(peer, records),
         }
     }
 

@@ -1,0 +1,147 @@
+//! Decides with whom a box compares revocations, and whom it may serve. It performs no I/O and reads
+//! no clock: the driver passes in messages and the time, and starts the transmits.
+//!
+//! One rule covers every peer that this box hears from: on contact, compare unless the peer has
+//! acknowledged the current revocations. Silent peers are found by [`sampling`], after a start or a
+//! loss of links ([`search`]) and after a new revocation ([`dissemination`]).
+//! See journal/control-plane.md.
+
+mod dissemination;
+mod gate;
+mod sampling;
+mod search;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+use rand::rngs::StdRng;
+use tokio::time::Instant;
+
+use dissemination::Dissemination;
+use gate::RevocationSyncGate;
+pub use sampling::{Context, SAMPLING_DURATION, Transmit};
+pub use search::MAX_SMALL_MESH_MEMBER_COUNT;
+use search::PeerSearch;
+
+/// Between two comparisons that the messages of one peer cause.
+const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Message {
+    /// The peer asked for records or looked for neighbors.
+    Contact(NodeId),
+    /// The peer is back after an outage or a restart, perhaps with an old disk.
+    Recovered(NodeId),
+    /// The peer has the same revocations as this box.
+    Acknowledged(NodeId),
+    /// This box holds all revocations of the peer.
+    Downloaded(NodeId),
+    /// The peer also holds those of this box. The comparison began at this time.
+    Compared(NodeId, Instant),
+    /// This box holds all records of the peer.
+    Synced(NodeId),
+    NewRevocation,
+    NewAddress(NodeId),
+    /// The peer is at a join address.
+    Identified(NodeId),
+    Joined(NodeId),
+    NeighborsLoaded,
+    /// All links have failed, or this process was paused.
+    LinksLost,
+}
+
+pub struct Reconciler {
+    pub gate: RevocationSyncGate,
+    pub search: PeerSearch,
+    dissemination: Dissemination,
+    /// The peers that had the same revocations as this box at some time after the last one.
+    acknowledged_peers: BTreeSet<NodeId>,
+    /// Of the recent comparisons that contacts caused.
+    comparison_times: BTreeMap<NodeId, Instant>,
+    transmits: VecDeque<Transmit>,
+}
+
+impl Reconciler {
+    pub fn new(
+        now: Instant,
+        local_id: NodeId,
+        member_count: usize,
+        is_join_pending: bool,
+        rng: &mut StdRng,
+    ) -> Self {
+        Self {
+            gate: RevocationSyncGate::new(now, local_id, is_join_pending),
+            search: PeerSearch::new(now, member_count, rng),
+            dissemination: Dissemination::default(),
+            acknowledged_peers: BTreeSet::new(),
+            comparison_times: BTreeMap::new(),
+            transmits: VecDeque::new(),
+        }
+    }
+
+    pub fn has_acknowledged(&self, peer: &NodeId) -> bool {
+        self.acknowledged_peers.contains(peer)
+    }
+
+    pub fn handle_message(&mut self, message: Message, context: &mut Context) {
+        let now = context.now;
+        match message {
+            Message::Contact(peer) => self.handle_contact(peer, context),
+            Message::Recovered(peer) => {
+                self.acknowledged_peers.remove(&peer);
+                self.handle_contact(peer, context);
+            }
+            Message::Acknowledged(peer) => _ = self.acknowledged_peers.insert(peer),
+            Message::Downloaded(peer) => self.search.add_respondent(peer),
+            Message::Compared(peer, request_time) => {
+                self.search.record_comparison(peer, request_time, now);
+                if let Some(sampling) = &mut self.dissemination.sampling {
+                    sampling.record_response(peer, request_time, now);
+                }
+            }
+            Message::Synced(peer) => self.search.record_sync(peer),
+            Message::NewRevocation => {
+                self.acknowledged_peers.clear();
+                self.dissemination.schedule(context);
+            }
+            Message::NewAddress(peer) => self.search.record_new_address(peer),
+            Message::Identified(peer) => self.search.record_join_peer(peer, now),
+            Message::Joined(peer) => {
+                self.gate.is_join_pending = false;
+                self.search.record_join(peer, now);
+            }
+            Message::NeighborsLoaded => self.search.record_loaded_neighbors(now),
+            Message::LinksLost => self.search.record_link_loss(now),
+        }
+    }
+
+    fn handle_contact(&mut self, peer: NodeId, context: &Context) {
+        let is_needed = (context.records.has_revocations() && !self.has_acknowledged(&peer))
+            || (!self.gate.is_open_to(&peer, context.records) && !self.search.is_respondent(&peer));
+        (self.comparison_times).retain(|_, time| context.now < *time + MIN_COMPARISON_INTERVAL);
+        if is_needed && !self.comparison_times.contains_key(&peer) {
+            self.comparison_times.insert(peer, context.now);
+            self.transmits.push_back(Transmit::CompareRevocations(peer));
+        }
+    }
+
+    /// When [`Self::handle_timeout`] is due.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let deadlines = [
+            self.search.poll_timeout(),
+            self.dissemination.poll_timeout(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        let is_downloading = self.gate.download_count > 0;
+        (self.transmits).extend(self.search.handle_timeout(&mut self.gate, context));
+        (self.transmits).extend(self.dissemination.handle_timeout(is_downloading, context));
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.transmits.pop_front()
+    }
+}
