@@ -137,7 +137,7 @@ BUGS = [
         "revocations not passed on",
         "revocation_delay",
         "kvmesh-net/src/mesh/state.rs",
-        "self.cancel_push(&peer, &record.id);",
+        "self.link_table.cancel_push(&peer, &record.id);",
         "ORIGINAL if record.header.key.topic == Topic::Revocation && IS_PLANTED { continue; }",
     ),
     Bug(
@@ -158,7 +158,7 @@ BUGS = [
     Bug(
         "loaded records count as durable",
         "confirmed_change",
-        "kvmesh-net/src/mesh/mod.rs",
+        "kvmesh-net/src/mesh/start.rs",
         "(!state.unsaved_ids.is_empty()).then(Instant::now);",
         "ORIGINAL if IS_PLANTED { state.unsaved_ids.clear(); }",
     ),

@@ -13,8 +13,9 @@ use kvmesh_records::{
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Mesh;
-use super::protocol::{Request, RetryPolicy};
+use super::calls::RetryPolicy;
+use super::handle::Mesh;
+use super::protocol::Request;
 
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long one peer may take to download and save a change before another is asked.
@@ -75,9 +76,9 @@ impl Mesh {
         }
         let may_withhold = self.may_withhold_records();
         for record in &records {
-            let mut state = self.lock_state();
+            let state = &mut *self.lock_state();
             if may_withhold {
-                state.withhold_new_record(record);
+                state.broadcast.withhold_new_record(record, &state.records);
             }
             match state.insert(record, &[]) {
                 Ok(()) | Err(InsertError::Outdated) => {}
@@ -122,7 +123,10 @@ impl Mesh {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
         let mut interval = POLL_INTERVAL;
         for record in records {
-            let request = self.lock_state().create_withheld_confirmation(record);
+            let request = self
+                .lock_state()
+                .broadcast
+                .create_withheld_confirmation(record);
             let request = match request {
                 Some(request) if self.transport().is_legacy_peer(&peer) == Some(false) => {
                     request.into()

@@ -7,8 +7,9 @@ use kvmesh_core::identity::NodeId;
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
-use super::Mesh;
-use super::protocol::{Request, RetryPolicy};
+use super::calls::RetryPolicy;
+use super::handle::Mesh;
+use super::protocol::Request;
 use super::push::{Push, create_pushes};
 use super::reconcile::{Message, Transmit};
 use super::state::State;
@@ -168,7 +169,7 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
     }
     if take_expired(&mut state.selection_deadline, now) && !state.is_joining {
         let members = state.records.get_member_list();
-        let is_list_growing = state.is_member_list_growing();
+        let is_list_growing = state.link_table.is_member_list_growing(members.len());
         if is_list_growing {
             state.schedule_link_selection();
         }

@@ -1,26 +1,17 @@
-//! Whether this box may lack a published template, after a start or a pause, and the wait of a
-//! request that inserts one. See journal/template-freshness.md.
+//! Whether this box may lack a published template, after a start or a pause.
+//! No I/O happens here. See journal/template-freshness.md.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::Topic;
-use tokio::time::{Instant, sleep};
-
-use super::Mesh;
-use super::protocol::{
-    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, encode_message,
-};
-use super::state::State;
-use crate::rate_limiter::RateLimiter;
-use crate::transport::Service;
+use kvmesh_platform::rate_limiter::RateLimiter;
+use tokio::time::Instant;
 
 /// This long after its first sync, the links of a box have brought it what the mesh holds.
-const CONVERGENCE_PERIOD: Duration = Duration::from_secs(60);
+pub const CONVERGENCE_PERIOD: Duration = Duration::from_secs(60);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A push takes about as long to reach a running box.
 pub const MIN_PAUSE: Duration = Duration::from_millis(750);
 /// Per peer, for the checks that it delegates to this box.
@@ -45,17 +36,17 @@ pub enum CheckResult {
 
 pub struct Freshness {
     /// The start, or the end of a pause or of an isolation, unless a check has covered it.
-    required_time: Option<Instant>,
+    pub required_time: Option<Instant>,
     /// Whether the last check heard no member.
-    is_isolated: bool,
-    verified_time: Option<Instant>,
+    pub is_isolated: bool,
+    pub verified_time: Option<Instant>,
     /// Of the first sync since the start, or since the last pause that broke the links.
     pub first_sync_time: Option<Instant>,
-    heartbeat_time: Option<Instant>,
-    running_check: Option<CheckTimes>,
-    delegation_limiter: RateLimiter<NodeId>,
+    pub heartbeat_time: Option<Instant>,
+    pub running_check: Option<CheckTimes>,
+    pub delegation_limiter: RateLimiter<NodeId>,
     /// The peers that wait for the running check.
-    delegating_peers: BTreeSet<NodeId>,
+    pub delegating_peers: BTreeSet<NodeId>,
     /// The peers that have reported the end of a check since this box last queried them.
     pub finished_peers: BTreeSet<NodeId>,
 }
@@ -79,7 +70,7 @@ impl Freshness {
         (self.required_time, self.is_isolated) = (Some(Instant::now()), false);
     }
 
-    fn record_heartbeat(&mut self) {
+    pub fn record_heartbeat(&mut self) {
         let previous_time = self.heartbeat_time.replace(Instant::now());
         if previous_time.is_some_and(|time| time.elapsed() > MIN_PAUSE) {
             self.record_pause();
@@ -91,11 +82,11 @@ impl Freshness {
     }
 
     /// Whether pushes keep this box up to date.
-    fn is_current(&self) -> bool {
+    pub fn is_current(&self) -> bool {
         (self.first_sync_time).is_some_and(|time| time.elapsed() >= CONVERGENCE_PERIOD)
     }
 
-    fn finish_check(&mut self, check: CheckTimes, result: CheckResult) {
+    pub fn finish_check(&mut self, check: CheckTimes, result: CheckResult) {
         self.running_check = None;
         if self.was_paused_since(check.start_time) {
             return;
@@ -104,114 +95,6 @@ impl Freshness {
         self.required_time = self.is_isolated.then(Instant::now);
         if let CheckResult::Verified(time) = result {
             self.verified_time = Some(time);
-        }
-    }
-}
-
-impl Mesh {
-    /// Resolves once this box holds the published templates that it missed while it was down or
-    /// paused, as far as reachable boxes hold them. Takes at most 2 s if no member is heard.
-    pub async fn wait_for_first_sync(&self) {
-        while self.poll_template_check() {
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// Starts a check if one is needed. Returns whether a request must wait for it.
-    fn poll_template_check(&self) -> bool {
-        let (required_time, is_isolated) = {
-            let freshness = &mut self.lock_state().freshness;
-            // After SIGCONT, a request can run before the heartbeat's timer.
-            if freshness.heartbeat_time.is_some() {
-                freshness.record_heartbeat();
-            }
-            match freshness.required_time {
-                Some(time) if !freshness.is_current() || time.elapsed() < CONVERGENCE_PERIOD => {
-                    (time, freshness.is_isolated)
-                }
-                _ => return false,
-            }
-        };
-        if is_isolated && !self.has_heard_member_since(required_time) {
-            return false;
-        }
-        self.start_template_check(&mut self.lock_state(), required_time);
-        true
-    }
-
-    pub(super) fn has_heard_member_since(&self, time: Instant) -> bool {
-        !self.transport().peers().list_senders_since(time).is_empty()
-    }
-
-    /// Does nothing if a check is running.
-    fn start_template_check(&self, state: &mut State, required_time: Instant) {
-        if state.freshness.running_check.is_some() {
-            return;
-        }
-        let own_time = state.freshness.required_time;
-        let check = CheckTimes {
-            start_time: Instant::now(),
-            required_time: own_time.map_or(required_time, |time| time.max(required_time)),
-        };
-        state.freshness.running_check = Some(check);
-        if !state.has_synced {
-            // Later publications arrive over the links.
-            state.select_links_now();
-        }
-        let mesh = self.clone();
-        self.inner.platform.spawn(async move {
-            let result = mesh.check_templates(check).await;
-            let delegating_peers = {
-                let freshness = &mut mesh.lock_state().freshness;
-                freshness.finish_check(check, result);
-                std::mem::take(&mut freshness.delegating_peers)
-            };
-            let payload = encode_message(&Request::TemplateCheckEnded);
-            for peer in delegating_peers {
-                mesh.transport().send(peer, Service::Records, &payload);
-            }
-        });
-    }
-
-    pub(super) fn answer_template_query(
-        &self,
-        peer: NodeId,
-        query: TemplateQuery,
-    ) -> TemplateResponse {
-        let state = &mut *self.lock_state();
-        let running_time = state.reconciler.gate.start_time.elapsed();
-        let required_time =
-            Instant::now() - Duration::from_millis(query.max_age_ms).min(running_time);
-        let is_verified = state.freshness.verified_time >= Some(required_time);
-        if query.delegation == Delegation::Start
-            && !is_verified
-            && state.freshness.running_check.is_none()
-            && state.freshness.delegation_limiter.try_spend(peer, 1.0)
-        {
-            self.start_template_check(state, required_time);
-        }
-        let is_checking = state.freshness.running_check.is_some();
-        if query.delegation != Delegation::None && is_checking {
-            state.freshness.delegating_peers.insert(peer);
-        }
-        let is_different = query.digest != state.records.compute_template_digest();
-        let templates = (state.records.iter_topic(Topic::Template)).filter(|_| is_different);
-        TemplateResponse {
-            is_current: state.freshness.is_current(),
-            verified_age_ms: (state.freshness.verified_time)
-                .map(|time| time.elapsed().as_millis() as u64),
-            is_checking,
-            member_count: state.records.members().len() as u32,
-            page: (state.may_serve_records(&peer)).then(|| ListResponse::create_page(templates)),
-        }
-    }
-
-    /// Makes [`Mesh::wait_for_first_sync`] notice every pause, however soon after it a request
-    /// runs. The caller spawns it, because its timer would dominate the cost of a long simulation.
-    pub async fn detect_short_pauses(self) {
-        loop {
-            self.lock_state().freshness.record_heartbeat();
-            sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 }

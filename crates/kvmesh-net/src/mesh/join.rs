@@ -12,9 +12,10 @@ use kvmesh_records::{MembershipBody, Topic, Urgency};
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Mesh;
+use super::calls::RetryPolicy;
+use super::handle::Mesh;
 use super::join_schedule::JoinSchedule;
-use super::protocol::{JoinResponse, Request, RetryPolicy};
+use super::protocol::{JoinResponse, Request};
 use super::reconcile::{MAX_SMALL_MESH_MEMBER_COUNT, Message, SAMPLING_DURATION};
 use super::state::State;
 use crate::timing::add_jitter;
@@ -67,7 +68,7 @@ impl Mesh {
     }
 
     /// Tries the join addresses in turn whenever the box has no working link.
-    pub(super) async fn keep_joined(self) {
+    pub(super) async fn run_join_loop(self) {
         let mut interval = MIN_JOIN_INTERVAL;
         let mut has_joined = false;
         let mut schedule = None;

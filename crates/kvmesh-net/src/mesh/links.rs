@@ -29,6 +29,8 @@ const MAX_LINK_COUNT: usize = 48;
 const MAX_UNSELECTED_FAILURE_COUNT: u32 = 3;
 /// Digest comparisons repair older ones.
 const MAX_GOSSIPED_ID_COUNT: usize = 16;
+/// A `Normal` member record is part of a burst if this many preceded it within a few seconds.
+const BURST_RECORD_COUNT: usize = 3;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(90);
 /// While the peer may lack a revocation, which must arrive within a minute of a heal.
@@ -110,6 +112,10 @@ pub struct LinkTable {
     nearby_peers: Vec<NodeId>,
     /// Whether `nearby_peers` was set since the start, even if to none.
     pub has_loaded_nearby_peers: bool,
+    /// When the last `Normal` member records were accepted, oldest first.
+    pub record_times: [Option<Instant>; BURST_RECORD_COUNT],
+    /// When this process last learned of a new member.
+    pub last_growth_time: Option<Instant>,
 }
 
 impl LinkTable {

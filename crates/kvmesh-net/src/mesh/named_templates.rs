@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kvmesh_records::{MeshError, NAMED_TEMPLATE_TOPIC, NamedTemplate, NamedTemplateEntry, Urgency};
 
-use super::Mesh;
+use super::handle::Mesh;
 
 impl Mesh {
     /// In name order.

@@ -7,7 +7,7 @@ use kvmesh_platform::Disk;
 use kvmesh_records::format_segment_path;
 use tokio::time::Instant;
 
-use super::Mesh;
+use super::handle::Mesh;
 use crate::timing::advance_deadline;
 
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);

@@ -1,36 +1,25 @@
-//! The datagrams of [`Service::Records`].
+//! The datagrams of [`crate::transport::Service::Records`].
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::codec::{decode_versioned, encode_versioned};
-use kvmesh_core::identity::NodeId;
-use kvmesh_records::{Record, RecordId, RecordKey};
+use kvmesh_records::{Record, RecordId, RecordKey, Urgency};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Mesh;
-use super::broadcast::BroadcastRequest;
-use crate::transport::{CallProgress, MAX_DATAGRAM_BYTES, Priority, RetryStep, SendTurn, Service};
+use crate::transport::MAX_DATAGRAM_BYTES;
 
 const PROTOCOL_VERSION: u8 = 1;
-const INITIAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
-/// A larger request is repeated no sooner than `INITIAL_RETRY_INTERVAL`. Its record reaches many
-/// boxes at once, so the last round trip predicts little.
-const MAX_SMALL_REQUEST_BYTES: usize = 512;
-/// How long a message that is sent only once waits for its turn, before it is dropped. Other links
-/// and later rounds make up for it.
-const TURN_TIMEOUT: Duration = Duration::from_secs(30);
-const DISTANT_TURN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The encoded records in one datagram.
 pub const MAX_CHUNK_BYTES: usize = MAX_DATAGRAM_BYTES - 16;
 pub const MAX_ANNOUNCEMENT_BYTES: usize = 11;
 /// Leaves 54 bytes for a cursor.
 pub const MAX_ANNOUNCEMENT_COUNT: usize = 118;
+
+/// No record is shorter, so a request for one chunk has few IDs.
+pub const MIN_RECORD_BYTES: usize = 100;
 
 /// Offers a record without its content.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -168,53 +157,79 @@ impl ListResponse {
     }
 }
 
-/// How often a request is sent before its peer counts as unreachable.
-#[derive(Clone, Copy)]
-pub struct RetryPolicy {
-    attempt_count: u32,
-    max_interval: Duration,
-    pub is_urgent: bool,
-    is_expedited: bool,
+/// Boxes before 0.5.0 do not respond to any of these.
+#[derive(Serialize, Deserialize)]
+pub enum BroadcastRequest {
+    /// The sender is in the tree of this epoch. There is no response.
+    OfferTree(Epoch, TreeStatus),
+    /// Adds the sender as a child. The response is whether the receiver is in that tree.
+    Attach(Epoch, TreeStatus),
+    /// The response, if requested, is an `Option<ChunkResponse>`, `None` if the edge is unknown.
+    Chunk(Chunk),
+    /// Tells the source of a batch that it did not reach a subtree. The response is `()`.
+    ReportBrokenTree(Epoch),
+    /// Asks the batcher to broadcast records. The response is `()`.
+    Submit(Submission),
+    /// Like [`Request::Confirm`], but the receiver withholds the record too, only briefly if its
+    /// batch is in flight already.
+    ConfirmWithheld {
+        announcement: Announcement,
+        is_in_flight: bool,
+    },
 }
 
-impl RetryPolicy {
-    pub const NORMAL: Self = Self {
-        attempt_count: 6,
-        max_interval: RESPONSE_TIMEOUT,
-        is_urgent: false,
-        is_expedited: false,
-    };
-    /// For a download that yields less to congestion.
-    pub const EXPEDITED: Self = Self {
-        is_expedited: true,
-        ..Self::NORMAL
-    };
-    /// For a peer that is probably down.
-    pub const PROBE: Self = Self {
-        attempt_count: 1,
-        ..Self::NORMAL
-    };
-    /// For a revocation that a running peer has just listed, on a box that may reach no other.
-    pub const PERSISTENT: Self = Self {
-        attempt_count: 30,
-        max_interval: Duration::from_millis(500),
-        is_urgent: true,
-        is_expedited: false,
-    };
-
-    /// For a join with repeated packets, whose round trip takes up to 0.6 s.
-    pub const REPEATED: Self = Self {
-        attempt_count: 10,
-        max_interval: Duration::from_millis(1500),
-        is_urgent: true,
-        is_expedited: false,
-    };
-
-    /// For small requests with a deadline, such as those of a revocation, which must not wait
-    /// behind downloads in a congested mesh.
-    pub const fn with_urgency(self, is_urgent: bool) -> Self {
-        Self { is_urgent, ..self }
+impl From<BroadcastRequest> for Request {
+    fn from(request: BroadcastRequest) -> Self {
+        Self::Broadcast(request)
     }
+}
+
+/// Identifies a tree.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub counter: u32,
+    pub tie_breaker: u32,
+}
+
+impl Epoch {
+    /// Uses serial number arithmetic, so that no epoch is the last.
+    pub fn is_newer_than(self, other: Self) -> bool {
+        let difference = self.counter.wrapping_sub(other.counter) as i32;
+        (difference, self.tie_breaker) > (0, other.tie_breaker)
+    }
+}
+
+/// What one end of an edge tells the other.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct TreeStatus {
+    /// Changes when a restart has deleted the box's edges.
+    pub nonce: u32,
+    pub is_leaf: bool,
+}
+
+pub type BatchId = [u8; 8];
+
+#[derive(Serialize, Deserialize)]
+pub struct Chunk {
+    pub sender_status: TreeStatus,
+    pub batch_id: BatchId,
+    pub index: u8,
+    pub chunk_count: u8,
+    pub data: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ChunkResponse {
+    pub status: TreeStatus,
+    pub missing_indices: Vec<u8>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Submission {
+    /// Each with its urgency and priority in the queue.
+    pub announcements: Vec<(Announcement, Urgency, u16)>,
+    /// Some of the announced records. The batcher downloads the others.
+    pub records: Bytes,
 }
 
 /// Groups `items`, each with its size in bytes, so that a group fits one datagram. Keeps the order.
@@ -239,104 +254,4 @@ pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
 
 pub fn decode_message<T: DeserializeOwned>(payload: &[u8]) -> Option<T> {
     decode_versioned(PROTOCOL_VERSION, payload).ok()
-}
-
-impl Mesh {
-    /// Returns `None` on a timeout or a malformed response.
-    pub(super) async fn call_peer<T: DeserializeOwned>(
-        &self,
-        peer: NodeId,
-        request: &Request,
-        policy: RetryPolicy,
-    ) -> Option<T> {
-        let payload = encode_message(request);
-        let round_trip_time = self.transport().peers().get_status(&peer).round_trip_time;
-        let is_distant = self.lock_state().link_table.is_distant(&peer);
-        // A box far from a congested relay sees no sign of it.
-        let interval = (round_trip_time
-            .filter(|_| !is_distant && payload.len() < MAX_SMALL_REQUEST_BYTES))
-        .map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL);
-        let choose_step = |CallProgress { attempt_count, .. }| {
-            if attempt_count < policy.attempt_count {
-                RetryStep::RetryAfter(
-                    policy
-                        .max_interval
-                        .min(interval * (1 << (attempt_count - 1))),
-                )
-            } else {
-                RetryStep::FailAfter(RESPONSE_TIMEOUT)
-            }
-        };
-        let transport = self.transport();
-        let is_distant_sample =
-            is_distant && policy.attempt_count == 1 && self.lock_state().reconciler.gate.is_open();
-        let turn = if !policy.is_urgent {
-            transport
-                .wait_for_turn(
-                    Some(&peer),
-                    self.select_background_priority(&peer, policy.is_expedited),
-                )
-                .await
-        } else if is_distant_sample && transport.was_recently_congested() {
-            // Peer sampling takes congested relays for a partition, and would add to their queues.
-            self.wait_for_turn_briefly(peer).await?
-        } else {
-            transport.wait_for_turn(None, Priority::Revocation).await
-        };
-        let response = transport
-            .call_with_retries(peer, Service::Records, &payload, turn, choose_step)
-            .await?;
-        // Its small packets would make a distant peer look like a fast link.
-        if !matches!(request, Request::ListRevocations { .. }) {
-            (transport.peers()).record_round_trip(&peer, response.round_trip_time);
-        }
-        decode_message(&response.payload)
-    }
-
-    /// Sends `request` once, unless congestion lasts.
-    pub(super) fn send_request(&self, peer: NodeId, request: &Request) {
-        let (mesh, payload) = (self.clone(), encode_message(request));
-        self.inner.platform.spawn(async move {
-            if let Some(turn) = mesh.wait_for_turn_briefly(peer).await {
-                mesh.transport()
-                    .send_in_turn(peer, Service::Records, &payload, turn);
-            }
-        });
-    }
-
-    /// Sends `request` once, as soon as congestion allows.
-    pub(super) async fn send_expedited(&self, peer: NodeId, request: &Request) {
-        let (transport, priority) = (
-            self.transport(),
-            self.select_background_priority(&peer, true),
-        );
-        let turn = transport.wait_for_turn(Some(&peer), priority).await;
-        transport.send_in_turn(peer, Service::Records, &encode_message(request), turn);
-    }
-
-    fn select_background_priority(&self, peer: &NodeId, is_expedited: bool) -> Priority {
-        let state = self.lock_state();
-        if state.pull_queue.is_bulk() || !state.link_table.has_nearby_peers() {
-            return Priority::Expedited;
-        }
-        match (state.link_table.is_distant(peer), is_expedited) {
-            (false, true) => Priority::Expedited,
-            (false, false) => Priority::Background,
-            (true, true) => Priority::DistantExpedited,
-            (true, false) => Priority::DistantBackground,
-        }
-    }
-
-    async fn wait_for_turn_briefly(&self, peer: NodeId) -> Option<SendTurn> {
-        let is_distant = self.lock_state().link_table.is_distant(&peer);
-        let timeout = if is_distant {
-            DISTANT_TURN_TIMEOUT
-        } else {
-            TURN_TIMEOUT
-        };
-        let turn = self
-            .transport()
-            .wait_for_turn(Some(&peer), self.select_background_priority(&peer, false));
-        tokio::time::timeout(timeout, turn).await.ok()
-    }
 }

@@ -1,20 +1,15 @@
-//! Downloads announced records, each from one peer at a time.
+//! The announced records that this box lacks, and which holder it asks for each. No I/O happens here.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-use bytes::Bytes;
-use futures::{StreamExt, stream};
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MAX_RECORD_BYTES, RecordId};
 use tokio::time::Instant;
 
-use super::Mesh;
 use super::links::LinkTable;
-use super::protocol::{Announcement, MAX_CHUNK_BYTES, Request, RetryPolicy};
-use super::state::State;
+use super::protocol::{Announcement, MAX_CHUNK_BYTES, MIN_RECORD_BYTES};
 
 const MAX_QUEUED_COUNT_PER_PEER: usize = 8192;
 /// A box that missed a few minutes lacks fewer records, and one that is joining lacks more.
@@ -26,14 +21,6 @@ pub const EXPEDITED_LIMIT: BudgetLimit = BudgetLimit {
     refill_per_s: 0.05,
 };
 const MAX_HOLDER_COUNT: usize = 16;
-/// Chunks of one record in flight. A 7 KB record takes one round trip.
-const NEARBY_WINDOW_SIZE: usize = 6;
-/// Distant downloads share the same few radios.
-const DISTANT_WINDOW_SIZE: usize = 2;
-/// No record is shorter, so a request for one chunk has few IDs.
-pub const MIN_RECORD_BYTES: usize = 100;
-/// Records pass to their next holder this often, so that a slow or dishonest one cannot keep them.
-const HOLDER_ROTATION_INTERVAL: Duration = Duration::from_secs(20);
 
 struct Holder {
     id: NodeId,
@@ -52,17 +39,17 @@ pub struct PullQueue {
     /// A peer has an entry while its download task runs.
     queues: BTreeMap<NodeId, VecDeque<RecordId>>,
     /// Peers whose download task has yet to be started.
-    new_peers: Vec<NodeId>,
+    pub new_peers: Vec<NodeId>,
     /// When each peer last failed to deliver records that it had announced.
-    failure_times: BTreeMap<NodeId, Instant>,
+    pub failure_times: BTreeMap<NodeId, Instant>,
     /// Whether `BULK_RECORD_COUNT` records were missing since the queue was last empty.
     is_bulk: bool,
 }
 
 /// Records that fit in one chunk, or one larger record.
-struct PullGroup {
-    ids: Vec<RecordId>,
-    size_bytes: usize,
+pub struct PullGroup {
+    pub ids: Vec<RecordId>,
+    pub size_bytes: usize,
 }
 
 impl PullQueue {
@@ -92,7 +79,7 @@ impl PullQueue {
     }
 
     /// A nearby holder takes over from a distant one.
-    fn add_holder(&mut self, peer: NodeId, announcement: Announcement, link_table: &LinkTable) {
+    pub fn add_holder(&mut self, peer: NodeId, announcement: Announcement, link_table: &LinkTable) {
         let size_bytes = announcement.size_bytes as usize;
         if !(MIN_RECORD_BYTES..=MAX_RECORD_BYTES).contains(&size_bytes) {
             return;
@@ -147,7 +134,7 @@ impl PullQueue {
     }
 
     /// Passes `id` to its next holder, if it is still missing after a request to `peer`.
-    fn remove_holder(&mut self, peer: &NodeId, id: RecordId) {
+    pub fn remove_holder(&mut self, peer: &NodeId, id: RecordId) {
         let Some(missing) = self.missing_records.get_mut(&id) else {
             return;
         };
@@ -161,7 +148,7 @@ impl PullQueue {
     }
 
     /// Makes `peer` the last holder of the records that wait for it and have another.
-    fn rotate_holders(&mut self, peer: &NodeId) {
+    pub fn rotate_holders(&mut self, peer: &NodeId) {
         let mut moves = Vec::new();
         for (id, MissingRecord { holders }) in &mut self.missing_records {
             if holders.len() > 1 && holders[0].id == *peer {
@@ -180,7 +167,7 @@ impl PullQueue {
     }
 
     /// Returns `None` once the queue of `peer` is empty. Its download task must then end.
-    fn take_group(&mut self, peer: &NodeId) -> Option<PullGroup> {
+    pub fn take_group(&mut self, peer: &NodeId) -> Option<PullGroup> {
         let queue = self.queues.get_mut(peer)?;
         let mut group = PullGroup {
             ids: Vec::new(),
@@ -207,134 +194,5 @@ impl PullQueue {
             return None;
         }
         Some(group)
-    }
-}
-
-impl State {
-    pub fn needs_record(&self, id: &RecordId) -> bool {
-        self.records.get_by_id(id).is_none() && !self.admission.is_excess_membership(id)
-    }
-}
-
-impl Mesh {
-    /// Notes that `peer` has the announced records, and downloads those that this box lacks.
-    pub(super) fn receive_announcements(&self, peer: NodeId, announcements: &[Announcement]) {
-        let mut guard = self.lock_state();
-        let state = &mut *guard;
-        for announcement in announcements {
-            state.cancel_push(&peer, &announcement.id);
-            if state.needs_record(&announcement.id) {
-                state
-                    .pull_queue
-                    .add_holder(peer, *announcement, &state.link_table);
-            }
-        }
-        drop(guard);
-        self.start_downloads();
-    }
-
-    fn start_downloads(&self) {
-        let peers = std::mem::take(&mut self.lock_state().pull_queue.new_peers);
-        for peer in peers {
-            self.inner
-                .platform
-                .spawn(self.clone().download_records(peer));
-        }
-    }
-
-    async fn download_records(self, peer: NodeId) {
-        let rotate_periodically = async {
-            loop {
-                tokio::time::sleep(HOLDER_ROTATION_INTERVAL).await;
-                self.lock_state().pull_queue.rotate_holders(&peer);
-                self.start_downloads();
-            }
-        };
-        tokio::select! {
-            biased;
-            () = self.download_queue(peer) => {}
-            () = rotate_periodically => {}
-        }
-    }
-
-    async fn download_queue(&self, peer: NodeId) {
-        let mut is_reachable = true;
-        loop {
-            let Some(group) = self.lock_state().pull_queue.take_group(&peer) else {
-                return;
-            };
-            if is_reachable && self.download_group(peer, &group).await.is_none() {
-                is_reachable = false;
-                let mut state = self.lock_state();
-                state.pull_queue.failure_times.insert(peer, Instant::now());
-                state.record_failure(&peer);
-            }
-            for id in group.ids {
-                self.lock_state().pull_queue.remove_holder(&peer, id);
-            }
-            self.start_downloads();
-        }
-    }
-
-    /// Downloads a record that a resident waits for, ahead of the queue and despite congestion.
-    pub(super) async fn download_urgently(
-        &self,
-        peer: NodeId,
-        announcement: Announcement,
-    ) -> Option<()> {
-        let group = PullGroup {
-            ids: vec![announcement.id],
-            size_bytes: MAX_RECORD_BYTES.min(announcement.size_bytes as usize),
-        };
-        (self.pull_chunks(peer, &group, RetryPolicy::NORMAL.with_urgency(true))).await
-    }
-
-    async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {
-        let chunk_count = group.size_bytes.div_ceil(MAX_CHUNK_BYTES);
-        let is_expedited = chunk_count > 1
-            && (self.lock_state().expedited_limiter).try_spend((), chunk_count as f64);
-        let policy = if is_expedited {
-            RetryPolicy::EXPEDITED
-        } else {
-            RetryPolicy::NORMAL
-        };
-        self.pull_chunks(peer, group, policy).await
-    }
-
-    async fn pull_chunks(
-        &self,
-        peer: NodeId,
-        group: &PullGroup,
-        policy: RetryPolicy,
-    ) -> Option<()> {
-        let is_nearby = self.lock_state().link_table.is_nearby(&peer);
-        let mut calls = Vec::new();
-        for offset in (0..group.size_bytes as u32).step_by(MAX_CHUNK_BYTES) {
-            let request = Request::Pull {
-                ids: group.ids.clone(),
-                offset,
-            };
-            calls.push(async move { self.call_peer::<Bytes>(peer, &request, policy).await });
-        }
-        let window_size = if self.transport().is_congested() {
-            1
-        } else if is_nearby {
-            NEARBY_WINDOW_SIZE
-        } else {
-            DISTANT_WINDOW_SIZE
-        };
-        let mut responses = stream::iter(calls).buffered(window_size);
-        let mut encoded = Vec::new();
-        while let Some(chunk) = responses.next().await {
-            encoded.extend_from_slice(&chunk?);
-            let state = self.lock_state();
-            let is_missing =
-                |id| state.pull_queue.contains(id) || (policy.is_urgent && state.needs_record(id));
-            if !group.ids.iter().any(is_missing) {
-                return Some(());
-            }
-        }
-        self.lock_state().receive_records(peer, &encoded);
-        Some(())
     }
 }

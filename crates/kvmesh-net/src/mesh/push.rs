@@ -6,15 +6,15 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MemberTopic, Record, RecordId, RecordSet, Topic, Urgency};
 use rand::RngExt;
+use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use super::links::Link;
+use super::links::{Link, LinkTable};
 use super::protocol::{
     Announcement, MAX_ANNOUNCEMENT_BYTES, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request,
     group_into_chunks,
 };
-use super::state::State;
 use crate::timing::{add_jitter, advance_deadline};
 use crate::transport::PeerStatus;
 
@@ -41,10 +41,8 @@ const MAX_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(20);
 /// immediate records costs the relays 10 pushes a second in a mesh of any size.
 const REPEATED_PUSH_WINDOW: Duration = Duration::from_secs(120);
 const REPEATED_PUSH_PERIOD_PER_MEMBER: Duration = Duration::from_millis(200);
-/// A `Normal` member record is part of a burst if this many preceded it within `BURST_WINDOW`.
-const BURST_RECORD_COUNT: usize = 3;
 const BURST_WINDOW: Duration = Duration::from_secs(15);
-/// The delay of such a record on a distant link. These links share a few radios, which one push per
+/// The delay of a record of a burst on a distant link. These links share a few radios, which one push per
 /// link and second would saturate.
 const BURST_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(20);
 /// A box passes an advertisement on over this many links, and announces it with its next push over
@@ -61,19 +59,6 @@ const LINK_SILENCE_TIMEOUT: Duration = Duration::from_secs(900);
 /// With this many working links, peers rarely miss all unacknowledged pushes of a record.
 const REDUNDANT_LINK_COUNT: usize = 4;
 
-/// When the last `Normal` member records were accepted, oldest first.
-#[derive(Default)]
-pub struct BurstDetector([Option<Instant>; BURST_RECORD_COUNT]);
-
-impl BurstDetector {
-    /// Returns whether the record is part of a burst.
-    fn count_record(&mut self) -> bool {
-        let oldest_time = self.0[0].replace(Instant::now());
-        self.0.rotate_left(1);
-        oldest_time.is_some_and(|time| time.elapsed() < BURST_WINDOW)
-    }
-}
-
 pub struct Push {
     pub requests: Vec<Request>,
     /// Whether each request is repeated until it is acknowledged.
@@ -81,14 +66,28 @@ pub struct Push {
     pub has_revocation: bool,
 }
 
-impl State {
+impl LinkTable {
+    /// Returns whether a new `Normal` member record is part of a burst.
+    fn count_member_record(&mut self) -> bool {
+        let oldest_time = self.record_times[0].replace(Instant::now());
+        self.record_times.rotate_left(1);
+        oldest_time.is_some_and(|time| time.elapsed() < BURST_WINDOW)
+    }
+
     /// Queues `record` on the working links but `holders`. `is_update` means that it replaced one.
-    pub fn schedule_push(&mut self, record: &Record, holders: &[NodeId], is_update: bool) {
+    pub fn schedule_push(
+        &mut self,
+        record: &Record,
+        holders: &[NodeId],
+        is_update: bool,
+        member_count: usize,
+        rng: &mut StdRng,
+    ) {
         let urgency = record.header.urgency;
         let is_burst = urgency == Urgency::Normal
             && matches!(record.header.key.topic, Topic::Member(_))
-            && self.burst_detector.count_record();
-        let mut peers: Vec<_> = (self.link_table.links.iter())
+            && self.count_member_record();
+        let mut peers: Vec<_> = (self.links.iter())
             .filter(|(peer, link)| link.is_up() && !holders.contains(peer))
             .map(|(peer, _)| *peer)
             .collect();
@@ -97,64 +96,63 @@ impl State {
             && record.header.key.topic == Topic::Member(MemberTopic::TemplateAdvertisement)
             && !is_burst
             && !holders.is_empty()
-            && self.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT;
+            && member_count >= MIN_GOSSIP_MEMBER_COUNT;
         if is_gossip {
-            peers.shuffle(&mut self.rng);
+            peers.shuffle(rng);
             for peer in peers.split_off(GOSSIP_FANOUT.min(peers.len())) {
-                (self.link_table.links.entry(peer))
-                    .and_modify(|link| link.add_gossiped_id(record.id));
+                (self.links.entry(peer)).and_modify(|link| link.add_gossiped_id(record.id));
             }
         }
         for peer in peers {
             // With independent delays, the two ends of a link rarely push the same record at once.
             let delay = match urgency {
-                Urgency::Immediate if self.link_table.is_nearby(&peer) => Duration::ZERO,
-                Urgency::Immediate => self.draw_distant_push_delay(&peer, record),
+                Urgency::Immediate if self.is_nearby(&peer) => Duration::ZERO,
+                Urgency::Immediate => {
+                    self.draw_distant_push_delay(&peer, record, member_count as u32, rng)
+                }
                 Urgency::Normal if record.header.key.topic == Topic::Membership => {
-                    let factor = if self.link_table.is_nearby(&peer) {
+                    let factor = if self.is_nearby(&peer) {
                         1
                     } else {
                         DISTANT_DELAY_FACTOR
                     };
                     let factor = factor * if is_update { UPDATE_DELAY_FACTOR } else { 1 };
-                    add_jitter(factor * self.get_membership_push_delay(), &mut self.rng)
+                    add_jitter(factor * compute_membership_push_delay(member_count), rng)
                 }
-                Urgency::Normal if is_burst && !self.link_table.is_nearby(&peer) => {
-                    add_jitter(BURST_DISTANT_PUSH_DELAY, &mut self.rng)
+                Urgency::Normal if is_burst && !self.is_nearby(&peer) => {
+                    add_jitter(BURST_DISTANT_PUSH_DELAY, rng)
                 }
-                Urgency::Normal => add_jitter(NORMAL_PUSH_DELAY, &mut self.rng),
-                Urgency::Lazy => add_jitter(LAZY_PUSH_DELAY, &mut self.rng),
+                Urgency::Normal => add_jitter(NORMAL_PUSH_DELAY, rng),
+                Urgency::Lazy => add_jitter(LAZY_PUSH_DELAY, rng),
             };
             self.queue_push(&peer, record.id, delay);
         }
     }
 
-    fn draw_distant_push_delay(&mut self, peer: &NodeId, record: &Record) -> Duration {
-        let (link, member_count) = (
-            &self.link_table.links[peer],
-            self.records.members().len() as u32,
-        );
+    fn draw_distant_push_delay(
+        &self,
+        peer: &NodeId,
+        record: &Record,
+        member_count: u32,
+        rng: &mut StdRng,
+    ) -> Duration {
+        let link = &self.links[peer];
         let period = (DISTANT_PUSH_PERIOD_PER_MEMBER * member_count)
             .clamp(MIN_DISTANT_PUSH_PERIOD, MAX_DISTANT_PUSH_PERIOD);
         let is_repeated =
             (link.reliable_push_time).is_some_and(|time| time.elapsed() < REPEATED_PUSH_WINDOW);
         if !is_repeated || record.header.key.topic.is_revocation_topic() {
-            return period.mul_f64(self.rng.random());
+            return period.mul_f64(rng.random());
         }
         // With a new draw for each record, the earliest would win, and the rate would grow again.
         match link.push_deadline.map(|deadline| deadline - Instant::now()) {
             Some(delay) if delay < REPEATED_PUSH_WINDOW => delay,
-            _ => (REPEATED_PUSH_PERIOD_PER_MEMBER * member_count).mul_f64(self.rng.random()),
+            _ => (REPEATED_PUSH_PERIOD_PER_MEMBER * member_count).mul_f64(rng.random()),
         }
     }
 
     pub fn queue_push(&mut self, peer: &NodeId, id: RecordId, delay: Duration) {
-        if let Some(link) = self
-            .link_table
-            .links
-            .get_mut(peer)
-            .filter(|link| link.is_up())
-        {
+        if let Some(link) = self.links.get_mut(peer).filter(|link| link.is_up()) {
             link.pending_ids.insert(id);
             advance_deadline(&mut link.push_deadline, Instant::now() + delay);
         }
@@ -162,7 +160,7 @@ impl State {
 
     /// Notes that `peer` has the record `id`.
     pub fn cancel_push(&mut self, peer: &NodeId, id: &RecordId) {
-        if let Some(link) = self.link_table.links.get_mut(peer)
+        if let Some(link) = self.links.get_mut(peer)
             && link.pending_ids.remove(id)
             && link.pending_ids.is_empty()
         {
@@ -170,16 +168,16 @@ impl State {
         }
     }
 
-    fn get_membership_push_delay(&self) -> Duration {
-        let delay = MEMBERSHIP_PUSH_DELAY_PER_MEMBER * self.records.members().len() as u32;
-        delay.max(MAX_DOUBLED_PUSH_DELAY.min(2 * delay))
-    }
-
-    pub fn is_member_list_growing(&self) -> bool {
-        let stable_period = STABLE_LIST_DELAY_FACTOR * self.get_membership_push_delay();
+    pub fn is_member_list_growing(&self, member_count: usize) -> bool {
+        let stable_period = STABLE_LIST_DELAY_FACTOR * compute_membership_push_delay(member_count);
         self.last_growth_time
             .is_some_and(|time| time.elapsed() < stable_period)
     }
+}
+
+fn compute_membership_push_delay(member_count: usize) -> Duration {
+    let delay = MEMBERSHIP_PUSH_DELAY_PER_MEMBER * member_count as u32;
+    delay.max(MAX_DOUBLED_PUSH_DELAY.min(2 * delay))
 }
 
 /// Sends `records` inline, so that they need no download, and announces only oversized ones.

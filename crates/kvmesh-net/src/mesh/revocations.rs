@@ -8,11 +8,11 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordKey};
 use tokio::time::Instant;
 
-use super::Mesh;
+use super::calls::RetryPolicy;
+use super::handle::Mesh;
 use super::protocol::{
-    Announcement, ListResponse, MAX_CHUNK_BYTES, Request, RetryPolicy, group_into_chunks,
+    Announcement, ListResponse, MAX_CHUNK_BYTES, MIN_RECORD_BYTES, Request, group_into_chunks,
 };
-use super::pull::MIN_RECORD_BYTES;
 use super::push::create_revocation_pushes;
 use super::reconcile::Message;
 use super::state::State;

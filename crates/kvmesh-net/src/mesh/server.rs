@@ -8,7 +8,7 @@ use kvmesh_records::{Record, RecordId, RecordSet, Topic, is_in_buckets};
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 
-use super::Mesh;
+use super::handle::Mesh;
 use super::protocol::{
     Announcement, CompareResponse, JoinResponse, ListResponse, MAX_CHUNK_BYTES, Request,
     decode_message, encode_message,
@@ -150,7 +150,7 @@ impl Mesh {
                 let state = self.lock_state();
                 let records = (state.records.iter_after(cursor))
                     .filter(|record| is_in_buckets(record.id, bucket_mask))
-                    .filter(|record| !state.is_withheld(&record.id));
+                    .filter(|record| !state.broadcast.is_withheld(&record.id));
                 encode_message(&ListResponse::create_page(records))
             }
             Request::CompareSuperseded => {
@@ -163,7 +163,7 @@ impl Mesh {
             } => {
                 let state = self.lock_state();
                 let records = (state.records.superseded().iter_buckets(bucket_mask, cursor))
-                    .filter(|record| !state.is_withheld(&record.id));
+                    .filter(|record| !state.broadcast.is_withheld(&record.id));
                 encode_message(&ListResponse::create_page(records).announcements)
             }
             Request::ListRevocations { digest, cursor } => {

@@ -1,27 +1,26 @@
 //! A box's records and links, and what follows from accepting a record. No I/O happens here.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_records::{
-    Admission, Content, InsertError, MemberRecord, MeshError, OwnRecords, Record, RecordId,
-    RecordKey, RecordSet, Topic, Urgency,
+    Admission, Content, Credentials, InsertError, MemberRecord, MeshError, OwnRecords, Record,
+    RecordId, RecordKey, RecordSet, Topic, Urgency,
 };
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
-use super::broadcast::BroadcastState;
+use super::broadcast::state::BroadcastState;
 use super::freshness::Freshness;
 use super::links::{Link, LinkTable};
 use super::pull::{EXPEDITED_LIMIT, PullQueue};
-use super::push::BurstDetector;
 use super::reconcile::{Context, Message, Reconciler};
-use super::{MeshChange, MeshConfig};
 use crate::rate_limiter::RateLimiter;
 use crate::timing::{add_jitter, advance_deadline};
 
@@ -32,6 +31,24 @@ const MEMBER_RECORD_SAVE_DELAY: Duration = Duration::from_secs(300);
 const LINK_SELECTION_DELAY: Duration = Duration::from_secs(5);
 /// Records that wait for the record that authorizes them.
 const MAX_DEFERRED_RECORD_COUNT: usize = 32;
+
+#[derive(Clone)]
+pub struct MeshConfig {
+    pub credentials: Credentials,
+    /// Tried in turn while the box knows no reachable member.
+    pub join_addresses: Vec<SocketAddr>,
+    pub fingerprint: Fingerprint,
+}
+
+#[derive(Clone, Debug)]
+pub enum MeshChange {
+    /// The member joined, changed its address or fingerprint, or was revoked.
+    Member(NodeId),
+    PublishedTemplates,
+    /// Includes this box's own records. Loaded records cause no change. The body is empty if the
+    /// record was removed, with its signer or for lack of space.
+    Record(MemberRecord),
+}
 
 pub struct State {
     pub own_records: OwnRecords,
@@ -60,12 +77,9 @@ pub struct State {
     /// The invitations of peers that were authorized by certificate and are not listed yet.
     pub unlisted_peers: BTreeMap<NodeId, PublicKey>,
     deferred_records: VecDeque<Arc<Record>>,
-    /// When this process last learned of a new member.
-    pub last_growth_time: Option<Instant>,
     pub admission: Admission,
     /// An address of this box that differs from the listed one, and the one peer that observed it.
     pub unconfirmed_address: Option<(NodeId, IpAddr)>,
-    pub burst_detector: BurstDetector,
     pub broadcast: BroadcastState,
 }
 
@@ -103,10 +117,8 @@ impl State {
             removed_peers: Vec::new(),
             unlisted_peers: BTreeMap::new(),
             deferred_records: VecDeque::new(),
-            last_growth_time: None,
             admission: Admission::default(),
             unconfirmed_address: None,
-            burst_detector: BurstDetector::default(),
             broadcast: BroadcastState::default(),
         }
     }
@@ -128,12 +140,16 @@ impl State {
         let record = (self.own_records).sign_update(&self.records, key, body, urgency)?;
         if self.records.get_by_id(&record.id).is_none() {
             if may_withhold {
-                self.withhold_new_record(&record);
+                self.broadcast.withhold_new_record(&record, &self.records);
             }
             self.insert(&record, &[])?;
         }
         self.own_records.register_publication(record);
         Ok(())
+    }
+
+    pub fn needs_record(&self, id: &RecordId) -> bool {
+        self.records.get_by_id(id).is_none() && !self.admission.is_excess_membership(id)
     }
 
     /// Accepts the concatenated `encoded` records from `peer`.
@@ -143,7 +159,7 @@ impl State {
         for record in Record::verify_all(&operator, encoded).map_while(Result::ok) {
             let mut holders = self.pull_queue.complete(&record.id);
             holders.push(peer);
-            self.cancel_push(&peer, &record.id);
+            self.link_table.cancel_push(&peer, &record.id);
             if record.header.key.signer != self.local_id
                 && !self.admission.admit_record(&record, &self.records)
             {
@@ -209,14 +225,22 @@ impl State {
                 _ => {}
             }
         }
-        if !self.register_for_broadcast(record, &removed_records) {
-            self.schedule_push(record, holders, !removed_records.is_empty());
+        if !(self.broadcast).register_record(record, &removed_records, &self.records) {
+            let (is_update, member_count) =
+                (!removed_records.is_empty(), self.records.members().len());
+            (self.link_table).schedule_push(
+                record,
+                holders,
+                is_update,
+                member_count,
+                &mut self.rng,
+            );
         }
         self.driver_wakeup.notify_one();
         match &record.content {
             Content::Membership(member) => {
                 if removed_records.is_empty() {
-                    self.last_growth_time = Some(now);
+                    self.link_table.last_growth_time = Some(now);
                 }
                 let has_other_address = |removed: &Arc<Record>| matches!(&removed.content, Content::Membership(old) if old.address != member.address);
                 if member.id != self.local_id && removed_records.iter().any(has_other_address) {

@@ -6,8 +6,9 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::compare_buckets;
 
-use super::Mesh;
-use super::protocol::{Announcement, ListResponse, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy};
+use super::calls::RetryPolicy;
+use super::handle::Mesh;
+use super::protocol::{Announcement, ListResponse, MAX_ANNOUNCEMENT_COUNT, Request};
 use super::sync::MAX_PAGE_COUNT;
 
 impl Mesh {
@@ -60,10 +61,10 @@ impl Mesh {
         let mut state = self.lock_state();
         let missing_ids: Vec<_> = (state.records.superseded().iter_buckets(bucket_mask, None))
             .map(|record| record.id)
-            .filter(|id| !peer_ids.contains(id) && !state.is_withheld(id))
+            .filter(|id| !peer_ids.contains(id) && !state.broadcast.is_withheld(id))
             .collect();
         for id in missing_ids {
-            state.queue_push(&peer, id, Duration::ZERO);
+            state.link_table.queue_push(&peer, id, Duration::ZERO);
         }
         state.driver_wakeup.notify_one();
         Some(())

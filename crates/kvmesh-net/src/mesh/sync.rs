@@ -7,8 +7,9 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::{BUCKET_COUNT, RecordId, RecordKey, compare_buckets, is_in_buckets};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Mesh;
-use super::protocol::{CompareResponse, ListResponse, Request, RetryPolicy};
+use super::calls::RetryPolicy;
+use super::handle::Mesh;
+use super::protocol::{CompareResponse, ListResponse, Request};
 use super::reconcile::Message;
 
 /// Bounds the memory and the requests of one sync, at about 60,000 records.
@@ -74,10 +75,10 @@ impl Mesh {
             .iter_after(None)
             .map(|record| record.id)
             .filter(|id| is_in_buckets(*id, bucket_mask) && !peer_ids.contains(id))
-            .filter(|id| !state.is_withheld(id))
+            .filter(|id| !state.broadcast.is_withheld(id))
             .collect();
         for id in missing_ids {
-            state.queue_push(&peer, id, Duration::ZERO);
+            state.link_table.queue_push(&peer, id, Duration::ZERO);
         }
         state.driver_wakeup.notify_one();
         Some(())

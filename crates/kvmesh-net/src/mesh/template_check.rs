@@ -17,13 +17,13 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::calls::RetryPolicy;
 use super::freshness::{CheckResult, CheckTimes, MIN_PAUSE, POLL_INTERVAL};
+use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
 use super::protocol::{
-    Delegation, Request, RetryPolicy, TemplateQuery, TemplateResponse, decode_message,
-    encode_message,
+    Delegation, Request, TemplateQuery, TemplateResponse, decode_message, encode_message,
 };
 use super::template_download::TemplateDownloader;
-use super::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
 use crate::transport::{Priority, Service};
 
 /// Half are neighbors, which are cheap, and half random members, which rarely share their outage.

@@ -8,9 +8,10 @@ use kvmesh_records::RecordId;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::Mesh;
+use super::calls::RetryPolicy;
 use super::freshness::POLL_INTERVAL;
-use super::protocol::{Announcement, ListResponse, Request, RetryPolicy};
+use super::handle::Mesh;
+use super::protocol::{Announcement, ListResponse, Request};
 
 /// How long one slow holder keeps the box from downloading the same template from another.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);

@@ -10,8 +10,7 @@ use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
-use super::tree::TreeStatus;
-use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_COUNT};
+use crate::mesh::protocol::{Announcement, BatchId, Chunk, MAX_ANNOUNCEMENT_COUNT};
 use crate::transport::MAX_DATAGRAM_BYTES;
 
 /// Leaves room for the other fields of a [`Chunk`].
@@ -23,8 +22,6 @@ const MAX_BATCH_BYTES: usize = MAX_RECORD_BYTES + (16 << 10);
 const COMPRESSION_LEVEL: u8 = 6;
 const MAX_PARTIAL_BATCH_COUNT: usize = 8;
 const MAX_COMPLETED_ID_COUNT: usize = 64;
-
-pub type BatchId = [u8; 8];
 
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
@@ -48,21 +45,6 @@ impl Batch {
         (decode::<Self>(&encoded).ok())
             .filter(|batch| batch.announcements.len() <= MAX_ANNOUNCEMENT_COUNT)
     }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Chunk {
-    pub sender_status: TreeStatus,
-    pub batch_id: BatchId,
-    pub index: u8,
-    pub chunk_count: u8,
-    pub data: Bytes,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct ChunkResponse {
-    pub status: TreeStatus,
-    pub missing_indices: Vec<u8>,
 }
 
 #[derive(Default)]

@@ -5,17 +5,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_records::{Record, RecordId, Urgency};
+use kvmesh_records::{Record, Urgency};
 use rand::RngExt;
 use tokio::time::{Instant, timeout};
 
-use super::BroadcastState;
-use super::batch::{Batch, BatchId, CHUNK_BYTES, FULL_BATCH_CHUNK_COUNT};
-use super::relay::{BATCH_LIFETIME, REPETITION_DELAY};
-use super::tree::Epoch;
+use super::batch::{Batch, CHUNK_BYTES, FULL_BATCH_CHUNK_COUNT};
+use super::relay::REPETITION_DELAY;
 use super::withheld::{Entry, is_new_template};
-use crate::mesh::Mesh;
-use crate::mesh::protocol::MAX_ANNOUNCEMENT_COUNT;
+use crate::mesh::handle::Mesh;
+use crate::mesh::protocol::{BatchId, MAX_ANNOUNCEMENT_COUNT};
 use crate::mesh::state::State;
 
 /// Of a batch without its records.
@@ -24,49 +22,10 @@ const FULL_BATCH_BYTES: usize = FULL_BATCH_CHUNK_COUNT * CHUNK_BYTES;
 /// A leaf may have missed an unacknowledged batch, which has few records.
 const ANNOUNCED_RECORD_COUNT: usize = 8;
 const LAZY_BATCH_DELAY: Duration = Duration::from_secs(3600);
-/// While boxes keep failing, tree constructions take at most half of the budget.
-const MIN_TREE_AGE: Duration = Duration::from_secs(90);
-/// Links change, and a tree can lose a subtree unnoticed.
-const MAX_TREE_AGE: Duration = Duration::from_secs(6 * 3600);
 /// Within this time of a batch with a publication, the next batch gives publications no precedence.
 const PUBLICATION_BACKOFF: Duration = Duration::from_secs(60);
 /// The pacing delay changes with the budget.
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
-
-impl BroadcastState {
-    pub(super) fn record_broken_tree(&mut self, epoch: Epoch) {
-        if let Some(tree) = self.tree.as_mut().filter(|tree| tree.epoch == epoch) {
-            tree.is_broken = true;
-            self.needs_repair_batch = true;
-            self.batcher_wakeup.notify_one();
-        }
-    }
-
-    /// Call after another box's tree replaced that in which a batch of this box may be in flight.
-    pub(super) fn repeat_recent_batch(&mut self) {
-        if (self.own_batch_time).is_some_and(|time| time.elapsed() < BATCH_LIFETIME) {
-            self.needs_repair_batch = true;
-            self.batcher_wakeup.notify_one();
-        }
-    }
-
-    pub(super) fn needs_tree(&self) -> bool {
-        (self.tree.as_ref())
-            .is_none_or(|tree| tree.is_broken || tree.creation_time.elapsed() > MAX_TREE_AGE)
-    }
-
-    pub(super) fn is_in_flight(&self, record_id: &RecordId) -> bool {
-        (self.recent_records.iter())
-            .any(|(id, time)| id == record_id && time.elapsed() < BATCH_LIFETIME)
-    }
-
-    /// Returns the time until a broken tree may be replaced.
-    fn compute_tree_delay(&self) -> Duration {
-        (self.tree.as_ref().filter(|tree| tree.is_broken)).map_or(Duration::ZERO, |tree| {
-            MIN_TREE_AGE.saturating_sub(tree.creation_time.elapsed())
-        })
-    }
-}
 
 /// Takes the first of `records`, and the next ones that fit. One that is paired with `true` only
 /// fills a chunk that others have begun.

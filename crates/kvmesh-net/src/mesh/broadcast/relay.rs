@@ -8,19 +8,18 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordId, Topic};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::BroadcastRequest;
-use super::batch::{Batch, BatchId, CHUNK_BYTES, Chunk, ChunkResponse};
-use super::tree::Epoch;
+use super::batch::{Batch, CHUNK_BYTES};
+use super::tree::RelayedBatch;
 use super::withheld::is_new_template;
-use crate::mesh::Mesh;
+use crate::mesh::calls::RetryPolicy;
+use crate::mesh::handle::Mesh;
 use crate::mesh::protocol::{
-    Announcement, MAX_ANNOUNCEMENT_COUNT, Request, RetryPolicy, encode_message,
+    Announcement, BatchId, BroadcastRequest, Chunk, ChunkResponse, Epoch, MAX_ANNOUNCEMENT_COUNT,
+    Request, encode_message,
 };
 use crate::timing::add_jitter;
 use crate::transport::Service;
 
-/// By then a batch has crossed the mesh, or a failure has been reported.
-pub const BATCH_LIFETIME: Duration = Duration::from_secs(60);
 /// An unacknowledged batch is sent again after this time, unless a later one announced its records.
 pub const REPETITION_DELAY: Duration = Duration::from_secs(120);
 /// Longer than a batch takes to reach both ends of a nearby link.
@@ -33,22 +32,6 @@ const FALLBACK_PACKET_COUNT: usize = 4;
 const WINDOW_SIZE: usize = 8;
 /// How long a batch waits for the download of the earlier records that it announces.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
-
-pub struct RelayedBatch {
-    id: BatchId,
-    source: NodeId,
-    is_reliable: bool,
-    is_paced: bool,
-    compressed: Bytes,
-    record_ids: Vec<RecordId>,
-    arrival_time: Instant,
-}
-
-impl RelayedBatch {
-    pub fn is_in_flight(&self) -> bool {
-        self.arrival_time.elapsed() < BATCH_LIFETIME
-    }
-}
 
 impl Mesh {
     pub(super) fn receive_chunk(&self, peer: NodeId, chunk: Chunk) -> Option<ChunkResponse> {
@@ -115,7 +98,7 @@ impl Mesh {
         let mut publications = records.iter().filter(|record| is_new_template(record));
         // A repeated publication must not prolong the withholding of others.
         if (publications.clone())
-            .any(|record| state.needs_record(&record.id) || state.is_withheld(&record.id))
+            .any(|record| state.needs_record(&record.id) || state.broadcast.is_withheld(&record.id))
         {
             state.broadcast.withheld_records.reset_stall_timeouts();
         }
@@ -149,7 +132,7 @@ impl Mesh {
         let mut missing_ids = ids.clone();
         missing_ids.retain(|id| {
             let state = self.lock_state();
-            state.needs_record(id) || state.is_withheld(id)
+            state.needs_record(id) || state.broadcast.is_withheld(id)
         });
         (self.lock_state().broadcast.withheld_records).begin_relay(&ids);
         self.receive_announcements(sender, announcements);
@@ -178,7 +161,7 @@ impl Mesh {
                 if (state.records.get_by_id(id))
                     .is_some_and(|record| is_urgent || record.header.key.topic == Topic::Template)
                 {
-                    state.queue_push(peer, *id, delay);
+                    state.link_table.queue_push(peer, *id, delay);
                 }
             }
         }
@@ -190,7 +173,7 @@ impl Mesh {
         for peer in self.list_legacy_links() {
             let mut state = self.lock_state();
             for id in ids {
-                state.queue_push(&peer, *id, Duration::ZERO);
+                state.link_table.queue_push(&peer, *id, Duration::ZERO);
             }
             state.driver_wakeup.notify_one();
         }
@@ -211,7 +194,7 @@ impl Mesh {
         if result.is_some() && needs_response {
             let mut state = self.lock_state();
             for id in &batch.record_ids {
-                state.cancel_push(&peer, id);
+                state.link_table.cancel_push(&peer, id);
             }
         }
         if result.is_none() && !is_leaf && self.lock_state().get_tree(epoch).is_some() {

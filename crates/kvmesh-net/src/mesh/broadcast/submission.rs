@@ -2,35 +2,52 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::Urgency;
-use serde::{Deserialize, Serialize};
+use kvmesh_records::{MemberTopic, RecordKey, Topic, Urgency};
 use tokio::time::{Instant, timeout_at};
 
-use super::BroadcastRequest;
 use super::batch::CHUNK_BYTES;
-
-use super::withheld::is_batchable;
-use crate::mesh::Mesh;
-use crate::mesh::protocol::{Announcement, MAX_ANNOUNCEMENT_BYTES, RetryPolicy};
+use super::state::RESUBMISSION_INTERVAL;
+use super::withheld::{Deadlines, is_batchable};
+use crate::mesh::calls::RetryPolicy;
+use crate::mesh::handle::Mesh;
+use crate::mesh::protocol::{BroadcastRequest, MAX_ANNOUNCEMENT_BYTES, Submission};
+use crate::mesh::push::MIN_GOSSIP_MEMBER_COUNT;
 use crate::mesh::state::State;
 
-/// The batcher keeps its queue in memory, and may have failed.
-pub const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(120);
 const MAX_RESUBMISSION_INTERVAL: Duration = Duration::from_secs(1200);
 /// The batcher is one of this many members with the lowest IDs.
 const BATCHER_CANDIDATE_COUNT: usize = 4;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Submission {
-    /// Each with its urgency and priority in the queue.
-    announcements: Vec<(Announcement, Urgency, u16)>,
-    /// Some of the announced records. The batcher downloads the others.
-    records: Bytes,
-}
+/// After no batcher responded, a box pushes its records over all links for this long.
+const BATCHER_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 
 impl State {
+    /// Removes the entries of records that were replaced, refused or not delivered.
+    pub(super) fn prune_withheld_records(&mut self) {
+        (self.broadcast.withheld_records.entries)
+            .retain(|id, _| self.records.get_by_id(id).is_some() || self.pull_queue.contains(id));
+    }
+
+    /// Pushes the records whose deadlines satisfy `is_released` over all links.
+    pub(super) fn release_records(&mut self, is_released: impl Fn(&Deadlines) -> bool) {
+        let records: Vec<_> = (self.broadcast.withheld_records.entries)
+            .extract_if(.., |_, entry| {
+                entry.deadlines.as_ref().is_some_and(&is_released)
+            })
+            .filter_map(|(id, _)| self.records.get_by_id(&id).cloned())
+            .collect();
+        for record in records {
+            (self.link_table).schedule_push(
+                &record,
+                &[],
+                false,
+                self.records.members().len(),
+                &mut self.rng,
+            );
+            self.driver_wakeup.notify_one();
+        }
+    }
+
     /// Returns one datagram of the records that are due, and schedules their resubmission.
     fn take_submission(&mut self) -> Option<Submission> {
         let (mut announcements, mut records) = (Vec::new(), Vec::new());
@@ -83,6 +100,35 @@ impl State {
 }
 
 impl Mesh {
+    /// Call after publishing this box's advertisement `slot`. While the packet budget of a large mesh
+    /// is exhausted, those with the highest `priority` are broadcast first. The default is 0, and a
+    /// publication has 1.
+    pub fn set_advertisement_priority(&self, slot: u16, priority: u16) {
+        let key = RecordKey {
+            topic: Topic::Member(MemberTopic::TemplateAdvertisement),
+            signer: self.local_id(),
+            slot: slot.into(),
+        };
+        let state = &mut *self.lock_state();
+        if let Some(record) = state.records.get_by_key(&key)
+            && let Some(entry) = state.broadcast.withheld_records.entries.get_mut(&record.id)
+        {
+            entry.priority = priority;
+        }
+    }
+
+    /// Whether records that originate here may wait for a batch. Boxes before 0.5.0 push every
+    /// record over all links, so a batch would gain nothing near them.
+    pub(in crate::mesh) fn may_withhold_records(&self) -> bool {
+        let has_legacy_link = !self.list_legacy_links().is_empty();
+        let state = self.lock_state();
+        !has_legacy_link
+            && state.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT
+            && state.reconciler.gate.is_open()
+            && (state.broadcast.batcher_failure_time)
+                .is_none_or(|time| time.elapsed() > BATCHER_RETRY_INTERVAL)
+    }
+
     pub(in crate::mesh) async fn submit_withheld_records(self) {
         let wakeup = self.lock_state().broadcast.submission_wakeup.clone();
         loop {

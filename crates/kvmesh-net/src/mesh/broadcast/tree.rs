@@ -1,32 +1,22 @@
-//! The spanning tree. An offer floods the links, and each box attaches to the first peer that it
-//! gets it from. Edges carry batches in both directions. A broken tree is replaced, not repaired.
+//! This box's edges in the spanning tree. They carry batches in both directions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
-use rand::RngExt;
-use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use kvmesh_platform::rate_limiter::RateLimiter;
+use kvmesh_records::RecordId;
+use tokio::time::Instant;
 
-use super::BroadcastRequest;
-use super::relay::RelayedBatch;
-use crate::mesh::Mesh;
-use crate::mesh::protocol::RetryPolicy;
-use crate::mesh::state::State;
-use crate::rate_limiter::RateLimiter;
-use crate::timing::add_jitter;
+use crate::mesh::protocol::{BatchId, Epoch, TreeStatus};
 
-/// With independent delays, the two ends of a link rarely both send an offer.
-const NEARBY_OFFER_DELAY: Duration = Duration::from_millis(100);
-/// A distant link becomes an edge only where the nearby links are disconnected.
-const DISTANT_OFFER_DELAY: Duration = Duration::from_secs(12);
+/// By then a batch has crossed the mesh, or a failure has been reported.
+pub const BATCH_LIFETIME: Duration = Duration::from_secs(60);
 /// After this time, a box has received the attachments that its offers cause.
 const CONSTRUCTION_DURATION: Duration = Duration::from_secs(20);
-/// Per box: about three offers, an attachment and its response.
-const CONSTRUCTION_PACKET_COUNT: usize = 5;
 /// In trees. Like `RELAY_LIMIT`, it bounds the traffic that a dishonest member can cause.
 const ADOPTION_LIMIT: BudgetLimit = BudgetLimit {
     burst: 4.0,
@@ -38,39 +28,32 @@ const RELAY_LIMIT: BudgetLimit = BudgetLimit {
     refill_per_s: 0.3,
 };
 
-/// Identifies a tree.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Epoch {
-    counter: u32,
-    tie_breaker: u32,
+pub struct RelayedBatch {
+    pub id: BatchId,
+    pub source: NodeId,
+    pub is_reliable: bool,
+    pub is_paced: bool,
+    pub compressed: Bytes,
+    pub record_ids: Vec<RecordId>,
+    pub arrival_time: Instant,
 }
 
-impl Epoch {
-    /// Uses serial number arithmetic, so that no epoch is the last.
-    fn is_newer_than(self, other: Self) -> bool {
-        let difference = self.counter.wrapping_sub(other.counter) as i32;
-        (difference, self.tie_breaker) > (0, other.tie_breaker)
+impl RelayedBatch {
+    pub fn is_in_flight(&self) -> bool {
+        self.arrival_time.elapsed() < BATCH_LIFETIME
     }
-}
-
-/// What one end of an edge tells the other.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct TreeStatus {
-    /// Changes when a restart has deleted the box's edges.
-    nonce: u32,
-    pub is_leaf: bool,
 }
 
 pub struct Tree {
     pub epoch: Epoch,
-    nonce: u32,
+    pub nonce: u32,
     pub creation_time: Instant,
     /// Whether a batch of this box did not reach a subtree.
     pub is_broken: bool,
     /// The last known status of each peer.
     pub edges: BTreeMap<NodeId, TreeStatus>,
     /// The links whose peers offered this tree, and so need no offer.
-    offering_peers: BTreeSet<NodeId>,
+    pub offering_peers: BTreeSet<NodeId>,
     /// For children that attach after it has passed.
     pub latest_batch: Option<Arc<RelayedBatch>>,
 }
@@ -91,7 +74,7 @@ impl Tree {
 }
 
 pub struct TreeLimiters {
-    adoption: RateLimiter,
+    pub adoption: RateLimiter,
     pub relay: RateLimiter,
 }
 
@@ -101,135 +84,5 @@ impl Default for TreeLimiters {
             adoption: RateLimiter::new(ADOPTION_LIMIT),
             relay: RateLimiter::new(RELAY_LIMIT),
         }
-    }
-}
-
-impl State {
-    pub(super) fn get_tree(&mut self, epoch: Epoch) -> Option<&mut Tree> {
-        (self.broadcast.tree.as_mut()).filter(|tree| tree.epoch == epoch)
-    }
-
-    fn replace_tree(&mut self, epoch: Epoch) -> &mut Tree {
-        (self.broadcast.budget).charge_unpaced(CONSTRUCTION_PACKET_COUNT);
-        self.broadcast.tree.insert(Tree {
-            epoch,
-            nonce: self.rng.random(),
-            creation_time: Instant::now(),
-            is_broken: false,
-            edges: BTreeMap::new(),
-            offering_peers: BTreeSet::new(),
-            latest_batch: None,
-        })
-    }
-}
-
-impl Mesh {
-    /// Starts a new tree from this box.
-    pub(super) fn build_tree(&self) {
-        let mut state = self.lock_state();
-        let previous_tree = state.broadcast.tree.as_ref();
-        let epoch = Epoch {
-            counter: previous_tree.map_or(0, |tree| tree.epoch.counter.wrapping_add(1)),
-            tie_breaker: state.rng.random(),
-        };
-        state.replace_tree(epoch);
-        drop(state);
-        self.schedule_tree_offers(epoch);
-    }
-
-    /// Lets `peer` attach, in case it started or was cut off since the tree was built.
-    pub(in crate::mesh) fn offer_tree(&self, peer: NodeId) {
-        let offer = (self.lock_state().broadcast.tree.as_ref())
-            .map(|tree| BroadcastRequest::OfferTree(tree.epoch, tree.get_status()));
-        if let Some(offer) = offer {
-            let mesh = self.clone();
-            (self.inner.platform)
-                .spawn(async move { mesh.send_expedited(peer, &offer.into()).await });
-        }
-    }
-
-    fn schedule_tree_offers(&self, epoch: Epoch) {
-        let state = &mut *self.lock_state();
-        for &peer in state.link_table.links.keys() {
-            let delay = if state.link_table.is_nearby(&peer) {
-                NEARBY_OFFER_DELAY
-            } else {
-                DISTANT_OFFER_DELAY
-            };
-            let (mesh, delay) = (self.clone(), add_jitter(delay, &mut state.rng));
-            self.inner.platform.spawn(async move {
-                sleep(delay).await;
-                let needs_offer = (mesh.lock_state().get_tree(epoch)).is_some_and(|tree| {
-                    !tree.offering_peers.contains(&peer) && !tree.edges.contains_key(&peer)
-                });
-                if needs_offer {
-                    mesh.offer_tree(peer);
-                }
-            });
-        }
-    }
-
-    pub(super) fn receive_tree_offer(&self, peer: NodeId, epoch: Epoch, status: TreeStatus) {
-        let mut state = self.lock_state();
-        // A joining box has only distant links, which its join needs. A later sync attaches it.
-        if !state.has_synced && !state.link_table.has_nearby_peers() {
-            return;
-        }
-        let is_linked = state.link_table.links.contains_key(&peer);
-        if let Some(tree) = &mut state.broadcast.tree
-            && !epoch.is_newer_than(tree.epoch)
-        {
-            if tree.epoch.is_newer_than(epoch) {
-                drop(state);
-                self.offer_tree(peer);
-            } else if is_linked {
-                tree.offering_peers.insert(peer);
-            }
-            return;
-        }
-        if state.broadcast.limiters.adoption.try_spend((), 1.0) {
-            let tree = state.replace_tree(epoch);
-            tree.update_edge(
-                peer,
-                TreeStatus {
-                    is_leaf: false,
-                    ..status
-                },
-            );
-            let request = BroadcastRequest::Attach(epoch, tree.get_status());
-            (self.inner.platform).spawn(self.clone().attach_to_parent(peer, epoch, request));
-        }
-    }
-
-    async fn attach_to_parent(self, parent: NodeId, epoch: Epoch, request: BroadcastRequest) {
-        let is_attached = (self.call_peer(parent, &request.into(), RetryPolicy::EXPEDITED)).await;
-        let mut state = self.lock_state();
-        if is_attached != Some(true) {
-            state.broadcast.tree.take_if(|tree| tree.epoch == epoch);
-            return;
-        }
-        state.broadcast.repeat_recent_batch();
-        drop(state);
-        self.schedule_tree_offers(epoch);
-    }
-
-    /// Returns whether this box is in the tree `epoch`.
-    pub(super) fn add_child(&self, peer: NodeId, epoch: Epoch, status: TreeStatus) -> bool {
-        let mut state = self.lock_state();
-        let Some(tree) = state.get_tree(epoch) else {
-            return false;
-        };
-        // A restarted child keeps its earlier status, so that the next batch detects its lost edges.
-        if !tree.edges.contains_key(&peer) {
-            tree.update_edge(peer, status);
-            if let Some(batch) = tree
-                .latest_batch
-                .clone()
-                .filter(|batch| batch.is_in_flight())
-            {
-                (self.inner.platform).spawn(self.clone().relay_batch(peer, epoch, batch));
-            }
-        }
-        true
     }
 }

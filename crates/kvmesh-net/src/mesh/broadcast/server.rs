@@ -1,0 +1,45 @@
+//! Answers the requests of the broadcast.
+
+use kvmesh_core::identity::NodeId;
+
+use crate::mesh::handle::Mesh;
+use crate::mesh::protocol::{BroadcastRequest, encode_message};
+
+impl Mesh {
+    pub(in crate::mesh) fn handle_broadcast_request(
+        &self,
+        peer: NodeId,
+        request: BroadcastRequest,
+    ) -> Vec<u8> {
+        match request {
+            BroadcastRequest::OfferTree(epoch, status) => {
+                self.receive_tree_offer(peer, epoch, status)
+            }
+            BroadcastRequest::Attach(epoch, status) => {
+                return encode_message(&self.add_child(peer, epoch, status));
+            }
+            BroadcastRequest::Chunk(chunk) => {
+                return encode_message(&self.receive_chunk(peer, chunk));
+            }
+            BroadcastRequest::ReportBrokenTree(epoch) => {
+                self.lock_state().broadcast.record_broken_tree(epoch);
+            }
+            BroadcastRequest::Submit(submission) => self.receive_submission(peer, &submission),
+            BroadcastRequest::ConfirmWithheld {
+                announcement,
+                is_in_flight,
+            } => {
+                {
+                    let state = &mut *self.lock_state();
+                    (state.broadcast).withhold_replica(
+                        announcement.id,
+                        is_in_flight,
+                        &state.records,
+                    );
+                }
+                return encode_message(&self.confirm_record(peer, announcement));
+            }
+        }
+        encode_message(&())
+    }
+}

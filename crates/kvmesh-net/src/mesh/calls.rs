@@ -1,0 +1,170 @@
+//! Sends requests of [`Service::Records`], with the retries and the priority that suit them.
+
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+use serde::de::DeserializeOwned;
+
+use super::handle::Mesh;
+use super::protocol::{Request, decode_message, encode_message};
+use crate::transport::{CallProgress, Priority, RetryStep, SendTurn, Service};
+
+const INITIAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A larger request is repeated no sooner than `INITIAL_RETRY_INTERVAL`. Its record reaches many
+/// boxes at once, so the last round trip predicts little.
+const MAX_SMALL_REQUEST_BYTES: usize = 512;
+/// How long a message that is sent only once waits for its turn, before it is dropped. Other links
+/// and later rounds make up for it.
+const TURN_TIMEOUT: Duration = Duration::from_secs(30);
+const DISTANT_TURN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often a request is sent before its peer counts as unreachable.
+#[derive(Clone, Copy)]
+pub struct RetryPolicy {
+    attempt_count: u32,
+    max_interval: Duration,
+    pub is_urgent: bool,
+    is_expedited: bool,
+}
+
+impl RetryPolicy {
+    pub const NORMAL: Self = Self {
+        attempt_count: 6,
+        max_interval: RESPONSE_TIMEOUT,
+        is_urgent: false,
+        is_expedited: false,
+    };
+    /// For a download that yields less to congestion.
+    pub const EXPEDITED: Self = Self {
+        is_expedited: true,
+        ..Self::NORMAL
+    };
+    /// For a peer that is probably down.
+    pub const PROBE: Self = Self {
+        attempt_count: 1,
+        ..Self::NORMAL
+    };
+    /// For a revocation that a running peer has just listed, on a box that may reach no other.
+    pub const PERSISTENT: Self = Self {
+        attempt_count: 30,
+        max_interval: Duration::from_millis(500),
+        is_urgent: true,
+        is_expedited: false,
+    };
+
+    /// For a join with repeated packets, whose round trip takes up to 0.6 s.
+    pub const REPEATED: Self = Self {
+        attempt_count: 10,
+        max_interval: Duration::from_millis(1500),
+        is_urgent: true,
+        is_expedited: false,
+    };
+
+    /// For small requests with a deadline, such as those of a revocation, which must not wait
+    /// behind downloads in a congested mesh.
+    pub const fn with_urgency(self, is_urgent: bool) -> Self {
+        Self { is_urgent, ..self }
+    }
+}
+
+impl Mesh {
+    /// Returns `None` on a timeout or a malformed response.
+    pub(super) async fn call_peer<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        request: &Request,
+        policy: RetryPolicy,
+    ) -> Option<T> {
+        let payload = encode_message(request);
+        let round_trip_time = self.transport().peers().get_status(&peer).round_trip_time;
+        let is_distant = self.lock_state().link_table.is_distant(&peer);
+        // A box far from a congested relay sees no sign of it.
+        let interval = (round_trip_time
+            .filter(|_| !is_distant && payload.len() < MAX_SMALL_REQUEST_BYTES))
+        .map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL);
+        let choose_step = |CallProgress { attempt_count, .. }| {
+            if attempt_count < policy.attempt_count {
+                RetryStep::RetryAfter(
+                    policy
+                        .max_interval
+                        .min(interval * (1 << (attempt_count - 1))),
+                )
+            } else {
+                RetryStep::FailAfter(RESPONSE_TIMEOUT)
+            }
+        };
+        let transport = self.transport();
+        let is_distant_sample =
+            is_distant && policy.attempt_count == 1 && self.lock_state().reconciler.gate.is_open();
+        let turn = if !policy.is_urgent {
+            transport
+                .wait_for_turn(
+                    Some(&peer),
+                    self.select_background_priority(&peer, policy.is_expedited),
+                )
+                .await
+        } else if is_distant_sample && transport.was_recently_congested() {
+            // Peer sampling takes congested relays for a partition, and would add to their queues.
+            self.wait_for_turn_briefly(peer).await?
+        } else {
+            transport.wait_for_turn(None, Priority::Revocation).await
+        };
+        let response = transport
+            .call_with_retries(peer, Service::Records, &payload, turn, choose_step)
+            .await?;
+        // Its small packets would make a distant peer look like a fast link.
+        if !matches!(request, Request::ListRevocations { .. }) {
+            (transport.peers()).record_round_trip(&peer, response.round_trip_time);
+        }
+        decode_message(&response.payload)
+    }
+
+    /// Sends `request` once, unless congestion lasts.
+    pub(super) fn send_request(&self, peer: NodeId, request: &Request) {
+        let (mesh, payload) = (self.clone(), encode_message(request));
+        self.inner.platform.spawn(async move {
+            if let Some(turn) = mesh.wait_for_turn_briefly(peer).await {
+                mesh.transport()
+                    .send_in_turn(peer, Service::Records, &payload, turn);
+            }
+        });
+    }
+
+    /// Sends `request` once, as soon as congestion allows.
+    pub(super) async fn send_expedited(&self, peer: NodeId, request: &Request) {
+        let (transport, priority) = (
+            self.transport(),
+            self.select_background_priority(&peer, true),
+        );
+        let turn = transport.wait_for_turn(Some(&peer), priority).await;
+        transport.send_in_turn(peer, Service::Records, &encode_message(request), turn);
+    }
+
+    fn select_background_priority(&self, peer: &NodeId, is_expedited: bool) -> Priority {
+        let state = self.lock_state();
+        if state.pull_queue.is_bulk() || !state.link_table.has_nearby_peers() {
+            return Priority::Expedited;
+        }
+        match (state.link_table.is_distant(peer), is_expedited) {
+            (false, true) => Priority::Expedited,
+            (false, false) => Priority::Background,
+            (true, true) => Priority::DistantExpedited,
+            (true, false) => Priority::DistantBackground,
+        }
+    }
+
+    async fn wait_for_turn_briefly(&self, peer: NodeId) -> Option<SendTurn> {
+        let is_distant = self.lock_state().link_table.is_distant(&peer);
+        let timeout = if is_distant {
+            DISTANT_TURN_TIMEOUT
+        } else {
+            TURN_TIMEOUT
+        };
+        let turn = self
+            .transport()
+            .wait_for_turn(Some(&peer), self.select_background_priority(&peer, false));
+        tokio::time::timeout(timeout, turn).await.ok()
+    }
+}

@@ -1,0 +1,144 @@
+//! Downloads announced records, each from one peer at a time.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use kvmesh_core::identity::NodeId;
+use kvmesh_records::MAX_RECORD_BYTES;
+use tokio::time::Instant;
+
+use super::calls::RetryPolicy;
+use super::handle::Mesh;
+use super::protocol::{Announcement, MAX_CHUNK_BYTES, Request};
+use super::pull::PullGroup;
+
+/// Chunks of one record in flight. A 7 KB record takes one round trip.
+const NEARBY_WINDOW_SIZE: usize = 6;
+/// Distant downloads share the same few radios.
+const DISTANT_WINDOW_SIZE: usize = 2;
+/// Records pass to their next holder this often, so that a slow or dishonest one cannot keep them.
+const HOLDER_ROTATION_INTERVAL: Duration = Duration::from_secs(20);
+
+impl Mesh {
+    /// Notes that `peer` has the announced records, and downloads those that this box lacks.
+    pub(super) fn receive_announcements(&self, peer: NodeId, announcements: &[Announcement]) {
+        let mut guard = self.lock_state();
+        let state = &mut *guard;
+        for announcement in announcements {
+            state.link_table.cancel_push(&peer, &announcement.id);
+            if state.needs_record(&announcement.id) {
+                state
+                    .pull_queue
+                    .add_holder(peer, *announcement, &state.link_table);
+            }
+        }
+        drop(guard);
+        self.start_downloads();
+    }
+
+    fn start_downloads(&self) {
+        let peers = std::mem::take(&mut self.lock_state().pull_queue.new_peers);
+        for peer in peers {
+            self.inner
+                .platform
+                .spawn(self.clone().download_records(peer));
+        }
+    }
+
+    async fn download_records(self, peer: NodeId) {
+        let rotate_periodically = async {
+            loop {
+                tokio::time::sleep(HOLDER_ROTATION_INTERVAL).await;
+                self.lock_state().pull_queue.rotate_holders(&peer);
+                self.start_downloads();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.download_queue(peer) => {}
+            () = rotate_periodically => {}
+        }
+    }
+
+    async fn download_queue(&self, peer: NodeId) {
+        let mut is_reachable = true;
+        loop {
+            let Some(group) = self.lock_state().pull_queue.take_group(&peer) else {
+                return;
+            };
+            if is_reachable && self.download_group(peer, &group).await.is_none() {
+                is_reachable = false;
+                let mut state = self.lock_state();
+                state.pull_queue.failure_times.insert(peer, Instant::now());
+                state.record_failure(&peer);
+            }
+            for id in group.ids {
+                self.lock_state().pull_queue.remove_holder(&peer, id);
+            }
+            self.start_downloads();
+        }
+    }
+
+    /// Downloads a record that a resident waits for, ahead of the queue and despite congestion.
+    pub(super) async fn download_urgently(
+        &self,
+        peer: NodeId,
+        announcement: Announcement,
+    ) -> Option<()> {
+        let group = PullGroup {
+            ids: vec![announcement.id],
+            size_bytes: MAX_RECORD_BYTES.min(announcement.size_bytes as usize),
+        };
+        (self.pull_chunks(peer, &group, RetryPolicy::NORMAL.with_urgency(true))).await
+    }
+
+    async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {
+        let chunk_count = group.size_bytes.div_ceil(MAX_CHUNK_BYTES);
+        let is_expedited = chunk_count > 1
+            && (self.lock_state().expedited_limiter).try_spend((), chunk_count as f64);
+        let policy = if is_expedited {
+            RetryPolicy::EXPEDITED
+        } else {
+            RetryPolicy::NORMAL
+        };
+        self.pull_chunks(peer, group, policy).await
+    }
+
+    async fn pull_chunks(
+        &self,
+        peer: NodeId,
+        group: &PullGroup,
+        policy: RetryPolicy,
+    ) -> Option<()> {
+        let is_nearby = self.lock_state().link_table.is_nearby(&peer);
+        let mut calls = Vec::new();
+        for offset in (0..group.size_bytes as u32).step_by(MAX_CHUNK_BYTES) {
+            let request = Request::Pull {
+                ids: group.ids.clone(),
+                offset,
+            };
+            calls.push(async move { self.call_peer::<Bytes>(peer, &request, policy).await });
+        }
+        let window_size = if self.transport().is_congested() {
+            1
+        } else if is_nearby {
+            NEARBY_WINDOW_SIZE
+        } else {
+            DISTANT_WINDOW_SIZE
+        };
+        let mut responses = stream::iter(calls).buffered(window_size);
+        let mut encoded = Vec::new();
+        while let Some(chunk) = responses.next().await {
+            encoded.extend_from_slice(&chunk?);
+            let state = self.lock_state();
+            let is_missing =
+                |id| state.pull_queue.contains(id) || (policy.is_urgent && state.needs_record(id));
+            if !group.ids.iter().any(is_missing) {
+                return Some(());
+            }
+        }
+        self.lock_state().receive_records(peer, &encoded);
+        Some(())
+    }
+}

@@ -1,0 +1,56 @@
+//! Loads the records, and starts the transport and the mesh's tasks.
+
+use std::sync::Arc;
+
+use kvmesh_platform::Platform;
+use kvmesh_records::{MeshError, Storage};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::handle::{Inner, Mesh};
+use super::state::{MeshConfig, State};
+use crate::transport::{Service, Transport};
+
+impl Mesh {
+    /// Loads the stored records and starts the transport. Joining continues in the background.
+    pub async fn start(platform: &Platform, config: MeshConfig) -> Result<Self, MeshError> {
+        let credentials = &config.credentials;
+        let (storage, records) = Storage::load(&*platform.disk, &credentials.operator).await?;
+        let mut state = State::new(&config, &records, platform.fork_rng());
+        // A segment whose sync failed before a kill is readable, but no later sync makes it durable.
+        // So this box confirms no loaded record before it has written it again.
+        let loaded_records = state.records.iter_after(None);
+        let operator_records =
+            loaded_records.filter(|record| record.header.key.topic.is_operator_topic());
+        state.unsaved_ids = operator_records.map(|record| record.id).collect();
+        state.save_deadline = (!state.unsaved_ids.is_empty()).then(Instant::now);
+        let state = Arc::new(Mutex::new(state));
+        let transport = Transport::start(platform, &credentials.key_pair, state.clone());
+        state.lock().link_table.peers = transport.peers().clone();
+        let inner = Inner {
+            platform: platform.clone(),
+            transport,
+            local_id: credentials.key_pair.public_key(),
+            operator_key: credentials.operator,
+            fingerprint: config.fingerprint,
+            join_addresses: config.join_addresses,
+            state,
+            storage: storage.into(),
+            sync_lock: tokio::sync::Mutex::default(),
+        };
+        let mesh = Self {
+            inner: Arc::new(inner),
+        };
+        mesh.expect_congestion();
+        mesh.publish_membership(None);
+        mesh.lock_state().schedule_link_selection();
+        let datagrams = mesh.transport().receive_datagrams(Service::Records);
+        platform.spawn(mesh.clone().serve_requests(datagrams));
+        platform.spawn(mesh.clone().run_driver());
+        platform.spawn(mesh.clone().run_batcher());
+        platform.spawn(mesh.clone().submit_withheld_records());
+        platform.spawn(mesh.clone().run_join_loop());
+        platform.spawn(mesh.clone().retry_unread_segments());
+        Ok(mesh)
+    }
+}
