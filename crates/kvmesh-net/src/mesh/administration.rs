@@ -16,13 +16,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
 use super::protocol::Request;
+use crate::backoff::Backoff;
 
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long one peer may take to download and save a change before another is asked.
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Each poll makes a peer that holds a newer version download the record again.
-const MAX_CONFIRM_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_PEER_COUNT: usize = 4;
 
 impl Mesh {
@@ -121,7 +120,7 @@ impl Mesh {
 
     async fn wait_until_saved(&self, peer: NodeId, records: &[Arc<Record>]) -> Option<()> {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
-        let mut interval = POLL_INTERVAL;
+        let mut poll_count = 0;
         for record in records {
             let request = self
                 .lock_state()
@@ -144,8 +143,8 @@ impl Mesh {
                 if Instant::now() > deadline {
                     return None;
                 }
-                sleep(interval).await;
-                interval = MAX_CONFIRM_INTERVAL.min(interval * 3 / 2);
+                sleep(Backoff::CONFIRMATION.compute_interval(poll_count)).await;
+                poll_count += 1;
             }
         }
         Some(())

@@ -7,13 +7,13 @@ use serde::de::DeserializeOwned;
 
 use super::handle::Mesh;
 use super::protocol::{Request, decode_message, encode_message};
+use crate::backoff::Backoff;
 use crate::transport::{CallProgress, Priority, RetryStep, SendTurn, Service};
 
-const INITIAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
-/// A larger request is repeated no sooner than `INITIAL_RETRY_INTERVAL`. Its record reaches many
-/// boxes at once, so the last round trip predicts little.
+/// A larger request is repeated as if the round trip were unknown. Its record reaches many boxes
+/// at once, so the last round trip predicts little.
 const MAX_SMALL_REQUEST_BYTES: usize = 512;
 /// How long a message that is sent only once waits for its turn, before it is dropped. Other links
 /// and later rounds make up for it.
@@ -24,7 +24,7 @@ const DISTANT_TURN_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub struct RetryPolicy {
     attempt_count: u32,
-    max_interval: Duration,
+    backoff: Backoff,
     pub is_urgent: bool,
     is_expedited: bool,
 }
@@ -32,7 +32,7 @@ pub struct RetryPolicy {
 impl RetryPolicy {
     pub const NORMAL: Self = Self {
         attempt_count: 6,
-        max_interval: RESPONSE_TIMEOUT,
+        backoff: Backoff::RECORD_REQUEST,
         is_urgent: false,
         is_expedited: false,
     };
@@ -46,18 +46,18 @@ impl RetryPolicy {
         attempt_count: 1,
         ..Self::NORMAL
     };
-    /// For a revocation that a running peer has just listed, on a box that may reach no other.
+    /// For a revocation that a running peer has just listed.
     pub const PERSISTENT: Self = Self {
         attempt_count: 30,
-        max_interval: Duration::from_millis(500),
+        backoff: Backoff::REVOCATION_REQUEST,
         is_urgent: true,
         is_expedited: false,
     };
 
-    /// For a join with repeated packets, whose round trip takes up to 0.6 s.
+    /// For a join with repeated packets.
     pub const REPEATED: Self = Self {
         attempt_count: 10,
-        max_interval: Duration::from_millis(1500),
+        backoff: Backoff::REPEATED_REQUEST,
         is_urgent: true,
         is_expedited: false,
     };
@@ -81,16 +81,16 @@ impl Mesh {
         let round_trip_time = self.transport().peers().get_status(&peer).round_trip_time;
         let is_distant = self.lock_state().link_table.is_distant(&peer);
         // A box far from a congested relay sees no sign of it.
-        let interval = (round_trip_time
-            .filter(|_| !is_distant && payload.len() < MAX_SMALL_REQUEST_BYTES))
-        .map_or(INITIAL_RETRY_INTERVAL, |time| 2 * time + MIN_RETRY_INTERVAL);
+        let mut backoff = policy.backoff;
+        if let Some(time) = round_trip_time
+            && !is_distant
+            && payload.len() < MAX_SMALL_REQUEST_BYTES
+        {
+            backoff.min_interval = 2 * time + MIN_RETRY_INTERVAL;
+        }
         let choose_step = |CallProgress { attempt_count, .. }| {
             if attempt_count < policy.attempt_count {
-                RetryStep::RetryAfter(
-                    policy
-                        .max_interval
-                        .min(interval * (1 << (attempt_count - 1))),
-                )
+                RetryStep::RetryAfter(backoff.compute_interval(attempt_count - 1))
             } else {
                 RetryStep::FailAfter(RESPONSE_TIMEOUT)
             }

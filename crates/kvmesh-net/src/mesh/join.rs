@@ -18,6 +18,7 @@ use super::join_schedule::JoinSchedule;
 use super::protocol::{JoinResponse, Request};
 use super::reconcile::{MAX_SMALL_MESH_MEMBER_COUNT, Message, SAMPLING_DURATION};
 use super::state::State;
+use crate::backoff::Backoff;
 use crate::timing::add_jitter;
 use crate::transport::{Identification, PathLoad};
 
@@ -30,9 +31,6 @@ const SAMPLE_ROUND_COUNT: usize = 2;
 const PEERS_PER_SAMPLE_ROUND: usize = 7;
 /// From the first response of a round. It covers one retry.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(1500);
-const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(1);
-/// A joining box is owed a revocation within a minute of the return of its join address.
-const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(12);
 /// How long a box without neighbors tries the members that it knows, before the join addresses.
 const FIRST_LINK_TIMEOUT: Duration = Duration::from_secs(12);
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -69,7 +67,7 @@ impl Mesh {
 
     /// Tries the join addresses in turn whenever the box has no working link.
     pub(super) async fn run_join_loop(self) {
-        let mut interval = MIN_JOIN_INTERVAL;
+        let mut failure_count = 0;
         let mut has_joined = false;
         let mut schedule = None;
         for &address in self.inner.join_addresses.iter().cycle() {
@@ -82,7 +80,7 @@ impl Mesh {
             let is_overdue = is_unconnected
                 && self.lock_state().reconciler.gate.start_time.elapsed() > FIRST_LINK_TIMEOUT;
             let delay = if !is_overdue && !self.is_isolated() {
-                (interval, schedule) = (MIN_JOIN_INTERVAL, None);
+                (failure_count, schedule) = (0, None);
                 if is_unconnected {
                     FIRST_LINK_TIMEOUT / 4
                 } else {
@@ -94,11 +92,11 @@ impl Mesh {
                     continue;
                 };
                 if (self.join_through(address, identification, schedule).await).is_some() {
-                    (interval, has_joined) = (MIN_JOIN_INTERVAL, true);
+                    (failure_count, has_joined) = (0, true);
                     ISOLATION_CHECK_INTERVAL
                 } else {
-                    interval = (2 * interval).min(MAX_JOIN_INTERVAL);
-                    interval
+                    failure_count += 1;
+                    Backoff::JOIN.compute_interval(failure_count - 1)
                 }
             };
             let delay = add_jitter(delay, &mut self.lock_state().rng);

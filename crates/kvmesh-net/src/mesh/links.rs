@@ -14,6 +14,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
+use crate::backoff::Backoff;
 use crate::timing::{add_jitter, advance_deadline};
 use crate::transport::PeerTable;
 
@@ -31,10 +32,6 @@ const MAX_UNSELECTED_FAILURE_COUNT: u32 = 3;
 const MAX_GOSSIPED_ID_COUNT: usize = 16;
 /// A `Normal` member record is part of a burst if this many preceded it within a few seconds.
 const BURST_RECORD_COUNT: usize = 3;
-const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(4);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(90);
-/// While the peer may lack a revocation, which must arrive within a minute of a heal.
-const MAX_REVOCATION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Distant links also fail because a relay is congested, and their retries then keep it so.
 const DISTANT_RETRY_FACTOR: u32 = 3;
 
@@ -287,20 +284,15 @@ impl LinkTable {
         let Some(link) = self.links.get_mut(peer) else {
             return;
         };
-        let interval = MIN_RETRY_INTERVAL * (1 << link.failure_count.min(8));
-        let max_interval = if may_lack_revocation {
-            MAX_REVOCATION_RETRY_INTERVAL
+        let backoff = if may_lack_revocation {
+            Backoff::REVOCATION_SYNC
         } else {
-            MAX_RETRY_INTERVAL
+            Backoff::LINK_SYNC
         };
+        let interval = (factor * backoff.compute_interval(link.failure_count))
+            .min(Backoff::LINK_SYNC.max_interval);
         link.failure_count = link.failure_count.saturating_add(1);
-        link.sync_deadline = Some(
-            Instant::now()
-                + add_jitter(
-                    MAX_RETRY_INTERVAL.min(factor * interval.min(max_interval)),
-                    rng,
-                ),
-        );
+        link.sync_deadline = Some(Instant::now() + add_jitter(interval, rng));
         link.pending_ids.clear();
         link.push_deadline = None;
         if !link.is_selected() && link.failure_count >= MAX_UNSELECTED_FAILURE_COUNT {
@@ -312,7 +304,7 @@ impl LinkTable {
     pub fn record_revocation(&mut self, rng: &mut StdRng) {
         for link in self.links.values_mut() {
             if !link.is_up() {
-                let delay = add_jitter(MIN_RETRY_INTERVAL, rng);
+                let delay = add_jitter(Backoff::REVOCATION_SYNC.min_interval, rng);
                 advance_deadline(&mut link.sync_deadline, Instant::now() + delay);
             }
         }

@@ -8,11 +8,10 @@ use kvmesh_records::format_segment_path;
 use tokio::time::Instant;
 
 use super::handle::Mesh;
+use crate::backoff::Backoff;
 use crate::timing::advance_deadline;
 
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
-const INITIAL_READ_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_READ_RETRY_DELAY: Duration = Duration::from_secs(15);
 
 impl Mesh {
     /// Writes all unsaved records to flash. After a failure, a retry is scheduled.
@@ -69,10 +68,10 @@ impl Mesh {
     /// A segment may hold the last copy of a confirmed change, so a read error must not hide it.
     pub(super) async fn retry_unread_segments(self) {
         let mut indexes = std::mem::take(&mut self.inner.storage.lock().await.unread_indexes);
-        let mut delay = INITIAL_READ_RETRY_DELAY;
+        let mut retry_count = 0;
         while !indexes.is_empty() {
-            tokio::time::sleep(delay).await;
-            delay = (2 * delay).min(MAX_READ_RETRY_DELAY);
+            tokio::time::sleep(Backoff::SEGMENT_READ.compute_interval(retry_count)).await;
+            retry_count += 1;
             for index in std::mem::take(&mut indexes) {
                 let Ok(content) = self
                     .inner

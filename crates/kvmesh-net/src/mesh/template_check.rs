@@ -24,6 +24,7 @@ use super::protocol::{
     Delegation, Request, TemplateQuery, TemplateResponse, decode_message, encode_message,
 };
 use super::template_download::TemplateDownloader;
+use crate::backoff::Backoff;
 use crate::transport::{Priority, Service};
 
 /// Half are neighbors, which are cheap, and half random members, which rarely share their outage.
@@ -41,7 +42,6 @@ const WINDOW_TIMEOUT: Duration = Duration::from_millis(200);
 const ATTEMPT_COUNT: u32 = 3;
 /// For all attempts of a query, on an idle channel.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
-const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Between two queries of a coordinator that will report the end of its check, unless it fails.
 const COORDINATOR_POLL_INTERVAL: Duration = Duration::from_secs(4);
 /// A starting peer withholds its templates until it has a synced peer, and may never get one.
@@ -302,7 +302,7 @@ impl TemplateCheck<'_> {
     }
 
     fn compute_repeat_interval(&self) -> Duration {
-        MIN_REPEAT_INTERVAL.max(self.times.start_time.elapsed() / 4)
+        Backoff::TEMPLATE_QUERY.compute_interval_after(self.times.start_time.elapsed())
     }
 
     /// A repeated query of `peer` delegates the check to it.

@@ -14,14 +14,10 @@ use tokio::time::{Instant, sleep};
 
 use super::Shared;
 use super::table::Measurement;
+use crate::backoff::Backoff;
 
 /// The time in which a search can find a near peer for the link.
 const SEARCH_HEAD_START: Duration = Duration::from_secs(30);
-/// The interval between attempts is this share of the time since the first, so that a box
-/// recovers from an outage in a fraction of its length, and a permanent one costs few packets.
-const ATTEMPT_INTERVAL_SHARE: f64 = 1.0 / 32.0;
-const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub async fn ensure_matching_neighbor(shared: Arc<Shared>) {
     let mut rng = shared.platform.fork_rng();
@@ -30,7 +26,7 @@ pub async fn ensure_matching_neighbor(shared: Arc<Shared>) {
     // The few members that such a box knows are behind paths that cannot keep a catalog current.
     if shared.mesh.is_in_lossy_join() {
         while shared.mesh.is_in_lossy_join() {
-            sleep(MIN_ATTEMPT_INTERVAL).await;
+            sleep(Backoff::FALLBACK_LINK.min_interval).await;
         }
         sleep(SEARCH_HEAD_START).await;
     }
@@ -42,8 +38,7 @@ pub async fn ensure_matching_neighbor(shared: Arc<Shared>) {
             if let Some(peer) = choose_peer(&shared, &attempted_peers, &mut rng) {
                 attempted_peers.insert(peer);
                 propose_fallback_link(&shared, peer).await;
-                let interval = start_time.elapsed().mul_f64(ATTEMPT_INTERVAL_SHARE);
-                sleep(interval.clamp(MIN_ATTEMPT_INTERVAL, MAX_ATTEMPT_INTERVAL)).await;
+                sleep(Backoff::FALLBACK_LINK.compute_interval_after(start_time.elapsed())).await;
             } else {
                 attempted_peers.clear();
             }

@@ -13,11 +13,12 @@ use super::messages::{Message, decode, encode};
 use super::state::State;
 use super::table::{Admission, compute_max_neighbor_count};
 use super::{NeighborChange, Shared};
+use crate::backoff::Backoff;
 use crate::transport::{Priority, Service};
 
 const REQUEST_ATTEMPT_COUNT: u32 = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-const UNLINK_RETRY_DELAYS_S: [u64; 5] = [0, 20, 60, 180, 540];
+const UNLINK_CALL_COUNT: u32 = 5;
 /// How often one peer becomes a neighbor. Each time it can displace another, at the cost of snapshots.
 pub(super) const ADMISSION_LIMIT: BudgetLimit = BudgetLimit {
     burst: 16.0,
@@ -103,8 +104,7 @@ impl Shared {
     fn send_unlink(self: &Arc<Self>, peer: NodeId) {
         let shared = self.clone();
         self.platform.spawn(async move {
-            for delay in UNLINK_RETRY_DELAYS_S.map(Duration::from_secs) {
-                sleep(delay).await;
+            for retry_count in 0..UNLINK_CALL_COUNT {
                 let is_obsolete = {
                     let state = shared.state.lock();
                     state.is_neighbor(&peer) || state.proposals.contains(&peer)
@@ -112,6 +112,7 @@ impl Shared {
                 if is_obsolete || shared.call(peer, &Message::Unlink).await.is_some() {
                     return;
                 }
+                sleep(Backoff::UNLINK.compute_interval(retry_count)).await;
             }
         });
     }

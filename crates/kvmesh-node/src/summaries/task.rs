@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use kvmesh_core::catalog::Incarnation;
 use kvmesh_core::identity::NodeId;
+use kvmesh_net::backoff::Backoff;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::{NeighborChange, Neighbors};
 use kvmesh_net::timing::{advance_deadline, take_expired};
@@ -41,10 +42,6 @@ const MAX_FIRST_EXCHANGE_JITTER: Duration = Duration::from_secs(6);
 const START_DEADLINE: Duration = Duration::from_secs(11);
 /// How long the first version waits for the store to verify its blocks.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
-/// Exchanges with one neighbor are this far apart, doubling while they repeat one version, so that
-/// a faulty neighbor cannot cause a loop or request snapshots without limit.
-const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_EXCHANGE_INTERVAL: Duration = Duration::from_secs(8);
 /// A neighbor that pings has an update, and sends it when the pong arrives. If it does not within
 /// this time, this box asks for it.
 const PING_FOLLOW_UP_DELAY: Duration = Duration::from_secs(1);
@@ -309,8 +306,8 @@ impl SyncTask {
         };
         let schedule = self.schedules.entry(id).or_default();
         schedule.due_time = None;
-        let interval = MIN_EXCHANGE_INTERVAL * 2_u32.saturating_pow(schedule.exchange_count);
-        schedule.earliest_time = Some(Instant::now() + interval.min(MAX_EXCHANGE_INTERVAL));
+        let interval = Backoff::SUMMARY_EXCHANGE.compute_interval(schedule.exchange_count);
+        schedule.earliest_time = Some(Instant::now() + interval);
         schedule.exchange_count = schedule.exchange_count.saturating_add(1);
         schedule.confirmation_time = None;
         let (request_id, token) = (parts[0].id, CancellationToken::new());

@@ -15,14 +15,13 @@ use super::tree::{BATCH_LIFETIME, Tree, TreeLimiters};
 use super::withheld::{
     Deadlines, PUBLICATION_STALL_TIMEOUT, WithheldRecords, is_batchable, is_new_template,
 };
+use crate::backoff::Backoff;
 use crate::mesh::protocol::{BroadcastRequest, Epoch, MAX_CHUNK_BYTES};
 
 /// While boxes keep failing, tree constructions take at most half of the budget.
 const MIN_TREE_AGE: Duration = Duration::from_secs(90);
 /// Links change, and a tree can lose a subtree unnoticed.
 const MAX_TREE_AGE: Duration = Duration::from_secs(6 * 3600);
-/// The batcher keeps its queue in memory, and may have failed.
-pub const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(120);
 /// Bounds the delay that a dishonest batcher can cause. The box's own backlog adds to it.
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 /// The same for a record whose batch is in flight.
@@ -149,7 +148,12 @@ impl BroadcastState {
         if records.get_by_id(&id).is_some() {
             return;
         }
-        self.schedule_submission(id, Urgency::Normal, RESUBMISSION_INTERVAL, records);
+        self.schedule_submission(
+            id,
+            Urgency::Normal,
+            Backoff::SUBMISSION.min_interval,
+            records,
+        );
         if let Some(entry) = self.withheld_records.entries.get_mut(&id)
             && let Some(deadlines) = &mut entry.deadlines
             && is_in_flight

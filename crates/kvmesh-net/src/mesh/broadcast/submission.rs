@@ -7,15 +7,14 @@ use kvmesh_records::{MemberTopic, RecordKey, Topic, Urgency};
 use tokio::time::{Instant, timeout_at};
 
 use super::batch::CHUNK_BYTES;
-use super::state::RESUBMISSION_INTERVAL;
 use super::withheld::{Deadlines, is_batchable};
+use crate::backoff::Backoff;
 use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
 use crate::mesh::protocol::{BroadcastRequest, MAX_ANNOUNCEMENT_BYTES, Submission};
 use crate::mesh::push::MIN_GOSSIP_MEMBER_COUNT;
 use crate::mesh::state::State;
 
-const MAX_RESUBMISSION_INTERVAL: Duration = Duration::from_secs(1200);
 /// The batcher is one of this many members with the lowest IDs.
 const BATCHER_CANDIDATE_COUNT: usize = 4;
 /// After no batcher responded, a box pushes its records over all links for this long.
@@ -66,13 +65,15 @@ impl State {
             let age = now - entry.start_time;
             deadlines.submission_time = now
                 + if entry.urgency == Urgency::Lazy {
-                    MAX_RESUBMISSION_INTERVAL
+                    Backoff::SUBMISSION.max_interval
                 } else {
-                    age.clamp(RESUBMISSION_INTERVAL, MAX_RESUBMISSION_INTERVAL)
+                    Backoff::SUBMISSION.compute_interval_after(age)
                 };
             if let Some(record) = self.records.get_by_id(id) {
                 announcements.push((record.as_ref().into(), entry.urgency, entry.priority));
-                if age < RESUBMISSION_INTERVAL && size_bytes + record.encoded.len() <= CHUNK_BYTES {
+                if age < Backoff::SUBMISSION.min_interval
+                    && size_bytes + record.encoded.len() <= CHUNK_BYTES
+                {
                     records.extend_from_slice(&record.encoded);
                 }
             }

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::gate::{CATCH_UP_TIMEOUT, RevocationSyncGate, SYNCED_PEER_COUNT};
 use super::sampling::{Context, SAMPLING_DURATION, Sampling, Transmit};
+use crate::backoff::Backoff;
 use crate::mesh::links::NEARBY_LINK_COUNT;
 
 /// In a larger mesh, a starting box waits for its neighbors, because other members are distant.
@@ -37,8 +38,6 @@ const ROUNDS_PER_LATE_REQUEST: u32 = 2;
 const ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(5);
 /// The same for a box that lacks only a sync, which is also slow after every large power cut.
 const UNSYNCED_ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(30);
-/// The interval is half the duration of the search, up to this.
-const MAX_ADDRESS_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What a box has found since its start, or since the last loss of its links.
 pub struct PeerSearch {
@@ -276,7 +275,8 @@ impl PeerSearch {
         if now < run.exchange_time.max(run.start_time + delay) || !self.has_respondent() {
             return Vec::new();
         }
-        run.exchange_time = now + MAX_ADDRESS_EXCHANGE_INTERVAL.min((now - run.start_time) / 2);
+        run.exchange_time =
+            now + Backoff::ADDRESS_EXCHANGE.compute_interval_after(now - run.start_time);
         self.has_only_one_peer = self.respondents.len() == 1;
         (self.respondents.iter().copied())
             .map(Transmit::ExchangeAddresses)
