@@ -78,12 +78,12 @@ impl LinkTable {
     pub fn schedule_push(
         &mut self,
         record: &Record,
+        urgency: Urgency,
         holders: &[NodeId],
         is_update: bool,
         member_count: usize,
         rng: &mut StdRng,
     ) {
-        let urgency = record.header.urgency;
         let is_burst = urgency == Urgency::Normal
             && matches!(record.header.key.topic, Topic::Member(_))
             && self.count_member_record();

@@ -118,6 +118,44 @@ fn overlapping_publications_on_slow_links_are_confirmed_and_paced_behind_an_edit
     });
 }
 
+/// Publishes texts of 7 KB that compress as badly as random letters, one per second. Returns the
+/// time until all boxes have them, and the packets per box in the busiest five minutes.
+async fn measure_bulk_publication(publication_count: usize) -> (Duration, u64) {
+    let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
+    let start_time = Instant::now();
+    let publish_texts = async {
+        let mut rng = StdRng::seed_from_u64(0);
+        for index in 0..publication_count {
+            let text: String = (0..7000).map(|_| rng.random_range('a'..='z')).collect();
+            let (mesh, name) = (&cluster.meshes[0], format!("template-{index}"));
+            (cluster.operator.publish_template(mesh, &name, &text).await).unwrap();
+            sleep_seconds(1).await;
+        }
+    };
+    let count_packets = async {
+        let mut max_packet_count = 0;
+        let has_all = |mesh: &Mesh| mesh.get_published_templates().len() == publication_count;
+        while !cluster.meshes.iter().all(has_all) {
+            assert!(start_time.elapsed() < Duration::from_secs(24 * 3600));
+            sleep_seconds(300).await;
+            max_packet_count = max_packet_count.max(take_packets_per_box(&cluster));
+        }
+        max_packet_count
+    };
+    let ((), max_packet_count) = tokio::join!(biased; publish_texts, count_packets);
+    (start_time.elapsed(), max_packet_count)
+}
+
+#[test]
+#[ignore = "benchmark"]
+fn thousand_publications_spread_within_the_packet_budget() {
+    let (duration, max_packet_count) = run_simulation(measure_bulk_publication(1000));
+    println!("{duration:.0?}, at most {max_packet_count} packets per box in five minutes");
+    // 250 packets/s in a mesh of 600 are 125 per box.
+    assert!(max_packet_count < 125);
+    assert!(duration < Duration::from_secs(7 * 3600));
+}
+
 #[test]
 fn batches_reach_all_boxes_after_failures_restarts_and_a_partition() {
     run_simulation(async {

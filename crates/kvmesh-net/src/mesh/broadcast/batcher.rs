@@ -19,6 +19,12 @@ use crate::mesh::state::State;
 /// Of a batch without its records.
 const BATCH_OVERHEAD_BYTES: usize = 128;
 const FULL_BATCH_BYTES: usize = FULL_BATCH_CHUNK_COUNT * CHUNK_BYTES;
+/// From this backlog of new templates on, a batch takes several of them. They share the
+/// acknowledgements, the last chunk and the announcements on the other links.
+const MIN_BULK_BACKLOG_BYTES: usize = 32 * FULL_BATCH_BYTES;
+const BULK_BATCH_BYTES: usize = 6 * FULL_BATCH_BYTES;
+/// A backlog that would take an hour also gets the larger budget.
+const MIN_LARGE_BUDGET_BACKLOG_BYTES: usize = 3 * MIN_BULK_BACKLOG_BYTES;
 /// A leaf may have missed an unacknowledged batch, which has few records.
 const ANNOUNCED_RECORD_COUNT: usize = 8;
 const LAZY_BATCH_DELAY: Duration = Duration::from_secs(3600);
@@ -29,13 +35,16 @@ const POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Takes the first of `records`, and the next ones that fit. One that is paired with `true` only
 /// fills a chunk that others have begun.
-fn fill_batch<'a>(records: impl Iterator<Item = (&'a Arc<Record>, bool)>) -> Vec<Arc<Record>> {
+fn fill_batch<'a>(
+    records: impl Iterator<Item = (&'a Arc<Record>, bool)>,
+    capacity_bytes: usize,
+) -> Vec<Arc<Record>> {
     let (mut batch, mut size_bytes) = (Vec::new(), BATCH_OVERHEAD_BYTES);
     for (record, is_filler) in records {
         let max_bytes = if is_filler {
             size_bytes.next_multiple_of(CHUNK_BYTES)
         } else {
-            FULL_BATCH_BYTES
+            capacity_bytes
         };
         if !batch.is_empty() && size_bytes + record.encoded.len() > max_bytes {
             break;
@@ -57,6 +66,13 @@ impl State {
         (self.iter_withheld_records()).filter(|(entry, _)| entry.submitter.is_some())
     }
 
+    fn compute_publication_backlog_bytes(&self) -> usize {
+        (self.iter_queued_records())
+            .filter(|(_, record)| is_new_template(record))
+            .map(|(_, record)| record.encoded.len())
+            .sum()
+    }
+
     /// Returns the time until the next paced batch, or `None` if no record waits for one.
     fn compute_batch_delay(&self) -> Option<Duration> {
         let (mut record_delay, mut size_bytes) = (None::<Duration>, 0);
@@ -69,8 +85,17 @@ impl State {
             };
             record_delay = Some(record_delay.unwrap_or(delay).min(delay));
         }
-        let is_full = size_bytes >= FULL_BATCH_BYTES;
-        Some(record_delay?.max(self.broadcast.budget.compute_pacing_delay(is_full)))
+        let backlog_bytes = self.compute_publication_backlog_bytes();
+        // Bulk batches in a row would fill the queues, and the fallback pushes would overtake them.
+        let may_burst = size_bytes >= FULL_BATCH_BYTES && backlog_bytes < MIN_BULK_BACKLOG_BYTES;
+        let is_bulk = backlog_bytes >= MIN_LARGE_BUDGET_BACKLOG_BYTES;
+        Some(
+            record_delay?.max(
+                self.broadcast
+                    .budget
+                    .compute_pacing_delay(may_burst, is_bulk),
+            ),
+        )
     }
 
     /// Urgent records go first, and lazy ones last. Within a class, the submitters take turns.
@@ -95,22 +120,30 @@ impl State {
             let has_precedence = is_publication_due && is_new_template(record);
             (!has_precedence, entry.urgency, *round_number)
         });
+        let capacity_bytes = if self.compute_publication_backlog_bytes() >= MIN_BULK_BACKLOG_BYTES {
+            BULK_BATCH_BYTES
+        } else {
+            FULL_BATCH_BYTES
+        };
         let allows_lazy_records = self.broadcast.budget.allows_lazy_records();
-        fill_batch((queue.into_iter()).map(|(_, entry, record)| {
-            (
-                record,
-                entry.urgency == Urgency::Lazy
-                    && !allows_lazy_records
-                    && entry.start_time.elapsed() < LAZY_BATCH_DELAY,
-            )
-        }))
+        fill_batch(
+            (queue.into_iter()).map(|(_, entry, record)| {
+                (
+                    record,
+                    entry.urgency == Urgency::Lazy
+                        && !allows_lazy_records
+                        && entry.start_time.elapsed() < LAZY_BATCH_DELAY,
+                )
+            }),
+            capacity_bytes,
+        )
     }
 
     fn select_direct_records(&self) -> Vec<Arc<Record>> {
         let records = self
             .iter_withheld_records()
             .filter(|(entry, _)| entry.is_direct);
-        fill_batch(records.map(|(_, record)| (record, false)))
+        fill_batch(records.map(|(_, record)| (record, false)), FULL_BATCH_BYTES)
     }
 }
 

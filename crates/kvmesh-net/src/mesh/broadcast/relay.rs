@@ -115,6 +115,9 @@ impl Mesh {
             broadcast.batcher = Some(batch.source);
             broadcast.batcher_failure_time = None;
             broadcast.publication_batch_time = publications.next().map(|_| Instant::now());
+            if chunk_count > WINDOW_SIZE && ids.len() > 1 {
+                broadcast.bulk_batch_time = Some(Instant::now());
+            }
             broadcast.budget.charge_paced(packet_count);
         } else {
             broadcast

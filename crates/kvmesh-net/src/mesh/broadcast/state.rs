@@ -26,6 +26,8 @@ const MAX_TREE_AGE: Duration = Duration::from_secs(6 * 3600);
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 /// The same for a record whose batch is in flight.
 const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Above the interval of the batches of a bulk publication.
+const BULK_BATCH_TIMEOUT: Duration = Duration::from_secs(180);
 /// New templates per window that bypass the pacing.
 const MAX_URGENT_PUBLICATION_COUNT: usize = 2;
 const PUBLICATION_PRIORITY: u16 = 1;
@@ -45,6 +47,8 @@ pub struct BroadcastState {
     pub(super) publication_times: VecDeque<Instant>,
     /// When the latest paced batch arrived, if it had a new template.
     pub(super) publication_batch_time: Option<Instant>,
+    /// When a paced batch with several records and windows of chunks last arrived.
+    pub(super) bulk_batch_time: Option<Instant>,
     /// When this box last was the source of a batch.
     pub(super) own_batch_time: Option<Instant>,
     /// Whether that batch may have missed many boxes.
@@ -185,30 +189,36 @@ impl BroadcastState {
         }
     }
 
-    /// Accounts for an inserted `record`. Returns whether a batch carries it, instead of pushes.
+    /// Accounts for an inserted `record`. Returns the urgency of its pushes, or `None` if a batch
+    /// carries it instead.
     pub(in crate::mesh) fn register_record(
         &mut self,
         record: &Record,
         removed_records: &[Arc<Record>],
         records: &RecordSet,
-    ) -> bool {
+    ) -> Option<Urgency> {
         if !is_batchable(record) {
             // No peer can make this box withhold a revocation.
             self.withheld_records.end_relay(&[record.id]);
-            return false;
+            return Some(record.header.urgency);
         }
         let WithheldRecords {
             entries,
             relayed_ids,
         } = &mut self.withheld_records;
         let is_batched = entries.contains_key(&record.id) || relayed_ids.contains(&record.id);
+        let mut urgency = record.header.urgency;
         if is_new_template(record) {
+            // It has probably overtaken its batch. The fallback pushes of later batches take it along.
+            if (self.bulk_batch_time).is_some_and(|time| time.elapsed() < BULK_BATCH_TIMEOUT) {
+                urgency = Urgency::Lazy;
+            }
             self.publication_times.push_front(Instant::now());
             self.publication_times
                 .truncate(MAX_URGENT_PUBLICATION_COUNT);
         }
 
-        if record.header.urgency == Urgency::Immediate && !is_batched {
+        if urgency == Urgency::Immediate && !is_batched {
             let chunk_count = record.encoded.len().div_ceil(MAX_CHUNK_BYTES);
             self.budget
                 .charge_unpaced(FLOOD_PACKET_COUNT + 2 * chunk_count);
@@ -240,6 +250,6 @@ impl BroadcastState {
                 self.submission_wakeup.notify_one();
             }
         }
-        is_batched
+        (!is_batched).then_some(urgency)
     }
 }

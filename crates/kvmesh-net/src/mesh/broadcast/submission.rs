@@ -38,6 +38,7 @@ impl State {
         for record in records {
             (self.link_table).schedule_push(
                 &record,
+                record.header.urgency,
                 &[],
                 false,
                 self.records.members().len(),
