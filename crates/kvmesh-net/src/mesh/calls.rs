@@ -46,7 +46,7 @@ impl RetryPolicy {
         attempt_count: 1,
         ..Self::NORMAL
     };
-    /// For a revocation that a running peer has just listed.
+    /// For the revocations of a peer that has just responded, on a box that may reach no other.
     pub const PERSISTENT: Self = Self {
         attempt_count: 30,
         backoff: Backoff::REVOCATION_REQUEST,

@@ -27,6 +27,9 @@ const FIRST_REIDENTIFICATION_DELAY: Duration = Duration::from_secs(3);
 const RESPONDENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A box that has identified itself is running, so its silence is loss.
 const JOIN_CALL_COUNT: usize = 3;
+/// On a path that needs this many copies, the revocations go first: the copies of the larger
+/// responses to `Join` would use up the peer's limit before either succeeds.
+const MIN_SEQUENTIAL_COPY_COUNT: u8 = 12;
 const SAMPLE_ROUND_COUNT: usize = 2;
 const PEERS_PER_SAMPLE_ROUND: usize = 7;
 /// From the first response of a round. It covers one retry.
@@ -170,6 +173,11 @@ impl Mesh {
         } = identification;
         self.lock_state().has_lossy_join_path |= copy_count > 1;
         let _repetition = self.transport().repeat_packets(address, copy_count);
+        if copy_count >= MIN_SEQUENTIAL_COPY_COUNT
+            && !self.lock_state().reconciler.search.has_respondent()
+        {
+            self.fetch_revocations_persistently(peer).await?;
+        }
         if path_load != PathLoad::Overloaded {
             self.lock_state().reconcile(Message::Identified(peer));
         }

@@ -4,6 +4,7 @@
 //! look the same, and only the first gains from more packets. So the rate of loss probes rises over seconds,
 //! and falls again with the first sign of congestion, or as an outage becomes the likelier cause.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -19,10 +20,14 @@ const FIRST_ROUND_DURATION: Duration = Duration::from_secs(2);
 /// Plain requests, which are all that a box before 0.4.0 answers.
 const REQUEST_COUNT: u32 = 3;
 /// If one packet in ten arrives, a loss probe is then answered after 5 s on average.
-const MAX_PROBE_COUNT: u32 = 18;
+const PROBE_COUNT: f64 = 18.0;
 const RAMP_UP_PERIOD: Duration = Duration::from_secs(10);
 /// From then on, the rate of probes is inversely proportional to the time.
 const DECAY_START: Duration = Duration::from_secs(45);
+/// A box that has seen no congestion sends this many in `SILENT_PERIOD`, the last that can meet
+/// a revocation's deadline. If one packet in forty arrives, one is then answered after 10 s on average.
+const SILENT_PROBE_COUNT: u32 = 72;
+const SILENT_PERIOD: Range<Duration> = RAMP_UP_PERIOD..Duration::from_secs(50);
 /// For these periods after such a [`PathLoad`], a round has one plain request and one probe.
 const CONGESTION_PERIOD: Duration = Duration::from_secs(6);
 const OVERLOAD_PERIOD: Duration = Duration::from_secs(120);
@@ -31,6 +36,7 @@ const OVERLOAD_PERIOD: Duration = Duration::from_secs(120);
 pub struct JoinSchedule {
     start_time: Instant,
     backoff_end_time: Instant,
+    has_seen_congestion: bool,
 }
 
 impl JoinSchedule {
@@ -38,6 +44,7 @@ impl JoinSchedule {
         Self {
             start_time: Instant::now(),
             backoff_end_time: Instant::now(),
+            has_seen_congestion: false,
         }
     }
 
@@ -47,7 +54,11 @@ impl JoinSchedule {
         let rate_share = (elapsed.div_duration_f64(RAMP_UP_PERIOD))
             .min(DECAY_START.div_duration_f64(elapsed))
             .min(1.0);
-        let probe_count = (f64::from(MAX_PROBE_COUNT) * rate_share).ceil() as u32;
+        let probe_count = if !self.has_seen_congestion && SILENT_PERIOD.contains(&elapsed) {
+            SILENT_PROBE_COUNT
+        } else {
+            (PROBE_COUNT * rate_share).ceil() as u32
+        };
         let max_count = if Instant::now() < self.backoff_end_time {
             1
         } else {
@@ -78,5 +89,10 @@ impl JoinSchedule {
             PathLoad::Overloaded => OVERLOAD_PERIOD,
         };
         self.backoff_end_time = Instant::now() + period;
+        self.has_seen_congestion |= !period.is_zero();
+        if identification.copy_count > 1 && self.start_time.elapsed() > RAMP_UP_PERIOD {
+            // The address is alive, so silence is no longer evidence of an outage.
+            self.start_time = Instant::now() - RAMP_UP_PERIOD;
+        }
     }
 }

@@ -93,6 +93,17 @@ impl Mesh {
         Some(())
     }
 
+    /// Downloads the small revocations of `peer` over a path where most attempts fail.
+    pub(super) async fn fetch_revocations_persistently(&self, peer: NodeId) -> Option<()> {
+        let digest = self.lock_state().records.compute_revocation_digest();
+        let request = Request::ListRevocations {
+            digest,
+            cursor: None,
+        };
+        let page: ListResponse = (self.call_peer(peer, &request, RetryPolicy::PERSISTENT)).await?;
+        self.download_revocations(peer, &page.announcements).await
+    }
+
     /// Downloads the listed records that fit a datagram. In the queue of `pull`, they could wait
     /// for minutes behind other downloads.
     pub(super) async fn download_revocations(

@@ -21,7 +21,7 @@ pub(super) const MAX_COPY_COUNT: u8 = 16;
 pub(super) const COPY_INTERVAL: Duration = Duration::from_millis(20);
 /// The packets to a member within this time of its request count as the reply.
 const REPLY_PERIOD: Duration = Duration::from_millis(50);
-/// In bytes of copies. The burst covers a join, but not the download of the member list.
+/// In bytes of copies of replies. The burst covers a join, but not the download of the member list.
 const ADDRESS_COPY_LIMIT: BudgetLimit = BudgetLimit {
     burst: 200_000.0,
     refill_per_s: 2_000.0,
@@ -64,7 +64,10 @@ impl RepetitionTable {
             (self.replies.get(&destination)).filter(|reply| Instant::now() < reply.end_time);
         let copy_count = (request_count.or(reply.map(|reply| reply.copy_count))).unwrap_or(1);
         let copy_bytes = payload.len() * usize::from(copy_count);
-        if copy_count <= 1 || !self.limiter.try_spend(destination, copy_bytes as f64) {
+        // The attempts of a join bound this box's own requests.
+        if copy_count <= 1
+            || (request_count.is_none() && !self.limiter.try_spend(destination, copy_bytes as f64))
+        {
             return 1;
         }
         let header = [PacketKind::Repeated as u8, copy_count];

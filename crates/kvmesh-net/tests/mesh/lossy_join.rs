@@ -51,6 +51,20 @@ fn joining_box_gets_a_revocation_in_time_over_a_very_lossy_path() {
     }
 }
 
+/// Fourteen hops that each lose a quarter of the packets deliver one in forty.
+#[test]
+fn most_joining_boxes_get_a_revocation_in_time_over_a_path_that_delivers_one_packet_in_forty() {
+    let delays = measure_joins(0.025, |_| false);
+    let late_count = delays
+        .iter()
+        .filter(|delay| **delay >= PROMISED_DELAY)
+        .count();
+    assert!(
+        late_count <= 20,
+        "late_count is {late_count} of {SEED_COUNT}"
+    );
+}
+
 #[test]
 fn box_joins_over_a_lossy_path_through_a_box_that_sends_no_copies() {
     // Boxes before 0.4.0 drop loss probes and repeated packets.
