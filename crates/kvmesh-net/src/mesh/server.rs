@@ -30,6 +30,13 @@ impl Mesh {
             let Some(request) = decode_message(&payload) else {
                 continue;
             };
+            // A download can take minutes in a congested mesh, which a revocation cannot wait for.
+            if matches!(
+                request,
+                Request::Join { .. } | Request::List { .. } | Request::Pull { .. }
+            ) {
+                self.lock_state().reconcile(Message::Contact(peer));
+            }
             if self.is_withheld(peer, &request) {
                 self.refuse_request(peer, &request);
                 continue;
@@ -130,7 +137,6 @@ impl Mesh {
                     bucket_digests.extend(state.records.bucket_digests().map(u64::to_le_bytes));
                     bucket_digests.push(state.records.superseded().compute_digest().to_le_bytes());
                 }
-                // A sync can take minutes in a congested mesh, which a revocation cannot wait for.
                 state.reconcile(if bucket_digests.is_empty() {
                     Message::Acknowledged(peer)
                 } else {
