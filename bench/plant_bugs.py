@@ -143,7 +143,7 @@ BUGS = [
     Bug(
         "no catch-up after a start",
         "revoked_contact_after_start",
-        "kvmesh-net/src/mesh/reconcile/gate.rs",
+        "kvmesh-control/src/reconcile/gate.rs",
         "is_open: false",
         "is_open: IS_PLANTED",
     ),

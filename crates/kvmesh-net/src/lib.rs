@@ -2,7 +2,6 @@
 //! [`transport`] carries authenticated datagrams and streams, [`mesh`] keeps the member list and
 //! the replicated records, and [`neighbors`] chooses nearby members by measurement.
 
-pub mod backoff;
 pub mod mesh;
 pub mod neighbors;
 pub mod transport;

@@ -8,6 +8,8 @@ use bytes::Bytes;
 
 /// An MTU of 1,500 bytes less the IPv4 and UDP headers.
 pub const MAX_UDP_PAYLOAD_BYTES: usize = 1472;
+/// The largest payload of an encrypted datagram, request or response.
+pub const MAX_DATAGRAM_BYTES: usize = 1380;
 /// Crosses every supported path: an MTU of 1,280 bytes less the IPv6 and UDP headers.
 pub const SAFE_UDP_PAYLOAD_BYTES: usize = 1232;
 

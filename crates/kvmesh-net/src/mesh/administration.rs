@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use kvmesh_control::backoff::Backoff;
+use kvmesh_control::protocol::Request;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{
     ChangeTarget, InsertError, MeshError, REPLICA_COUNT, Record, RecordError, Topic, ViewScope,
@@ -15,8 +17,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
-use super::protocol::Request;
-use crate::backoff::Backoff;
 
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long one peer may take to download and save a change before another is asked.
@@ -46,7 +46,7 @@ impl Mesh {
     /// release answers, and also a box that has no synced peer yet.
     pub async fn ping_peer(&self, peer: NodeId) -> bool {
         let is_selected = self.lock_state().link_table.is_selected(&peer);
-        let request = super::push::create_inline_push(is_selected, &[], Vec::new());
+        let request = kvmesh_control::push::create_inline_push(is_selected, &[], Vec::new());
         let policy = RetryPolicy::NORMAL.with_urgency(true);
         self.call_peer::<()>(peer, &request, policy).await.is_some()
     }

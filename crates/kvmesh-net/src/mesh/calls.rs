@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use kvmesh_control::backoff::Backoff;
+use kvmesh_control::protocol::{Request, decode_message, encode_message};
 use kvmesh_core::identity::NodeId;
 use serde::de::DeserializeOwned;
 
 use super::handle::Mesh;
-use super::protocol::{Request, decode_message, encode_message};
-use crate::backoff::Backoff;
 use crate::transport::{CallProgress, Priority, RetryStep, SendTurn, Service};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);

@@ -41,10 +41,12 @@ impl PeerDirectory for Mutex<State> {
 
     fn may_serve(&self, peer: &NodeId, service: Service) -> bool {
         let state = self.lock();
-        state
-            .reconciler
-            .gate
-            .may_serve(peer, service, &state.records, Instant::now())
+        match service {
+            // The mesh filters its own messages, and neighbor discovery carries only distances.
+            Service::Records | Service::Neighbors => true,
+            Service::Summaries if state.reconciler.gate.is_overdue(Instant::now()) => true,
+            _ => state.may_serve_records(peer),
+        }
     }
 
     fn get_address(&self, peer: &NodeId) -> Option<SocketAddr> {

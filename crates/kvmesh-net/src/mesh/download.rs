@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use kvmesh_control::protocol::{Announcement, MAX_CHUNK_BYTES, Request};
+use kvmesh_control::pull::PullGroup;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::MAX_RECORD_BYTES;
 use tokio::time::Instant;
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
-use super::protocol::{Announcement, MAX_CHUNK_BYTES, Request};
-use super::pull::PullGroup;
 
 /// Chunks of one record in flight. A 7 KB record takes one round trip.
 const NEARBY_WINDOW_SIZE: usize = 6;

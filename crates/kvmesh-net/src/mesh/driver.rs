@@ -3,18 +3,18 @@
 
 use std::time::Duration;
 
+use kvmesh_control::peers::PeerChange;
+use kvmesh_control::protocol::Request;
+use kvmesh_control::push::{Push, create_pushes};
+use kvmesh_control::reconcile::{Message, Transmit};
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::timing::{add_jitter, take_expired};
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
-use super::protocol::Request;
-use super::push::{Push, create_pushes};
-use super::reconcile::{Message, Transmit};
 use super::state::State;
-use crate::timing::{add_jitter, take_expired};
-use crate::transport::PeerChange;
 
 /// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
 /// and is the only traffic of an idle mesh.

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
+use kvmesh_control::freshness::{CONVERGENCE_PERIOD, CheckTimes, POLL_INTERVAL};
+use kvmesh_control::protocol::{
+    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, encode_message,
+};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::Topic;
 use tokio::time::{Instant, sleep};
 
-use super::freshness::{CONVERGENCE_PERIOD, CheckTimes, POLL_INTERVAL};
 use super::handle::Mesh;
-use super::protocol::{
-    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, encode_message,
-};
 use super::state::State;
 use crate::transport::Service;
 

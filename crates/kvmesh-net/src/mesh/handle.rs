@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kvmesh_control::reconcile::Message;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_platform::Platform;
@@ -14,7 +15,6 @@ use kvmesh_records::{
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
-use super::reconcile::Message;
 use super::state::{MeshChange, State};
 use crate::transport::Transport;
 

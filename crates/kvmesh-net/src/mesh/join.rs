@@ -6,8 +6,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use kvmesh_control::backoff::Backoff;
+use kvmesh_control::protocol::{JoinResponse, Request};
+use kvmesh_control::reconcile::{MAX_SMALL_MESH_MEMBER_COUNT, Message, SAMPLING_DURATION};
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::timing::add_jitter;
 use kvmesh_records::{MembershipBody, Topic, Urgency};
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -15,11 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
 use super::join_schedule::JoinSchedule;
-use super::protocol::{JoinResponse, Request};
-use super::reconcile::{MAX_SMALL_MESH_MEMBER_COUNT, Message, SAMPLING_DURATION};
 use super::state::State;
-use crate::backoff::Backoff;
-use crate::timing::add_jitter;
 use crate::transport::{Identification, PathLoad};
 
 /// How long a join may take before its address is identified again.

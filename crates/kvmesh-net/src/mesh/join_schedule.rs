@@ -7,10 +7,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use kvmesh_platform::timing::add_jitter;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use crate::timing::add_jitter;
 use crate::transport::{Identification, IdentifySchedule, PathLoad};
 
 /// The mean. All counts are per round.

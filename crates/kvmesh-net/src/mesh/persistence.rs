@@ -3,13 +3,13 @@
 use std::io;
 use std::time::Duration;
 
+use kvmesh_control::backoff::Backoff;
 use kvmesh_platform::Disk;
+use kvmesh_platform::timing::advance_deadline;
 use kvmesh_records::format_segment_path;
 use tokio::time::Instant;
 
 use super::handle::Mesh;
-use crate::backoff::Backoff;
-use crate::timing::advance_deadline;
 
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 

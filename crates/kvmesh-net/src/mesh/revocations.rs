@@ -4,17 +4,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kvmesh_control::protocol::{
+    Announcement, ListResponse, MAX_CHUNK_BYTES, MIN_RECORD_BYTES, Request, group_into_chunks,
+};
+use kvmesh_control::push::create_revocation_pushes;
+use kvmesh_control::reconcile::Message;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordKey};
 use tokio::time::Instant;
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
-use super::protocol::{
-    Announcement, ListResponse, MAX_CHUNK_BYTES, MIN_RECORD_BYTES, Request, group_into_chunks,
-};
-use super::push::create_revocation_pushes;
-use super::reconcile::Message;
 use super::state::State;
 
 impl State {

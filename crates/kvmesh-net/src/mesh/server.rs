@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kvmesh_control::protocol::{
+    Announcement, CompareResponse, JoinResponse, ListResponse, MAX_CHUNK_BYTES, Request,
+    decode_message, encode_message,
+};
+use kvmesh_control::reconcile::Message;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordId, RecordSet, Topic, is_in_buckets};
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 
 use super::handle::Mesh;
-use super::protocol::{
-    Announcement, CompareResponse, JoinResponse, ListResponse, MAX_CHUNK_BYTES, Request,
-    decode_message, encode_message,
-};
-use super::reconcile::Message;
 use crate::transport::Datagram;
 
 /// With the longest labels, three membership records fit in one datagram.

@@ -6,8 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_control::freshness::Freshness;
+use kvmesh_control::links::{Link, LinkTable};
+use kvmesh_control::pull::{EXPEDITED_LIMIT, PullQueue};
+use kvmesh_control::reconcile::{Context, Message, Reconciler};
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_platform::rate_limiter::RateLimiter;
+use kvmesh_platform::timing::{add_jitter, advance_deadline};
 use kvmesh_records::{
     Admission, Content, Credentials, InsertError, MemberRecord, MeshError, OwnRecords, Record,
     RecordId, RecordKey, RecordSet, Topic, Urgency,
@@ -17,12 +23,6 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::broadcast::state::BroadcastState;
-use super::freshness::Freshness;
-use super::links::{Link, LinkTable};
-use super::pull::{EXPEDITED_LIMIT, PullQueue};
-use super::reconcile::{Context, Message, Reconciler};
-use crate::rate_limiter::RateLimiter;
-use crate::timing::{add_jitter, advance_deadline};
 
 /// A box has lost its links if one fails and none was heard from for this long.
 const LINK_LOSS_SILENCE: Duration = Duration::from_secs(15);
@@ -110,7 +110,7 @@ impl State {
             unsaved_ids: BTreeSet::new(),
             save_deadline: None,
             selection_deadline: None,
-            freshness: Freshness::new(),
+            freshness: Freshness::default(),
             expedited_limiter: RateLimiter::new(EXPEDITED_LIMIT),
             driver_wakeup: Arc::default(),
             subscribers: Vec::new(),

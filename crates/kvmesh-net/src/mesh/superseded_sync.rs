@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kvmesh_control::protocol::{Announcement, ListResponse, MAX_ANNOUNCEMENT_COUNT, Request};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::compare_buckets;
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
-use super::protocol::{Announcement, ListResponse, MAX_ANNOUNCEMENT_COUNT, Request};
 use super::sync::MAX_PAGE_COUNT;
 
 impl Mesh {

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kvmesh_control::protocol::{CompareResponse, ListResponse, Request};
+use kvmesh_control::reconcile::Message;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{BUCKET_COUNT, RecordId, RecordKey, compare_buckets, is_in_buckets};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
-use super::protocol::{CompareResponse, ListResponse, Request};
-use super::reconcile::Message;
 
 /// Bounds the memory and the requests of one sync, at about 60,000 records.
 pub const MAX_PAGE_COUNT: usize = 512;

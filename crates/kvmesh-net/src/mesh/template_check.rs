@@ -11,6 +11,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use kvmesh_control::backoff::Backoff;
+use kvmesh_control::freshness::{CheckResult, CheckTimes, MIN_PAUSE, POLL_INTERVAL};
+use kvmesh_control::protocol::{
+    Delegation, Request, TemplateQuery, TemplateResponse, decode_message, encode_message,
+};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::REPLICA_COUNT;
 use parking_lot::Mutex;
@@ -18,13 +23,8 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::calls::RetryPolicy;
-use super::freshness::{CheckResult, CheckTimes, MIN_PAUSE, POLL_INTERVAL};
 use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
-use super::protocol::{
-    Delegation, Request, TemplateQuery, TemplateResponse, decode_message, encode_message,
-};
 use super::template_download::TemplateDownloader;
-use crate::backoff::Backoff;
 use crate::transport::{Priority, Service};
 
 /// Half are neighbors, which are cheap, and half random members, which rarely share their outage.

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kvmesh_control::freshness::POLL_INTERVAL;
+use kvmesh_control::protocol::{Announcement, ListResponse, Request};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::RecordId;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::calls::RetryPolicy;
-use super::freshness::POLL_INTERVAL;
 use super::handle::Mesh;
-use super::protocol::{Announcement, ListResponse, Request};
 
 /// How long one slow holder keeps the box from downloading the same template from another.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_control::backoff::Backoff;
 use kvmesh_core::identity::NodeId;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -14,7 +15,6 @@ use tokio::time::{Instant, sleep};
 
 use super::Shared;
 use super::table::Measurement;
-use crate::backoff::Backoff;
 
 /// The time in which a search can find a near peer for the link.
 const SEARCH_HEAD_START: Duration = Duration::from_secs(30);

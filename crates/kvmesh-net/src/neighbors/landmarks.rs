@@ -7,13 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kvmesh_control::peers::PeerTable;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{LANDMARK_COUNT, Position};
 
 use super::Shared;
 use super::messages::{IdPrefix, Message, get_id_prefix};
 use super::state::State;
-use crate::transport::PeerTable;
 
 const MIN_NOISE_US: u32 = 500;
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_control::backoff::Backoff;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
@@ -13,7 +14,6 @@ use super::messages::{Message, decode, encode};
 use super::state::State;
 use super::table::{Admission, compute_max_neighbor_count};
 use super::{NeighborChange, Shared};
-use crate::backoff::Backoff;
 use crate::transport::{Priority, Service};
 
 const REQUEST_ATTEMPT_COUNT: u32 = 4;

@@ -32,6 +32,7 @@ mod table;
 
 use std::sync::Arc;
 
+use kvmesh_control::peers::PeerStatus;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{PathEstimate, Position};
 use kvmesh_platform::Platform;
@@ -44,7 +45,7 @@ use self::storage::Files;
 use self::table::Measurement;
 use crate::mesh::Mesh;
 use crate::rate_limiter::RateLimiter;
-use crate::transport::{PeerStatus, Service};
+use crate::transport::Service;
 
 #[derive(Clone, Debug)]
 pub struct NeighborConfig {

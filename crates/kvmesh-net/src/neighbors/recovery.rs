@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_control::peers::PeerChange;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use rand::RngExt;
@@ -17,7 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use super::messages::{Message, encode};
 use super::{NeighborChange, Shared};
 use crate::rate_limiter::RateLimiter;
-use crate::transport::{PeerChange, Priority, RetryTimer, Service};
+use crate::transport::{Priority, RetryTimer, Service};
 
 /// Between two pings of a box with few unreachable neighbors, at a retry factor of 1.
 const PING_INTERVAL: Duration = Duration::from_secs(4);

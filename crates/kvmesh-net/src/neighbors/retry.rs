@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
+use kvmesh_control::peers::PeerStatus;
 use tokio::time::Instant;
 
 use crate::timing::compute_decay_since;
-use crate::transport::PeerStatus;
 
 const MAX_RETRY_FACTOR: f64 = 16.0;
 /// In a large mesh, faster retries to one neighbor can fill the queue of a congested link.

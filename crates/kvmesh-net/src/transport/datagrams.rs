@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_control::peers::PeerTable;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::{Platform, Spawner};
 use parking_lot::Mutex;
@@ -14,7 +15,6 @@ use tokio::sync::mpsc;
 use super::congestion::CongestionControl;
 use super::limits::PeerLimiter;
 use super::packet::{PacketKind, PacketSocket, take_array};
-use super::peers::PeerTable;
 use super::requests::PendingRequests;
 use super::sessions::SessionTable;
 use super::{MAX_DATAGRAM_BYTES, PeerDirectory, Service, ServiceQueues, TransportError};

@@ -8,7 +8,6 @@ mod identify;
 mod limits;
 mod noise;
 mod packet;
-mod peers;
 mod pool;
 mod queueing_delay;
 mod quic_config;
@@ -28,6 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_control::peers::PeerTable;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::{MAX_UDP_PAYLOAD_BYTES, Platform};
 use parking_lot::Mutex;
@@ -40,10 +40,10 @@ pub use datagrams::{Datagram, Responder};
 use endpoint::{QuicEndpoint, StreamSink};
 use identify::Identifier;
 pub use identify::{Identification, IdentifySchedule, PathLoad};
+pub use kvmesh_platform::MAX_DATAGRAM_BYTES;
 use limits::PeerLimiter;
 use packet::{PacketKind, PacketSocket};
 pub use packet::{ServiceTraffic, Traffic, TrafficClass, TrafficCounters, classify_packet};
-pub use peers::{PeerChange, PeerStatus, PeerTable};
 pub use repetition::RepetitionGuard;
 use repetition::RepetitionTable;
 pub use retry::{CallProgress, CallResponse, RetryStep};
@@ -54,9 +54,6 @@ pub const MAX_CREDENTIAL_BYTES: usize = 400;
 const STREAM_QUEUE_CAPACITY: usize = 256;
 /// A peer can be 16 lossy hops away, where one round trip in six succeeds.
 const IDENTIFY_REQUEST_COUNT: u32 = 12;
-
-/// The largest payload of a datagram, a request or a response.
-pub const MAX_DATAGRAM_BYTES: usize = 1380;
 
 /// The protocol that a datagram or stream belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use kvmesh_control::backoff::Backoff;
 use kvmesh_core::catalog::Incarnation;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::backoff::Backoff;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::{NeighborChange, Neighbors};
 use kvmesh_net::timing::{advance_deadline, take_expired};

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use kvmesh_control::protocol::{Announcement, BatchId, Chunk, MAX_ANNOUNCEMENT_COUNT};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::MAX_RECORD_BYTES;
@@ -10,7 +11,6 @@ use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
-use crate::mesh::protocol::{Announcement, BatchId, Chunk, MAX_ANNOUNCEMENT_COUNT};
 use crate::transport::MAX_DATAGRAM_BYTES;
 
 /// Leaves room for the other fields of a [`Chunk`].

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_control::protocol::{BatchId, MAX_ANNOUNCEMENT_COUNT};
 use kvmesh_records::{Record, Urgency};
 use rand::RngExt;
 use tokio::time::{Instant, timeout};
@@ -13,7 +14,6 @@ use super::batch::{Batch, CHUNK_BYTES, FULL_BATCH_CHUNK_COUNT};
 use super::relay::REPETITION_DELAY;
 use super::withheld::{Entry, is_new_template};
 use crate::mesh::handle::Mesh;
-use crate::mesh::protocol::{BatchId, MAX_ANNOUNCEMENT_COUNT};
 use crate::mesh::state::State;
 
 /// Of a batch without its records.

@@ -4,16 +4,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kvmesh_control::protocol::{BroadcastRequest, Epoch, TreeStatus};
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::timing::add_jitter;
 use rand::RngExt;
 use tokio::time::{Instant, sleep};
 
 use super::tree::Tree;
 use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
-use crate::mesh::protocol::{BroadcastRequest, Epoch, TreeStatus};
 use crate::mesh::state::State;
-use crate::timing::add_jitter;
 
 /// With independent delays, the two ends of a link rarely both send an offer.
 const NEARBY_OFFER_DELAY: Duration = Duration::from_millis(100);

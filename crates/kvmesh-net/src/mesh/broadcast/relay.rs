@@ -4,7 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_control::protocol::{
+    Announcement, BatchId, BroadcastRequest, Chunk, ChunkResponse, Epoch, MAX_ANNOUNCEMENT_COUNT,
+    Request, encode_message,
+};
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::timing::add_jitter;
 use kvmesh_records::{Record, RecordId, Topic};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -13,11 +18,6 @@ use super::tree::RelayedBatch;
 use super::withheld::is_new_template;
 use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
-use crate::mesh::protocol::{
-    Announcement, BatchId, BroadcastRequest, Chunk, ChunkResponse, Epoch, MAX_ANNOUNCEMENT_COUNT,
-    Request, encode_message,
-};
-use crate::timing::add_jitter;
 use crate::transport::Service;
 
 /// An unacknowledged batch is sent again after this time, unless a later one announced its records.

@@ -1,9 +1,9 @@
 //! Answers the requests of the broadcast.
 
+use kvmesh_control::protocol::{BroadcastRequest, encode_message};
 use kvmesh_core::identity::NodeId;
 
 use crate::mesh::handle::Mesh;
-use crate::mesh::protocol::{BroadcastRequest, encode_message};
 
 impl Mesh {
     pub(in crate::mesh) fn handle_broadcast_request(

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_control::backoff::Backoff;
+use kvmesh_control::protocol::{BroadcastRequest, Epoch, MAX_CHUNK_BYTES};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordId, RecordSet, Topic, Urgency};
 use tokio::sync::Notify;
@@ -15,8 +17,6 @@ use super::tree::{BATCH_LIFETIME, Tree, TreeLimiters};
 use super::withheld::{
     Deadlines, PUBLICATION_STALL_TIMEOUT, WithheldRecords, is_batchable, is_new_template,
 };
-use crate::backoff::Backoff;
-use crate::mesh::protocol::{BroadcastRequest, Epoch, MAX_CHUNK_BYTES};
 
 /// While boxes keep failing, tree constructions take at most half of the budget.
 const MIN_TREE_AGE: Duration = Duration::from_secs(90);

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
+use kvmesh_control::backoff::Backoff;
+use kvmesh_control::protocol::{BroadcastRequest, MAX_ANNOUNCEMENT_BYTES, Submission};
+use kvmesh_control::push::MIN_GOSSIP_MEMBER_COUNT;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MemberTopic, RecordKey, Topic, Urgency};
 use tokio::time::{Instant, timeout_at};
 
 use super::batch::CHUNK_BYTES;
 use super::withheld::{Deadlines, is_batchable};
-use crate::backoff::Backoff;
 use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
-use crate::mesh::protocol::{BroadcastRequest, MAX_ANNOUNCEMENT_BYTES, Submission};
-use crate::mesh::push::MIN_GOSSIP_MEMBER_COUNT;
 use crate::mesh::state::State;
 
 /// The batcher is one of this many members with the lowest IDs.

@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_control::protocol::{BatchId, Epoch, TreeStatus};
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use kvmesh_records::RecordId;
 use tokio::time::Instant;
-
-use crate::mesh::protocol::{BatchId, Epoch, TreeStatus};
 
 /// By then a batch has crossed the mesh, or a failure has been reported.
 pub const BATCH_LIFETIME: Duration = Duration::from_secs(60);

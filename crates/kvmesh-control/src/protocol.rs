@@ -1,15 +1,14 @@
-//! The datagrams of [`crate::transport::Service::Records`].
+//! The datagrams of the service `Records`.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::codec::{decode_versioned, encode_versioned};
+use kvmesh_platform::MAX_DATAGRAM_BYTES;
 use kvmesh_records::{Record, RecordId, RecordKey, Urgency};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::transport::MAX_DATAGRAM_BYTES;
 
 const PROTOCOL_VERSION: u8 = 1;
 /// The encoded records in one datagram.

@@ -1,5 +1,5 @@
 //! The one rule by which a box waits between attempts, and its parameters for each protocol.
-//! Congestion can stretch an interval further; see [`crate::transport::RetryTimer`].
+//! The transport stretches an interval further in congestion.
 
 use std::time::Duration;
 

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::timing::{add_jitter, advance_deadline};
 use kvmesh_records::{Member, RecordId};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
-use crate::timing::{add_jitter, advance_deadline};
-use crate::transport::PeerTable;
+use crate::peers::PeerTable;
 
 /// Besides the successor. The members with the shortest round trips replace missing nearby peers.
 pub const NEARBY_LINK_COUNT: usize = 3;

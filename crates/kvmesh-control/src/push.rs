@@ -1,22 +1,22 @@
-//! When a new record goes over which links, and in which messages. No I/O happens here.
+//! When a new record goes over which links, and in which messages.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::timing::{add_jitter, advance_deadline};
 use kvmesh_records::{MemberTopic, Record, RecordId, RecordSet, Topic, Urgency};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use super::links::{Link, LinkTable};
-use super::protocol::{
+use crate::links::{Link, LinkTable};
+use crate::peers::PeerStatus;
+use crate::protocol::{
     Announcement, MAX_ANNOUNCEMENT_BYTES, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request,
     group_into_chunks,
 };
-use crate::timing::{add_jitter, advance_deadline};
-use crate::transport::PeerStatus;
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
 /// The delay of a membership record grows with the member count, so that the rate of pushes stays

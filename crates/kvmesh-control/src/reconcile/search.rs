@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::gate::{CATCH_UP_TIMEOUT, RevocationSyncGate, SYNCED_PEER_COUNT};
 use super::sampling::{Context, SAMPLING_DURATION, Sampling, Transmit};
 use crate::backoff::Backoff;
-use crate::mesh::links::NEARBY_LINK_COUNT;
+use crate::links::NEARBY_LINK_COUNT;
 
 /// In a larger mesh, a starting box waits for its neighbors, because other members are distant.
 pub const MAX_SMALL_MESH_MEMBER_COUNT: usize = 25;

@@ -98,7 +98,7 @@ impl PeerTable {
         receiver
     }
 
-    pub(super) fn record_datagram(&self, peer: NodeId) {
+    pub fn record_datagram(&self, peer: NodeId) {
         let table = &mut *self.0.lock();
         let status = table.statuses.entry(peer).or_default();
         status.receive_time = Some(Instant::now());
@@ -132,7 +132,7 @@ impl PeerTable {
         }
     }
 
-    pub(super) fn remove_peer(&self, peer: &NodeId) {
+    pub fn remove_peer(&self, peer: &NodeId) {
         self.0.lock().statuses.remove(peer);
     }
 }

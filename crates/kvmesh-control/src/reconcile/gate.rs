@@ -11,8 +11,6 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::RecordSet;
 use tokio::time::Instant;
 
-use crate::transport::Service;
-
 /// With two, every peer has a synced peer other than itself.
 pub const SYNCED_PEER_COUNT: usize = 2;
 /// After this time a box without a synced peer sends its summary, because two connected neighbors
@@ -82,21 +80,6 @@ impl RevocationSyncGate {
         self.is_open
             || self.synced_peers.iter().any(|other| other != peer)
             || self.lists_only(records, |id| id == peer)
-    }
-
-    pub fn may_serve(
-        &self,
-        peer: &NodeId,
-        service: Service,
-        records: &RecordSet,
-        now: Instant,
-    ) -> bool {
-        match service {
-            // The mesh filters its own messages, and neighbor discovery carries only distances.
-            Service::Records | Service::Neighbors => true,
-            Service::Summaries if self.is_overdue(now) => true,
-            _ => self.is_open_to(peer, records),
-        }
     }
 
     /// Whether the member list is known, and every other member satisfies `condition`.

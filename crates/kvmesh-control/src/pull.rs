@@ -1,4 +1,4 @@
-//! The announced records that this box lacks, and which holder it asks for each. No I/O happens here.
+//! The announced records that this box lacks, and which holder it asks for each.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -8,8 +8,8 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MAX_RECORD_BYTES, RecordId};
 use tokio::time::Instant;
 
-use super::links::LinkTable;
-use super::protocol::{Announcement, MAX_CHUNK_BYTES, MIN_RECORD_BYTES};
+use crate::links::LinkTable;
+use crate::protocol::{Announcement, MAX_CHUNK_BYTES, MIN_RECORD_BYTES};
 
 const MAX_QUEUED_COUNT_PER_PEER: usize = 8192;
 /// A box that missed a few minutes lacks fewer records, and one that is joining lacks more.

@@ -1,5 +1,5 @@
 //! Whether this box may lack a published template, after a start or a pause.
-//! No I/O happens here. See journal/template-freshness.md.
+//! See journal/template-freshness.md.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -51,8 +51,8 @@ pub struct Freshness {
     pub finished_peers: BTreeSet<NodeId>,
 }
 
-impl Freshness {
-    pub fn new() -> Self {
+impl Default for Freshness {
+    fn default() -> Self {
         Self {
             required_time: Some(Instant::now()),
             is_isolated: false,
@@ -65,7 +65,9 @@ impl Freshness {
             finished_peers: BTreeSet::new(),
         }
     }
+}
 
+impl Freshness {
     pub fn record_pause(&mut self) {
         (self.required_time, self.is_isolated) = (Some(Instant::now()), false);
     }

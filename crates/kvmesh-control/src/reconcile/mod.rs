@@ -2,14 +2,16 @@
 //! no clock: the driver passes in messages and the time, and starts the transmits.
 //!
 //! One rule covers every peer that this box hears from: on contact, compare unless the peer has
-//! acknowledged the current revocations. Silent peers are found by [`sampling`], after a start or a
-//! loss of links ([`search`]) and after a new revocation ([`dissemination`]).
+//! acknowledged the current revocations. Silent peers are found by peer sampling, after a start or a
+//! loss of links (`search`) and after a new revocation (`dissemination`).
 //! See journal/control-plane.md.
 
 mod dissemination;
 mod gate;
 mod sampling;
 mod search;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,10 +21,10 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use dissemination::Dissemination;
-use gate::RevocationSyncGate;
+pub use gate::RevocationSyncGate;
 pub use sampling::{Context, SAMPLING_DURATION, Transmit};
 pub use search::MAX_SMALL_MESH_MEMBER_COUNT;
-use search::PeerSearch;
+pub use search::PeerSearch;
 
 /// Between two comparisons that the messages of one peer cause.
 const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(4);

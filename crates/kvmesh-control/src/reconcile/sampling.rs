@@ -10,8 +10,8 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use crate::mesh::links::iter_successors;
-use crate::transport::PeerTable;
+use crate::links::iter_successors;
+use crate::peers::PeerTable;
 
 /// A round ends earlier once all its requests are answered. Later responses still count.
 const ROUND_DURATION: Duration = Duration::from_millis(1500);

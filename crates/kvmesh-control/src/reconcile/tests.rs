@@ -1,0 +1,153 @@
+use std::net::SocketAddr;
+
+use kvmesh_core::codec::encode;
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_core::identity::KeyPair;
+use kvmesh_records::{
+    Credentials, MembershipBody, Operator, OwnRecords, Record, RecordKey, RecordSet, Topic, Urgency,
+};
+use rand::SeedableRng;
+
+use super::*;
+use crate::peers::PeerTable;
+
+const MEMBER_COUNT: u8 = 20;
+
+fn get_id(index: u8) -> NodeId {
+    KeyPair::from_seed([index; 32]).public_key()
+}
+
+/// The box 0 of a mesh that has revoked another box.
+struct TestBox {
+    reconciler: Reconciler,
+    records: RecordSet,
+    rng: StdRng,
+    now: Instant,
+}
+
+impl TestBox {
+    fn new() -> Self {
+        let operator = Operator::new(KeyPair::from_seed([100; 32]));
+        let mut records = RecordSet::new(operator.public_key());
+        for index in 0..MEMBER_COUNT {
+            let key_pair = KeyPair::from_seed([index; 32]);
+            let credentials =
+                Credentials::enrol(&operator.create_invitation([101; 32]), key_pair, "");
+            let body = encode(&MembershipBody {
+                certificate: credentials.certificate.clone(),
+                address: SocketAddr::from(([127, 0, 0, 1], index.into())),
+                fingerprint: Fingerprint::default(),
+            });
+            let key = RecordKey {
+                topic: Topic::Membership,
+                signer: get_id(index),
+                slot: 0,
+            };
+            let record = OwnRecords::new(credentials, &records).sign_update(
+                &records,
+                key,
+                body.into(),
+                Urgency::Normal,
+            );
+            records.insert(&record.unwrap()).unwrap();
+        }
+        let revocation = operator.sign_revocation(get_id(MEMBER_COUNT)).unwrap();
+        for record in Record::verify_all(&operator.public_key(), &revocation.encoded) {
+            records.insert(&record.unwrap()).unwrap();
+        }
+        let (now, mut rng) = (Instant::now(), StdRng::seed_from_u64(1));
+        let reconciler = Reconciler::new(now, get_id(0), MEMBER_COUNT.into(), false, &mut rng);
+        Self {
+            reconciler,
+            records,
+            rng,
+            now,
+        }
+    }
+
+    /// Handles `message`, or else the next timeout. Returns the transmits.
+    fn run_step(&mut self, message: Option<Message>) -> Vec<Transmit> {
+        if message.is_none() {
+            self.now = self.now.max(self.reconciler.poll_timeout().unwrap());
+        }
+        let context = &mut Context {
+            now: self.now,
+            local_id: get_id(0),
+            records: &self.records,
+            peers: &PeerTable::default(),
+            neighbors: &[],
+            rng: &mut self.rng,
+            is_congested: false,
+            is_catching_up: false,
+        };
+        match message {
+            Some(message) => self.reconciler.handle_message(message, context),
+            None => self.reconciler.handle_timeout(context),
+        }
+        std::iter::from_fn(|| self.reconciler.poll_transmit()).collect()
+    }
+
+    fn open_gate(&mut self) {
+        for index in [1, 2] {
+            self.run_step(Some(Message::Synced(get_id(index))));
+        }
+        assert_eq!(self.run_step(None), []);
+        assert!(self.reconciler.gate.is_open());
+    }
+}
+
+#[test]
+fn contact_causes_a_comparison_until_the_peer_acknowledges_the_current_revocations() {
+    let (mut test_box, peer) = (TestBox::new(), get_id(5));
+    test_box.open_gate();
+    let (contact, comparison) = (
+        Some(Message::Contact(peer)),
+        [Transmit::CompareRevocations(peer)],
+    );
+    assert_eq!(test_box.run_step(contact), comparison);
+    assert_eq!(test_box.run_step(contact), []);
+    test_box.now += MIN_COMPARISON_INTERVAL;
+    assert_eq!(test_box.run_step(contact), comparison);
+
+    test_box.now += MIN_COMPARISON_INTERVAL;
+    test_box.run_step(Some(Message::Acknowledged(peer)));
+    assert_eq!(test_box.run_step(contact), []);
+    test_box.run_step(Some(Message::NewRevocation));
+    assert_eq!(test_box.run_step(contact), comparison);
+
+    test_box.now += MIN_COMPARISON_INTERVAL;
+    test_box.run_step(Some(Message::Acknowledged(peer)));
+    assert_eq!(
+        test_box.run_step(Some(Message::Recovered(peer))),
+        comparison
+    );
+}
+
+#[test]
+fn one_synced_peer_opens_the_gate_to_every_member_but_itself() {
+    let mut test_box = TestBox::new();
+    let is_open_to = |test_box: &TestBox, index| {
+        (test_box.reconciler.gate).is_open_to(&get_id(index), &test_box.records)
+    };
+    test_box.run_step(None);
+    test_box.run_step(Some(Message::Downloaded(get_id(1))));
+    assert!(!is_open_to(&test_box, 2), "the round has not ended");
+    test_box.run_step(None);
+    assert!(is_open_to(&test_box, 2) && !is_open_to(&test_box, 1));
+}
+
+#[test]
+fn unanswered_dissemination_asks_every_member_and_ends() {
+    let mut test_box = TestBox::new();
+    test_box.open_gate();
+    test_box.run_step(Some(Message::NewRevocation));
+    let (start_time, mut transmits) = (test_box.now, Vec::new());
+    while test_box.reconciler.poll_timeout().is_some() {
+        transmits.extend(test_box.run_step(None));
+        assert!(test_box.now - start_time < 2 * SAMPLING_DURATION);
+    }
+    assert!(
+        (1..MEMBER_COUNT)
+            .all(|index| transmits.contains(&Transmit::CompareRevocations(get_id(index))))
+    );
+}
