@@ -86,8 +86,8 @@ impl State {
             record_delay = Some(record_delay.unwrap_or(delay).min(delay));
         }
         let backlog_bytes = self.compute_publication_backlog_bytes();
-        // Bulk batches in a row would fill the queues, and the fallback pushes would overtake them.
-        let may_burst = size_bytes >= FULL_BATCH_BYTES && backlog_bytes < MIN_BULK_BACKLOG_BYTES;
+        // Batches of templates in a row would fill the queues, and their fallback pushes overtake them.
+        let may_burst = size_bytes >= FULL_BATCH_BYTES && backlog_bytes == 0;
         let is_bulk = backlog_bytes >= MIN_LARGE_BUDGET_BACKLOG_BYTES;
         Some(
             record_delay?.max(

@@ -150,8 +150,25 @@ impl Mesh {
     fn schedule_fallback_pushes(&self, sender: NodeId, ids: &[RecordId], is_paced: bool) {
         let state = &mut *self.lock_state();
         let peers: Vec<_> = state.link_table.links.keys().copied().collect();
+        // The batches of consecutive publications queue behind each other, so that pushes after
+        // `URGENT_FALLBACK_DELAY` would overtake them and start a flood.
+        let is_overlapping = (ids.iter().filter_map(|id| state.records.get_by_id(id)))
+            .all(|record| is_new_template(record))
+            && (state.broadcast.publication_times.get(1))
+                .is_some_and(|time| time.elapsed() < FALLBACK_DELAY);
         for peer in peers.iter().filter(|peer| **peer != sender) {
-            let is_urgent = !is_paced && state.link_table.is_nearby(peer);
+            if is_overlapping
+                && let Some(link) = state.link_table.links.get_mut(peer)
+                && link
+                    .pending_ids
+                    .iter()
+                    .filter_map(|id| state.records.get_by_id(id))
+                    .all(|record| is_new_template(record))
+                && !is_paced
+            {
+                link.push_deadline = link.push_deadline.map(|_| Instant::now() + FALLBACK_DELAY);
+            }
+            let is_urgent = !is_paced && !is_overlapping && state.link_table.is_nearby(peer);
             let delay = add_jitter(
                 if is_urgent {
                     URGENT_FALLBACK_DELAY
