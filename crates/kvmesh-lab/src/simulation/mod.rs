@@ -41,6 +41,7 @@ const INSTALLATION_INTERVAL: Duration = Duration::from_millis(250);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3600);
 /// For neighbor discovery, after every box knows every member.
 const COMMISSIONING_PERIOD: Duration = Duration::from_secs(1200);
+const CLOSURE_ATTEMPT_COUNT: u32 = 5;
 
 /// Replaces the engine of the node with the given index, at each start.
 pub type EngineWrapper = Arc<dyn Fn(usize, Box<dyn Engine>) -> Box<dyn Engine> + Send + Sync>;
@@ -167,6 +168,12 @@ impl SimulatedCluster {
     async fn close_invitation(&self) -> Result<()> {
         let (mesh, closure) = (self.get_mesh(0)?, self.settings.sign_invitation_closure()?);
         self.run_on_node(0, async move {
+            // The links are still busy with the join. An operator would repeat the command too.
+            for _ in 1..CLOSURE_ATTEMPT_COUNT {
+                if mesh.submit_change(&closure.encoded).await.is_ok() {
+                    return Ok(());
+                }
+            }
             Ok(mesh.submit_change(&closure.encoded).await.map(drop)?)
         })
         .await
