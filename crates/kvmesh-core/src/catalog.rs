@@ -225,23 +225,27 @@ impl Catalog {
             .collect()
     }
 
-    /// The index of the first of `neighbors` whose summary contains `key_hash`.
-    pub fn find_first_holder<'a>(
-        &self,
-        key_hash: KeyHash,
-        mut neighbors: impl Iterator<Item = &'a NodeId>,
-    ) -> Option<usize> {
-        let key = FilterKey::from(key_hash);
-        neighbors.position(|id| {
-            self.summaries
-                .get(id)
-                .is_some_and(|(_, filter)| filter.contains(key))
-        })
+    /// Copies the summaries of `neighbors` in their order, which saves many lookups a search each.
+    pub fn rank_summaries(&self, neighbors: &[(NodeId, f64)]) -> RankedSummaries {
+        let create_entry = |neighbor: &(NodeId, f64)| {
+            Some((self.summaries.get(&neighbor.0)?.1.clone(), *neighbor))
+        };
+        RankedSummaries(neighbors.iter().filter_map(create_entry).collect())
     }
 
     /// Increases whenever a summary changes.
     pub fn change_count(&self) -> u64 {
         self.change_count
+    }
+}
+
+/// Summaries, each with its neighbor and the fetch rate from it.
+pub struct RankedSummaries(Vec<(BloomFilter, (NodeId, f64))>);
+
+impl RankedSummaries {
+    pub fn find_first_holder(&self, key_hash: KeyHash) -> Option<(NodeId, f64)> {
+        let key = FilterKey::from(key_hash);
+        (self.0.iter().find(|(filter, _)| filter.contains(key))).map(|(_, neighbor)| *neighbor)
     }
 }
 

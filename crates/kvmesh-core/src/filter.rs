@@ -76,9 +76,14 @@ impl BloomFilter {
     }
 
     /// Has false positives, and no false negatives.
+    #[inline]
     pub fn contains(&self, key: impl Into<FilterKey>) -> bool {
         let mut indexes = key.into().iter_indexes(self.bit_count());
-        !self.0.is_empty() && indexes.all(|index| self.get_bit(index))
+        // A branch on the first bit alone would be mispredicted a third of the time.
+        let mut has_next_bits = |count| {
+            (indexes.by_ref().take(count)).fold(true, |is_set, index| is_set & self.get_bit(index))
+        };
+        !self.0.is_empty() && has_next_bits(3) && has_next_bits(HASH_COUNT - 3)
     }
 
     pub fn byte_count(&self) -> usize {

@@ -1,5 +1,6 @@
 //! Block keys: a BLAKE3 chain over the fingerprint and the tokens.
 
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -16,8 +17,16 @@ define_identifier! {
 }
 
 /// The first 64 bits of a [`BlockKey`]: all that a summary needs for a membership test.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyHash(pub [u8; 8]);
+
+/// One word instead of a slice with its length.
+impl Hash for KeyHash {
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(u64::from_le_bytes(self.0));
+    }
+}
 
 impl BlockKey {
     /// The parent of every block at position 0.

@@ -114,11 +114,11 @@ impl TextExchange {
         advertisement: &Advertisement,
     ) -> Option<Arc<Template>> {
         let (peers, neighbor_rates) = (self.env.peers.as_ref()?, self.env.list_neighbor_rates());
-        let holder = (advertisement.key_hashes.iter().rev()).find_map(|key_hash| {
-            peers
-                .summaries
-                .find_first_holder(*key_hash, &neighbor_rates)
-        });
+        let holder = {
+            let summaries = peers.summaries.rank_summaries(&neighbor_rates);
+            (advertisement.key_hashes.iter().rev())
+                .find_map(|key_hash| summaries.find_first_holder(*key_hash))
+        };
         let guess_count = if self.advertisements.is_flash_scarce() {
             0
         } else {

@@ -7,6 +7,7 @@ use derive_new::new;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::eviction::{ValuedBlock, select_victims, sort_by_value};
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
+use rustc_hash::FxHashMap;
 
 use super::pinning::Pinner;
 use super::valuation::{Valuation, Valuator};
@@ -55,7 +56,7 @@ impl Evictor {
     }
 
     /// Least recently used first.
-    fn evaluate_recency(&self, blocks: &[BlockId]) -> BTreeMap<KeyHash, f64> {
+    fn evaluate_recency(&self, blocks: &[BlockId]) -> FxHashMap<KeyHash, f64> {
         let usage_table = self.cache.lock_usage();
         (blocks.iter().map(|id| id.key.to_key_hash()))
             .filter_map(|key_hash| {

@@ -1,14 +1,17 @@
 //! The value of a block: the wait cost that it saves per prompt and per token of flash, for this
 //! box and its neighbors. See journal/planner.md.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use derive_new::new;
+use kvmesh_core::catalog::RankedSummaries;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, KeyHash};
 use kvmesh_core::placement::{BlockSupply, Neighborhood, TemplateDemand, compute_wait_cost};
 use kvmesh_core::template::Advertisement;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cache::BlockCache;
 use crate::cache::usage::BlockRole;
@@ -38,6 +41,8 @@ pub struct Valuation<'a> {
     valuator: &'a Valuator,
     /// Fastest first.
     neighbor_rates: Vec<(NodeId, f64)>,
+    /// Of `neighbor_rates`, from the first lookup on.
+    summaries: OnceCell<RankedSummaries>,
     neighborhood: Neighborhood,
     total_use_count: f64,
     pinned_blocks: Arc<BTreeSet<KeyHash>>,
@@ -76,6 +81,7 @@ impl<'a> Valuation<'a> {
                     .convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)),
             ),
             neighbor_rates,
+            summaries: OnceCell::new(),
             total_use_count: valuator.advertisements.get_index().total_use_count + prior_use_count,
             pinned_blocks: valuator.cache.get_pinned_blocks(),
         }
@@ -95,14 +101,15 @@ impl<'a> Valuation<'a> {
         else {
             return Vec::new();
         };
+        let summaries =
+            (self.summaries).get_or_init(|| peers.summaries.rank_summaries(&self.neighbor_rates));
         let create_supply = |&(key_hash, token_count, stored_token_count)| BlockSupply {
             token_count,
             stored_token_count,
             is_local: is_held(&key_hash),
-            neighbor_tokens_per_s: (peers
-                .summaries
-                .find_first_holder(key_hash, &self.neighbor_rates))
-            .map_or(0.0, |(_, rate)| rate),
+            neighbor_tokens_per_s: summaries
+                .find_first_holder(key_hash)
+                .map_or(0.0, |(_, rate)| rate),
         };
         let supply: Vec<_> = blocks.iter().map(create_supply).collect();
         let use_count = f64::from(template.use_count) + PRIOR_USE_COUNT;
@@ -150,13 +157,12 @@ impl<'a> Valuation<'a> {
     }
 
     /// The value per token of each of `blocks`, if this box holds them all.
-    pub fn evaluate_held_blocks(&self, blocks: &[BlockId]) -> BTreeMap<KeyHash, f64> {
-        let key_hashes: BTreeSet<_> = (blocks.iter().map(|id| id.key.to_key_hash()))
+    pub fn evaluate_held_blocks(&self, blocks: &[BlockId]) -> FxHashMap<KeyHash, f64> {
+        let key_hashes: FxHashSet<_> = (blocks.iter().map(|id| id.key.to_key_hash()))
             .filter(|key_hash| !self.pinned_blocks.contains(key_hash))
-            .map(|key_hash| u64::from_le_bytes(key_hash.0))
             .collect();
-        let is_valued = |key_hash: &KeyHash| key_hashes.contains(&u64::from_le_bytes(key_hash.0));
-        let mut values = BTreeMap::new();
+        let is_valued = |key_hash: &KeyHash| key_hashes.contains(key_hash);
+        let mut values = FxHashMap::default();
         for template in self
             .valuator
             .advertisements

@@ -7,6 +7,7 @@ mod task;
 
 use std::sync::Arc;
 
+use kvmesh_core::catalog::RankedSummaries;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::KeyHash;
 use kvmesh_net::mesh::Mesh;
@@ -57,20 +58,9 @@ impl Summaries {
         self.replica.lock().catalog.find_holders(key_hash)
     }
 
-    /// The first of `neighbor_rates` whose summary contains `key_hash`.
-    pub fn find_first_holder(
-        &self,
-        key_hash: KeyHash,
-        neighbor_rates: &[(NodeId, f64)],
-    ) -> Option<(NodeId, f64)> {
-        let ids = neighbor_rates.iter().map(|(id, _)| id);
-        Some(
-            neighbor_rates[self
-                .replica
-                .lock()
-                .catalog
-                .find_first_holder(key_hash, ids)?],
-        )
+    /// The summaries of `neighbor_rates`, in that order.
+    pub fn rank_summaries(&self, neighbor_rates: &[(NodeId, f64)]) -> RankedSummaries {
+        self.replica.lock().catalog.rank_summaries(neighbor_rates)
     }
 
     /// Increases whenever a neighbor's summary changes.
