@@ -1,6 +1,9 @@
 //! Ed25519 keys of boxes, invitations and the operator.
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use std::sync::Arc;
+
+use aws_lc_rs::signature::Ed25519KeyPair;
+use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::Serialize;
 
 pub use ed25519_dalek::Signature;
@@ -25,25 +28,34 @@ pub struct SignatureError {
 }
 
 #[derive(Clone)]
-pub struct KeyPair(SigningKey);
+pub struct KeyPair {
+    key: SigningKey,
+    /// The same key. aws-lc signs faster, but lacks strict verification.
+    signer: Arc<Ed25519KeyPair>,
+}
 
 impl KeyPair {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&seed))
+        let signer = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        Self {
+            key: SigningKey::from_bytes(&seed),
+            signer: Arc::new(signer),
+        }
     }
 
     pub fn seed(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.key.to_bytes()
     }
 
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().to_bytes())
+        PublicKey(self.key.verifying_key().to_bytes())
     }
 
     /// `context` names the kind of `value`, so that a signature is valid for one kind only.
     pub fn sign(&self, context: &'static str, value: &impl Serialize) -> Signature {
         let message = hash_message(context, value);
-        let signature = self.0.sign(&message);
+        let signature = Signature::from_slice(self.signer.sign(&message).as_ref())
+            .expect("a signature has 64 bytes");
         // Spares a simulation the first verification too.
         (self.public_key()).memoize_validity(message, &signature, || true);
         signature
@@ -51,7 +63,7 @@ impl KeyPair {
 
     /// Derives an independent secret for `purpose`.
     pub fn derive_secret(&self, purpose: &'static str) -> [u8; 32] {
-        blake3::derive_key(purpose, self.0.as_bytes())
+        blake3::derive_key(purpose, self.key.as_bytes())
     }
 }
 
@@ -88,4 +100,15 @@ impl PublicKey {
 
 fn hash_message(context: &'static str, value: &impl Serialize) -> [u8; 32] {
     Digest::compute(&encode(&("kvmesh signature 1", context, value))).0
+}
+
+#[test]
+fn signature_equals_that_of_the_verifying_library() {
+    use ed25519_dalek::Signer;
+
+    let key_pair = KeyPair::from_seed([7; 32]);
+    assert_eq!(
+        key_pair.sign("record", &1),
+        key_pair.key.sign(&hash_message("record", &1))
+    );
 }
