@@ -5,5 +5,3 @@
 pub mod mesh;
 pub mod neighbors;
 pub mod transport;
-
-pub use kvmesh_platform::{rate_limiter, timing};

@@ -4,75 +4,21 @@
 //! lacks, and two records of one version are concurrent edits.
 
 mod legacy;
+mod revision;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
-use std::fmt;
-use std::num::ParseIntError;
 use std::ops::RangeInclusive;
-use std::str::FromStr;
 use std::sync::Arc;
 
 use crate::content::TemplateRevision;
-use crate::record::{Record, derive_slot};
+use crate::record::derive_slot;
 use crate::superseded::HISTORY_LENGTH;
 use crate::topic::Topic;
 use crate::view::{MeshView, ViewScope};
 use legacy::{LegacyHistory, format_index_name};
-
-/// A version such as `2`, or one of its concurrent edits, such as `2.9f86d081`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct RevisionId {
-    pub version: u64,
-    record_id_prefix: Option<u32>,
-}
-
-impl From<u64> for RevisionId {
-    fn from(version: u64) -> Self {
-        Self {
-            version,
-            record_id_prefix: None,
-        }
-    }
-}
-
-impl RevisionId {
-    fn new(version: u64, record: &Record) -> Self {
-        let record_id_prefix = record.id.0.first_chunk().copied().map(u32::from_be_bytes);
-        Self {
-            version,
-            record_id_prefix,
-        }
-    }
-}
-
-impl FromStr for RevisionId {
-    type Err = ParseIntError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let Some((version, prefix)) = text.split_once('.') else {
-            return text.parse::<u64>().map(Self::from);
-        };
-        Ok(Self {
-            version: version.parse()?,
-            record_id_prefix: Some(u32::from_str_radix(prefix, 16)?),
-        })
-    }
-}
-
-impl fmt::Display for RevisionId {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{}", self.version)?;
-        (self.record_id_prefix).map_or(Ok(()), |prefix| write!(formatter, ".{prefix:08x}"))
-    }
-}
-
-impl fmt::Debug for RevisionId {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
-    }
-}
+pub use revision::{Revision, RevisionId};
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum HistoryError {
@@ -92,14 +38,6 @@ pub enum HistoryError {
     },
     #[error("the concurrent edits {0:?} have the same version")]
     Concurrent(Vec<RevisionId>),
-}
-
-/// A template after one edit. A removal has neither text.
-#[derive(Debug)]
-pub struct Revision {
-    pub id: RevisionId,
-    pub text: Option<Arc<str>>,
-    pub staged_text: Option<Arc<str>>,
 }
 
 pub struct TemplateHistory {

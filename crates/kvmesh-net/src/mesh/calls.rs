@@ -8,17 +8,17 @@ use kvmesh_core::identity::NodeId;
 use serde::de::DeserializeOwned;
 
 use super::handle::Mesh;
-use crate::transport::{CallProgress, Priority, RetryStep, SendTurn, Service};
+use crate::transport::{CallProgress, Priority, RetryStep, SendPermit, Service};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A larger request is repeated as if the round trip were unknown. Its record reaches many boxes
 /// at once, so the last round trip predicts little.
 const MAX_SMALL_REQUEST_BYTES: usize = 512;
-/// How long a message that is sent only once waits for its turn, before it is dropped. Other links
+/// How long a message that is sent only once waits for its permit, before it is dropped. Other links
 /// and later rounds make up for it.
-const TURN_TIMEOUT: Duration = Duration::from_secs(30);
-const DISTANT_TURN_TIMEOUT: Duration = Duration::from_secs(2);
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(30);
+const DISTANT_PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How often a request is sent before its peer counts as unreachable.
 #[derive(Clone, Copy)]
@@ -98,21 +98,21 @@ impl Mesh {
         let transport = self.transport();
         let is_distant_sample =
             is_distant && policy.attempt_count == 1 && self.lock_state().reconciler.gate.is_open();
-        let turn = if !policy.is_urgent {
+        let permit = if !policy.is_urgent {
             transport
-                .wait_for_turn(
+                .acquire_permit(
                     Some(&peer),
                     self.select_background_priority(&peer, policy.is_expedited),
                 )
                 .await
         } else if is_distant_sample && transport.was_recently_congested() {
             // Peer sampling takes congested relays for a partition, and would add to their queues.
-            self.wait_for_turn_briefly(peer).await?
+            self.try_acquire_permit(peer).await?
         } else {
-            transport.wait_for_turn(None, Priority::Revocation).await
+            transport.acquire_permit(None, Priority::Revocation).await
         };
         let response = transport
-            .call_with_retries(peer, Service::Records, &payload, turn, choose_step)
+            .call_with_retries(peer, Service::Records, &payload, permit, choose_step)
             .await?;
         // Its small packets would make a distant peer look like a fast link.
         if !matches!(request, Request::ListRevocations { .. }) {
@@ -125,9 +125,9 @@ impl Mesh {
     pub(super) fn send_request(&self, peer: NodeId, request: &Request) {
         let (mesh, payload) = (self.clone(), encode_message(request));
         self.inner.platform.spawn(async move {
-            if let Some(turn) = mesh.wait_for_turn_briefly(peer).await {
+            if let Some(permit) = mesh.try_acquire_permit(peer).await {
                 mesh.transport()
-                    .send_in_turn(peer, Service::Records, &payload, turn);
+                    .send_with_permit(peer, Service::Records, &payload, permit);
             }
         });
     }
@@ -138,8 +138,8 @@ impl Mesh {
             self.transport(),
             self.select_background_priority(&peer, true),
         );
-        let turn = transport.wait_for_turn(Some(&peer), priority).await;
-        transport.send_in_turn(peer, Service::Records, &encode_message(request), turn);
+        let permit = transport.acquire_permit(Some(&peer), priority).await;
+        transport.send_with_permit(peer, Service::Records, &encode_message(request), permit);
     }
 
     fn select_background_priority(&self, peer: &NodeId, is_expedited: bool) -> Priority {
@@ -155,16 +155,16 @@ impl Mesh {
         }
     }
 
-    async fn wait_for_turn_briefly(&self, peer: NodeId) -> Option<SendTurn> {
+    async fn try_acquire_permit(&self, peer: NodeId) -> Option<SendPermit> {
         let is_distant = self.lock_state().link_table.is_distant(&peer);
         let timeout = if is_distant {
-            DISTANT_TURN_TIMEOUT
+            DISTANT_PERMIT_TIMEOUT
         } else {
-            TURN_TIMEOUT
+            PERMIT_TIMEOUT
         };
-        let turn = self
+        let permit = self
             .transport()
-            .wait_for_turn(Some(&peer), self.select_background_priority(&peer, false));
-        tokio::time::timeout(timeout, turn).await.ok()
+            .acquire_permit(Some(&peer), self.select_background_priority(&peer, false));
+        tokio::time::timeout(timeout, permit).await.ok()
     }
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::rate_limiter::RateLimiter;
 use tokio::time::{sleep, timeout};
 
-use super::Shared;
+use super::shared::Shared;
 
 use super::table::Measurement;
-use crate::rate_limiter::RateLimiter;
 
 /// Batches changes before they reach the mesh and the disk.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use kvmesh_core::identity::NodeId;
 use tokio::time::timeout_at;
 
-use super::Shared;
 use super::probe::{ANY_SAMPLE, Prober};
 use super::search_schedule::SearchSchedule;
+use super::shared::Shared;
 
 /// Pacing intervals between two proposals, and between two messages with this box's distances.
 const PROPOSAL_INTERVAL_COUNT: f64 = 0.25;

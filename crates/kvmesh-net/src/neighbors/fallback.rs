@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
 
-use super::Shared;
+use super::shared::Shared;
 use super::table::Measurement;
 
 /// The time in which a search can find a near peer for the link.

@@ -4,21 +4,17 @@
 //! around it. Routes take the least airtime, so a sum over measured neighbor paths is as good.
 //! A box tells one neighbor at a time, so that improvements in quick succession share a message.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kvmesh_control::peers::PeerTable;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{LANDMARK_COUNT, Position};
 
-use super::Shared;
-use super::messages::{IdPrefix, Message, get_id_prefix};
+use super::messages::{Distances, IdPrefix, Message, get_id_prefix};
+use super::shared::Shared;
 use super::state::State;
 
 const MIN_NOISE_US: u32 = 500;
-
-/// The time that a full-size datagram takes to each landmark, in microseconds.
-pub type Distances = BTreeMap<IdPrefix, u32>;
 
 /// Whether `distance_us` is worth a message to a box that knows `known_us`. `noise_us` is the error
 /// of a measurement.

@@ -11,9 +11,10 @@ use kvmesh_core::trace::Event;
 use tokio::time::sleep;
 
 use super::messages::{Message, decode, encode};
+use super::shared::Shared;
 use super::state::State;
 use super::table::{Admission, compute_max_neighbor_count};
-use super::{NeighborChange, Shared};
+use super::types::NeighborChange;
 use crate::transport::{Priority, Service};
 
 const REQUEST_ATTEMPT_COUNT: u32 = 4;

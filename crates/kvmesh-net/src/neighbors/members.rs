@@ -6,7 +6,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
 use tokio::sync::mpsc;
 
-use super::Shared;
+use super::shared::Shared;
 use crate::mesh::MeshChange;
 
 impl Shared {

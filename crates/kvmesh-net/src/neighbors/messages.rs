@@ -1,11 +1,12 @@
 //! The messages of [`Service::Neighbors`](crate::transport::Service::Neighbors).
 
+use std::collections::BTreeMap;
+
 use kvmesh_core::codec;
 use kvmesh_core::identity::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::landmarks::Distances;
 use super::table::Measurement;
 
 const FORMAT_VERSION: u8 = 1;
@@ -51,6 +52,9 @@ impl Message {
 
 /// The first bytes of a member's ID. A collision only wastes a probe.
 pub type IdPrefix = [u8; 4];
+
+/// The time that a full-size datagram takes to each landmark, in microseconds.
+pub type Distances = BTreeMap<IdPrefix, u32>;
 
 pub fn get_id_prefix(id: &NodeId) -> IdPrefix {
     *id.0.first_chunk().expect("an ID has 32 bytes")

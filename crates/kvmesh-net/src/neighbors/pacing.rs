@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_platform::timing::add_jitter;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep};
 
-use super::Shared;
+use super::shared::Shared;
 use crate::mesh::Mesh;
-use crate::timing::{add_jitter, compute_decay_since};
 
 /// The mean interval between probes is a pacing times the number of members.
 const MIN_PACING: Duration = Duration::from_micros(500);
@@ -19,7 +19,6 @@ const MAX_PACING: Duration = Duration::from_millis(6);
 /// Each recent probe of another box adds this much to the least pacing, up to the next value.
 const PACING_PER_RECEIVED_PROBE: Duration = Duration::from_micros(300);
 const CONCURRENT_SEARCH_PACING: Duration = Duration::from_millis(3);
-const RECEIVED_PROBE_HALF_LIFE: Duration = Duration::from_secs(20);
 /// A radio's range holds no more boxes than this, however large the mesh.
 const MAX_PACED_MEMBER_COUNT: usize = 600;
 /// In a tiny mesh, a probe would otherwise queue behind the first messages of a new neighbor.
@@ -34,30 +33,6 @@ const MEMBER_DEBOUNCE: Duration = Duration::from_millis(1500);
 const MEMBER_DEBOUNCE_PER_MEMBER: Duration = Duration::from_millis(36);
 const MEMBER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MEMBER_DEBOUNCE_TIMEOUT: Duration = Duration::from_secs(600);
-
-/// The probes that other boxes sent to this one, as a count that decays exponentially.
-#[derive(Default)]
-pub struct ReceivedProbes {
-    count: f64,
-    update_time: Option<Instant>,
-}
-
-impl ReceivedProbes {
-    pub fn record_probe(&mut self) {
-        self.count = self.compute_count() + 1.0;
-        self.update_time = Some(Instant::now());
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.compute_count() < 0.5
-    }
-
-    fn compute_count(&self) -> f64 {
-        self.update_time.map_or(0.0, |time| {
-            self.count * compute_decay_since(time, RECEIVED_PROBE_HALF_LIFE)
-        })
-    }
-}
 
 pub struct Pacer {
     shared: Arc<Shared>,

@@ -10,9 +10,9 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use tokio::time::Instant;
 
-use super::Shared;
 use super::messages::{Message, encode};
 use super::pacing::Pacer;
+use super::shared::Shared;
 use super::table::{Measurement, TRAIN_LENGTH};
 use crate::transport::{MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Service};
 

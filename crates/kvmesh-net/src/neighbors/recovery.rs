@@ -11,13 +11,14 @@ use std::time::Duration;
 use kvmesh_control::peers::PeerChange;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::rate_limiter::RateLimiter;
 use rand::RngExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::messages::{Message, encode};
-use super::{NeighborChange, Shared};
-use crate::rate_limiter::RateLimiter;
+use super::shared::Shared;
+use super::types::NeighborChange;
 use crate::transport::{Priority, RetryTimer, Service};
 
 /// Between two pings of a box with few unreachable neighbors, at a retry factor of 1.
@@ -157,12 +158,12 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
     }
 }
 
-/// After a heal, all boxes sweep at once, and a ping often becomes needless before its turn.
+/// After a heal, all boxes sweep at once, and a ping often becomes needless before its permit.
 async fn send_ping(shared: &Shared, peer: NodeId) {
     let transport = shared.mesh.transport();
-    let turn = transport.wait_for_turn(None, Priority::Deadline).await;
+    let permit = transport.acquire_permit(None, Priority::Deadline).await;
     if !shared.get_status(&peer).is_reachable() {
-        transport.send_in_turn(peer, Service::Neighbors, &encode(&Message::Ping), turn);
+        transport.send_with_permit(peer, Service::Neighbors, &encode(&Message::Ping), permit);
     }
 }
 

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use kvmesh_core::identity::NodeId;
 use rand::seq::SliceRandom;
 
-use super::Shared;
 use super::messages::{IdPrefix, MAX_LISTED_PEERS, Message, PeerList, decode, get_id_prefix};
 use super::probe::{ANY_SAMPLE, NO_BOUND, Prober};
+use super::shared::Shared;
 use super::table::Measurement;
 
 /// Members ranked with small probes, and how many of the nearest are then measured.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use tokio::time::Instant;
 
-use super::Shared;
 use super::pacing::wait_for_stable_members;
 use super::probe::Prober;
 use super::search::search_peers;
+use super::shared::Shared;
 use super::table::compute_min_neighbor_count;
 
 /// A joining box finds its own neighbors, so others search again only after this much growth.

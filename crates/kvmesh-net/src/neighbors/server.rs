@@ -5,8 +5,8 @@ use std::sync::Arc;
 use kvmesh_core::identity::NodeId;
 use tokio::sync::mpsc;
 
-use super::Shared;
 use super::messages::{MAX_LISTED_PEERS, Message, PeerList, decode, encode, get_id_prefix};
+use super::shared::Shared;
 use crate::transport::Datagram;
 
 impl Shared {

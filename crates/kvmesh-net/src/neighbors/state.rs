@@ -1,20 +1,23 @@
 //! The state that the tasks of this module share.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::PathEstimate;
+use kvmesh_platform::timing::compute_decay_since;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::NeighborChange;
 use super::goodput::GoodputHistory;
-use super::landmarks::Distances;
-use super::pacing::ReceivedProbes;
+use super::messages::Distances;
 use super::retry::SharedLoss;
 use super::table::PeerTable;
+use super::types::NeighborChange;
+
+const RECEIVED_PROBE_HALF_LIFE: Duration = Duration::from_secs(20);
 
 /// What survives a restart.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,5 +67,29 @@ impl State {
     pub fn send_change(&mut self, change: NeighborChange) {
         self.subscribers
             .retain(|subscriber| subscriber.send(change).is_ok());
+    }
+}
+
+/// The probes that other boxes sent to this one, as a count that decays exponentially.
+#[derive(Default)]
+pub struct ReceivedProbes {
+    count: f64,
+    update_time: Option<Instant>,
+}
+
+impl ReceivedProbes {
+    pub fn record_probe(&mut self) {
+        self.count = self.compute_count() + 1.0;
+        self.update_time = Some(Instant::now());
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.compute_count() < 0.5
+    }
+
+    pub fn compute_count(&self) -> f64 {
+        self.update_time.map_or(0.0, |time| {
+            self.count * compute_decay_since(time, RECEIVED_PROBE_HALF_LIFE)
+        })
     }
 }

@@ -3,7 +3,7 @@
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use snow::types::Cipher;
 
-use super::noise::TAG_BYTES;
+pub(super) const TAG_BYTES: usize = 16;
 
 /// Holds only the key: aws-lc's context is large, and cheap to create.
 #[derive(Default)]

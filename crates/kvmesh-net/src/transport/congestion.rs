@@ -9,15 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::MAX_DATAGRAM_BYTES;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::queueing_delay::DelayEstimator;
-use super::{MAX_DATAGRAM_BYTES, Service, Transport};
 
 /// A few full-size frames on the slowest links.
-const TARGET_DELAY: Duration = Duration::from_millis(80);
-const CONGESTED_DELAY: Duration = Duration::from_millis(300);
+pub(super) const TARGET_DELAY: Duration = Duration::from_millis(80);
+pub(super) const CONGESTED_DELAY: Duration = Duration::from_millis(300);
 /// A wait is computed again after this time, because the delay changes.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -94,7 +94,7 @@ pub enum Priority {
     DistantBackground,
 }
 
-const BACKGROUND_PRIORITIES: [Priority; 4] = [
+pub(super) const BACKGROUND_PRIORITIES: [Priority; 4] = [
     Priority::Expedited,
     Priority::Background,
     Priority::DistantExpedited,
@@ -153,23 +153,23 @@ impl Priority {
 }
 
 /// The right to send one request now. Others of its priority wait until it is used or dropped.
-pub struct SendTurn {
+pub struct SendPermit {
     pub(super) priority: Priority,
-    _guard: tokio::sync::OwnedMutexGuard<()>,
+    pub(super) _guard: tokio::sync::OwnedMutexGuard<()>,
 }
 
 #[derive(Default)]
 pub(super) struct CongestionState {
     pub delays: DelayEstimator,
     /// By [`Priority`]: the time of the last request, and its bytes with those of the responses since.
-    last_sends: [Option<(Instant, usize)>; PRIORITY_COUNT],
+    pub(super) last_sends: [Option<(Instant, usize)>; PRIORITY_COUNT],
     /// The sum over all [`RetryTimer`]s. An integer, so that it returns to zero exactly.
     retry_weight_ppm: u64,
 }
 
 impl CongestionState {
-    pub fn record_request(&mut self, turn: SendTurn, size_bytes: usize) {
-        self.last_sends[turn.priority as usize] = Some((Instant::now(), size_bytes));
+    pub fn record_request(&mut self, permit: SendPermit, size_bytes: usize) {
+        self.last_sends[permit.priority as usize] = Some((Instant::now(), size_bytes));
     }
 
     /// A short request can have a long response, which delays the next request.
@@ -179,13 +179,13 @@ impl CongestionState {
         }
     }
 
-    fn compute_send_wait(&self, peer: Option<&NodeId>, priority: Priority) -> Duration {
+    pub(super) fn compute_send_wait(&self, peer: Option<&NodeId>, priority: Priority) -> Duration {
         self.last_sends[priority as usize].map_or(Duration::ZERO, |(time, size_bytes)| {
             (priority.compute_gap(&self.delays, peer, size_bytes)).saturating_sub(time.elapsed())
         })
     }
 
-    fn compute_loss_timeout(&self, peer: &NodeId) -> Duration {
+    pub(super) fn compute_loss_timeout(&self, peer: &NodeId) -> Duration {
         let delays = &self.delays;
         (2 * (delays.get_base_time() + delays.compute_peer_delay(peer)))
             .max(LOSS_TIMEOUT.compute_wait(delays.compute_current_delay(), 1.0))
@@ -197,14 +197,14 @@ impl CongestionState {
 pub(super) struct CongestionControl {
     pub state: Arc<Mutex<CongestionState>>,
     /// By [`Priority`]. Tokio's mutex serves in order of arrival.
-    turns: [Arc<tokio::sync::Mutex<()>>; PRIORITY_COUNT],
+    pub(super) permit_locks: [Arc<tokio::sync::Mutex<()>>; PRIORITY_COUNT],
 }
 
 /// The share of one unanswered message in the box's retransmissions, until it is dropped.
 pub struct RetryTimer {
-    state: Arc<Mutex<CongestionState>>,
-    peer: NodeId,
-    weight_ppm: u64,
+    pub(super) state: Arc<Mutex<CongestionState>>,
+    pub(super) peer: NodeId,
+    pub(super) weight_ppm: u64,
 }
 
 impl RetryTimer {
@@ -224,92 +224,5 @@ impl RetryTimer {
 impl Drop for RetryTimer {
     fn drop(&mut self) {
         self.state.lock().retry_weight_ppm -= self.weight_ppm;
-    }
-}
-
-impl Transport {
-    pub(super) fn lock_congestion_state(&self) -> parking_lot::MutexGuard<'_, CongestionState> {
-        self.datagrams.congestion_control.state.lock()
-    }
-
-    /// Resolves when congestion allows the next request of `priority`, at once on an idle channel.
-    /// With `peer`, congestion on the path to it counts too.
-    pub async fn wait_for_turn(&self, peer: Option<&NodeId>, priority: Priority) -> SendTurn {
-        let turn = &self.datagrams.congestion_control.turns[priority as usize];
-        let compute_wait = |peer| {
-            self.lock_congestion_state()
-                .compute_send_wait(peer, priority)
-        };
-        loop {
-            let guard = turn.clone().lock_owned().await;
-            while !compute_wait(None).is_zero() {
-                sleep(compute_wait(None).min(POLL_INTERVAL)).await;
-            }
-            let peer_wait = compute_wait(peer);
-            if peer_wait.is_zero() {
-                return SendTurn {
-                    priority,
-                    _guard: guard,
-                };
-            }
-            // One slow peer must not hold up the requests to others.
-            drop(guard);
-            sleep(peer_wait.min(POLL_INTERVAL)).await;
-        }
-    }
-
-    /// Like [`Transport::send`], for a message that has waited for its `turn`.
-    pub fn send_in_turn(&self, peer: NodeId, service: Service, payload: &[u8], turn: SendTurn) {
-        self.lock_congestion_state()
-            .record_request(turn, payload.len());
-        self.send(peer, service, payload);
-    }
-
-    /// Uses up the turn of a full-size datagram of [`Priority::Expedited`], for a caller that sends
-    /// it itself.
-    pub async fn yield_to_congestion(&self) {
-        let turn = self.wait_for_turn(None, Priority::Expedited).await;
-        self.lock_congestion_state()
-            .record_request(turn, MAX_DATAGRAM_BYTES);
-    }
-
-    /// For a message to `peer` that its sender repeats.
-    pub fn create_retry_timer(&self, peer: NodeId) -> RetryTimer {
-        RetryTimer {
-            state: self.datagrams.congestion_control.state.clone(),
-            peer,
-            weight_ppm: 0,
-        }
-    }
-
-    /// Until this long after an attempt, the response of `peer` may still be in a queue.
-    pub fn get_loss_timeout(&self, peer: &NodeId) -> Duration {
-        self.lock_congestion_state().compute_loss_timeout(peer)
-    }
-
-    /// Whether the channel is saturated, or was a few seconds ago.
-    pub fn is_congested(&self) -> bool {
-        let delays = &self.lock_congestion_state().delays;
-        delays.compute_delay().max(delays.get_peak_delay()) > CONGESTED_DELAY
-    }
-
-    /// Stays true for up to half a minute longer, while relays may still be draining their queues.
-    pub fn was_recently_congested(&self) -> bool {
-        self.is_congested() || self.lock_congestion_state().delays.get_peak_delay() > TARGET_DELAY
-    }
-
-    /// Whether a transfer from a distant box would probably add to a relay's long queue.
-    pub fn are_relays_congested(&self) -> bool {
-        self.lock_congestion_state().delays.get_relay_delay() > CONGESTED_DELAY
-    }
-
-    /// Slows background traffic and retransmissions for some seconds, when many boxes may begin to
-    /// send at once and the first delays would be measured too late.
-    pub fn expect_congestion(&self) {
-        let mut state = self.lock_congestion_state();
-        state.delays.raise_peak(CONGESTED_DELAY);
-        for priority in BACKGROUND_PRIORITIES {
-            state.last_sends[priority as usize] = Some((Instant::now(), MAX_DATAGRAM_BYTES));
-        }
     }
 }

@@ -14,26 +14,16 @@ use tokio::sync::mpsc;
 
 use super::congestion::CongestionControl;
 use super::limits::PeerLimiter;
-use super::packet::{PacketKind, PacketSocket, take_array};
+use super::message::{ONE_WAY, PING, REQUEST, RESPONSE, RequestId, TYPE_MASK, encode_message};
+use super::packet::{PacketSocket, take_array};
+use super::packet_kind::PacketKind;
 use super::requests::PendingRequests;
+use super::service::{PeerDirectory, Service, ServiceQueues, TransportError};
 use super::sessions::SessionTable;
-use super::{MAX_DATAGRAM_BYTES, PeerDirectory, Service, ServiceQueues, TransportError};
 
 const QUEUE_CAPACITY: usize = 1024;
 /// How long a handshake response waits for a reply to carry.
 const HANDSHAKE_RESPONSE_DELAY: Duration = Duration::from_millis(10);
-
-// A message begins with its type in the high nibble and its service in the low nibble. Requests and
-// responses continue with a request ID.
-const TYPE_MASK: u8 = 0xf0;
-const ONE_WAY: u8 = 0x00;
-const REQUEST: u8 = 0x10;
-const RESPONSE: u8 = 0x20;
-/// A request that the transport answers itself.
-const PING: u8 = 0x30;
-
-type RequestId = [u8; 4];
-pub(super) const REQUEST_HEADER_BYTES: usize = 1 + size_of::<RequestId>();
 
 pub struct Datagram {
     pub peer: NodeId,
@@ -282,19 +272,4 @@ impl DatagramLayer {
         );
         Some(())
     }
-}
-
-/// Whether `message` is exchanged only between neighbors, which list each other as members.
-pub(super) fn is_between_neighbors(message: &[u8]) -> bool {
-    message.first() == Some(&(REQUEST | Service::Summaries as u8))
-}
-
-fn encode_message(header: u8, request_id: &[u8], payload: &[u8]) -> Result<Bytes, String> {
-    if payload.len() > MAX_DATAGRAM_BYTES {
-        return Err(format!(
-            "payload of {} bytes exceeds {MAX_DATAGRAM_BYTES} bytes",
-            payload.len()
-        ));
-    }
-    Ok([&[header], request_id, payload].concat().into())
 }

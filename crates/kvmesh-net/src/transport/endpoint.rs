@@ -17,14 +17,17 @@ use rand::RngExt;
 use tokio::sync::mpsc;
 
 use super::limits::{PeerLimiter, create_packet_limiter};
-use super::packet::{PacketKind, PacketSocket};
+use super::packet::PacketSocket;
+use super::packet::TrafficClass;
+use super::packet_kind::PacketKind;
 use super::pool::{ConnectionPool, PooledConnection, close_connection};
 use super::quic_config::{
     RECEIVE_WINDOW_BYTES, REQUEST_WINDOW_BYTES, create_endpoint_config, create_transport_config,
 };
 use super::quic_runtime::{PlatformRuntime, QuicSocket};
+use super::service::{MAX_CREDENTIAL_BYTES, PeerDirectory, Service, ServiceQueues};
+use super::stream::Stream;
 use super::tls::{TlsConfigs, get_peer_id};
-use super::{MAX_CREDENTIAL_BYTES, PeerDirectory, Service, ServiceQueues, Stream, TrafficClass};
 
 const PACKET_QUEUE_CAPACITY: usize = 1024;
 const MAX_HANDSHAKES: usize = 256;

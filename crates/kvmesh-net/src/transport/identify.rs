@@ -11,6 +11,7 @@ use std::time::Duration;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_platform::rate_limiter::{NestedRateLimiter, RateLimiter};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -18,9 +19,9 @@ use tokio::sync::broadcast;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::limits::create_packet_limiter;
-use super::packet::{PacketKind, PacketSocket, take_array};
+use super::packet::{PacketSocket, take_array};
+use super::packet_kind::PacketKind;
 use super::repetition::{COPY_INTERVAL, MAX_COPY_COUNT};
-use crate::rate_limiter::{NestedRateLimiter, RateLimiter};
 
 /// Makes a plain request as long as its response without a trailer, which prevents amplification.
 const REQUEST_PADDING: [u8; 32] = [0; 32];

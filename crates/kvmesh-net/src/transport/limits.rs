@@ -7,10 +7,10 @@ use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
 use kvmesh_platform::Observer;
+use kvmesh_platform::rate_limiter::{NestedRateLimiter, RateLimiter};
 use parking_lot::Mutex;
 
-use super::Service;
-use crate::rate_limiter::{NestedRateLimiter, RateLimiter};
+use super::service::{SERVICE_COUNT, Service};
 
 /// The burst covers 8 MB, several times the records that a joining box downloads.
 const RECORD_MESSAGE_LIMIT: BudgetLimit = BudgetLimit {
@@ -67,7 +67,7 @@ impl PeerLimiter {
             }))
         };
         Self {
-            limiters: (0..=super::SERVICE_COUNT).map(create_limiter).collect(),
+            limiters: (0..=SERVICE_COUNT).map(create_limiter).collect(),
             report_limiter: Mutex::new(RateLimiter::new(REPORT_LIMIT)),
             observer,
         }
@@ -75,7 +75,7 @@ impl PeerLimiter {
 
     /// Counts one message, unless it must be dropped. `service_code` is `None` for a ping.
     pub fn admit_message(&self, peer: NodeId, service_code: Option<u8>) -> bool {
-        let index = (service_code.map_or(usize::MAX, usize::from)).min(super::SERVICE_COUNT);
+        let index = (service_code.map_or(usize::MAX, usize::from)).min(SERVICE_COUNT);
         let is_admitted = self.limiters[index].lock().try_spend(peer, 1.0);
         if !is_admitted && self.report_limiter.lock().try_spend(peer, 1.0) {
             tracing::warn!(

@@ -10,12 +10,11 @@ use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 
-use super::chacha_poly::ChaChaPoly;
+use super::chacha_poly::{ChaChaPoly, TAG_BYTES};
 use super::x25519::X25519KeyPair;
 
 const PROTOCOL_NAME: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 const PROLOGUE_PREFIX: &[u8] = b"kvmesh datagrams 1";
-pub(super) const TAG_BYTES: usize = 16;
 /// The ephemeral key and the tag of either handshake message.
 pub(super) const HANDSHAKE_OVERHEAD_BYTES: usize = 32 + TAG_BYTES;
 

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use kvmesh_core::decay::compute_decay_factor;
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::timing::compute_decay_since;
 use tokio::time::Instant;
-
-use crate::timing::compute_decay_since;
 
 /// A request is remembered beyond its timeout, because in the worst congestion every response is late.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(60);

@@ -11,7 +11,7 @@ use quinn::congestion::{Controller, ControllerFactory};
 use quinn::{AckFrequencyConfig, EndpointConfig, MtuDiscoveryConfig, Side, TransportConfig};
 use quinn_proto::{HashedConnectionIdGenerator, RttEstimator};
 
-use super::TrafficClass;
+use super::packet::TrafficClass;
 use super::pool::CONNECTION_IDLE_TIMEOUT;
 
 /// The packet kind takes one byte.

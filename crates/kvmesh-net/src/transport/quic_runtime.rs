@@ -16,7 +16,8 @@ use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncTimer, AsyncUdpSocket, Runtime, UdpPoller};
 use tokio::sync::mpsc;
 
-use super::packet::{PacketKind, PacketSocket};
+use super::packet::PacketSocket;
+use super::packet_kind::PacketKind;
 
 pub(super) struct PlatformRuntime(pub Arc<dyn Spawner>);
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Transport;
+use super::handle::Transport;
 
 const SOCKET_ERROR_DELAY: Duration = Duration::from_millis(10);
 /// The receiver wakes at least this often.

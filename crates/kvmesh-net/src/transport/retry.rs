@@ -8,8 +8,9 @@ use futures::stream::FuturesUnordered;
 use kvmesh_core::identity::NodeId;
 use tokio::time::{Instant, sleep};
 
-use super::congestion::{POLL_INTERVAL, Priority, SendTurn};
-use super::{Service, Transport};
+use super::congestion::{POLL_INTERVAL, Priority, SendPermit};
+use super::handle::Transport;
+use super::service::Service;
 
 /// How long the response to one attempt is accepted.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(24);
@@ -59,21 +60,21 @@ impl Transport {
                 RetryStep::FailAfter(interval)
             }
         };
-        let turn = self.wait_for_turn(Some(&peer), priority).await;
+        let permit = self.acquire_permit(Some(&peer), priority).await;
         let response = self
-            .call_with_retries(peer, service, payload, turn, choose_step)
+            .call_with_retries(peer, service, payload, permit, choose_step)
             .await?;
         Some(response.payload)
     }
 
-    /// Sends a request in `turn`, and again until it is answered, or returns `None` as `choose_step` decides.
+    /// Sends a request with `permit`, and again until it is answered, or returns `None` as `choose_step` decides.
     /// `choose_step` is called repeatedly during each wait. The peer may handle every attempt.
     pub async fn call_with_retries(
         &self,
         peer: NodeId,
         service: Service,
         payload: &[u8],
-        turn: SendTurn,
+        permit: SendPermit,
         choose_step: impl Fn(CallProgress) -> RetryStep,
     ) -> Option<CallResponse> {
         // Each attempt is a call of its own, so that a late response gives a correct sample.
@@ -86,9 +87,9 @@ impl Transport {
                 round_trip_time: start_time.elapsed(),
             })
         };
-        let priority = turn.priority;
+        let priority = permit.priority;
         self.lock_congestion_state()
-            .record_request(turn, payload.len());
+            .record_request(permit, payload.len());
         let mut attempts = FuturesUnordered::new();
         let mut progress = CallProgress::default();
         loop {
@@ -102,9 +103,9 @@ impl Transport {
                 if let RetryStep::RetryAfter(_) = step
                     && priority.is_background()
                 {
-                    let turn = self.wait_for_turn(Some(&peer), priority).await;
+                    let permit = self.acquire_permit(Some(&peer), priority).await;
                     self.lock_congestion_state()
-                        .record_request(turn, payload.len());
+                        .record_request(permit, payload.len());
                 }
                 step
             };

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use tokio_util::codec::{Decoder, LengthDelimitedCodec};
 
 use super::pool::{PooledConnection, close_connection};
-use super::{Service, TransportError};
+use super::service::{Service, TransportError};
 
 const LENGTH_PREFIX_BYTES: usize = size_of::<u32>();
 /// quinn frees send buffer only in whole chunks, so a chunk of the buffer's size would drain the link.

@@ -77,13 +77,13 @@ async fn count_attempts(network: &SimNetwork, node: &TestNode, call_count: usize
         true
     });
     let calls = (0..call_count).map(|_| async {
-        let turn = node
+        let permit = node
             .transport
-            .wait_for_turn(None, Priority::Immediate)
+            .acquire_permit(None, Priority::Immediate)
             .await;
         let choose_step = |_| RetryStep::RetryAfter(SECOND / 4);
         (node.transport)
-            .call_with_retries(get_id(DEAD_NODE), Service::Status, &[], turn, choose_step)
+            .call_with_retries(get_id(DEAD_NODE), Service::Status, &[], permit, choose_step)
             .await
     });
     assert!(

@@ -8,7 +8,7 @@ use derive_new::new;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::Advertisement;
-use kvmesh_net::rate_limiter::RateLimiter;
+use kvmesh_platform::rate_limiter::RateLimiter;
 use parking_lot::Mutex;
 
 use super::advertisements::Advertisements;

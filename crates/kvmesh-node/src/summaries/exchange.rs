@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::neighbors::Neighbors;
-use kvmesh_net::transport::{CallProgress, Priority, RetryStep, SendTurn, Service, Transport};
+use kvmesh_net::transport::{CallProgress, Priority, RetryStep, SendPermit, Service, Transport};
 
 use super::messages::{Request, Response, decode, encode};
 
@@ -78,39 +78,39 @@ impl Requester {
         &self,
         peer: NodeId,
         parts: Vec<Request>,
-        turn: SendTurn,
+        permit: SendPermit,
     ) -> Option<Response> {
         let (first_part, later_parts) = parts.split_first()?;
-        let mut response = self.send_part(peer, &encode(first_part), turn).await?;
+        let mut response = self.send_part(peer, &encode(first_part), permit).await?;
         for part in later_parts {
             response = self
-                .send_part(peer, &encode(part), self.wait_for_part_turn().await)
+                .send_part(peer, &encode(part), self.acquire_part_permit().await)
                 .await?;
         }
         decode(&response)
     }
 
-    pub fn wait_for_turn(&self) -> BoxFuture<'static, SendTurn> {
+    pub fn acquire_permit(&self) -> BoxFuture<'static, SendPermit> {
         let transport = self.transport.clone();
-        Box::pin(async move { transport.wait_for_turn(None, Priority::Deadline).await })
+        Box::pin(async move { transport.acquire_permit(None, Priority::Deadline).await })
     }
 
     /// A part follows the response to the previous one, which paces it unless the channel is
     /// congested. The snapshots of a full card, 1,600 parts for 24 neighbors, would otherwise be late.
-    async fn wait_for_part_turn(&self) -> SendTurn {
+    async fn acquire_part_permit(&self) -> SendPermit {
         let priority = if self.transport.is_congested() {
             Priority::Deadline
         } else {
             Priority::Immediate
         };
-        self.transport.wait_for_turn(None, priority).await
+        self.transport.acquire_permit(None, priority).await
     }
 
-    async fn send_part(&self, peer: NodeId, payload: &[u8], turn: SendTurn) -> Option<Bytes> {
+    async fn send_part(&self, peer: NodeId, payload: &[u8], permit: SendPermit) -> Option<Bytes> {
         let _registration = PartRegistration::new(&self.part_count);
         let choose_step = |progress| self.choose_step(&peer, progress);
         let response = (self.transport)
-            .call_with_retries(peer, Service::Summaries, payload, turn, choose_step)
+            .call_with_retries(peer, Service::Summaries, payload, permit, choose_step)
             .await?;
         // Drops from full queues are no reason to retry faster.
         let is_congested = self.transport.is_congested();

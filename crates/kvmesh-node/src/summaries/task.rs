@@ -13,9 +13,9 @@ use kvmesh_core::catalog::Incarnation;
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::{NeighborChange, Neighbors};
-use kvmesh_net::timing::{advance_deadline, take_expired};
-use kvmesh_net::transport::{Datagram, SendTurn, Service};
+use kvmesh_net::transport::{Datagram, SendPermit, Service};
 use kvmesh_platform::Platform;
+use kvmesh_platform::timing::{advance_deadline, take_expired};
 use kvmesh_store::{Store, StoreChange};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -153,10 +153,10 @@ impl SyncTask {
         // Until then, the transport would drop every summary.
         self.mesh.wait_for_synced_peer().await;
         let mut resumptions = self.mesh.transport().subscribe_to_resumptions();
-        let mut next_turn = None;
+        let mut next_permit = None;
         loop {
-            if next_turn.is_none() && !self.due_ids.is_empty() {
-                next_turn = Some(self.requester.wait_for_turn());
+            if next_permit.is_none() && !self.due_ids.is_empty() {
+                next_permit = Some(self.requester.acquire_permit());
             }
             let due_times = self
                 .schedules
@@ -180,9 +180,9 @@ impl SyncTask {
                     self.handle_deadline();
                 }
                 Some(datagram) = self.datagrams.recv() => self.handle_datagram(datagram),
-                Some(turn) = OptionFuture::from(next_turn.as_mut()) => {
-                    next_turn = None;
-                    self.start_next_exchange(turn);
+                Some(permit) = OptionFuture::from(next_permit.as_mut()) => {
+                    next_permit = None;
+                    self.start_next_exchange(permit);
                 }
             }
         }
@@ -296,7 +296,7 @@ impl SyncTask {
         }
     }
 
-    fn start_next_exchange(&mut self, turn: SendTurn) {
+    fn start_next_exchange(&mut self, permit: SendPermit) {
         let index = (self.due_ids.iter()).position(|id| self.neighbors.is_reachable(id));
         let Some(id) = self.due_ids.remove(index.unwrap_or(0)) else {
             return;
@@ -318,7 +318,7 @@ impl SyncTask {
         });
         let (requester, sender) = (self.requester.clone(), self.completion_sender.clone());
         self.platform.spawn(async move {
-            let request = requester.send_request(id, parts, turn);
+            let request = requester.send_request(id, parts, permit);
             if let Some(response) = token.run_until_cancelled(request).await {
                 let _ = sender.send((id, request_id, response));
             }

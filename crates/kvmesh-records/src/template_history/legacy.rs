@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use kvmesh_core::identity::NodeId;
 
-use super::{Revision, RevisionId};
+use super::revision::{Revision, RevisionId};
 use crate::content::Content;
 use crate::record::derive_slot;
 use crate::record_set::RecordSet;

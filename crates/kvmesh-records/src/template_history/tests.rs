@@ -3,7 +3,7 @@ use kvmesh_core::identity::KeyPair;
 use proptest::prelude::*;
 
 use super::*;
-use crate::{Operator, TemplateEdit};
+use crate::{Operator, Record, TemplateEdit};
 
 const NAME: &str = "house";
 

@@ -260,7 +260,7 @@ impl Mesh {
                 if batch.is_paced {
                     self.send_expedited(peer, request).await;
                 } else {
-                    // The tree has no path around a busy box, so only the whole window waits for a turn.
+                    // The tree has no path around a busy box, so only the whole window waits for a permit.
                     (self.transport()).send(peer, Service::Records, &encode_message(request));
                 }
             }

@@ -12,10 +12,14 @@ use serde::{Deserialize, Serialize};
 use snow::HandshakeState;
 use tokio::time::Instant;
 
-use super::{MESSAGE_LIFETIME, Message, Received, Session, SessionTable};
-use crate::transport::datagrams::is_between_neighbors;
+use super::state::{
+    IncomingHandshake, MESSAGE_LIFETIME, Message, OutgoingHandshake, Received, Session,
+    SessionTable,
+};
+use crate::transport::message::is_between_neighbors;
 use crate::transport::noise::{HANDSHAKE_OVERHEAD_BYTES, SessionId};
-use crate::transport::packet::{PacketKind, take_array};
+use crate::transport::packet::take_array;
+use crate::transport::packet_kind::PacketKind;
 
 /// Covers the attempts of one congested round trip. With fewer, every response arrives after its
 /// handshake or session was dropped, and the attempts never end.
@@ -35,20 +39,6 @@ struct HandshakePayload {
     credential: Bytes,
     is_credential_requested: bool,
     message: Option<Message>,
-}
-
-pub(super) struct OutgoingHandshake {
-    id: SessionId,
-    pub started_at: Instant,
-    state: Box<HandshakeState>,
-}
-
-/// A verified initiation whose response waits briefly for a message to carry.
-pub(super) struct IncomingHandshake {
-    id: SessionId,
-    remote_epoch: u64,
-    is_credential_requested: bool,
-    state: Box<HandshakeState>,
 }
 
 /// The largest message that a handshake packet can carry beside `credential`.

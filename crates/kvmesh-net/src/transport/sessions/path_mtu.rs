@@ -4,20 +4,20 @@
 //! first, large datagrams go in two fragments for a while. A timeout alone would also fire in
 //! congestion. The peer's replay filter discards what it gets twice.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
-use kvmesh_platform::SAFE_UDP_PAYLOAD_BYTES;
+use kvmesh_platform::{MAX_DATAGRAM_BYTES, SAFE_UDP_PAYLOAD_BYTES};
 use tokio::time::Instant;
 
-use super::{Received, SessionTable};
-use crate::transport::MAX_DATAGRAM_BYTES;
-use crate::transport::datagrams::REQUEST_HEADER_BYTES;
-use crate::transport::noise::{SessionId, TAG_BYTES};
-use crate::transport::packet::{PacketKind, PacketSocket, take_array};
+use super::state::{Fragment, PathState, Received, SessionTable};
+use crate::transport::chacha_poly::TAG_BYTES;
+use crate::transport::message::REQUEST_HEADER_BYTES;
+use crate::transport::noise::SessionId;
+use crate::transport::packet::{PacketSocket, take_array};
+use crate::transport::packet_kind::PacketKind;
 
 /// The low half of the epoch of a box that accepts probes and fragments. Boxes before 0.5.0 reject
 /// a new handshake field, and draw the whole epoch at random.
@@ -54,32 +54,6 @@ pub(super) fn create_epoch(random_bits: u64) -> u64 {
 pub(super) fn accepts_fragments(epoch: u64) -> bool {
     epoch as u32 == EPOCH_TAG
 }
-
-/// Whether the path to one peer carries large datagrams.
-#[derive(Default)]
-pub(super) enum PathState {
-    #[default]
-    Unknown,
-    /// The bodies are sent again in fragments if the probe turns out to be lost.
-    Probing {
-        bodies: Vec<Vec<u8>>,
-        start_time: Instant,
-    },
-    Confirmed {
-        unacknowledged_count: u32,
-    },
-    Fragmenting {
-        end_time: Instant,
-    },
-}
-
-pub(super) struct Fragment {
-    kind: PacketKind,
-    body: Vec<u8>,
-}
-
-/// The fragments whose counterpart has yet to arrive, oldest first.
-pub(super) type FragmentQueue = VecDeque<Fragment>;
 
 fn send_probe(socket: &Arc<PacketSocket>, address: SocketAddr, body: &[u8]) {
     let padding = vec![0; MAX_BODY_BYTES - body.len()];

@@ -1,0 +1,172 @@
+//! Starts the tasks, and answers the queries of the rest of a box.
+
+use std::sync::Arc;
+
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::path::{PathEstimate, Position};
+use kvmesh_platform::Platform;
+use kvmesh_platform::rate_limiter::RateLimiter;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+
+use super::shared::Shared;
+use super::state::State;
+use super::storage::Files;
+use super::table::Measurement;
+use super::types::{Neighbor, NeighborChange, NeighborConfig};
+use super::{discovery, fallback, landmarks, links, recovery, retry, table};
+use crate::mesh::Mesh;
+use crate::transport::Service;
+
+#[derive(Clone)]
+pub struct Neighbors(Arc<Shared>);
+
+impl Neighbors {
+    pub async fn start(platform: &Platform, mesh: &Mesh, config: NeighborConfig) -> Self {
+        let member_changes = mesh.subscribe();
+        let files = Files::load(&*platform.disk).await;
+        for (id, address) in &files.addresses {
+            if mesh.get_member(id).is_none() && !mesh.is_revoked(id) {
+                mesh.transport().suggest_address(*id, *address);
+            }
+        }
+        let mut saved = files.state.clone();
+        if let Some(fixed_neighbors) = &config.fixed_neighbors {
+            saved.table.neighbors = fixed_neighbors.iter().copied().collect();
+            saved.table.neighbors.remove(&mesh.local_id());
+            for id in fixed_neighbors {
+                saved
+                    .table
+                    .record_measurement(*id, Measurement::PLACEHOLDER, true);
+            }
+        }
+        let shared = Arc::new(Shared {
+            platform: platform.clone(),
+            mesh: mesh.clone(),
+            config,
+            state: Mutex::new(State {
+                saved,
+                ..State::default()
+            }),
+            files: tokio::sync::Mutex::new(files),
+            admission_limiter: Mutex::new(RateLimiter::new(links::ADMISSION_LIMIT)),
+            discovery_wakeup: Notify::new(),
+            fallback_wakeup: Notify::new(),
+            recovery_wakeup: Notify::new(),
+            announcement_wakeup: Notify::new(),
+        });
+        shared.forget_revoked_peers();
+        shared.refresh_fingerprints();
+        shared.trim_neighbors();
+        shared.report_neighbor_set(&shared.state.lock());
+        mesh.set_nearby_peers(shared.list_nearby_peers());
+
+        let datagrams = mesh.transport().receive_datagrams(Service::Neighbors);
+        platform.spawn(shared.clone().answer_messages(datagrams));
+        platform.spawn(shared.clone().follow_members(member_changes));
+        platform.spawn(shared.clone().announce_changes());
+        platform.spawn(
+            shared
+                .clone()
+                .follow_peers(mesh.transport().peers().subscribe()),
+        );
+        platform.spawn(recovery::retry_unreachable_neighbors(shared.clone()));
+        platform.spawn(discovery::run_discovery(shared.clone()));
+        if shared.config.uses_discovery() {
+            platform.spawn(fallback::ensure_matching_neighbor(shared.clone()));
+        }
+        Self(shared)
+    }
+
+    /// Fastest first.
+    pub fn get_neighbors(&self) -> Vec<Neighbor> {
+        self.0.list_neighbors()
+    }
+
+    /// The estimate for any peer that this box has measured.
+    pub fn get_path(&self, peer: &NodeId) -> Option<PathEstimate> {
+        self.0.state.lock().estimate_path(peer)
+    }
+
+    /// Reports the highest goodput that `peer` sustained during a fetch.
+    pub fn report_transfer(&self, peer: &NodeId, bytes_per_s: f64) {
+        let mut state = self.0.state.lock();
+        if state.is_neighbor(peer) {
+            let probed_path = state.saved.table.peers[peer].measurement.to_path();
+            (state.goodput_history).record_transfer(*peer, bytes_per_s, probed_path.bytes_per_s);
+        }
+    }
+
+    pub fn get_position(&self) -> Position {
+        landmarks::create_position(&self.0.state.lock().saved.distances)
+    }
+
+    /// The bound on the neighbor set of a box that uses discovery.
+    pub fn get_max_neighbor_count(&self) -> usize {
+        table::compute_max_neighbor_count(self.0.config.neighbor_count)
+    }
+
+    /// Whether `peer` is a neighbor with no outstanding timeout.
+    pub fn is_reachable(&self, peer: &NodeId) -> bool {
+        self.0.state.lock().is_neighbor(peer) && self.0.get_status(peer).is_reachable()
+    }
+
+    /// Whether discovery has nothing left to do for the members that this box knows.
+    pub fn is_settled(&self) -> bool {
+        self.0.state.lock().is_settled
+    }
+
+    /// Yields `Added` for every current neighbor, and then every change.
+    pub fn subscribe(&self) -> mpsc::UnboundedReceiver<NeighborChange> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let mut state = self.0.state.lock();
+        for id in &state.saved.table.neighbors {
+            let _ = sender.send(NeighborChange::Added(*id));
+        }
+        state.subscribers.push(sender);
+        receiver
+    }
+
+    /// Reports that a request to `peer` timed out. A neighbor then counts as unreachable until it
+    /// is heard from or answers a retry.
+    pub fn report_timeout(&self, peer: &NodeId) {
+        self.0.mesh.transport().peers().record_timeout(*peer);
+    }
+
+    /// Reports that `peer` answered attempt number `attempt_count` of a request.
+    pub fn report_success(&self, peer: &NodeId, attempt_count: u32) {
+        (self.0.mesh.transport().peers()).record_success(peer, attempt_count);
+        self.0
+            .state
+            .lock()
+            .shared_loss
+            .record_success(attempt_count);
+    }
+
+    /// How many times its base rate a request to `peer` should be repeated: 1 to 16, by the
+    /// evidence that the path is lossy. `is_running` is the strongest evidence.
+    pub fn get_retry_factor(&self, peer: &NodeId, is_running: bool) -> f64 {
+        if is_running {
+            retry::compute_max_factor(self.0.get_prior_factor(peer))
+        } else {
+            self.0.get_retry_factor(peer)
+        }
+    }
+
+    /// Reports a message that only a neighbor would send. Returns whether `peer` is one; if not,
+    /// tells it so, which restores symmetry after lost messages or lost state.
+    pub fn confirm_neighbor(&self, peer: &NodeId) -> bool {
+        self.0.confirm_neighbor(peer)
+    }
+
+    /// Reports that a neighbor asked for this box's summary without a reason of its own, as it does
+    /// after a heal. Neighbors that are pinged only rarely may be back too.
+    pub fn report_possible_heal(&self) {
+        self.0.report_possible_heal();
+    }
+
+    /// Writes state that is otherwise saved lazily.
+    pub async fn flush(&self) {
+        self.0.save_state().await;
+    }
+}

@@ -1,0 +1,264 @@
+//! Starts the transport, and passes each call and packet to its layer.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_control::peers::PeerTable;
+use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_platform::{MAX_UDP_PAYLOAD_BYTES, Platform};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
+
+use super::datagrams::Datagram;
+use super::datagrams::DatagramLayer;
+use super::endpoint::{QuicEndpoint, StreamSink};
+use super::identify::Identifier;
+use super::identify::{Identification, IdentifySchedule};
+use super::limits::PeerLimiter;
+use super::message::REQUEST_HEADER_BYTES;
+use super::packet::PacketSocket;
+use super::packet::{ServiceTraffic, Traffic, TrafficClass};
+use super::packet_kind::PacketKind;
+use super::repetition::RepetitionTable;
+use super::service::{PeerDirectory, Service, ServiceQueues, TransportError};
+use super::sessions::{SAFE_DATAGRAM_BYTES, compute_handshake_capacity};
+use super::stream::Stream;
+
+const STREAM_QUEUE_CAPACITY: usize = 256;
+/// A peer can be 16 lossy hops away, where one round trip in six succeeds.
+const IDENTIFY_REQUEST_COUNT: u32 = 12;
+
+#[derive(Clone)]
+pub struct Transport {
+    pub(super) socket: Arc<PacketSocket>,
+    directory: Arc<dyn PeerDirectory>,
+    identifier: Arc<Identifier>,
+    pub(super) datagrams: Arc<DatagramLayer>,
+    control_endpoint: Arc<QuicEndpoint>,
+    block_endpoint: Arc<QuicEndpoint>,
+    stream_sink: Arc<StreamSink>,
+    /// The time of the start, or of the end of the last pause.
+    pub(super) resumptions: watch::Sender<Instant>,
+}
+
+impl Transport {
+    pub fn start(
+        platform: &Platform,
+        key_pair: &KeyPair,
+        directory: Arc<dyn PeerDirectory>,
+    ) -> Self {
+        let socket = Arc::new(PacketSocket {
+            socket: platform.socket.clone(),
+            traffic: Mutex::default(),
+            service_traffic: Mutex::default(),
+            spawner: platform.spawner.clone(),
+            repetitions: Mutex::new(RepetitionTable::new()),
+        });
+        let tls = super::tls::create_tls_configs(key_pair)
+            .expect("rustls supports Ed25519 keys and TLS 1.3");
+        let limiter = Arc::new(PeerLimiter::new(platform.observer.clone()));
+        let stream_sink = Arc::new(StreamSink {
+            queues: ServiceQueues::new(STREAM_QUEUE_CAPACITY),
+            limiter: limiter.clone(),
+        });
+        let [control_endpoint, block_endpoint] =
+            [TrafficClass::Control, TrafficClass::Block].map(|class| {
+                QuicEndpoint::start(
+                    class,
+                    platform,
+                    key_pair,
+                    &tls,
+                    socket.clone(),
+                    directory.clone(),
+                    stream_sink.clone(),
+                )
+            });
+        let transport = Self {
+            identifier: Arc::new(Identifier::new(
+                key_pair.public_key(),
+                socket.clone(),
+                platform.fork_rng(),
+            )),
+            datagrams: DatagramLayer::new(
+                platform,
+                key_pair,
+                socket.clone(),
+                directory.clone(),
+                limiter,
+            ),
+            socket,
+            directory,
+            control_endpoint,
+            block_endpoint,
+            stream_sink,
+            resumptions: watch::Sender::new(Instant::now()),
+        };
+        platform.spawn(transport.clone().receive_packets());
+        transport
+    }
+
+    /// Sends at most once, with a handshake if there is no session. Never blocks. A message above
+    /// the rate limit of `peer` and `service` is dropped, here and in [`Transport::call`].
+    pub fn send(&self, peer: NodeId, service: Service, payload: &[u8]) {
+        self.datagrams.send(peer, service, payload);
+    }
+
+    /// Sends a request up to `attempt_count` times, evenly over `timeout`, until it is answered.
+    /// The peer may handle it more than once. It ignores congestion, so it is for callers that
+    /// cannot wait; others use [`Transport::call_with_priority`].
+    pub async fn call(
+        &self,
+        peer: NodeId,
+        service: Service,
+        payload: &[u8],
+        attempt_count: u32,
+        timeout: Duration,
+    ) -> Result<Bytes, TransportError> {
+        self.datagrams
+            .call(peer, Some(service), payload, attempt_count, timeout)
+            .await
+    }
+
+    /// The datagrams and requests of `service`. Called once per service. The queue is bounded.
+    pub fn receive_datagrams(&self, service: Service) -> mpsc::Receiver<Datagram> {
+        self.datagrams.queues.take_receiver(service)
+    }
+
+    /// Connects on demand. The peer sees the stream once a frame is written.
+    pub async fn open_stream(
+        &self,
+        peer: NodeId,
+        service: Service,
+        timeout: Duration,
+    ) -> Result<Stream, TransportError> {
+        let open = async {
+            let is_member = self.datagrams.sessions.lock().has_session(&peer)
+                || self.directory.authorize_peer(&peer, &[]);
+            if !is_member {
+                // A Noise handshake fetches and checks the peer's credential.
+                self.datagrams.call(peer, None, &[], 3, timeout).await?;
+            }
+            let fail = |cause| TransportError::Failed { peer, cause };
+            if !self.directory.may_serve(&peer, service) {
+                return Err(fail("this box has yet to catch up".to_owned()));
+            }
+            let address = self.datagrams.sessions.lock().get_address(&peer);
+            let address = address.ok_or_else(|| fail("no address is known".to_owned()))?;
+            let endpoint = if service == Service::Blocks {
+                &self.block_endpoint
+            } else {
+                &self.control_endpoint
+            };
+            endpoint
+                .open_stream(peer, address, service)
+                .await
+                .map_err(|error| fail(error.to_string()))
+        };
+        tokio::time::timeout(timeout, Box::pin(open))
+            .await
+            .unwrap_or_else(|_| {
+                self.datagrams.sessions.lock().reset_address(&peer);
+                Err(TransportError::Timeout { peer, timeout })
+            })
+    }
+
+    /// The streams that peers open for `service`. Called once per service. The queue is bounded.
+    pub fn accept_streams(&self, service: Service) -> mpsc::Receiver<Stream> {
+        self.stream_sink.queues.take_receiver(service)
+    }
+
+    /// The source of the last authenticated packet of `peer`, or else its listed address.
+    pub fn get_peer_address(&self, peer: &NodeId) -> Option<SocketAddr> {
+        self.datagrams.sessions.lock().get_address(peer)
+    }
+
+    /// Asks the box at `address` for its ID. Later traffic authenticates the answer.
+    pub async fn identify_peer(&self, address: SocketAddr, timeout: Duration) -> Option<NodeId> {
+        let schedule = IdentifySchedule {
+            duration: timeout,
+            request_count: IDENTIFY_REQUEST_COUNT,
+            probe_count: 0,
+        };
+        Some(self.identify_on_schedule(address, schedule).await?.id)
+    }
+
+    /// Like [`Transport::identify_peer`], and may also measure the loss on the path.
+    pub async fn identify_on_schedule(
+        &self,
+        address: SocketAddr,
+        schedule: IdentifySchedule,
+    ) -> Option<Identification> {
+        let identification = self.identifier.identify_peer(address, schedule).await?;
+        self.suggest_address(identification.id, address);
+        Some(identification)
+    }
+
+    /// Tries `address` for `peer` until a session or a timeout shows a better one.
+    pub fn suggest_address(&self, peer: NodeId, address: SocketAddr) {
+        let mut sessions = self.datagrams.sessions.lock();
+        sessions.suggest_address(peer, address);
+    }
+
+    pub fn peers(&self) -> &PeerTable {
+        &self.datagrams.peers
+    }
+
+    /// Whether a datagram to `peer` is sent without a handshake first.
+    pub fn has_session(&self, peer: &NodeId) -> bool {
+        self.datagrams.sessions.lock().has_session(peer)
+    }
+
+    /// Whether `peer` runs a release before 0.5.0. `None` without a session.
+    pub fn is_legacy_peer(&self, peer: &NodeId) -> Option<bool> {
+        self.datagrams.sessions.lock().is_legacy_peer(peer)
+    }
+
+    /// The largest request that crosses any path in the next packet to `peer`, which may be a handshake.
+    pub fn get_packet_capacity(&self, peer: &NodeId) -> usize {
+        if self.has_session(peer) {
+            return SAFE_DATAGRAM_BYTES;
+        }
+        compute_handshake_capacity(&self.directory.get_credential())
+            .saturating_sub(REQUEST_HEADER_BYTES)
+    }
+
+    /// Drops all sessions and connections with `peer`, after a revocation.
+    pub fn disconnect_peer(&self, peer: &NodeId) {
+        self.datagrams.sessions.lock().remove_peer(peer);
+        self.datagrams.peers.remove_peer(peer);
+        self.control_endpoint.pool.remove_peer(peer);
+        self.block_endpoint.pool.remove_peer(peer);
+    }
+
+    pub fn get_service_traffic(&self) -> ServiceTraffic {
+        *self.socket.service_traffic.lock()
+    }
+
+    pub fn get_traffic(&self) -> Traffic {
+        *self.socket.traffic.lock()
+    }
+
+    pub(super) fn dispatch_packet(&self, source: SocketAddr, payload: Bytes) {
+        let Some(kind) = PacketKind::parse(&payload) else {
+            return;
+        };
+        if payload.len() > MAX_UDP_PAYLOAD_BYTES {
+            return;
+        }
+        self.socket.count_received(&payload);
+        match kind {
+            PacketKind::BlockQuic => self.block_endpoint.receive_packet(source, payload),
+            PacketKind::ControlQuic => self.control_endpoint.receive_packet(source, payload),
+            PacketKind::IdentifyRequest => {
+                self.identifier
+                    .receive_request(source, &payload[1..], self.is_congested())
+            }
+            PacketKind::IdentifyResponse => _ = self.identifier.receive_response(&payload[1..]),
+            PacketKind::Repeated => _ = self.receive_repeated_packet(source, &payload[1..]),
+            _ => _ = self.datagrams.receive_packet(kind, source, &payload[1..]),
+        }
+    }
+}
