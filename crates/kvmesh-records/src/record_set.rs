@@ -345,6 +345,13 @@ impl RecordSet {
         self.iter_revocations(None).next().is_some()
     }
 
+    /// Whether a box that lists no other member may be the last of its mesh: it has revocations,
+    /// and no closure admits another box that is not revoked.
+    pub fn may_be_last_box(&self, id: &NodeId) -> bool {
+        let mut admitted_ids = self.admitted_boxes.values().flatten();
+        self.has_revocations() && admitted_ids.all(|other| other == id || self.is_revoked(other))
+    }
+
     pub fn iter_topic(&self, topic: Topic) -> impl Iterator<Item = &Arc<Record>> {
         let start = RecordKey {
             topic,

@@ -48,7 +48,7 @@ impl RevocationSyncGate {
     /// A box that has yet to join lists no other member, but is not alone. The last box of a mesh
     /// lists none either, but has their revocations.
     pub fn has_yet_to_join(&self, records: &RecordSet) -> bool {
-        self.is_join_pending && !records.has_revocations()
+        self.is_join_pending && !records.may_be_last_box(&self.local_id)
     }
 
     pub fn has_synced_peer(&self) -> bool {
