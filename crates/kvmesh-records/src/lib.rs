@@ -37,6 +37,7 @@ pub use own_records::OwnRecords;
 pub use record::{
     Header, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Record, RecordId,
 };
+pub use record_file::commit_record_file;
 pub use record_set::{REPLICA_COUNT, RecordSet};
 pub use storage::{Storage, format_segment_path};
 pub use superseded::HISTORY_LENGTH;

@@ -21,6 +21,7 @@ use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, TokenSources};
 use kvmesh_platform::Disk;
+use kvmesh_records::{Record, commit_record_file, format_segment_path};
 use kvmesh_sim::{ExternalDisk, PartPool, SimNetwork};
 use kvmesh_store::format::FileName;
 use tokio::time::Instant;
@@ -41,7 +42,6 @@ const INSTALLATION_INTERVAL: Duration = Duration::from_millis(250);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3600);
 /// For neighbor discovery, after every box knows every member.
 const COMMISSIONING_PERIOD: Duration = Duration::from_secs(1200);
-const CLOSURE_ATTEMPT_COUNT: u32 = 5;
 
 /// Replaces the engine of the node with the given index, at each start.
 pub type EngineWrapper = Arc<dyn Fn(usize, Box<dyn Engine>) -> Box<dyn Engine> + Send + Sync>;
@@ -135,7 +135,12 @@ impl SimulatedCluster {
         }
     }
 
+    /// Every disk starts with the closure of the invitation. Spreading it among 600 nodes would take
+    /// as many packets as all their joins.
     async fn enrol_nodes(&self, unconfirmed_node: Option<usize>) -> Result<()> {
+        let closure = self.settings.sign_invitation_closure()?.encoded;
+        let records: Vec<_> =
+            Record::verify_all(&self.operator.public_key(), &closure).collect::<Result<_, _>>()?;
         for node in 0..self.count_nodes() {
             let (settings, label) = (&self.settings, format!("flat {node}"));
             let credentials = if unconfirmed_node == Some(node) {
@@ -144,7 +149,9 @@ impl SimulatedCluster {
             } else {
                 settings.create_credentials(node, label)
             };
-            credentials.save(&self.network.get_disk(node)).await?;
+            let disk = self.network.get_disk(node);
+            credentials.save(&disk).await?;
+            commit_record_file(&disk, &format_segment_path(0), &records).await?;
         }
         Ok(())
     }
@@ -156,27 +163,12 @@ impl SimulatedCluster {
             tokio::time::sleep(start_interval).await;
         }
         self.wait_until_joined().await?;
-        self.close_invitation().await?;
         tokio::time::sleep(COMMISSIONING_PERIOD).await;
         // A real building is installed over weeks, so the lab's few minutes of it have free routes.
         if let Some(config) = self.settings.routing.get_hwmp_config() {
             self.network.enable_path_discovery(config);
         }
         Ok(())
-    }
-
-    async fn close_invitation(&self) -> Result<()> {
-        let (mesh, closure) = (self.get_mesh(0)?, self.settings.sign_invitation_closure()?);
-        self.run_on_node(0, async move {
-            // The links are still busy with the join. An operator would repeat the command too.
-            for _ in 1..CLOSURE_ATTEMPT_COUNT {
-                if mesh.submit_change(&closure.encoded).await.is_ok() {
-                    return Ok(());
-                }
-            }
-            Ok(mesh.submit_change(&closure.encoded).await.map(drop)?)
-        })
-        .await
     }
 
     pub fn network(&self) -> &SimNetwork {
