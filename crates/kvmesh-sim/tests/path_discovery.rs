@@ -96,3 +96,26 @@ fn discovery_of_a_radio_that_is_off_ends_after_its_retries() {
         (None, 5, 1)
     );
 }
+
+#[test]
+fn burst_to_new_destinations_floods_once_per_request_interval() {
+    for (config, expected_flood_count) in
+        [(HwmpConfig::LINUX_DEFAULTS, 6), (HwmpConfig::PRESCRIBED, 2)]
+    {
+        let mut model = create_line(10, config);
+        for destination in 4..10 {
+            model.send_packet(0, get_node_ip(destination).into(), 0, Bytes::new());
+        }
+        model.advance_to(Duration::from_secs(2));
+        assert_eq!(model.take_counters().path_floods, expected_flood_count);
+    }
+}
+
+#[test]
+fn radio_forgets_its_paths_when_it_loses_power() {
+    let mut model = create_line(10, HwmpConfig::PRESCRIBED);
+    send_packet(&mut model, 0, 0, 8);
+    model.apply_fault(&LinkFault::PowerOff(vec![0]));
+    model.apply_fault(&LinkFault::PowerOn(vec![0]));
+    assert_eq!(send_packet(&mut model, 10, 0, 8).1.path_floods, 1);
+}

@@ -14,6 +14,7 @@ const HWMP_PARAMETERS: &[MeshParameter] = &[
     ("mesh_hwmp_active_path_timeout", 65535, 65535..=u32::MAX),
     ("mesh_min_discovery_timeout", 1000, 1000..=u32::MAX),
     ("mesh_hwmp_max_preq_retries", 1, 0..=1),
+    ("mesh_hwmp_preq_min_interval", 1000, 1000..=u32::MAX),
 ];
 /// For an 802.11s interface that only carries the frames of batman-adv.
 const BATMAN_PARAMETERS: &[MeshParameter] =

@@ -164,10 +164,6 @@ impl SimulatedCluster {
         }
         self.wait_until_joined().await?;
         tokio::time::sleep(COMMISSIONING_PERIOD).await;
-        // A real building is installed over weeks, so the lab's few minutes of it have free routes.
-        if let Some(config) = self.settings.routing.get_hwmp_config() {
-            self.network.enable_path_discovery(config);
-        }
         Ok(())
     }
 
@@ -402,6 +398,10 @@ impl Cluster for SimulatedCluster {
     }
 
     fn end_history(&self) {
+        // As with real processes. Hours of a congestion collapse would take a day to simulate.
+        if let Some(config) = self.settings.routing.get_hwmp_config() {
+            self.network.enable_path_discovery(config);
+        }
         let baselines = self.waiting_baselines.take();
         baselines.iter().flatten().for_each(Baseline::end_history);
     }

@@ -11,7 +11,6 @@ const TU_NS: u64 = 1_024_000;
 const PATH_REFRESH_NS: u64 = 1_000_000_000;
 /// An expired path still carries packets for this long.
 const PATH_RETENTION_NS: u64 = 600_000_000_000;
-const MIN_REQUEST_INTERVAL_NS: u64 = 10 * TU_NS;
 /// Per destination. The oldest is dropped.
 const MAX_PENDING_PACKET_COUNT: usize = 10;
 /// The management header, the action code, the element header and the checksum.
@@ -23,6 +22,7 @@ pub struct HwmpConfig {
     active_path_timeout_tu: u64,
     min_discovery_timeout_ms: u64,
     max_retry_count: u32,
+    min_request_interval_tu: u64,
     /// `mesh_nolearn`.
     skips_discovery_of_peers: bool,
 }
@@ -32,6 +32,7 @@ impl HwmpConfig {
         active_path_timeout_tu: 5000,
         min_discovery_timeout_ms: 100,
         max_retry_count: 4,
+        min_request_interval_tu: 10,
         skips_discovery_of_peers: false,
     };
     /// Those of docs/install.md.
@@ -39,6 +40,7 @@ impl HwmpConfig {
         active_path_timeout_tu: 65535,
         min_discovery_timeout_ms: 1000,
         max_retry_count: 1,
+        min_request_interval_tu: 1000,
         skips_discovery_of_peers: true,
     };
 }
@@ -101,6 +103,11 @@ pub(super) struct Hwmp {
 impl Hwmp {
     pub fn get_next_deadline_ns(&self) -> Option<u64> {
         self.deadlines.first().map(|(time_ns, _)| *time_ns)
+    }
+
+    /// A radio that loses power forgets its paths.
+    pub fn clear_paths(&mut self, node: usize) {
+        (self.paths[node].iter_mut()).for_each(|path| path.expiry_ns = None);
     }
 
     fn refresh_path(&mut self, node: usize, target: usize, now_ns: u64) {
@@ -181,7 +188,8 @@ impl LinkModel {
             hwmp.insert_discovery(key, discovery);
             return None;
         }
-        hwmp.next_request_times_ns[key.source] = self.now_ns + MIN_REQUEST_INTERVAL_NS;
+        hwmp.next_request_times_ns[key.source] =
+            self.now_ns + hwmp.config.min_request_interval_tu * TU_NS;
         let timeout_ms = hwmp.config.min_discovery_timeout_ms << discovery.request_count;
         discovery.deadline_ns = self.now_ns + timeout_ms * 1_000_000;
         discovery.request_count += 1;

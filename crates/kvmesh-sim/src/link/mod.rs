@@ -325,6 +325,7 @@ impl LinkModel {
                     .queues
                     .iter_mut()
                     .for_each(|queue| queue.packets.truncate(1));
+                self.hwmp.iter_mut().for_each(|hwmp| hwmp.clear_paths(node));
                 self.route_changes
                     .push_back((self.now_ns + ROUTE_ADAPTATION_NS, node, is_on));
             }
