@@ -160,7 +160,7 @@ def test_fetch_uses_and_measures_a_token_bucket(tmp_path: Path, rate_mbps: int) 
             print(f"{rate_mbps} Mbps: limit_s is {limit_s:.2f} for {result}")
             ttft_ratios.append(result["prefill_time_s"] / limit_s)
         link_rates = requester.list_link_rates()
-        # TTFT depends on the machine's load, so it is a benchmark figure, for `pytest -s`.
+        # This TTFT depends on the machine's load. kvmesh-node's link_limit.rs bounds it in virtual time.
         print(f"link_rates are {link_rates}, and TTFT is {statistics.mean(ttft_ratios):.2f} times its limit")
         assert link_rates == pytest.approx([link_bytes_per_s] * 2, rel=0.25)
         *control_dscps, block_dscp = map(int, capture.communicate()[0].split())

@@ -303,7 +303,7 @@ impl<'a> Prefill<'a> {
         };
         let end = (position + 1)
             .next_multiple_of(step_tokens)
-            .min(buffer.find_next_start(position));
+            .min(buffer.find_step_limit(position, self.prefiller.env.get_prefill_tokens_per_s()));
         let end = end
             .checked_next_multiple_of(alignment)
             .filter(|end| *end < self.get_import_limit())

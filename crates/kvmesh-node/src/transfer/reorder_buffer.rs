@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::{SLICE_TOKENS, VerifiedSlice};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::trust::accepted_header::AcceptedHeader;
@@ -22,8 +24,18 @@ pub struct ReorderBuffer {
     closed: CancellationToken,
 }
 
+/// The latest slice.
+#[derive(Clone, Copy)]
+struct Arrival {
+    start: usize,
+    time: Instant,
+    /// Since the slice before it.
+    interval: Duration,
+}
+
 #[derive(Default)]
 struct State {
+    last_arrival: Option<Arrival>,
     was_abandoned: bool,
     /// By first token.
     slices: BTreeMap<usize, (VerifiedSlice, Arc<AcceptedHeader>)>,
@@ -154,6 +166,11 @@ impl ReorderBuffer {
         {
             state.headers.push(header.clone());
         }
+        state.last_arrival = Some(Arrival {
+            start: range.start,
+            time: Instant::now(),
+            interval: (state.last_arrival).map_or(Duration::ZERO, |last| last.time.elapsed()),
+        });
         state.received_bytes += slice.bytes().len();
         state.slices.insert(range.start, (slice, header.clone()));
         if state.contains_step() {
@@ -195,14 +212,21 @@ impl ReorderBuffer {
         )
     }
 
-    /// The start of the first slice after `position`, or `usize::MAX`.
-    pub fn find_next_start(&self, position: usize) -> usize {
-        self.state
-            .lock()
-            .slices
-            .range(position + 1..)
-            .next()
-            .map_or(usize::MAX, |(start, _)| *start)
+    /// Where a step from `position` should end at the latest: at the next slice, or where it will
+    /// meet a running transfer. The prompt would otherwise wait for a step that it no longer needs.
+    pub fn find_step_limit(&self, position: usize, prefill_tokens_per_s: f64) -> usize {
+        let state = self.state.lock();
+        let Some((&start, _)) = state.slices.range(position + 1..).next() else {
+            return usize::MAX;
+        };
+        let arrival = (state.last_arrival)
+            .filter(|last| last.start == start && last.time.elapsed() < 2 * last.interval);
+        arrival.map_or(start, |Arrival { interval, .. }| {
+            let tokens_per_slice = prefill_tokens_per_s * interval.as_secs_f64();
+            let computed_share = tokens_per_slice / (tokens_per_slice + SLICE_TOKENS as f64);
+            let token_count = ((start - position) as f64 * computed_share) as usize;
+            position + token_count.max(1)
+        })
     }
 
     /// Ends the fetch and frees the unused slices. Returns the headers of all that arrived.

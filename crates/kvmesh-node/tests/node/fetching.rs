@@ -216,7 +216,7 @@ fn queued_prompt_holds_a_bounded_amount_of_state_and_stops_when_cancelled() {
 }
 
 /// Different texts that box 2 verifies.
-fn iter_texts(token_count: usize) -> impl Iterator<Item = String> {
+pub fn iter_texts(token_count: usize) -> impl Iterator<Item = String> {
     (0..)
         .map(move |number| create_text(&format!("t{number}x"), token_count))
         .filter(|text| rank_verifier_indexes(3, text)[0] == 2)

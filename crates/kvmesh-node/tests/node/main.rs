@@ -9,6 +9,7 @@ mod fetching;
 mod harness;
 mod household;
 mod large_cache;
+mod link_limit;
 mod preemption;
 mod privacy;
 mod replication;
