@@ -1,20 +1,22 @@
 //! Runs the lookups and transfers of one prompt, as its plan decides.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
 use kvmesh_core::Token;
 use kvmesh_core::block::get_slice_range;
-use kvmesh_core::fetch::{CostModel, Plan, Transfer};
+use kvmesh_core::fetch::{CostModel, Failure, Plan, Transfer};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Layout, count_common_tokens};
 use kvmesh_core::template::TemplateVersion;
 use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_platform::ReadPriority;
 use tokio::sync::MutexGuard;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
@@ -30,8 +32,15 @@ use crate::transfer::reorder_buffer::ReorderBuffer;
 use crate::trust::Trust;
 use crate::trust::accepted_header::AcceptedHeader;
 
-/// After the second failure in a row. It doubles with each further one, so that queues drain.
-const FIRST_BACKOFF: Duration = STALL_TIMEOUT.saturating_mul(4);
+/// Hops that are further apart transmit at the same time, so a longer path is hardly slower.
+const CONTENDING_HOP_COUNT: f64 = 5.0;
+
+/// Three attempts of a handshake, when another holder could take over.
+const NEIGHBOR_CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A dozen packets on a degraded link, which holds up every transfer around it while it is in use.
+const INITIAL_SAMPLE_TIME: Duration = Duration::from_millis(250);
+/// The time in which such a link sends the congestion window that a cancelled transfer left queued.
+const DRAIN_TIME: Duration = Duration::from_millis(600);
 
 /// Held by the one prompt that may fetch before the engine takes it up, and then until its first
 /// round ends, so that a later prompt takes no airtime from it. Has the shared tokens of the last
@@ -69,6 +78,8 @@ struct FetchSession<'a> {
     /// The highest bytes per second from each holder. Its transfers to one prompt meet the same
     /// contention, so they count as one sample.
     peak_rates: BTreeMap<NodeId, f64>,
+    /// Until then, the packets of a failed transfer may still occupy the channel.
+    drain_end_time: Instant,
 }
 
 impl Drop for FetchSession<'_> {
@@ -105,6 +116,7 @@ impl Fetch {
                 is_overlapped,
             ),
             peak_rates: BTreeMap::new(),
+            drain_end_time: Instant::now(),
         };
         session.read_summaries();
         session.apply_locator().await;
@@ -125,8 +137,13 @@ impl Fetch {
                 *tokens = self.get_shared_tokens().to_vec();
             }
         };
-        futures::join!(first_round, record_start);
+        let ((), (), has_damage) =
+            futures::join!(first_round, record_start, self.detect_damaged_blocks());
         drop(prefetch_guard);
+        if has_damage {
+            session.read_summaries();
+            session.run_round().await;
+        }
 
         // Another box may be computing the same blocks, and a holder that was slow or busy may recover.
         while let Some(delay) = session.update_plan().compute_round_delay() {
@@ -134,6 +151,26 @@ impl Fetch {
             session.read_summaries();
             session.run_round().await;
         }
+    }
+
+    /// Reads the cached blocks behind the first gap, and returns whether any was unusable. The engine
+    /// would find that out only on arrival, too late for a fetch to overlap with computing.
+    async fn detect_damaged_blocks(&self) -> bool {
+        self.buffer.wait_until_started().await;
+        let mut has_damage = false;
+        for id in self.layout.list_shared_blocks().iter().rev() {
+            let position = id.token_range().start;
+            if position > self.buffer.get_position()
+                && let Some(id) = self.fetcher.cache.find_cached_block(&self.layout, position)
+            {
+                let block = self
+                    .fetcher
+                    .cache
+                    .read_cached_block(&id, ReadPriority::Upload);
+                has_damage |= block.await.is_none();
+            }
+        }
+        has_damage
     }
 
     fn measure_costs(&self) -> CostModel {
@@ -276,9 +313,10 @@ impl FetchSession<'_> {
         let fetcher = &self.fetch.fetcher;
         let measured_bytes_per_s =
             (self.peers.neighbors.get_path(peer)).map(|path| path.bytes_per_s);
+        let min_rate = self.fetch.measure_costs().typical_rate / CONTENDING_HOP_COUNT;
         measured_bytes_per_s.or(predicted_bytes_per_s).map_or_else(
             || 1.2 * fetcher.env.get_prefill_tokens_per_s(),
-            |bytes_per_s| fetcher.env.convert_to_tokens(bytes_per_s),
+            |bytes_per_s| fetcher.env.convert_to_tokens(bytes_per_s).max(min_rate),
         )
     }
 
@@ -322,27 +360,22 @@ impl FetchSession<'_> {
     async fn run_transfers(&mut self) {
         while let Some(transfer) = self.start_transfer() {
             let mut block_id = transfer.blocks[0].0;
-            let failure_count = self.plan.count_failures();
-            let has_failed = match self.run_transfer(&transfer, &mut block_id).await {
-                // A holder that is too slow ends its transfer without an error.
-                Ok(()) => self.plan.is_overlapped && self.plan.count_failures() > failure_count,
-                Err(error) => self.record_error(&transfer, &block_id, error),
+            let Err(error) = self.run_transfer(&transfer, &mut block_id).await else {
+                continue;
             };
-            if !has_failed {
+            if !self.record_error(&transfer, &block_id, error) {
                 continue;
             }
             // Without overlap the engine is waiting, and must start within 2 s (promise 2).
             if !self.plan.is_overlapped {
                 return;
             }
-            // One stall is usually radio loss. More mean full queues, which each attempt adds to.
-            if let Some(exponent) = self.plan.count_failures().checked_sub(2) {
-                sleep(FIRST_BACKOFF * (1 << exponent.min(4))).await;
-            }
+            self.drain_end_time = Instant::now() + DRAIN_TIME;
+            sleep(self.plan.compute_backoff()).await;
         }
     }
 
-    /// Returns whether the transfer counts as abandoned, which a refusal does not.
+    /// Returns whether the transfer failed, which a refusal does not count as.
     fn record_error(
         &mut self,
         transfer: &Transfer,
@@ -351,28 +384,39 @@ impl FetchSession<'_> {
     ) -> bool {
         let (fetcher, holder, plan) = (&self.fetch.fetcher, transfer.holder, &mut self.plan);
         tracing::debug!("fetch from {holder:?} failed: {error}");
-        match error {
-            DownloadError::Missing => plan.record_missing_block(holder, block_id),
-            DownloadError::Busy { other_holder } => plan.record_refusal(transfer, other_holder),
-            error => {
-                let is_transient = matches!(error, DownloadError::Transport(_));
-                let failure_count = plan.record_failure(holder, is_transient);
-                if is_transient && (failure_count > 1 || !plan.is_overlapped) {
-                    self.peers.neighbors.report_timeout(&holder);
-                }
-                fetcher.env.lock_status().failed_fetch_count += 1;
-                // A queued prompt loses nothing: it cannot be computed yet, and gets another round.
-                if self.fetch.buffer.is_started() {
-                    fetcher.env.record_event(Event::FetchAbandoned {
-                        lookup_id: self.fetch.lookup_id,
-                        holder,
-                    });
-                    self.fetch.buffer.set_abandoned_flag();
-                }
-                return true;
+        let failure = match error {
+            DownloadError::Missing => {
+                plan.record_missing_block(holder, block_id);
+                return false;
             }
+            DownloadError::Busy { other_holder } => {
+                plan.record_refusal(transfer, other_holder);
+                return false;
+            }
+            DownloadError::Slow => Failure::Slow,
+            DownloadError::SlowStart => Failure::SlowStart,
+            DownloadError::Unreachable(_) => Failure::Unreachable,
+            DownloadError::Transport(_) => Failure::Stalled,
+            _ => Failure::Invalid,
+        };
+        let failure_count = plan.record_failure(holder, failure);
+        // Such a transfer made progress, so it does not count as abandoned.
+        if matches!(failure, Failure::Slow | Failure::SlowStart) {
+            return plan.is_overlapped;
         }
-        false
+        if failure != Failure::Invalid && (failure_count > 1 || !plan.is_overlapped) {
+            self.peers.neighbors.report_timeout(&holder);
+        }
+        fetcher.env.lock_status().failed_fetch_count += 1;
+        // A queued prompt loses nothing: it cannot be computed yet, and gets another round.
+        if self.fetch.buffer.is_started() {
+            fetcher.env.record_event(Event::FetchAbandoned {
+                lookup_id: self.fetch.lookup_id,
+                holder,
+            });
+            self.fetch.buffer.set_abandoned_flag();
+        }
+        true
     }
 
     /// Returns early if the plan has changed. Sets `block_id` to the block in transfer.
@@ -385,6 +429,7 @@ impl FetchSession<'_> {
             holder,
             ref blocks,
             has_alternative,
+            min_initial_rate,
         } = *transfer;
         let Fetch {
             ref fetcher,
@@ -392,15 +437,24 @@ impl FetchSession<'_> {
             ..
         } = *self.fetch;
         let max_upload_count = if has_alternative { 0 } else { u8::MAX };
+        let connect_timeout = min_initial_rate.map_or(STALL_TIMEOUT, |_| NEIGHBOR_CONNECT_TIMEOUT);
         let mut download = Download::start(
             &fetcher.env,
             self.peers,
             holder,
             lookup_id,
             max_upload_count,
+            connect_timeout,
             blocks,
         )
         .await?;
+        let min_bytes_per_s =
+            min_initial_rate.map(|rate| rate / fetcher.env.convert_to_tokens(1.0));
+        let mut slow_start = pin!(detect_slow_start(
+            download.create_byte_counter(),
+            min_bytes_per_s,
+            self.drain_end_time
+        ));
         let mut meter = RateMeter::new();
         for (id, slice_indexes) in blocks {
             *block_id = *id;
@@ -425,11 +479,11 @@ impl FetchSession<'_> {
                 let read = download.read_slice(&header, slice_index);
                 // A dead holder must stall first, because that is reported as a timeout.
                 let slice_timeout = self.plan.compute_slice_timeout().max(2 * STALL_TIMEOUT);
-                let Ok(slice) = timeout(slice_timeout, read).await else {
-                    self.plan.exclude_holder(holder);
-                    return Ok(());
+                let slice = tokio::select! {
+                    biased;
+                    result = timeout(slice_timeout, read) => result.or(Err(DownloadError::Slow))??,
+                    () = &mut slow_start => return Err(DownloadError::SlowStart),
                 };
-                let slice = slice?;
                 meter.record_total(download.received_bytes);
                 if let Some(bytes_per_s) = meter.compute_steady_rate() {
                     let peak_rate = self.peak_rates.entry(holder).or_default();
@@ -443,12 +497,12 @@ impl FetchSession<'_> {
                     }
                 }
                 if let Some(bytes_per_s) = meter.compute_recent_rate() {
+                    let rate = fetcher.env.convert_to_tokens(bytes_per_s);
+                    if self.plan.is_too_slow(holder, rate) {
+                        return Err(DownloadError::Slow);
+                    }
                     self.update_progress();
-                    if !self.plan.record_rate(
-                        holder,
-                        id,
-                        fetcher.env.convert_to_tokens(bytes_per_s),
-                    ) {
+                    if !self.plan.record_rate(holder, id, rate) {
                         return Ok(());
                     }
                 }
@@ -456,4 +510,24 @@ impl FetchSession<'_> {
         }
         Ok(())
     }
+}
+
+/// Resolves only if fewer than `min_bytes_per_s` arrive in a short sample, which begins with the
+/// first poll or at `start_time`. A whole slice would take seconds on a degraded link.
+async fn detect_slow_start(
+    count_bytes: impl Fn() -> u64,
+    min_bytes_per_s: Option<f64>,
+    start_time: Instant,
+) {
+    if let Some(min_bytes_per_s) = min_bytes_per_s {
+        sleep_until(start_time).await;
+        let initial_bytes = count_bytes();
+        sleep(INITIAL_SAMPLE_TIME).await;
+        if ((count_bytes() - initial_bytes) as f64)
+            < min_bytes_per_s * INITIAL_SAMPLE_TIME.as_secs_f64()
+        {
+            return;
+        }
+    }
+    std::future::pending().await
 }

@@ -6,4 +6,4 @@ mod plan;
 mod tests;
 
 pub use cost::{Contention, CostModel, Progress};
-pub use plan::{Plan, Transfer};
+pub use plan::{Failure, Plan, Transfer};

@@ -17,8 +17,14 @@ const MAX_CONTACTS_PER_BLOCK: usize = 3;
 const SIMILAR_RATE_FACTOR: f64 = 0.75;
 /// A holder is excluded after this many transfers in a row without a slice.
 const MAX_FAILURE_COUNT: u32 = 3;
-/// The expected rate of a holder falls by this factor with each failure.
-const FAILURE_RATE_FACTOR: f64 = 0.6;
+/// The expected rate of a holder falls by this factor with each failure, below any other neighbor's.
+const FAILURE_RATE_FACTOR: f64 = 0.25;
+/// A transfer that starts below this share of its expected rate may be on a degraded link.
+const MIN_INITIAL_SHARE: f64 = 0.25;
+/// Failures in a row, of any holders, that point to this box's own link or to full queues.
+const BACKOFF_FAILURE_COUNT: u32 = 4;
+/// It doubles with each further failure, so that queues drain.
+const FIRST_BACKOFF: Duration = Duration::from_secs(4);
 /// A transfer below this share of another holder's expected rate moves to that holder.
 const SWITCH_RATE_FACTOR: f64 = 0.6;
 /// Contention is more often near this box than near the holder, so the other holders are expected
@@ -49,6 +55,21 @@ impl SharedBlock {
     }
 }
 
+/// Why a transfer ended early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The holder sent nothing: it is down, paused or cut off.
+    Unreachable,
+    /// The holder stopped sending, which is usually radio loss.
+    Stalled,
+    /// The rate was below [`Transfer::min_initial_rate`].
+    SlowStart,
+    /// The path is saturated.
+    Slow,
+    /// The holder sent data that failed verification.
+    Invalid,
+}
+
 /// One request.
 #[derive(Debug)]
 pub struct Transfer {
@@ -56,6 +77,8 @@ pub struct Transfer {
     /// Slice indexes, in the order of sending. A block may occur more than once.
     pub blocks: Vec<(BlockId, Range<usize>)>,
     pub has_alternative: bool,
+    /// Set if the holder is a neighbor, and another holder could take over at once.
+    pub min_initial_rate: Option<f64>,
 }
 
 /// All rates are in tokens per second.
@@ -70,7 +93,13 @@ pub struct Plan {
     /// The last measured rate of a neighbor, relative to its rate on an idle mesh.
     airtime_share: f64,
     busy_holders: BTreeSet<NodeId>,
+    /// Since each holder's last useful transfer.
     failure_counts: BTreeMap<NodeId, u32>,
+    /// Since the last useful transfer from any holder.
+    total_failure_count: u32,
+    productive_holders: BTreeSet<NodeId>,
+    /// They get no request in this round, which leaves the time to the others.
+    deferred_holders: BTreeSet<NodeId>,
     pub is_overlapped: bool,
 }
 
@@ -96,6 +125,9 @@ impl Plan {
             airtime_share: 1.0,
             busy_holders: BTreeSet::new(),
             failure_counts: BTreeMap::new(),
+            total_failure_count: 0,
+            productive_holders: BTreeSet::new(),
+            deferred_holders: BTreeSet::new(),
             is_overlapped,
         }
     }
@@ -114,6 +146,7 @@ impl Plan {
         self.rates = neighbors.iter().copied().collect();
         self.neighbors = self.rates.keys().copied().collect();
         self.airtime_share = 1.0;
+        self.deferred_holders.clear();
     }
 
     /// `find_cached_end` returns the position up to which the cache covers a block.
@@ -225,14 +258,14 @@ impl Plan {
     /// The usable holders of `block` with their rates, fastest first.
     fn rank_holders(&self, block: &SharedBlock) -> Vec<(NodeId, f64)> {
         let min_rate = self.get_min_rate();
+        let estimate_rate = |holder: &NodeId| {
+            let failure_count = self.failure_counts.get(holder).copied().unwrap_or(0);
+            let rate = self.rates.get(holder)? * FAILURE_RATE_FACTOR.powi(failure_count as i32);
+            (failure_count < MAX_FAILURE_COUNT && rate > min_rate).then_some((*holder, rate))
+        };
         let mut holders: Vec<_> = (block.holders.iter())
-            .filter(|holder| {
-                block.may_contact(holder)
-                    && (self.failure_counts.get(holder))
-                        .is_none_or(|count| *count < MAX_FAILURE_COUNT)
-            })
-            .filter_map(|holder| Some((*holder, *self.rates.get(holder)?)))
-            .filter(|(_, rate)| *rate > min_rate)
+            .filter(|holder| block.may_contact(holder) && !self.deferred_holders.contains(holder))
+            .filter_map(estimate_rate)
             .collect();
         holders.sort_by(|left, right| right.1.total_cmp(&left.1).then(left.0.cmp(&right.0)));
         holders.dedup();
@@ -283,9 +316,16 @@ impl Plan {
             && first_block.has_two_contacts_left()
             && (first_holders.get(1))
                 .is_some_and(|(_, other_rate)| *other_rate >= SIMILAR_RATE_FACTOR * rate);
-        if !self.is_worth_airtime(&holder, rate) {
+        if !self.is_worth_airtime(&holder, self.rates[&holder]) {
             return None;
         }
+        let has_other_holder =
+            (options.iter().flat_map(|(_, holders)| holders)).any(|(other, _)| *other != holder);
+        // A probe can overestimate a link a hundredfold, so only a nearly saturating rate is suspect.
+        let max_suspect_rate = self.convert_to_rate(MAX_NEIGHBOR_DATAGRAM_TIME / 2);
+        let min_initial_rate =
+            (self.is_overlapped && has_other_holder && self.neighbors.contains(&holder))
+                .then(|| (MIN_INITIAL_SHARE * self.rates[&holder]).min(max_suspect_rate));
         let blocks = self.order_slices(&blocks, rate);
         for block in &mut self.blocks {
             if blocks.iter().any(|(id, _)| *id == block.id) {
@@ -296,6 +336,7 @@ impl Plan {
             holder,
             blocks,
             has_alternative,
+            min_initial_rate,
         })
     }
 
@@ -328,16 +369,19 @@ impl Plan {
         ranges
     }
 
-    /// Returns whether the transfer of block `id` from `holder` should continue.
-    pub fn record_rate(&mut self, holder: NodeId, id: &BlockId, measured_rate: f64) -> bool {
-        self.failure_counts.remove(&holder);
+    /// Whether a transfer from `holder` at `measured_rate` is a [`Failure::Slow`].
+    pub fn is_too_slow(&self, holder: NodeId, measured_rate: f64) -> bool {
         let is_saturating = self.is_overlapped
             && self.neighbors.contains(&holder)
             && measured_rate < self.convert_to_rate(MAX_NEIGHBOR_DATAGRAM_TIME);
-        if measured_rate <= self.get_min_rate() || is_saturating {
-            self.exclude_holder(holder);
-            return false;
-        }
+        measured_rate <= self.get_min_rate() || is_saturating
+    }
+
+    /// Takes a rate that is not too slow. Returns whether the transfer of block `id` should continue.
+    pub fn record_rate(&mut self, holder: NodeId, id: &BlockId, measured_rate: f64) -> bool {
+        self.failure_counts.remove(&holder);
+        self.total_failure_count = 0;
+        self.productive_holders.insert(holder);
         if !self.is_overlapped {
             return true;
         }
@@ -368,23 +412,29 @@ impl Plan {
         }
     }
 
-    /// Excludes a holder that is too slow for the rest of this prompt.
-    pub fn exclude_holder(&mut self, holder: NodeId) {
-        self.rates.remove(&holder);
-        self.failure_counts.insert(holder, MAX_FAILURE_COUNT);
-    }
-
-    /// The consecutive failures of all holders together.
-    pub fn count_failures(&self) -> u32 {
-        self.failure_counts.values().sum()
-    }
-
     /// Returns the number of consecutive failures of `holder`.
-    pub fn record_failure(&mut self, holder: NodeId, is_transient: bool) -> u32 {
-        (self.rates.entry(holder)).and_modify(|rate| *rate *= FAILURE_RATE_FACTOR);
+    pub fn record_failure(&mut self, holder: NodeId, failure: Failure) -> u32 {
+        let weight = match failure {
+            Failure::Unreachable | Failure::Stalled | Failure::SlowStart => 1,
+            // The link itself was fast enough, so the cause is a competitor that will finish.
+            Failure::Slow if self.productive_holders.contains(&holder) => 1,
+            Failure::Slow | Failure::Invalid => MAX_FAILURE_COUNT,
+        };
+        self.total_failure_count += weight.min(2);
         let failure_count = self.failure_counts.entry(holder).or_default();
-        *failure_count += if is_transient { 1 } else { MAX_FAILURE_COUNT };
+        *failure_count += weight;
+        if matches!(failure, Failure::Unreachable | Failure::Slow) || *failure_count > 1 {
+            self.deferred_holders.insert(holder);
+        }
         *failure_count
+    }
+
+    /// The delay between a failure and the next transfer.
+    pub fn compute_backoff(&self) -> Duration {
+        (self.total_failure_count.checked_sub(BACKOFF_FAILURE_COUNT))
+            .map_or(Duration::ZERO, |exponent| {
+                FIRST_BACKOFF * (1 << exponent.min(4))
+            })
     }
 
     pub fn record_refusal(&mut self, transfer: &Transfer, other_holder: Option<NodeId>) {

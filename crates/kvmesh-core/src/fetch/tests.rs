@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use super::*;
 use crate::block::get_slice_range;
 use crate::digest::Fingerprint;
@@ -81,8 +83,9 @@ fn neighbor_is_excluded_by_its_byte_rate_at_any_prefill_rate() {
         };
         let mut plan = create_plan(model, 4000, &[10.0]);
         let id = plan.start_transfer().unwrap().blocks[0].0;
-        assert!(plan.record_rate(HOLDER, &id, 9.5));
-        assert!(!plan.record_rate(HOLDER, &id, 1.5));
+        assert!(!plan.is_too_slow(HOLDER, 9.5) && plan.record_rate(HOLDER, &id, 9.5));
+        assert!(plan.is_too_slow(HOLDER, 1.5));
+        plan.record_failure(HOLDER, Failure::Slow);
         assert!(plan.start_transfer().is_none());
     }
 }
@@ -125,4 +128,40 @@ fn nothing_is_requested_if_the_engine_is_nearly_finished() {
     assert!(!plan.is_worth_lookup());
     assert!(plan.start_transfer().is_none());
     assert_eq!(plan.compute_round_delay(), None);
+}
+
+#[test]
+fn failed_holder_is_replaced_at_once_and_retried_only_without_another() {
+    for failure in [Failure::Unreachable, Failure::Stalled, Failure::SlowStart] {
+        let mut plan = create_plan(MODEL, 256, &[200.0, 60.0]);
+        let transfer = plan.start_transfer().unwrap();
+        assert!(transfer.holder == HOLDER && transfer.min_initial_rate.is_some());
+        plan.record_failure(HOLDER, failure);
+        assert_eq!(plan.compute_backoff(), Duration::ZERO);
+        let transfer = plan.start_transfer().unwrap();
+        assert_ne!(transfer.holder, HOLDER);
+        plan.record_missing_block(transfer.holder, &transfer.blocks[0].0);
+        // A silent holder leaves the rest of the round to the rendezvous box.
+        let retried_holder = plan.start_transfer().map(|transfer| transfer.holder);
+        assert_eq!(
+            retried_holder,
+            (failure != Failure::Unreachable).then_some(HOLDER)
+        );
+    }
+}
+
+#[test]
+fn failures_of_many_holders_double_the_backoff_until_a_transfer_succeeds() {
+    let mut plan = create_plan(MODEL, 256, &[200.0; 7]);
+    let id = plan.start_transfer().unwrap().blocks[0].0;
+    let record_failure = |index| {
+        plan.record_failure(PublicKey([index; 32]), Failure::Stalled);
+        plan.compute_backoff().as_secs()
+    };
+    assert_eq!(
+        Vec::from_iter((1..7).map(record_failure)),
+        [0, 0, 0, 4, 8, 16]
+    );
+    plan.record_rate(HOLDER, &id, 200.0);
+    assert_eq!(plan.compute_backoff(), Duration::ZERO);
 }
