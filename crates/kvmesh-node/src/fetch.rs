@@ -1,9 +1,7 @@
 //! Runs the lookups and transfers of one prompt, as its plan decides.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use derive_new::new;
 use kvmesh_core::Token;
@@ -14,9 +12,10 @@ use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Layout, count_common_tokens};
 use kvmesh_core::template::TemplateVersion;
 use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_net::neighbors::LinkState;
 use kvmesh_platform::ReadPriority;
 use tokio::sync::MutexGuard;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
@@ -34,13 +33,6 @@ use crate::trust::accepted_header::AcceptedHeader;
 
 /// Hops that are further apart transmit at the same time, so a longer path is hardly slower.
 const CONTENDING_HOP_COUNT: f64 = 5.0;
-
-/// Three attempts of a handshake, when another holder could take over.
-const NEIGHBOR_CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
-/// A dozen packets on a degraded link, which holds up every transfer around it while it is in use.
-const INITIAL_SAMPLE_TIME: Duration = Duration::from_millis(250);
-/// The time in which such a link sends the congestion window that a cancelled transfer left queued.
-const DRAIN_TIME: Duration = Duration::from_millis(600);
 
 /// Held by the one prompt that may fetch before the engine takes it up, and then until its first
 /// round ends, so that a later prompt takes no airtime from it. Has the shared tokens of the last
@@ -78,8 +70,6 @@ struct FetchSession<'a> {
     /// The highest bytes per second from each holder. Its transfers to one prompt meet the same
     /// contention, so they count as one sample.
     peak_rates: BTreeMap<NodeId, f64>,
-    /// Until then, the packets of a failed transfer may still occupy the channel.
-    drain_end_time: Instant,
 }
 
 impl Drop for FetchSession<'_> {
@@ -116,7 +106,6 @@ impl Fetch {
                 is_overlapped,
             ),
             peak_rates: BTreeMap::new(),
-            drain_end_time: Instant::now(),
         };
         session.read_summaries();
         session.apply_locator().await;
@@ -370,7 +359,6 @@ impl FetchSession<'_> {
             if !self.plan.is_overlapped {
                 return;
             }
-            self.drain_end_time = Instant::now() + DRAIN_TIME;
             sleep(self.plan.compute_backoff()).await;
         }
     }
@@ -394,14 +382,15 @@ impl FetchSession<'_> {
                 return false;
             }
             DownloadError::Slow => Failure::Slow,
-            DownloadError::SlowStart => Failure::SlowStart,
+            DownloadError::Unusable(LinkState::Silent) => Failure::Silent,
+            DownloadError::Unusable(_) => Failure::Degraded,
             DownloadError::Unreachable(_) => Failure::Unreachable,
             DownloadError::Transport(_) => Failure::Stalled,
             _ => Failure::Invalid,
         };
-        let failure_count = plan.record_failure(holder, failure);
-        // Such a transfer made progress, so it does not count as abandoned.
-        if matches!(failure, Failure::Slow | Failure::SlowStart) {
+        let failure_count = plan.record_failure(transfer, failure);
+        // Such a holder did respond, so the transfer does not count as abandoned.
+        if matches!(failure, Failure::Slow | Failure::Degraded) {
             return plan.is_overlapped;
         }
         if failure != Failure::Invalid && (failure_count > 1 || !plan.is_overlapped) {
@@ -429,7 +418,8 @@ impl FetchSession<'_> {
             holder,
             ref blocks,
             has_alternative,
-            min_initial_rate,
+            needs_link_check,
+            ..
         } = *transfer;
         let Fetch {
             ref fetcher,
@@ -437,24 +427,21 @@ impl FetchSession<'_> {
             ..
         } = *self.fetch;
         let max_upload_count = if has_alternative { 0 } else { u8::MAX };
-        let connect_timeout = min_initial_rate.map_or(STALL_TIMEOUT, |_| NEIGHBOR_CONNECT_TIMEOUT);
+        if needs_link_check {
+            match self.peers.neighbors.check_link(holder).await {
+                LinkState::Usable => {}
+                state => return Err(DownloadError::Unusable(state)),
+            }
+        }
         let mut download = Download::start(
             &fetcher.env,
             self.peers,
             holder,
             lookup_id,
             max_upload_count,
-            connect_timeout,
             blocks,
         )
         .await?;
-        let min_bytes_per_s =
-            min_initial_rate.map(|rate| rate / fetcher.env.convert_to_tokens(1.0));
-        let mut slow_start = pin!(detect_slow_start(
-            download.create_byte_counter(),
-            min_bytes_per_s,
-            self.drain_end_time
-        ));
         let mut meter = RateMeter::new();
         for (id, slice_indexes) in blocks {
             *block_id = *id;
@@ -479,11 +466,9 @@ impl FetchSession<'_> {
                 let read = download.read_slice(&header, slice_index);
                 // A dead holder must stall first, because that is reported as a timeout.
                 let slice_timeout = self.plan.compute_slice_timeout().max(2 * STALL_TIMEOUT);
-                let slice = tokio::select! {
-                    biased;
-                    result = timeout(slice_timeout, read) => result.or(Err(DownloadError::Slow))??,
-                    () = &mut slow_start => return Err(DownloadError::SlowStart),
-                };
+                let slice = timeout(slice_timeout, read)
+                    .await
+                    .or(Err(DownloadError::Slow))??;
                 meter.record_total(download.received_bytes);
                 if let Some(bytes_per_s) = meter.compute_steady_rate() {
                     let peak_rate = self.peak_rates.entry(holder).or_default();
@@ -510,24 +495,4 @@ impl FetchSession<'_> {
         }
         Ok(())
     }
-}
-
-/// Resolves only if fewer than `min_bytes_per_s` arrive in a short sample, which begins with the
-/// first poll or at `start_time`. A whole slice would take seconds on a degraded link.
-async fn detect_slow_start(
-    count_bytes: impl Fn() -> u64,
-    min_bytes_per_s: Option<f64>,
-    start_time: Instant,
-) {
-    if let Some(min_bytes_per_s) = min_bytes_per_s {
-        sleep_until(start_time).await;
-        let initial_bytes = count_bytes();
-        sleep(INITIAL_SAMPLE_TIME).await;
-        if ((count_bytes() - initial_bytes) as f64)
-            < min_bytes_per_s * INITIAL_SAMPLE_TIME.as_secs_f64()
-        {
-            return;
-        }
-    }
-    std::future::pending().await
 }

@@ -19,10 +19,8 @@ const SIMILAR_RATE_FACTOR: f64 = 0.75;
 const MAX_FAILURE_COUNT: u32 = 3;
 /// The expected rate of a holder falls by this factor with each failure, below any other neighbor's.
 const FAILURE_RATE_FACTOR: f64 = 0.25;
-/// A transfer that starts below this share of its expected rate may be on a degraded link.
-const MIN_INITIAL_SHARE: f64 = 0.25;
 /// Failures in a row, of any holders, that point to this box's own link or to full queues.
-const BACKOFF_FAILURE_COUNT: u32 = 4;
+const BACKOFF_FAILURE_COUNT: u32 = 3;
 /// It doubles with each further failure, so that queues drain.
 const FIRST_BACKOFF: Duration = Duration::from_secs(4);
 /// A transfer below this share of another holder's expected rate moves to that holder.
@@ -58,12 +56,14 @@ impl SharedBlock {
 /// Why a transfer ended early.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
-    /// The holder sent nothing: it is down, paused or cut off.
+    /// The link check had no response: the holder is probably down, paused or cut off.
+    Silent,
+    /// The link check found a fraction of the measured rate.
+    Degraded,
+    /// No connection was established.
     Unreachable,
     /// The holder stopped sending, which is usually radio loss.
     Stalled,
-    /// The rate was below [`Transfer::min_initial_rate`].
-    SlowStart,
     /// The path is saturated.
     Slow,
     /// The holder sent data that failed verification.
@@ -77,8 +77,10 @@ pub struct Transfer {
     /// Slice indexes, in the order of sending. A block may occur more than once.
     pub blocks: Vec<(BlockId, Range<usize>)>,
     pub has_alternative: bool,
-    /// Set if the holder is a neighbor, and another holder could take over at once.
-    pub min_initial_rate: Option<f64>,
+    /// Set for the first transfer from a neighbor, unless it is the only holder.
+    pub needs_link_check: bool,
+    /// The blocks after the first for which the holder is a new contact.
+    newly_charged_blocks: Vec<BlockId>,
 }
 
 /// All rates are in tokens per second.
@@ -97,6 +99,7 @@ pub struct Plan {
     failure_counts: BTreeMap<NodeId, u32>,
     /// Since the last useful transfer from any holder.
     total_failure_count: u32,
+    checked_holders: BTreeSet<NodeId>,
     productive_holders: BTreeSet<NodeId>,
     /// They get no request in this round, which leaves the time to the others.
     deferred_holders: BTreeSet<NodeId>,
@@ -126,6 +129,7 @@ impl Plan {
             busy_holders: BTreeSet::new(),
             failure_counts: BTreeMap::new(),
             total_failure_count: 0,
+            checked_holders: BTreeSet::new(),
             productive_holders: BTreeSet::new(),
             deferred_holders: BTreeSet::new(),
             is_overlapped,
@@ -320,23 +324,28 @@ impl Plan {
             return None;
         }
         let has_other_holder =
-            (options.iter().flat_map(|(_, holders)| holders)).any(|(other, _)| *other != holder);
-        // A probe can overestimate a link a hundredfold, so only a nearly saturating rate is suspect.
-        let max_suspect_rate = self.convert_to_rate(MAX_NEIGHBOR_DATAGRAM_TIME / 2);
-        let min_initial_rate =
-            (self.is_overlapped && has_other_holder && self.neighbors.contains(&holder))
-                .then(|| (MIN_INITIAL_SHARE * self.rates[&holder]).min(max_suspect_rate));
+            (self.blocks.iter().flat_map(|block| &block.holders)).any(|other| *other != holder);
+        let needs_link_check = self.is_overlapped
+            && has_other_holder
+            && self.neighbors.contains(&holder)
+            && !self.checked_holders.contains(&holder);
         let blocks = self.order_slices(&blocks, rate);
+        self.checked_holders.insert(holder);
+        let mut newly_charged_blocks = Vec::new();
         for block in &mut self.blocks {
-            if blocks.iter().any(|(id, _)| *id == block.id) {
-                block.contacts.insert(holder);
+            if blocks.iter().any(|(id, _)| *id == block.id)
+                && block.contacts.insert(holder)
+                && block.id != blocks[0].0
+            {
+                newly_charged_blocks.push(block.id);
             }
         }
         Some(Transfer {
             holder,
             blocks,
             has_alternative,
-            min_initial_rate,
+            needs_link_check,
+            newly_charged_blocks,
         })
     }
 
@@ -412,18 +421,35 @@ impl Plan {
         }
     }
 
-    /// Returns the number of consecutive failures of `holder`.
-    pub fn record_failure(&mut self, holder: NodeId, failure: Failure) -> u32 {
-        let weight = match failure {
-            Failure::Unreachable | Failure::Stalled | Failure::SlowStart => 1,
+    /// Returns the number of consecutive failures of the holder.
+    pub fn record_failure(&mut self, transfer: &Transfer, failure: Failure) -> u32 {
+        let holder = transfer.holder;
+        if matches!(
+            failure,
+            Failure::Silent | Failure::Degraded | Failure::Unreachable
+        ) {
+            // No request was sent. The attempt counts for the first block, and the others avoid the holder.
+            for block in &mut self.blocks {
+                if transfer.newly_charged_blocks.contains(&block.id) {
+                    block.contacts.remove(&holder);
+                }
+            }
+        }
+        if failure == Failure::Degraded {
+            self.checked_holders.remove(&holder);
+        }
+        // The second weight is the airtime that the attempt took from others.
+        let (holder_weight, total_weight) = match failure {
+            Failure::Silent | Failure::Degraded => (1, 0),
+            Failure::Unreachable | Failure::Stalled => (1, 1),
             // The link itself was fast enough, so the cause is a competitor that will finish.
-            Failure::Slow if self.productive_holders.contains(&holder) => 1,
-            Failure::Slow | Failure::Invalid => MAX_FAILURE_COUNT,
+            Failure::Slow if self.productive_holders.contains(&holder) => (1, 1),
+            Failure::Slow | Failure::Invalid => (MAX_FAILURE_COUNT, 2),
         };
-        self.total_failure_count += weight.min(2);
+        self.total_failure_count += total_weight;
         let failure_count = self.failure_counts.entry(holder).or_default();
-        *failure_count += weight;
-        if matches!(failure, Failure::Unreachable | Failure::Slow) || *failure_count > 1 {
+        *failure_count += holder_weight;
+        if failure != Failure::Stalled || *failure_count > 1 {
             self.deferred_holders.insert(holder);
         }
         *failure_count

@@ -82,10 +82,11 @@ fn neighbor_is_excluded_by_its_byte_rate_at_any_prefill_rate() {
             ..MODEL
         };
         let mut plan = create_plan(model, 4000, &[10.0]);
-        let id = plan.start_transfer().unwrap().blocks[0].0;
+        let transfer = plan.start_transfer().unwrap();
+        let id = transfer.blocks[0].0;
         assert!(!plan.is_too_slow(HOLDER, 9.5) && plan.record_rate(HOLDER, &id, 9.5));
         assert!(plan.is_too_slow(HOLDER, 1.5));
-        plan.record_failure(HOLDER, Failure::Slow);
+        plan.record_failure(&transfer, Failure::Slow);
         assert!(plan.start_transfer().is_none());
     }
 }
@@ -132,36 +133,58 @@ fn nothing_is_requested_if_the_engine_is_nearly_finished() {
 
 #[test]
 fn failed_holder_is_replaced_at_once_and_retried_only_without_another() {
-    for failure in [Failure::Unreachable, Failure::Stalled, Failure::SlowStart] {
+    for failure in [
+        Failure::Silent,
+        Failure::Degraded,
+        Failure::Unreachable,
+        Failure::Stalled,
+    ] {
         let mut plan = create_plan(MODEL, 256, &[200.0, 60.0]);
         let transfer = plan.start_transfer().unwrap();
-        assert!(transfer.holder == HOLDER && transfer.min_initial_rate.is_some());
-        plan.record_failure(HOLDER, failure);
+        assert!(transfer.holder == HOLDER && transfer.needs_link_check);
+        plan.record_failure(&transfer, failure);
         assert_eq!(plan.compute_backoff(), Duration::ZERO);
         let transfer = plan.start_transfer().unwrap();
         assert_ne!(transfer.holder, HOLDER);
         plan.record_missing_block(transfer.holder, &transfer.blocks[0].0);
-        // A silent holder leaves the rest of the round to the rendezvous box.
+        // The other failures leave the rest of the round to the rendezvous box.
         let retried_holder = plan.start_transfer().map(|transfer| transfer.holder);
         assert_eq!(
             retried_holder,
-            (failure != Failure::Unreachable).then_some(HOLDER)
+            (failure == Failure::Stalled).then_some(HOLDER)
+        );
+    }
+}
+
+#[test]
+fn attempt_without_a_request_is_a_contact_of_its_first_block_only() {
+    for (failure, expected_block_indexes) in [
+        (Failure::Silent, vec![1, 1, 1, 0, 0, 0]),
+        (Failure::Invalid, vec![1, 1, 1]),
+    ] {
+        let mut plan = create_plan(MODEL, 512, &[200.0; 9]);
+        let fail_transfer = || {
+            let transfer = plan.start_transfer()?;
+            plan.record_failure(&transfer, failure);
+            Some(transfer.blocks[0].0.index)
+        };
+        assert_eq!(
+            Vec::from_iter(std::iter::from_fn(fail_transfer)),
+            expected_block_indexes
         );
     }
 }
 
 #[test]
 fn failures_of_many_holders_double_the_backoff_until_a_transfer_succeeds() {
-    let mut plan = create_plan(MODEL, 256, &[200.0; 7]);
-    let id = plan.start_transfer().unwrap().blocks[0].0;
-    let record_failure = |index| {
-        plan.record_failure(PublicKey([index; 32]), Failure::Stalled);
+    let mut plan = create_plan(MODEL, 512, &[200.0; 9]);
+    let fail_transfer = |_| {
+        let transfer = plan.start_transfer().unwrap();
+        plan.record_failure(&transfer, Failure::Unreachable);
         plan.compute_backoff().as_secs()
     };
-    assert_eq!(
-        Vec::from_iter((1..7).map(record_failure)),
-        [0, 0, 0, 4, 8, 16]
-    );
-    plan.record_rate(HOLDER, &id, 200.0);
+    assert_eq!(Vec::from_iter((0..5).map(fail_transfer)), [0, 0, 4, 8, 16]);
+    let transfer = plan.start_transfer().unwrap();
+    plan.record_rate(transfer.holder, &transfer.blocks[0].0, 200.0);
     assert_eq!(plan.compute_backoff(), Duration::ZERO);
 }

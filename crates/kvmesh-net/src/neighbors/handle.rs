@@ -9,6 +9,7 @@ use kvmesh_platform::rate_limiter::RateLimiter;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
+use super::link_check::LinkState;
 use super::shared::Shared;
 use super::state::State;
 use super::storage::Files;
@@ -86,6 +87,11 @@ impl Neighbors {
     /// The estimate for any peer that this box has measured.
     pub fn get_path(&self, peer: &NodeId) -> Option<PathEstimate> {
         self.0.state.lock().estimate_path(peer)
+    }
+
+    /// Probes the link to the neighbor `peer`, which takes one round trip if it is usable.
+    pub async fn check_link(&self, peer: NodeId) -> LinkState {
+        self.0.check_link(peer).await
     }
 
     /// Reports the highest goodput that `peer` sustained during a fetch.

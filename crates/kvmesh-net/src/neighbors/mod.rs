@@ -17,6 +17,7 @@ mod fallback;
 mod goodput;
 mod handle;
 mod landmarks;
+mod link_check;
 mod links;
 mod members;
 mod messages;
@@ -34,4 +35,5 @@ mod table;
 mod types;
 
 pub use handle::Neighbors;
+pub use link_check::LinkState;
 pub use types::{Neighbor, NeighborChange, NeighborConfig};

@@ -71,12 +71,6 @@ impl Stream {
         self.entry.peer
     }
 
-    /// Counts the UDP payload of the stream's connection, so it includes data behind a lost packet.
-    pub fn create_byte_counter(&self) -> impl Fn() -> u64 + Send + use<> {
-        let connection = self.entry.connection.clone();
-        move || connection.stats().udp_rx.bytes
-    }
-
     /// Sends one length-prefixed frame. Waits while the send buffer (at most 192 KB) is full, so that
     /// a sender can change what it sends next. If cancelled, the next call completes the frame first.
     pub async fn write_frame(&mut self, frame: Bytes) -> Result<(), TransportError> {

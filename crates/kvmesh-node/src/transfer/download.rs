@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::attestation::{Certificate, MAX_CERTIFICATE_BYTES};
@@ -14,6 +13,7 @@ use kvmesh_core::codec::{DecodeError, decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, Scope};
 use kvmesh_core::trace::LookupId;
+use kvmesh_net::neighbors::LinkState;
 use kvmesh_net::transport::{Service, Stream, TransportError};
 use rand::RngExt;
 
@@ -30,8 +30,8 @@ pub enum DownloadError {
     Truncated,
     #[error("the path is too slow")]
     Slow,
-    #[error("the first packets arrived too slowly")]
-    SlowStart,
+    #[error("the link check found it {0:?}")]
+    Unusable(LinkState),
     #[error("cannot connect: {0}")]
     Unreachable(TransportError),
     #[error("the block lacks two valid signatures, or is implausibly large")]
@@ -63,7 +63,6 @@ impl<'a> Download<'a> {
         holder: NodeId,
         lookup_id: LookupId,
         max_upload_count: u8,
-        connect_timeout: Duration,
         blocks: &[(BlockId, Range<usize>)],
     ) -> Result<Self, DownloadError> {
         let create_range = |(id, slices): &(BlockId, Range<usize>)| {
@@ -88,7 +87,7 @@ impl<'a> Download<'a> {
         let mut stream = peers
             .mesh
             .transport()
-            .open_stream(holder, Service::Blocks, connect_timeout)
+            .open_stream(holder, Service::Blocks, STALL_TIMEOUT)
             .await
             .map_err(DownloadError::Unreachable)?;
         stream.write_frame(encode(&request).into()).await?;
@@ -98,10 +97,6 @@ impl<'a> Download<'a> {
             certificate: None,
             received_bytes: 0,
         })
-    }
-
-    pub fn create_byte_counter(&self) -> impl Fn() -> u64 + Send + use<> {
-        self.stream.create_byte_counter()
     }
 
     pub async fn read_header(&mut self, id: &BlockId) -> Result<VerifiedHeader, DownloadError> {
@@ -169,16 +164,8 @@ pub async fn download_headers(
     let ranges: Vec<_> = ids.iter().map(|id| (*id, 0..0)).collect();
     let lookup_id = env.lock_rng().random();
     if let Some(peers) = &env.peers
-        && let Ok(mut download) = Download::start(
-            env,
-            peers,
-            holder,
-            lookup_id,
-            u8::MAX,
-            STALL_TIMEOUT,
-            &ranges,
-        )
-        .await
+        && let Ok(mut download) =
+            Download::start(env, peers, holder, lookup_id, u8::MAX, &ranges).await
     {
         for id in ids {
             let Ok(header) = download.read_header(id).await else {
@@ -203,16 +190,7 @@ pub async fn download_whole_blocks(
     let ranges: Vec<_> = ids.iter().map(|id| (*id, 0..count_slices(id))).collect();
     let lookup_id = env.lock_rng().random();
     let result: Result<(), DownloadError> = async {
-        let mut download = Download::start(
-            env,
-            peers,
-            holder,
-            lookup_id,
-            u8::MAX,
-            STALL_TIMEOUT,
-            &ranges,
-        )
-        .await?;
+        let mut download = Download::start(env, peers, holder, lookup_id, u8::MAX, &ranges).await?;
         for id in ids {
             let header = download.read_header(id).await?;
             let mut slices = Vec::new();

@@ -97,6 +97,63 @@ fn neighbor_on_a_saturated_path_is_excluded_and_costs_no_time() {
     }
 }
 
+/// Returns the TTFT of box 1, after `inject_fault`, for a text that boxes 0 and 3 hold.
+fn measure_ttft_with_two_holders(inject_fault: impl Fn(&TestMesh)) -> f64 {
+    run_simulation(async {
+        let mut texts = (0..).map(|number| create_text(&format!("t{number}x"), 1200));
+        let text = texts
+            .find(|text| rank_verifier_indexes(4, text)[0] == 3)
+            .unwrap();
+        let (mesh, _) = start_with_holder(4, create_settings(Policy::NO_REPLICATION), &text).await;
+        mesh.ask(3, create_marked_request(&text)).await;
+        sleep_seconds(30).await;
+        inject_fault(&mesh);
+        mesh.ask(1, create_marked_request(&text)).await.ttft_s
+    })
+}
+
+#[test]
+fn dead_or_degraded_holder_costs_under_half_a_second_if_there_is_another() {
+    let healthy_ttft_s = measure_ttft_with_two_holders(|_| {});
+    for node in [0, 3] {
+        let dead_ttft_s = measure_ttft_with_two_holders(|mesh| mesh.network.kill_node(node));
+        let degraded_ttft_s = measure_ttft_with_two_holders(|mesh| {
+            mesh.network.apply_fault(&LinkFault::Degrade {
+                nodes: vec![node],
+                mbps: 0.5,
+                loss: 0.2,
+                corruption: 0.0,
+            });
+        });
+        println!("TTFTs are {healthy_ttft_s}, {dead_ttft_s} and {degraded_ttft_s} s");
+        assert!(dead_ttft_s < healthy_ttft_s + 0.5 && degraded_ttft_s < healthy_ttft_s + 0.5);
+    }
+}
+
+#[test]
+fn damaged_blocks_are_fetched_before_the_engine_reaches_them() {
+    run_simulation(async {
+        let text = create_text_with_verifier(2, 1200);
+        let (mut mesh, _) =
+            start_with_holder(3, create_settings(Policy::NO_REPLICATION), &text).await;
+        let uncached_ttft_s = mesh.ask(1, create_marked_request(&text)).await.ttft_s;
+        sleep_seconds(30).await;
+        // Empties the engine and the memory tier.
+        mesh.restart_node(1).await;
+        sleep_seconds(60).await;
+        let disk = mesh.network.get_disk(1);
+        for path in disk.list_paths("blocks") {
+            disk.set_file(&path, "damaged".into());
+        }
+        let answer = mesh.ask(1, create_marked_request(&text)).await;
+        assert!(answer.sources.local_tokens < SLICE_TOKENS, "{answer:?}");
+        assert!(
+            answer.ttft_s < 1.1 * uncached_ttft_s,
+            "uncached_ttft_s is {uncached_ttft_s}: {answer:?}"
+        );
+    });
+}
+
 #[test]
 fn rendezvous_box_names_a_holder_that_is_no_neighbor() {
     run_simulation(async {
