@@ -8,6 +8,7 @@ use derive_new::new;
 use kvmesh_core::attestation::ASKED_VERIFIER_COUNT;
 use kvmesh_core::codec::decode;
 use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::KeyHash;
 use kvmesh_core::template::{Advertisement, MAX_USE_COUNT, TemplateText, TemplateVersion};
 use kvmesh_core::trace::LookupId;
 use kvmesh_net::mesh::MemberRecord;
@@ -28,6 +29,8 @@ pub struct AdvertisementIndex {
     /// If several boxes advertise a template, as during a partition, the latest of its rendezvous
     /// boxes counts.
     by_template: BTreeMap<TemplateVersion, ((NodeId, u16), Arc<Advertisement>)>,
+    /// Each block of `by_template`, in that order. A scan of it follows no pointers.
+    blocks: Vec<(KeyHash, Arc<Advertisement>)>,
     /// The sum over `by_template`, with each signer limited to [`MAX_USE_COUNT`].
     pub total_use_count: f64,
     /// The tokens of the marked templates, after their bases.
@@ -99,6 +102,19 @@ impl AdvertisementIndex {
         use_counts.sum::<f64>().min(MAX_USE_COUNT.into())
     }
 
+    fn update_blocks(&mut self, version: TemplateVersion) {
+        let start = (self.blocks).partition_point(|(_, template)| template.version < version);
+        let old_count = (self.blocks[start..].iter())
+            .take_while(|(_, template)| template.version == version)
+            .count();
+        let new_blocks: Vec<_> = (self.by_template.get(&version).iter())
+            .flat_map(|(_, template)| {
+                (template.key_hashes.iter()).map(|key_hash| (*key_hash, template.clone()))
+            })
+            .collect();
+        self.blocks.splice(start..start + old_count, new_blocks);
+    }
+
     fn set_slot(&mut self, slot: (NodeId, u16), advertisement: Option<Advertisement>) {
         let previous_signer = (advertisement.as_ref())
             .and_then(|advertisement| self.get(&advertisement.version))
@@ -121,14 +137,14 @@ impl AdvertisementIndex {
             && (self.by_template.get(&old_id)).is_some_and(|(owner, _)| *owner == slot)
         {
             replaced.extend(self.by_template.remove(&old_id));
+            self.update_blocks(old_id);
         }
         if let Some(advertisement) = advertisement {
             self.by_slot.insert(slot, advertisement.version);
             self.marked_token_count += count_tokens(&advertisement);
-            replaced.extend(
-                self.by_template
-                    .insert(advertisement.version, (slot, Arc::new(advertisement))),
-            );
+            let version = advertisement.version;
+            replaced.extend((self.by_template).insert(version, (slot, Arc::new(advertisement))));
+            self.update_blocks(version);
         }
         self.marked_token_count -= replaced
             .iter()
@@ -220,6 +236,19 @@ impl Advertisements {
             .collect();
         templates.retain(|template| self.is_current(template));
         templates
+    }
+
+    /// The current advertisements with a block that satisfies `is_selected`.
+    pub fn list_by_block(&self, is_selected: impl Fn(&KeyHash) -> bool) -> Vec<Arc<Advertisement>> {
+        let index = self.index.lock();
+        let mut templates: Vec<_> = (index.blocks.iter())
+            .filter_map(|(key_hash, template)| is_selected(key_hash).then_some(template))
+            .collect();
+        templates.dedup_by_key(|template| Arc::as_ptr(template));
+        (templates.into_iter())
+            .filter(|template| self.is_current(template))
+            .cloned()
+            .collect()
     }
 
     /// Any box may be a rendezvous box under an older member list, but must not replace another's

@@ -163,11 +163,7 @@ impl<'a> Valuation<'a> {
             .collect();
         let is_valued = |key_hash: &KeyHash| key_hashes.contains(key_hash);
         let mut values = FxHashMap::default();
-        for template in self
-            .valuator
-            .advertisements
-            .list_advertisements(|template| template.key_hashes.iter().any(is_valued))
-        {
+        for template in self.valuator.advertisements.list_by_block(is_valued) {
             let reserve_value = self.evaluate_reserve(&template);
             for (key_hash, _, value) in self.evaluate_template(&template, is_valued) {
                 *values.entry(key_hash).or_default() += value + reserve_value;

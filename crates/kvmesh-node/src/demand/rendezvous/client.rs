@@ -159,12 +159,9 @@ impl RendezvousClient {
         {
             return Vec::new();
         }
-        let templates = self.advertisements.list_advertisements(|template| {
-            template
-                .key_hashes
-                .iter()
-                .any(|key_hash| key_hashes.contains(key_hash))
-        });
+        let templates = self
+            .advertisements
+            .list_by_block(|key_hash| key_hashes.contains(key_hash));
         let create_holding = |template: Arc<Advertisement>| Holding {
             was_holder: self.is_holder(&template),
             template,
