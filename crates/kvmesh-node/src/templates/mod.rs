@@ -9,10 +9,12 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use derive_new::new;
+use itertools::{EitherOrBoth, Itertools};
 use kvmesh_core::Token;
 use kvmesh_core::key::{BlockId, KeyHash, derive_shared_chain};
 use kvmesh_core::layout::{Boundaries, Layout};
 use kvmesh_core::template::{TemplateText, TemplateVersion};
+use kvmesh_net::mesh::{Mesh, PublishedTemplate};
 use parking_lot::Mutex;
 
 use self::library::Library;
@@ -42,6 +44,9 @@ pub struct TemplateRegistry {
     env: Arc<Environment>,
     #[new(default)]
     published: Mutex<PublishedTexts>,
+    /// What `published` was derived from, in name order.
+    #[new(default)]
+    loaded_templates: Mutex<Vec<PublishedTemplate>>,
     #[new(default)]
     resident_texts: Mutex<Vec<String>>,
     #[new(default)]
@@ -56,44 +61,54 @@ impl TemplateRegistry {
     /// Tokenizes the published texts that changed, and returns their names. One that does not fit
     /// the context is skipped.
     pub fn load_published_texts(&self) -> BTreeSet<String> {
-        let (mut current_names, mut changed_names) = (BTreeSet::new(), BTreeSet::new());
-        let templates = (self.env.mesh.iter()).flat_map(|mesh| mesh.get_published_templates());
-        for template in templates {
-            for (text, is_staged) in [(template.text, false), (template.staged_text, true)] {
-                let Some(text) = text else { continue };
-                let name = (is_staged, template.name.clone());
-                let is_unchanged = self.published.lock().get(&name).is_some_and(|previous| {
-                    previous.version == template.version
-                        && (Arc::ptr_eq(&previous.text, &text) || previous.text == text)
-                        && previous.trusted_boxes == template.trusted_boxes
-                });
-                if !is_unchanged {
-                    let Some(tokens) = self.encode_template(&text) else {
-                        continue;
-                    };
-                    changed_names.insert(template.name.clone());
-                    self.published.lock().insert(PublishedText {
-                        name: template.name.clone(),
-                        version: template.version,
-                        is_staged,
-                        text,
-                        blocks: derive_shared_chain(&self.env.key_space.fingerprint, &tokens),
-                        trusted_boxes: template.trusted_boxes.clone(),
-                        template_id: TemplateText::from_name(template.name.clone())
-                            .derive_id(&self.env.key_space.fingerprint),
-                    });
+        let templates =
+            (self.env.mesh.as_ref()).map_or_else(Vec::new, Mesh::get_published_templates);
+        let mut loaded = self.loaded_templates.lock();
+        let mut changed_names = BTreeSet::new();
+        for pair in (loaded.iter()).merge_join_by(&templates, |old, new| old.name.cmp(&new.name)) {
+            let (name, template) = match pair {
+                EitherOrBoth::Both(old, new) if is_same_template(old, new) => continue,
+                EitherOrBoth::Both(_, new) | EitherOrBoth::Right(new) => (&new.name, Some(new)),
+                EitherOrBoth::Left(old) => (&old.name, None),
+            };
+            for is_staged in [false, true] {
+                let text =
+                    template.and_then(|template| self.tokenize_published_text(template, is_staged));
+                let (mut published, text_name) = (self.published.lock(), (is_staged, name.clone()));
+                if text.is_some() || published.get(&text_name).is_some() {
+                    changed_names.insert(name.clone());
                 }
-                current_names.insert(name);
+                match text {
+                    Some(text) => published.insert(text),
+                    None => published.remove(&text_name),
+                }
             }
         }
-        for text in self.get_published_texts() {
-            let name = (text.is_staged, text.name.clone());
-            if !current_names.contains(&name) {
-                self.published.lock().remove(&name);
-                changed_names.insert(name.1);
-            }
-        }
+        *loaded = templates;
         changed_names
+    }
+
+    fn tokenize_published_text(
+        &self,
+        template: &PublishedTemplate,
+        is_staged: bool,
+    ) -> Option<PublishedText> {
+        let text = if is_staged {
+            &template.staged_text
+        } else {
+            &template.text
+        }
+        .clone()?;
+        let fingerprint = &self.env.key_space.fingerprint;
+        Some(PublishedText {
+            name: template.name.clone(),
+            version: template.version,
+            is_staged,
+            blocks: derive_shared_chain(fingerprint, &self.encode_template(&text)?),
+            text,
+            trusted_boxes: template.trusted_boxes.clone(),
+            template_id: TemplateText::from_name(template.name.clone()).derive_id(fingerprint),
+        })
     }
 
     pub fn count_published_tokens(&self, tokens: &[Token]) -> usize {
@@ -205,4 +220,14 @@ impl TemplateRegistry {
     pub fn replace_resident_texts(&self, texts: &[String]) -> Vec<String> {
         std::mem::replace(&mut *self.resident_texts.lock(), texts.to_vec())
     }
+}
+
+/// An unchanged record keeps the allocations of its texts, which spares comparing them.
+fn is_same_template(old: &PublishedTemplate, new: &PublishedTemplate) -> bool {
+    let is_same_text = |old: &Option<Arc<str>>, new: &Option<Arc<str>>| {
+        old.as_ref().map(Arc::as_ptr) == new.as_ref().map(Arc::as_ptr) || old == new
+    };
+    (old.version, &old.trusted_boxes) == (new.version, &new.trusted_boxes)
+        && is_same_text(&old.text, &new.text)
+        && is_same_text(&old.staged_text, &new.staged_text)
 }
