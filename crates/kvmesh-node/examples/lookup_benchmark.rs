@@ -158,6 +158,7 @@ async fn answer_prompt(node: &Node, start_index: &str) -> Result<()> {
         },
         sampling: Sampling::default(),
         max_tokens: Some(8),
+        is_streamed: true,
     })?;
     loop {
         match completion

@@ -72,9 +72,7 @@ impl PromptRunner {
         let Err(error) = result else {
             // Lets the last token leave before the next turn is tokenized.
             tokio::task::yield_now().await;
-            let answer = String::from_utf8_lossy(&job.state.answer);
-            self.household
-                .record_conversation(&job.prompt, job.shared_prefix_bytes, &answer);
+            self.household.record_conversation(job);
             return Outcome::Finished;
         };
         job.send_event(CompletionEvent::Failed(error));

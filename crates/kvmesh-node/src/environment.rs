@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
+use crate::padding::TimePadding;
 use crate::policy::Policy;
 use crate::status::NodeStatus;
 use crate::summaries::Summaries;
@@ -40,6 +41,8 @@ pub struct Environment {
     pub store: Store,
     pub mesh: Option<Mesh>,
     pub peers: Option<Peers>,
+    #[new(default)]
+    pub padding: TimePadding,
     /// The total of earlier runs.
     previous_uptime_s: f64,
     #[new(value = "Instant::now()")]

@@ -33,6 +33,7 @@ pub struct PromptJob {
     pub state: JobState,
     pub sampling: Sampling,
     pub max_tokens: usize,
+    pub is_streamed: bool,
     pub submitted_at: Instant,
     pub events: mpsc::UnboundedSender<CompletionEvent>,
     pub monitor: Arc<PromptMonitor>,
@@ -68,11 +69,6 @@ impl PromptJob {
             .suspended
             .as_ref()
             .map(SuspendedSequence::token_range);
-        // Someone waits for a next turn, although the box may have had no idle time to prepare it.
-        let position = match snapshot_range {
-            Some(_) => position,
-            None => position.max(self.continued_tokens),
-        };
         self.measure_progress(cache, position, snapshot_range, Instant::now())
     }
 
@@ -84,15 +80,22 @@ impl PromptJob {
         started_at: Instant,
     ) -> Progress {
         let Range { start, end } = snapshot_range.unwrap_or_default();
-        let ranges = [
-            position..start,
-            position.max(end)..self.layout.tokens().len(),
-        ];
+        let count_missing_tokens = |position: usize| {
+            cache.count_missing_tokens(&self.layout, position..start)
+                + cache.count_missing_tokens(
+                    &self.layout,
+                    position.max(end)..self.layout.tokens().len(),
+                )
+        };
+        let missing_tokens = count_missing_tokens(position.max(self.continued_tokens));
         Progress {
-            missing_tokens: ranges
-                .into_iter()
-                .map(|range| cache.count_missing_tokens(&self.layout, range))
-                .sum(),
+            missing_tokens,
+            unprepared_tokens: match position < self.continued_tokens {
+                true => count_missing_tokens(position).saturating_sub(missing_tokens),
+                false => 0,
+            },
+            is_streamed: self.is_streamed,
+            is_suspended: self.state.suspended.is_some(),
             generated_tokens: self.state.generated_tokens,
             wait: (started_at - self.submitted_at).saturating_sub(self.state.run_time),
         }

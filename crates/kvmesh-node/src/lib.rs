@@ -14,6 +14,7 @@ mod locator;
 mod maintenance;
 mod mesh_records;
 mod node;
+mod padding;
 mod placement;
 mod policy;
 mod prefill;

@@ -35,6 +35,8 @@ pub struct Policy {
     pub prepares_next_turn: bool,
     /// Leave the most likely prefix in an idle engine.
     pub preloads_prefix: bool,
+    /// Keep the most likely blocks decoded, in the memory that snapshots leave free.
+    pub keeps_decoded_blocks: bool,
 }
 
 impl Policy {
@@ -51,6 +53,7 @@ impl Policy {
         rebuilds_prefixes: false,
         prepares_next_turn: true,
         preloads_prefix: true,
+        keeps_decoded_blocks: true,
     };
     pub const LOCAL_PRECOMPUTE: Self = Self {
         precomputes_published: true,
@@ -76,6 +79,7 @@ impl Policy {
         rebuilds_prefixes: true,
         prepares_next_turn: true,
         preloads_prefix: true,
+        keeps_decoded_blocks: true,
     };
     pub const NO_REPLICATION: Self = Self {
         precomputes_published: false,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use derive_new::new;
 use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::{SLICE_TOKENS, VerifiedBlock, VerifiedSlice};
-use kvmesh_core::key::BLOCK_TOKENS;
-use kvmesh_core::layout::Layout;
+use kvmesh_core::key::{BLOCK_TOKENS, BlockId, Scope};
+use kvmesh_core::layout::{Boundaries, Layout};
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::{EngineError, Sampling};
 use kvmesh_platform::{Deferral, ReadPriority};
@@ -82,6 +82,9 @@ pub struct Prefill<'a> {
     pub has_import_failed: bool,
     /// Ends after the first run of cached blocks.
     pub disk_deferral: Option<Deferral>,
+    /// A prompt's keys if all of it were marked. They find a pasted template's blocks, and never leave
+    /// this struct.
+    pub marked_layout: Option<Arc<Layout>>,
 }
 
 impl<'a> Prefill<'a> {
@@ -92,7 +95,19 @@ impl<'a> Prefill<'a> {
         goal: Goal<'a>,
         interrupt: &'a CancellationToken,
     ) -> Self {
+        let marked_layout = goal.as_prompt().map(|_| {
+            let boundaries = Boundaries {
+                marked: layout.tokens().len(),
+                ..layout.boundaries()
+            };
+            Arc::new(Layout::new(
+                &prefiller.env.key_space,
+                layout.tokens().to_vec(),
+                boundaries,
+            ))
+        });
         Self {
+            marked_layout,
             prefiller,
             sequence,
             layout,
@@ -209,20 +224,28 @@ impl<'a> Prefill<'a> {
                 .as_prompt()
                 .map(|_| disk.defer_queued_operations())
         });
-        let mut has_imported = false;
         let (prefiller, layout, interrupt) = (self.prefiller, self.layout, self.interrupt);
         let import_limit = self.get_import_limit().min(end);
+        let mut has_imported = self.append_decoded_blocks(import_limit).await?;
+        let marked_layout = self.marked_layout.clone();
         let priority = match self.goal.as_prompt() {
             Some(_) => ReadPriority::Prompt,
             None => ReadPriority::Background,
         };
         let read_block = |position| {
+            let layouts = marked_layout.as_deref().into_iter().chain([layout]);
             timeout(BLOCK_READ_TIMEOUT, async move {
-                let id = (position < import_limit)
-                    .then(|| prefiller.cache.find_cached_block(layout, position))??;
-                interrupt
-                    .run_until_cancelled(prefiller.cache.read_cached_block(&id, priority))
-                    .await?
+                // Of equally long blocks, this takes the last.
+                let id = (layouts.filter(|_| position < import_limit))
+                    .filter_map(|layout| prefiller.cache.find_cached_block(layout, position))
+                    .max_by_key(|id| id.token_count)?;
+                let read = async {
+                    match is_pasted_block(layout, &id) {
+                        true => prefiller.cache.read_pasted_block(&id).await,
+                        false => prefiller.cache.read_cached_block(&id, priority).await,
+                    }
+                };
+                interrupt.run_until_cancelled(read).await?
             })
         };
         let mut read = if self.can_import() {
@@ -234,13 +257,15 @@ impl<'a> Prefill<'a> {
             && self.may_import(cached)
             && !interrupt.is_cancelled()
         {
-            let slices = &cached.slices()[self.get_position() % BLOCK_TOKENS / SLICE_TOKENS..];
+            let (position, started_at) = (self.get_position(), Instant::now());
+            let slices = &cached.slices()[position % BLOCK_TOKENS / SLICE_TOKENS..];
             // Flash reads the next block while the engine decodes this one.
             let (token_count, next_read) = futures::join!(
                 self.import_slices(slices, cached.provenance()),
                 read_block(cached.id().token_range().end),
             );
             self.sources.local_tokens += token_count?;
+            self.pad_saved_time(cached.id(), position, started_at);
             (read, has_imported) = (next_read, true);
         }
         if read.is_err() {
@@ -248,6 +273,39 @@ impl<'a> Prefill<'a> {
             self.has_import_failed = true;
         }
         Ok(has_imported)
+    }
+
+    /// Appends decoded blocks until position `end` is reached, and returns whether there were any.
+    /// A background job uses none: its duration would tell other boxes what this household uses.
+    async fn append_decoded_blocks(&mut self, end: usize) -> Result<bool, EngineError> {
+        let (start, cache) = (self.get_position(), &self.prefiller.cache);
+        while self.get_position() < end
+            && !(self.goal.is_template() || self.has_import_failed || self.interrupt.is_cancelled())
+            && let Some(id) = cache.find_cached_block(self.layout, self.get_position())
+            && self
+                .sequence
+                .append_decoded_block(self.layout.tokens(), &id)
+                .await?
+        {
+            self.truncate_to_import_limit().await?;
+        }
+        self.sources.local_tokens += self.get_position() - start;
+        Ok(self.get_position() > start)
+    }
+
+    /// Hides the time that the import of a pasted block from `start` on has saved.
+    fn pad_saved_time(&self, id: &BlockId, start: usize, started_at: Instant) {
+        let (env, end) = (&self.prefiller.env, self.get_position());
+        if is_pasted_block(self.layout, id) {
+            let token_count = self
+                .prefiller
+                .cache
+                .count_missing_tokens(self.layout, start..end);
+            let compute_time_s = token_count as f64 / env.get_prefill_tokens_per_s();
+            let compute_time = Duration::from_secs_f64(compute_time_s);
+            env.padding
+                .add_time(compute_time.saturating_sub(started_at.elapsed()));
+        }
     }
 
     /// A box signs the result of a background job, so that must be its own work.
@@ -350,4 +408,9 @@ impl Prefiller {
     pub fn get_import_s_per_token(&self) -> f64 {
         self.import_meter.lock().get_s_per_token()
     }
+}
+
+/// Whether `id` is a template's block, although `layout` has its text as private.
+fn is_pasted_block(layout: &Layout, id: &BlockId) -> bool {
+    id.scope == Scope::Shared && id.token_range().end > layout.boundaries().count_shared_tokens()
 }

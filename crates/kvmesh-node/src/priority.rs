@@ -7,7 +7,7 @@ use kvmesh_core::block::SLICE_TOKENS;
 use kvmesh_core::key::BLOCK_TOKENS;
 
 /// A longer prefill interrupts nothing, because it would stall an answer that someone is reading.
-const MAX_PREEMPTING_TOKENS: usize = BLOCK_TOKENS;
+pub const MAX_PREEMPTING_TOKENS: usize = BLOCK_TOKENS;
 /// A prefill is interrupted only if it has this many times as much left to compute.
 const PREFILL_RATIO: usize = 2;
 /// An answer's length is unknown, and is estimated by its length so far. It yields to another
@@ -15,33 +15,66 @@ const PREFILL_RATIO: usize = 2;
 const ANSWER_RATIO: usize = 4;
 /// An answer of about two sentences finishes before the one that it interrupted continues.
 const MIN_ANSWER_TOKENS: usize = 32;
+/// Commands, titles and tags have shorter answers.
+pub const LONG_ANSWER_TOKENS: usize = 2 * MIN_ANSWER_TOKENS;
 /// A second of waiting counts like this many seconds less of remaining work.
 const AGING_RATE: f64 = 0.1;
+/// The same, among long prefills. They would otherwise be overtaken for minutes.
+const LONG_AGING_RATE: f64 = 0.3;
 /// A prompt cannot be interrupted for this share of its total wait, so that it progresses under any load.
 const QUANTUM_SHARE: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
-    /// Prompt tokens that are neither in the engine nor cached.
+    /// Prompt tokens that are neither in the engine nor cached, except for `unprepared_tokens`.
     pub missing_tokens: usize,
+    /// Of the conversation's last answer. Someone waits for a next turn, so it counts as short even
+    /// if the box had no time to prepare it. It yields only to a new prompt.
+    pub unprepared_tokens: usize,
+    pub is_suspended: bool,
+    pub is_streamed: bool,
     pub generated_tokens: usize,
     /// The total time in the queue.
     pub wait: Duration,
 }
 
 impl Progress {
-    /// The waiting prompt with the lowest rank runs next.
-    pub fn compute_rank(&self, prefill_tokens_per_s: f64) -> f64 {
-        self.missing_tokens as f64 / prefill_tokens_per_s - AGING_RATE * self.wait.as_secs_f64()
+    /// Whether this is a long answer that no one reads yet, such as a client's background task that
+    /// repeats itself until the context is full. It yields to all streamed prompts.
+    pub fn is_unread(&self) -> bool {
+        !self.is_streamed && self.generated_tokens >= LONG_ANSWER_TOKENS
+    }
+
+    fn is_long_prefill(&self) -> bool {
+        self.missing_tokens > MAX_PREEMPTING_TOKENS
+    }
+
+    /// Lower is more urgent.
+    fn compute_rank(&self, prefill_tokens_per_s: f64, aging_rate: f64) -> f64 {
+        let answer_tokens = if self.is_unread() {
+            self.generated_tokens
+        } else {
+            0
+        };
+        (self.missing_tokens + answer_tokens) as f64 / prefill_tokens_per_s
+            - aging_rate * self.wait.as_secs_f64()
     }
 
     /// `run_time` is the time since `running` last got the engine.
     pub fn may_preempt(&self, running: &Self, run_time: Duration) -> bool {
+        let has_had_quantum = run_time >= running.wait.mul_f64(QUANTUM_SHARE);
+        if (running.is_unread() && self.is_streamed) || (self.is_unread() && running.is_streamed) {
+            return self.is_streamed && has_had_quantum;
+        }
         let is_shorter = match running.generated_tokens {
             0 => {
-                PREFILL_RATIO * self.missing_tokens.max(SLICE_TOKENS) < running.missing_tokens
-                // Otherwise a suspended answer would interrupt the prompt that interrupted it.
-                && (self.generated_tokens == 0 || running.missing_tokens > MAX_PREEMPTING_TOKENS)
+                let own_tokens = PREFILL_RATIO * self.missing_tokens.max(SLICE_TOKENS);
+                if self.is_suspended {
+                    // It must not interrupt the prompt that interrupted it.
+                    running.missing_tokens > own_tokens.max(MAX_PREEMPTING_TOKENS)
+                } else {
+                    running.missing_tokens + running.unprepared_tokens > own_tokens
+                }
             }
             // Only a prompt that arrived during this run interrupts at once.
             count => {
@@ -49,8 +82,25 @@ impl Progress {
                     || count >= MIN_ANSWER_TOKENS.max(ANSWER_RATIO * self.generated_tokens)
             }
         };
-        is_shorter
-            && self.missing_tokens <= MAX_PREEMPTING_TOKENS
-            && run_time >= running.wait.mul_f64(QUANTUM_SHARE)
+        is_shorter && !self.is_long_prefill() && has_had_quantum
     }
+}
+
+/// Returns the index of the waiting prompt that runs next.
+pub fn select_next(
+    mut prompts: Vec<(usize, Progress)>,
+    prefill_tokens_per_s: f64,
+) -> Option<usize> {
+    let find_first = |prompts: &[(usize, Progress)], aging_rate| {
+        let compute_rank =
+            |progress: &Progress| progress.compute_rank(prefill_tokens_per_s, aging_rate);
+        (prompts.iter().copied())
+            .min_by(|left, right| compute_rank(&left.1).total_cmp(&compute_rank(&right.1)))
+    };
+    let (index, progress) = find_first(&prompts, AGING_RATE)?;
+    if !progress.is_long_prefill() {
+        return Some(index);
+    }
+    prompts.retain(|(_, progress)| progress.is_long_prefill());
+    find_first(&prompts, LONG_AGING_RATE).map(|(index, _)| index)
 }

@@ -18,6 +18,8 @@ pub struct CompletionRequest {
     pub sampling: Sampling,
     /// Generation also ends when the context is full.
     pub max_tokens: Option<usize>,
+    /// Whether someone reads the answer as it is generated, and so may soon send a next turn.
+    pub is_streamed: bool,
 }
 
 /// Where the state of a prompt's tokens came from. The three counts add up to the prompt's length.

@@ -41,11 +41,16 @@ impl Scheduler {
             while self.work.count_prompts() == 0 && self.household.lay_out_next_prefix() {
                 tokio::task::yield_now().await;
             }
-            let work = self
-                .work
-                .pop_work(sequence.get_reusable_tokens(), preemptor.take(), || {
-                    self.household.find_preparation()
-                });
+            if preemptor.is_none() {
+                self.copy_likely_blocks(&mut sequence).await;
+            }
+            let work = self.work.pop_work(
+                sequence.get_reusable_tokens(),
+                preemptor.take(),
+                |max_tokens| self.household.find_urgent_preparation(max_tokens),
+                || self.household.find_preparation(),
+            );
+            (self.env.padding).set_engine_idle(matches!(work, Work::Idle(_)));
             let has_failed = match work {
                 Work::Prompt(mut job) => {
                     let _deferral = self.env.store.defer_verification();
@@ -82,7 +87,8 @@ impl Scheduler {
                     .await
                     .is_err_and(|error| log_engine_error(&error)),
                 Work::Idle(interrupt) => {
-                    self.run_idle_period(&mut sequence, &interrupt).await;
+                    let idle_period = self.run_idle_period(&mut sequence, &interrupt);
+                    tokio::join!(biased; self.wake_after_padding(&interrupt), idle_period);
                     false
                 }
             };
@@ -107,7 +113,12 @@ impl Scheduler {
                 .is_some()
         {
             match self.household.preload_prefix(sequence, interrupt).await {
-                Ok(expiry) => preload_at = expiry,
+                Ok(expiry) => {
+                    preload_at = expiry;
+                    if !interrupt.is_cancelled() {
+                        self.copy_likely_blocks(sequence).await;
+                    }
+                }
                 Err(error) => {
                     log_engine_error(&error);
                     erase_state(sequence).await;
@@ -116,9 +127,29 @@ impl Scheduler {
         }
         interrupt.cancelled().await;
     }
+
+    async fn wake_after_padding(&self, idle_period: &CancellationToken) {
+        if self.env.padding.is_active() {
+            (idle_period.run_until_cancelled(self.env.padding.delay_action())).await;
+            idle_period.cancel();
+        }
+    }
+
+    /// Keeps the likely blocks of the engine's sequence, before other work replaces it.
+    async fn copy_likely_blocks(&self, sequence: &mut EngineSequence) {
+        if !self.env.policy.keeps_decoded_blocks || sequence.is_background() {
+            return;
+        }
+        let ids = (self.household).rank_blocks(self.work.count_free_snapshot_tokens());
+        if let Err(error) = sequence.update_decoded_tier(&ids).await {
+            log_engine_error(&error);
+            erase_state(sequence).await;
+        }
+    }
 }
 
 async fn erase_state(sequence: &mut EngineSequence) {
+    sequence.clear_decoded_tier();
     if let Err(error) = sequence.erase_state().await {
         log_engine_error(&error);
     }

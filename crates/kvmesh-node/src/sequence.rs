@@ -17,6 +17,7 @@ use kvmesh_engine::{
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::cache::decoded::{DecodedBlock, DecodedTier};
 use crate::cache::memory::MEMORY_TIER_BYTES;
 use crate::cache::{BlockCache, WriteRequest};
 use crate::environment::Environment;
@@ -48,6 +49,7 @@ pub struct EngineSequence {
     pub fetched_headers: Vec<Arc<AcceptedHeader>>,
     /// Blocks that are not exported yet, because a copy of a whole context would double its memory.
     deferred_blocks: Vec<BlockId>,
+    decoded_tier: DecodedTier,
 }
 
 /// A prompt's sequence, except for a prefix that can be read from flash or computed again.
@@ -90,11 +92,16 @@ impl EngineSequence {
             pending_token: None,
             fetched_headers: Vec::new(),
             deferred_blocks: Vec::new(),
+            decoded_tier: DecodedTier::default(),
         }
     }
 
     pub fn tokens(&self) -> &[Token] {
         &self.tokens
+    }
+
+    pub fn is_background(&self) -> bool {
+        self.is_background
     }
 
     /// The tokens that a prompt may reuse. See [`EngineSequence::keep_prefix`].
@@ -145,8 +152,11 @@ impl EngineSequence {
             .max(min_start)
             .min(self.tokens.len())
             .min(layout.tokens().len() - 1);
+        let start = start - start % unit;
+        let snapshot_tokens = self.engine.token_count() - start;
+        (self.decoded_tier).shrink_to(max_tokens.saturating_sub(snapshot_tokens));
         Ok(SuspendedSequence {
-            snapshot: self.engine.suspend(start - start % unit).await?,
+            snapshot: self.engine.suspend(start).await?,
             provenance: self.get_provenance(usize::MAX),
             fetched_headers: self.fetched_headers.clone(),
             tokens: self.tokens.clone(),
@@ -161,10 +171,7 @@ impl EngineSequence {
             self.tokens[..start] == suspended.tokens[..start],
             "the tokens before position {start} differ"
         );
-        self.truncate(start).await?;
-        if !suspended.provenance.is_local() {
-            self.imports.push((start, suspended.provenance));
-        }
+        self.start_import(start, &suspended.provenance).await?;
         self.engine.resume(suspended.snapshot).await?;
         (self.tokens, self.pending_token) = (suspended.tokens, suspended.pending_token);
         self.fetched_headers = suspended.fetched_headers;
@@ -238,17 +245,73 @@ impl EngineSequence {
             return Ok(());
         };
         let range = first.token_range().start..last.token_range().end;
-        assert!(
-            range.start <= self.tokens.len(),
-            "import at {} leaves a gap",
-            range.start
-        );
-        self.truncate(range.start).await?;
-        if !provenance.is_local() {
-            self.imports.push((range.start, provenance.clone()));
-        }
+        self.start_import(range.start, provenance).await?;
         self.engine.import(&tokens[range.clone()], slices).await?;
         self.tokens.extend(&tokens[range]);
+        Ok(())
+    }
+
+    /// Drops the decoded blocks that are not among `ranked_ids`, and copies those that the engine holds.
+    pub async fn update_decoded_tier(&mut self, ranked_ids: &[BlockId]) -> Result<(), EngineError> {
+        let trust = self.trust.clone();
+        let get_rank = |block: &DecodedBlock| {
+            let rank = ranked_ids.iter().position(|id| id.key == block.key);
+            rank.filter(|_| trust.is_trusted(&block.provenance))
+        };
+        self.decoded_tier.retain_ranked(get_rank);
+        let mut ids = ranked_ids.to_vec();
+        ids.retain(|id| {
+            id.token_range().end <= self.tokens.len() && self.decoded_tier.get(&id.key).is_none()
+        });
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let layout = Layout::new(&self.env.key_space, self.tokens.clone(), self.boundaries);
+        ids.retain(|id| layout.derive_block(id.token_range().end) == *id);
+        for id in ids {
+            self.decoded_tier.push(DecodedBlock {
+                key: id.key,
+                provenance: self.get_provenance(id.token_range().end),
+                copy: self.engine.copy_state(id.token_range()).await?,
+            });
+        }
+        self.decoded_tier.retain_ranked(get_rank);
+        Ok(())
+    }
+
+    pub fn clear_decoded_tier(&mut self) {
+        self.decoded_tier.shrink_to(0);
+    }
+
+    /// Appends the decoded copy of the block `id` of `tokens`, which contains the current position.
+    /// Returns whether there was one.
+    pub async fn append_decoded_block(
+        &mut self,
+        tokens: &[Token],
+        id: &BlockId,
+    ) -> Result<bool, EngineError> {
+        let block = self.decoded_tier.get(&id.key).cloned();
+        let Some(block) = block.filter(|block| self.trust.is_trusted(&block.provenance)) else {
+            return Ok(false);
+        };
+        let range = id.token_range();
+        self.start_import(range.start, &block.provenance).await?;
+        self.engine.append_copy(block.copy).await?;
+        self.tokens.extend(&tokens[range]);
+        Ok(true)
+    }
+
+    /// Discards the state from `start` on, which is to be replaced by state with `provenance`.
+    async fn start_import(
+        &mut self,
+        start: usize,
+        provenance: &Provenance,
+    ) -> Result<(), EngineError> {
+        assert!(start <= self.tokens.len(), "import at {start} leaves a gap");
+        self.truncate(start).await?;
+        if !provenance.is_local() {
+            self.imports.push((start, provenance.clone()));
+        }
         Ok(())
     }
 

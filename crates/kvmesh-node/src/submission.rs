@@ -65,6 +65,7 @@ impl Submitter {
             continued_tokens: self.household.count_continued_tokens(fetch.layout.tokens()),
             state: JobState::default(),
             max_tokens: request.max_tokens.unwrap_or(usize::MAX).min(free_tokens),
+            is_streamed: request.is_streamed,
             submitted_at,
             events,
             monitor: monitor.clone(),

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::cache::BlockCache;
 use crate::environment::Environment;
 use crate::jobs::{BackgroundJob, PromptJob, Purpose};
-use crate::priority::Progress;
+use crate::priority::{MAX_PREEMPTING_TOKENS, Progress, select_next};
 use crate::request::SubmitError;
 use crate::sequence::count_min_snapshot_tokens;
 use crate::templates::Template;
@@ -23,6 +23,8 @@ use crate::templates::Template;
 const MAX_BACKGROUND_JOB_COUNT: usize = 64;
 /// Each has a sampler and a grammar, besides its share of the snapshot tokens.
 const MAX_SUSPENDED_PROMPT_COUNT: usize = 6;
+/// A long prompt waits for a next turn's preparation of at most this many times its own tokens.
+const MAX_DEFERRAL_RATIO: usize = 4;
 
 #[derive(Default)]
 struct QueueState {
@@ -186,10 +188,19 @@ impl WorkQueue {
         &self,
         engine_tokens: &[Token],
         preemptor: Option<LookupId>,
+        find_urgent_preparation: impl FnOnce(usize) -> Option<Preparation>,
         find_preparation: impl FnOnce() -> Option<Preparation>,
     ) -> Work<Preparation> {
         let mut state = self.state.lock();
         (state.running_job, state.preparation) = (None, None);
+        let interrupt = CancellationToken::new();
+        if preemptor.is_none()
+            && let Some(token_count) = self.count_deferrable_tokens(&state, engine_tokens)
+            && let Some(preparation) = find_urgent_preparation(token_count)
+        {
+            state.preparation = Some(interrupt.clone());
+            return Work::Preparation(preparation, interrupt);
+        }
         let index = match state
             .prompts
             .iter()
@@ -203,15 +214,16 @@ impl WorkQueue {
         if let Some(job) = state.prompts.remove(index.unwrap_or(0)) {
             return Work::Prompt(Box::new(job));
         }
-        let interrupt = CancellationToken::new();
-        let has_urgent_job = state
-            .background_jobs
-            .front()
-            .is_some_and(|job| precedes_household(job.purpose));
+        let is_padding = self.env.padding.is_active();
+        let has_urgent_job = !is_padding
+            && state
+                .background_jobs
+                .front()
+                .is_some_and(|job| precedes_household(job.purpose));
         if !has_urgent_job && let Some(preparation) = find_preparation() {
             state.preparation = Some(interrupt.clone());
             Work::Preparation(preparation, interrupt)
-        } else if let Some(job) = state.background_jobs.pop_front() {
+        } else if !is_padding && let Some(job) = state.background_jobs.pop_front() {
             state.running_job = Some((job.purpose, interrupt.clone()));
             Work::Background(Box::new(job), interrupt)
         } else {
@@ -227,24 +239,37 @@ fn precedes_household(purpose: Purpose) -> bool {
 }
 
 impl WorkQueue {
-    /// The index of the eligible prompt with the lowest rank.
+    /// How many tokens of a next turn may precede the waiting prompts: none, unless all of them have
+    /// much private text to compute, as a client's own requests after an answer do.
+    fn count_deferrable_tokens(
+        &self,
+        state: &QueueState,
+        engine_tokens: &[Token],
+    ) -> Option<usize> {
+        let count_private_tokens = |job: &PromptJob| {
+            let progress = job.predict_progress(&self.env.key_space, &self.cache, engine_tokens);
+            if progress.is_unread() {
+                return usize::MAX;
+            }
+            let shared_count = job.layout.boundaries().count_shared_tokens();
+            (progress.missing_tokens).min(job.layout.tokens().len() - shared_count)
+        };
+        let token_count = state.prompts.iter().map(count_private_tokens).min()?;
+        (self.env.policy.preempts && token_count > MAX_PREEMPTING_TOKENS)
+            .then_some(token_count.saturating_mul(MAX_DEFERRAL_RATIO))
+    }
+
+    /// The index of the eligible prompt that runs next.
     fn select_prompt(
         &self,
         state: &QueueState,
         engine_tokens: &[Token],
         is_eligible: impl Fn(&PromptJob, &Progress) -> bool,
     ) -> Option<usize> {
-        let ranks = state.prompts.iter().enumerate().filter_map(|(index, job)| {
+        let candidates = state.prompts.iter().enumerate().filter_map(|(index, job)| {
             let progress = job.predict_progress(&self.env.key_space, &self.cache, engine_tokens);
-            is_eligible(job, &progress).then(|| {
-                (
-                    progress.compute_rank(self.env.get_prefill_tokens_per_s()),
-                    index,
-                )
-            })
+            is_eligible(job, &progress).then_some((index, progress))
         });
-        ranks
-            .min_by(|left, right| left.0.total_cmp(&right.0))
-            .map(|(_, index)| index)
+        select_next(candidates.collect(), self.env.get_prefill_tokens_per_s())
     }
 }

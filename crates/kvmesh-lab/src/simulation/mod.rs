@@ -244,6 +244,7 @@ impl Cluster for SimulatedCluster {
             shared_prefix_bytes: request.shared_prefix_bytes,
             sampling: Sampling::default(),
             max_tokens: Some(request.max_tokens),
+            is_streamed: true,
         };
         let mut completion = self
             .run_on_node(node, async move { Ok(running_node.submit(request)?) })

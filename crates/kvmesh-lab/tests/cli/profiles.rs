@@ -30,8 +30,9 @@ fn simulate_profile(directory: &Path, state_bytes_per_token: usize) -> Output {
     std::fs::write(directory.join("input.jsonl"), WORKLOAD).unwrap();
     (create_lab_command("simulate").current_dir(directory))
         .args(["input.jsonl", "--policy", "textbook"])
-        // A preloaded prefix would cost the prompt no read and no import.
+        // A preloaded or decoded prefix would cost the prompt no read and no import.
         .args(["--set", "preloads_prefix=false"])
+        .args(["--set", "keeps_decoded_blocks=false"])
         .args(["--engine-profile", "profile.json"])
         .args(["--output-directory", "."])
         .output()

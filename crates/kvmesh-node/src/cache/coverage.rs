@@ -34,7 +34,12 @@ impl BlockCache {
         missing_count
     }
 
-    fn iter_cached_blocks(&self, layout: &Layout, start: usize) -> impl Iterator<Item = BlockId> {
+    /// The cached blocks that cover the positions from `start` on without a gap.
+    pub fn iter_cached_blocks(
+        &self,
+        layout: &Layout,
+        start: usize,
+    ) -> impl Iterator<Item = BlockId> {
         let find_block = move |position| {
             (position < layout.tokens().len()).then(|| self.find_cached_block(layout, position))?
         };

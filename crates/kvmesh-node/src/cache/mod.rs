@@ -2,6 +2,7 @@
 //! for flash.
 
 mod coverage;
+pub mod decoded;
 pub mod memory;
 pub mod usage;
 
@@ -23,8 +24,8 @@ use self::usage::UsageTable;
 use crate::environment::Environment;
 use crate::trust::Trust;
 
-/// Write requests that may wait for slow flash. Further ones are dropped, because each pins its blocks.
-const WRITE_QUEUE_CAPACITY: usize = 4;
+/// Write requests that may wait for slow flash or for time padding. Further ones are dropped.
+const WRITE_QUEUE_CAPACITY: usize = 32;
 /// The state that may wait for flash, exceeded by at most one block. The rest stays in the engine.
 const MAX_PENDING_WRITE_BYTES: usize = 24 << 20;
 
@@ -180,25 +181,35 @@ impl BlockCache {
         self.env.store.get(&id.key).is_some() || self.memory.lock().get(&id.key).is_some()
     }
 
-    /// Removes a block that rests on a signer that is no longer trusted. A quarantined block is a
-    /// miss, and keeps its file.
+    /// Removes a block that rests on a signer that is no longer trusted.
     pub async fn read_cached_block(
         &self,
         id: &BlockId,
         priority: ReadPriority,
     ) -> Option<VerifiedBlock> {
-        let stored_block = self.env.store.read_with_priority(&id.key, priority).await;
-        self.trust.quarantine_legacy_blocks();
-        let stored_block = stored_block.filter(|block| {
-            !block.provenance().has_unrecorded_source || self.env.store.get(&id.key).is_some()
-        });
-        let block = stored_block.or_else(|| self.memory.lock().get(&id.key))?;
+        let block = self.read_block(id, priority).await?;
         if self.trust.is_trusted(block.provenance()) {
             return Some(block);
         }
         // The first poll updates the index. The deletion queues behind the prompt that is reading.
         self.remove_cached_block(id).now_or_never();
         None
+    }
+
+    /// Removes no block, because the delta would tell other boxes what a prompt's private text is.
+    pub async fn read_pasted_block(&self, id: &BlockId) -> Option<VerifiedBlock> {
+        let block = self.read_block(id, ReadPriority::Prompt).await;
+        block.filter(|block| self.trust.is_trusted(block.provenance()))
+    }
+
+    /// A quarantined block is a miss, and keeps its file.
+    async fn read_block(&self, id: &BlockId, priority: ReadPriority) -> Option<VerifiedBlock> {
+        let stored_block = self.env.store.read_with_priority(&id.key, priority).await;
+        self.trust.quarantine_legacy_blocks();
+        let stored_block = stored_block.filter(|block| {
+            !block.provenance().has_unrecorded_source || self.env.store.get(&id.key).is_some()
+        });
+        stored_block.or_else(|| self.memory.lock().get(&id.key))
     }
 
     pub async fn remove_cached_block(&self, id: &BlockId) {

@@ -54,6 +54,7 @@ impl Certifier {
         let certifier = self.clone();
         self.certifications
             .spawn(&self.env.platform, version, async move {
+                certifier.env.padding.delay_action().await;
                 if certifier.trust.get_signed_certificate(version).is_none() {
                     certifier
                         .work

@@ -3,17 +3,16 @@
 
 use std::time::Duration;
 
-use kvmesh_core::Token;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::key::{BLOCK_TOKENS, Scope};
-use kvmesh_core::layout::{Layout, MIN_PRIVATE_PREAMBLE_TOKENS, count_common_tokens};
+use kvmesh_core::layout::{Layout, MIN_PRIVATE_PREAMBLE_TOKENS};
 use kvmesh_core::trace::Event;
 use kvmesh_engine::EngineError;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::prefixes::Target;
-use super::{Household, State};
+use super::{Conversation, Household, State};
 use crate::cache::WriteRequest;
 use crate::prefill::{Goal, Prefill};
 use crate::sequence::EngineSequence;
@@ -57,6 +56,27 @@ impl Household {
         true
     }
 
+    /// A step toward a next turn that someone is expected to send soon, if fewer than `max_tokens`
+    /// of it are missing.
+    pub fn find_urgent_preparation(&self, max_tokens: usize) -> Option<Preparation> {
+        let is_eligible = |conversation: &&mut Conversation| {
+            let layout = &conversation.next_turn.layout;
+            conversation.is_urgent
+                && conversation.is_open()
+                && self
+                    .cache
+                    .count_missing_tokens(layout, 0..layout.tokens().len())
+                    < max_tokens
+        };
+        (self
+            .state
+            .lock()
+            .conversations
+            .iter_mut()
+            .filter(is_eligible))
+        .find_map(|conversation| self.find_step(&mut conversation.next_turn, false))
+    }
+
     /// Next turns come first, then prefixes on texts in effect, then those on staged texts.
     pub fn find_preparation(&self) -> Option<Preparation> {
         let state = &mut *self.state.lock();
@@ -68,6 +88,7 @@ impl Household {
             }
         }
         if !self.env.policy.rebuilds_prefixes
+            || self.env.padding.is_active()
             || state
                 .rebuild_budget
                 .is_exhausted(REBUILD_LIMIT, self.env.get_uptime_s())
@@ -114,11 +135,12 @@ impl Household {
             end,
             is_rebuild,
         } = preparation;
-        // The write queue is short, and would drop this step's blocks.
-        if interrupt
-            .run_until_cancelled(self.cache.wait_for_pending_writes())
-            .await
-            .is_none()
+        // A rebuild must reach flash. A next turn can stay in the memory tier.
+        if is_rebuild
+            && interrupt
+                .run_until_cancelled(self.cache.wait_for_pending_writes())
+                .await
+                .is_none()
         {
             return Ok(());
         }
@@ -173,77 +195,5 @@ impl Household {
             });
         }
         Ok(())
-    }
-
-    /// Imports the cached prefix that is expected to save the next prompt the most tokens. Returns the
-    /// time at which that choice may change.
-    pub async fn preload_prefix(
-        &self,
-        sequence: &mut EngineSequence,
-        interrupt: &CancellationToken,
-    ) -> Result<Option<Instant>, EngineError> {
-        // Reading a prefix again costs far less than computing one again.
-        if !self.env.policy.preloads_prefix || sequence.has_uncached_state() {
-            return Ok(None);
-        }
-        let (layout, expiry) = self.select_prefix(sequence.get_reusable_tokens());
-        if let Some(layout) = layout {
-            Prefill::new(&self.prefiller, sequence, &layout, Goal::Prefix, interrupt)
-                .restore_prefix()
-                .await?;
-        }
-        Ok(expiry)
-    }
-
-    /// Returns the best cached prefix, unless `engine_tokens` are as good, and when that choice expires.
-    fn select_prefix(&self, engine_tokens: &[Token]) -> (Option<Layout>, Option<Instant>) {
-        let state = self.state.lock();
-        let mut candidates = Vec::new();
-        for entry in &state.prefixes.entries {
-            // Most text is never seen a second time.
-            let weight = entry.use_count * if entry.is_recurring { 1.0 } else { 0.5 };
-            let targets = entry
-                .targets
-                .iter()
-                .flatten()
-                .filter(|target| !target.is_staged);
-            candidates.extend(targets.map(|target| (&target.layout, weight)));
-        }
-        // A follow-up is taken to be half as likely as a new conversation, and likelier after a long
-        // answer than after a title or a tag.
-        let weight = candidates
-            .iter()
-            .map(|(_, weight)| weight)
-            .sum::<f64>()
-            .max(1.0)
-            / 2.0;
-        let conversations = (state.conversations.iter())
-            .filter(|conversation| conversation.follow_up_deadline > Instant::now());
-        let total_bytes: usize = conversations
-            .clone()
-            .map(|conversation| conversation.answer_bytes)
-            .sum();
-        for conversation in conversations.clone() {
-            let share = conversation.answer_bytes as f64 / total_bytes as f64;
-            candidates.push((&conversation.next_turn.layout, weight * share));
-        }
-        let estimate_saving = |tokens: &[Token]| -> f64 {
-            (candidates.iter())
-                .map(|(layout, weight)| {
-                    weight * count_common_tokens(layout.tokens(), tokens) as f64
-                })
-                .sum()
-        };
-        let mut best = (estimate_saving(engine_tokens), None);
-        for (layout, _) in &candidates {
-            let saving = estimate_saving(&layout.tokens()[..self.cache.find_cached_end(layout, 0)]);
-            if saving > best.0 {
-                best = (saving, Some(*layout));
-            }
-        }
-        let expiry = conversations
-            .map(|conversation| conversation.follow_up_deadline)
-            .min();
-        (best.1.cloned(), expiry)
     }
 }

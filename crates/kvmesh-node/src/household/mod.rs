@@ -2,6 +2,7 @@
 //! flash only encrypted. See journal/idle-preparation.md.
 
 pub mod idle;
+mod likelihood;
 mod prefixes;
 
 use std::collections::BTreeSet;
@@ -21,10 +22,12 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use self::prefixes::{Prefix, PrefixTable, Target};
+use self::prefixes::{Prefix, PrefixTable, Target, remove_last_word};
 use crate::cache::BlockCache;
 use crate::environment::Environment;
+use crate::jobs::PromptJob;
 use crate::prefill::Prefiller;
+use crate::priority::LONG_ANSWER_TOKENS;
 use crate::templates::TemplateRegistry;
 
 const FILE_PATH: &str = "state/household";
@@ -45,10 +48,18 @@ pub struct State {
 }
 
 struct Conversation {
-    /// Ends where the next user message starts.
+    /// Ends where the next user message starts, or just before.
     next_turn: Target,
     answer_bytes: usize,
     follow_up_deadline: Instant,
+    /// Whether its preparation precedes longer prompts.
+    is_urgent: bool,
+}
+
+impl Conversation {
+    fn is_open(&self) -> bool {
+        self.follow_up_deadline > Instant::now()
+    }
 }
 
 #[derive(new)]
@@ -86,11 +97,13 @@ impl Household {
         load_state.await.unwrap_or_default()
     }
 
-    /// Learns from a prompt that ended with `answer`, which may be incomplete.
-    pub fn record_conversation(&self, prompt: &Prompt, shared_prefix_bytes: usize, answer: &str) {
-        let Prompt::Chat { messages, tools } = prompt else {
+    /// Learns from a prompt that has ended. Its answer may be incomplete.
+    pub fn record_conversation(&self, job: &PromptJob) {
+        let Prompt::Chat { messages, tools } = &job.prompt else {
             return;
         };
+        let answer = String::from_utf8_lossy(&job.state.answer);
+        let shared_prefix_bytes = job.shared_prefix_bytes;
         if self.env.key_space.alignment_tokens == usize::MAX {
             return;
         }
@@ -99,14 +112,14 @@ impl Household {
         let is_continuable = !answer.is_empty() && !answer.contains(ToolCall::OPENING_TAG);
         let next_turn = (self.env.policy.prepares_next_turn && is_continuable).then(|| {
             let (history, answer_prefix) = split_answer_prefix(messages);
+            // Some clients send an answer back without its trailing whitespace.
+            let (answer, open_index) = match answer.trim_end() {
+                trimmed if trimmed == answer => (trimmed, history.len() + 1),
+                trimmed => (remove_last_word(trimmed), history.len()),
+            };
             let answer = Message::new(Role::Assistant, format!("{answer_prefix}{answer}"));
             let messages = [history, &[answer, Message::new(Role::User, "")]].concat();
-            self.lay_out_until_message_end(
-                &messages,
-                messages.len() - 1,
-                tools,
-                shared_prefix_bytes,
-            )
+            self.lay_out_until_message_end(&messages, open_index, tools, shared_prefix_bytes)
         });
         let mut state = self.state.lock();
         if (prefix.text.is_some() || !tools.is_empty()) && state.prefixes.record_use(prefix) {
@@ -119,6 +132,7 @@ impl Household {
                     next_turn: Target::new(layout, false),
                     answer_bytes: answer.len(),
                     follow_up_deadline: Instant::now() + FOLLOW_UP_PERIOD,
+                    is_urgent: job.is_streamed && job.state.generated_tokens >= LONG_ANSWER_TOKENS,
                 },
             );
             state.conversations.truncate(MAX_CONVERSATION_COUNT);

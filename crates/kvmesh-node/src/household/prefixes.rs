@@ -59,8 +59,7 @@ impl Prefix {
         let common_bytes = (text.bytes().zip(other_text.bytes()))
             .take_while(|(left, right)| left == right)
             .count();
-        let text = text[..text.floor_char_boundary(common_bytes)]
-            .trim_end_matches(|character: char| !character.is_whitespace());
+        let text = remove_last_word(&text[..text.floor_char_boundary(common_bytes)]);
         let part = Self {
             text: Some(text.to_owned()),
             further_messages: None,
@@ -69,6 +68,11 @@ impl Prefix {
         (text.len() >= self.marked_bytes && 2 * part.count_bytes() > self.count_bytes())
             .then_some(part)
     }
+}
+
+/// What follows a word can change its tokens.
+pub fn remove_last_word(text: &str) -> &str {
+    text.trim_end_matches(|character: char| !character.is_whitespace())
 }
 
 #[derive(Serialize, Deserialize)]

@@ -46,6 +46,7 @@ impl Saver {
     pub async fn run_saver(self: Arc<Self>, mut write_requests: mpsc::Receiver<WriteRequest>) {
         self.env.platform.spawn(self.clone().save_staged_groups());
         while let Some(mut request) = write_requests.recv().await {
+            self.env.padding.delay_action().await;
             let payload_bytes = self.cache.count_payload_bytes(&request.blocks);
             // A prompt that uses a staged copy, perhaps before private text, does not hasten its delta.
             request

@@ -54,6 +54,7 @@ pub fn create_request(system_message: &str, shared_prefix_bytes: usize) -> Compl
         shared_prefix_bytes,
         sampling: Sampling::default(),
         max_tokens: Some(ANSWER_TOKENS),
+        is_streamed: true,
     }
 }
 

@@ -1,13 +1,25 @@
 //! What an idle box prepares for its own household.
 
+use futures::future::join_all;
 use kvmesh_engine::{Message, Prompt, Role};
-use kvmesh_node::CompletionRequest;
+use kvmesh_node::{CompletionRequest, Policy};
 use kvmesh_sim::run_simulation;
 
 use crate::harness::*;
 
 /// The question, and the markers around it.
 const QUESTION_TOKENS: usize = 6;
+
+fn create_next_turn(mut request: CompletionRequest, answer: &Answer) -> CompletionRequest {
+    let Prompt::Chat { messages, .. } = &mut request.prompt else {
+        unreachable!()
+    };
+    messages.extend([
+        Message::new(Role::Assistant, &answer.text),
+        Message::new(Role::User, "one more question"),
+    ]);
+    request
+}
 
 #[test]
 fn recurring_prefixes_are_rebuilt_on_an_edited_text_most_used_first() {
@@ -75,7 +87,7 @@ fn prefix_before_volatile_text_is_rebuilt_on_a_staged_text() {
 fn last_answer_is_prefilled_although_other_requests_followed_it() {
     run_simulation(async {
         let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
-        let mut request = CompletionRequest {
+        let request = CompletionRequest {
             max_tokens: Some(400),
             ..create_request(&create_text("chat", 300), 0)
         };
@@ -83,20 +95,83 @@ fn last_answer_is_prefilled_although_other_requests_followed_it() {
         mesh.ask(0, create_request(&create_text("title", 300), 0))
             .await;
         sleep_seconds(15).await;
-        let Prompt::Chat { messages, .. } = &mut request.prompt else {
-            unreachable!()
-        };
-        messages.extend([
-            Message::new(Role::Assistant, first.text),
-            Message::new(Role::User, "one more question"),
-        ]);
-        let second = mesh.ask(0, request).await;
+        let second = mesh.ask(0, create_next_turn(request, &first)).await;
         assert!(
             second.ttft_s < 0.3,
             "{:?} in {} s",
             second.sources,
             second.ttft_s
         );
+    });
+}
+
+#[test]
+fn next_turn_is_prepared_before_the_long_requests_that_follow_a_streamed_answer() {
+    for is_streamed in [true, false] {
+        run_simulation(async move {
+            let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+            let request = CompletionRequest {
+                max_tokens: Some(400),
+                is_streamed,
+                ..create_request(&create_text("chat", 1200), 0)
+            };
+            let first = mesh.ask(0, request.clone()).await;
+            let tasks = ["title", "tags", "follow-up"]
+                .map(|name| mesh.ask(0, create_request(&create_text(name, 600), 0)));
+            let (_, second) = futures::join!(join_all(tasks), async {
+                sleep_seconds(15).await;
+                mesh.ask(0, create_next_turn(request, &first)).await
+            });
+            // The answer takes 9 s to prefill, and the conversation 1.6 s to import.
+            assert_eq!(second.ttft_s < 0.6, is_streamed, "{second:?}");
+        });
+    }
+}
+
+#[test]
+fn recurring_prefix_is_not_decoded_again_after_another_prompt() {
+    for keeps_decoded_blocks in [true, false] {
+        run_simulation(async move {
+            let settings = Settings {
+                policy: Policy {
+                    keeps_decoded_blocks,
+                    ..Policy::DEFAULT
+                },
+                ..Settings::with_realistic_engine()
+            };
+            let mesh = TestMesh::start(1, settings).await;
+            // Its import takes 2 s.
+            let request = create_request(&create_text("device", 2000), 0);
+            mesh.ask(0, request.clone()).await;
+            mesh.ask(0, request.clone()).await;
+            mesh.ask(0, create_request(&create_text("other", 600), 0))
+                .await;
+            let answer = mesh.ask(0, request).await;
+            assert_eq!(answer.ttft_s < 0.3, keeps_decoded_blocks, "{answer:?}");
+        });
+    }
+}
+
+#[test]
+fn decoded_blocks_are_not_used_after_the_revocation_of_a_signer() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::NO_REPLICATION,
+            ..Settings::with_realistic_engine()
+        };
+        let mesh = TestMesh::start(3, settings).await;
+        let template = create_text_with_verifier(2, 900);
+        mesh.ask(0, create_marked_request(&template)).await;
+        sleep_seconds(120).await;
+        let request = create_request(
+            &(template.clone() + &create_text("device", 600)),
+            template.len(),
+        );
+        assert!(mesh.ask(1, request.clone()).await.sources.fetched_tokens > 300);
+        assert!(mesh.ask(1, request.clone()).await.ttft_s < 0.3);
+        mesh.revoke_node(0, 1).await;
+        let answer = mesh.ask(1, request).await;
+        assert!(answer.sources.computed_tokens > 600, "{answer:?}");
     });
 }
 

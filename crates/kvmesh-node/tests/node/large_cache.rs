@@ -32,9 +32,10 @@ impl Scenario {
     async fn restart_holder(node_count: usize, unused_block_count: u32) -> Self {
         let settings = Settings {
             cache_budget_bytes: 32_000_000_000,
-            // A preload would spare the measured prompts their flash reads.
+            // A preload or a decoded block would spare the measured prompts their flash reads.
             policy: kvmesh_node::Policy {
                 preloads_prefix: false,
+                keeps_decoded_blocks: false,
                 ..kvmesh_node::Policy::DEFAULT
             },
             ..Settings::default()

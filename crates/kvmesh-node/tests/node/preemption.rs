@@ -82,6 +82,21 @@ fn interrupted_short_answer_does_not_wait_for_a_long_one() {
 }
 
 #[test]
+fn long_answer_that_is_not_streamed_yields_to_a_long_streamed_prompt() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let task = CompletionRequest {
+            is_streamed: false,
+            ..create_long_request("title", 500)
+        };
+        let chat = create_long_request(&create_text("chat", 600), 400);
+        let (_, chat) = futures::join!(mesh.ask(0, task), ask_after(&mesh, 0, 8.0, chat));
+        // 14.3 s of prefill and 40 s of generation.
+        assert!(chat.ttft_s < 15.0 && chat.duration_s < 55.0, "{chat:?}");
+    });
+}
+
+#[test]
 fn waiting_prompts_run_in_order_of_their_remaining_work() {
     run_simulation(async {
         let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
@@ -180,6 +195,7 @@ fn random_interruptions_change_no_answer() {
                         ..Sampling::default()
                     },
                     shared_prefix_bytes: base.len(),
+                    is_streamed: index % 4 != 3,
                     ..create_long_request(&text, *[1, 20, 300].choose(&mut rng).unwrap())
                 };
                 let (mesh, delay_s) = (&mesh, rng.random_range(0.0..200.0));

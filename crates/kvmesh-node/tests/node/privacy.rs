@@ -1,5 +1,8 @@
 //! A member that guesses private text.
 
+use std::time::Duration;
+
+use kvmesh_core::key::{BlockKey, Scope};
 use kvmesh_core::trace::Event;
 use kvmesh_node::Policy;
 use kvmesh_sim::run_simulation;
@@ -67,23 +70,89 @@ fn background_job_takes_no_less_time_after_a_matching_private_prompt() {
     });
 }
 
-/// Other boxes see when a prompt ends: from the report of a use, or from the job that follows.
+/// What other boxes can see of box 1 after a prompt. Times are in tenths of a second.
+#[derive(Debug)]
+struct PasteObservation {
+    packet_count: u64,
+    /// When a packet was sent after 1 s without one.
+    send_times: Vec<u32>,
+    /// When the job that waited for the prompt ended.
+    job_end_time: u32,
+    shared_keys: Vec<BlockKey>,
+}
+
+/// Box 1 holds the template "guess", and gets a prompt with the house text and the unmarked text `name`.
+fn observe_paste(name: &str, cache_budget_bytes: u64) -> (Answer, PasteObservation) {
+    let name = name.to_owned();
+    run_simulation(async move {
+        let settings = Settings {
+            cache_budget_bytes,
+            ..Settings::with_realistic_engine()
+        };
+        let mesh = TestMesh::start(3, settings).await;
+        let house = create_text("house", 300);
+        mesh.publish_template("house", &house).await;
+        sleep_seconds(60).await;
+        let guess = house.clone() + &create_text("guess", 900);
+        mesh.ask(0, create_marked_request(&guess)).await;
+        sleep_seconds(3600).await;
+        mesh.network.take_counters();
+
+        let request = create_request(&(house + &create_text(&name, 900)), 0);
+        let observe = async {
+            sleep_seconds(1).await;
+            mesh.publish_template("other", &create_text("other", 100))
+                .await;
+            let get_compute_s = || mesh.nodes[1].get_status().background_compute_s;
+            let (mut compute_s, mut job_end_time) = (get_compute_s(), 0);
+            let (mut packet_count, mut send_times, mut last_time) = (0, Vec::new(), 0);
+            for time in 0..1200 {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                let count = mesh.network.take_counters().count_packets();
+                packet_count += count;
+                if count > 0 && time > std::mem::replace(&mut last_time, time) + 10 {
+                    send_times.push(time);
+                }
+                if std::mem::replace(&mut compute_s, get_compute_s()) < compute_s {
+                    job_end_time = time;
+                }
+            }
+            let mut blocks = mesh.nodes[1].store().list_blocks();
+            blocks.retain(|block| block.id.scope == Scope::Shared);
+            PasteObservation {
+                packet_count,
+                send_times,
+                job_end_time,
+                shared_keys: blocks.iter().map(|block| block.id.key).collect(),
+            }
+        };
+        futures::join!(mesh.ask(1, request), observe)
+    })
+}
+
+/// Other boxes see when a prompt ends: from the report of a use, a delta, or the job that follows.
+/// In the small cache, the prompt's private blocks compete with shared ones.
 #[test]
-fn private_prompt_takes_no_less_time_after_a_matching_background_job() {
-    run_simulation(async {
-        let mesh = TestMesh::start(3, Settings::default()).await;
-        let guess = create_text("secret", 900);
-        advertise_as_trending(&mesh, guess.clone());
-        sleep_seconds(120).await;
-        let matching = mesh.ask(1, create_request(&guess, 0)).await;
-        let other = mesh
-            .ask(2, create_request(&create_text("other", 900), 0))
-            .await;
+fn pasted_text_uses_held_blocks_and_other_boxes_observe_no_difference() {
+    for cache_budget_bytes in [100_000_000, 7_000_000] {
+        let (slow_answer, expected) = observe_paste("other", cache_budget_bytes);
+        let (fast_answer, actual) = observe_paste("guess", cache_budget_bytes);
         assert!(
-            other.ttft_s > 20.0 && (matching.ttft_s - other.ttft_s).abs() < 0.1,
-            "{matching:?} and {other:?}"
+            slow_answer.ttft_s > 20.0 && fast_answer.ttft_s < 2.0,
+            "{slow_answer:?} and {fast_answer:?}"
         );
-    });
+        let is_close = |left: &u32, right: &u32| left.abs_diff(*right) <= 1;
+        assert!(
+            expected.job_end_time > 200
+                && is_close(&actual.job_end_time, &expected.job_end_time)
+                && actual.packet_count == expected.packet_count
+                && actual.send_times.len() == expected.send_times.len()
+                && std::iter::zip(&actual.send_times, &expected.send_times)
+                    .all(|(left, right)| is_close(left, right))
+                && actual.shared_keys == expected.shared_keys,
+            "{actual:?} and {expected:?}"
+        );
+    }
 }
 
 struct Observation {
@@ -132,7 +201,7 @@ fn observe_house_edit(rebuilds_prefixes: bool) -> Observation {
             if time == 700 {
                 mesh.network.take_counters();
             }
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
             save_times.resize(mesh.nodes[1].get_status().shared_block_count, time);
         }
         Observation {

@@ -46,6 +46,7 @@ pub struct Generation {
     pub format: OutputFormat,
     pub tool_choice: ToolChoice,
     pub allows_parallel_calls: bool,
+    pub is_streamed: bool,
     pub wait_timer: WaitTimer,
 }
 
@@ -157,6 +158,7 @@ impl Server {
             format,
             tool_choice,
             allows_parallel_calls,
+            is_streamed,
             wait_timer,
         } = generation;
         let mut shared_prefix_bytes = parse_shared_prefix(headers, &prompt)?;
@@ -205,6 +207,7 @@ impl Server {
             shared_prefix_bytes,
             sampling,
             max_tokens,
+            is_streamed,
         })?;
         Ok(Answer::new(
             completion,

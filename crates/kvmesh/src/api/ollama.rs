@@ -266,16 +266,18 @@ async fn answer_prompt(
             )));
         }
     };
+    let is_streamed = fields.stream != Some(false);
     let generation = Generation {
         prompt,
         options: fields.options.unwrap_or_default(),
         format,
         tool_choice: ToolChoice::Auto,
         allows_parallel_calls: true,
+        is_streamed,
         wait_timer,
     };
     let answer = server.start_answer(&model, headers, generation)?;
-    if fields.stream != Some(false) {
+    if is_streamed {
         return Ok(stream_answer(answer, renderer));
     }
     let answer = answer.collect().await?;

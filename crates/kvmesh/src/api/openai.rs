@@ -205,6 +205,7 @@ async fn answer_prompt(
                 .parallel_tool_calls
                 .unwrap_or(tool_choice == ToolChoice::Auto),
             tool_choice,
+            is_streamed: fields.stream == Some(true),
             wait_timer,
         },
     )?;

@@ -90,8 +90,14 @@ fn deleted_truncated_or_corrupt_block_file_is_a_miss() {
         },
     ];
     let text = create_text("rule", TEXT_TOKENS);
+    // A copy in memory would spare the prompt its flash reads.
+    let policy = Policy {
+        preloads_prefix: false,
+        keeps_decoded_blocks: false,
+        ..Policy::DEFAULT
+    };
     for damage_file in damage_functions {
-        let test_box = TestBox::start_default();
+        let test_box = TestBox::start_with(|test_box| test_box.config.lab.policy = Some(policy));
         test_box.check_answer(&text, "question", true);
         test_box.wait_until_saved(FULL_BLOCK_TOKENS);
         // Replaces the state that the engine still holds.
@@ -103,11 +109,10 @@ fn deleted_truncated_or_corrupt_block_file_is_a_miss() {
         {
             damage_file(path, std::fs::read(path).unwrap()).unwrap();
         }
+        let sources = test_box.check_answer(&text, "question", true);
         assert!(
-            test_box
-                .check_answer(&text, "question", true)
-                .computed_tokens
-                >= FULL_BLOCK_TOKENS - 1
+            sources.computed_tokens >= FULL_BLOCK_TOKENS - 1,
+            "{sources:?}"
         );
     }
 }

@@ -1,0 +1,111 @@
+//! Keeps the prefixes that the next prompt most likely has in the engine, or decoded beside it.
+
+use std::collections::BTreeMap;
+
+use kvmesh_core::Token;
+use kvmesh_core::key::{BlockId, BlockKey};
+use kvmesh_core::layout::{Layout, count_common_tokens};
+use kvmesh_engine::EngineError;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::{Conversation, Household, State};
+use crate::prefill::{Goal, Prefill};
+use crate::sequence::EngineSequence;
+
+impl State {
+    fn iter_open_conversations(&self) -> impl Iterator<Item = &Conversation> + Clone {
+        (self.conversations.iter()).filter(|conversation| conversation.is_open())
+    }
+
+    /// The prefixes that the next prompt may have, each with its relative likelihood.
+    fn list_candidates(&self) -> Vec<(&Layout, f64)> {
+        let mut candidates = Vec::new();
+        for entry in &self.prefixes.entries {
+            // Most text is never seen a second time.
+            let weight = entry.use_count * if entry.is_recurring { 1.0 } else { 0.5 };
+            let targets = (entry.targets.iter().flatten()).filter(|target| !target.is_staged);
+            candidates.extend(targets.map(|target| (&target.layout, weight)));
+        }
+        // A follow-up is taken to be half as likely as a new conversation, and likelier after a long
+        // answer than after a title or a tag.
+        let total_weight: f64 = candidates.iter().map(|(_, weight)| weight).sum();
+        let weight = total_weight.max(1.0) / 2.0;
+        let conversations = self.iter_open_conversations();
+        let total_bytes: usize = (conversations.clone())
+            .map(|conversation| conversation.answer_bytes)
+            .sum();
+        for conversation in conversations {
+            let share = conversation.answer_bytes as f64 / total_bytes as f64;
+            candidates.push((&conversation.next_turn.layout, weight * share));
+        }
+        candidates
+    }
+}
+
+impl Household {
+    /// Imports the cached prefix that is expected to save the next prompt the most tokens. Returns the
+    /// time at which that choice may change.
+    pub async fn preload_prefix(
+        &self,
+        sequence: &mut EngineSequence,
+        interrupt: &CancellationToken,
+    ) -> Result<Option<Instant>, EngineError> {
+        // Reading a prefix again costs far less than computing one again.
+        if !self.env.policy.preloads_prefix || sequence.has_uncached_state() {
+            return Ok(None);
+        }
+        let (layout, expiry) = self.select_prefix(sequence.get_reusable_tokens());
+        if let Some(layout) = layout {
+            Prefill::new(&self.prefiller, sequence, &layout, Goal::Prefix, interrupt)
+                .restore_prefix()
+                .await?;
+        }
+        Ok(expiry)
+    }
+
+    /// Returns the best cached prefix, unless `engine_tokens` are as good, and when that choice expires.
+    fn select_prefix(&self, engine_tokens: &[Token]) -> (Option<Layout>, Option<Instant>) {
+        let state = self.state.lock();
+        let candidates = state.list_candidates();
+        let estimate_saving = |tokens: &[Token]| -> f64 {
+            (candidates.iter())
+                .map(|(layout, weight)| {
+                    weight * count_common_tokens(layout.tokens(), tokens) as f64
+                })
+                .sum()
+        };
+        let mut best = (estimate_saving(engine_tokens), None);
+        for (layout, _) in &candidates {
+            let saving = estimate_saving(&layout.tokens()[..self.cache.find_cached_end(layout, 0)]);
+            if saving > best.0 {
+                best = (saving, Some(*layout));
+            }
+        }
+        let expiry = (state.iter_open_conversations())
+            .map(|conversation| conversation.follow_up_deadline)
+            .min();
+        (best.1.cloned(), expiry)
+    }
+
+    /// The cached blocks that the next prompt most likely needs, best first, with at most
+    /// `max_tokens`. A block is at least as likely as its children, and precedes them.
+    pub fn rank_blocks(&self, max_tokens: usize) -> Vec<BlockId> {
+        let mut weights = BTreeMap::<BlockKey, (BlockId, f64)>::new();
+        for (layout, weight) in self.state.lock().list_candidates() {
+            for id in self.cache.iter_cached_blocks(layout, 0) {
+                weights.entry(id.key).or_insert((id, 0.0)).1 += weight;
+            }
+        }
+        let mut blocks = Vec::from_iter(weights.into_values());
+        blocks.sort_by(|(left, left_weight), (right, right_weight)| {
+            (right_weight.total_cmp(left_weight)).then(left.index.cmp(&right.index))
+        });
+        let mut token_count = 0;
+        let fits = |id: &BlockId| {
+            token_count += usize::from(id.token_count);
+            token_count <= max_tokens
+        };
+        (blocks.into_iter().map(|(id, _)| id).take_while(fits)).collect()
+    }
+}
