@@ -10,6 +10,7 @@ import math
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from machines.recorder import ID_LENGTH, Recorder, create_parser
@@ -38,6 +39,17 @@ def publish_template(recorder: Recorder, url: str, name: str, text: str) -> bool
     is_confirmed = submit_change(recorder, url, "publication", name, "template", "publish", path)
     path.unlink()
     return is_confirmed
+
+
+def close_invitation(recorder: Recorder, url: str, invitation_path: Path, box_count: int) -> None:
+    """Wait until all boxes have joined. Their signatures count only afterwards."""
+    marker_path = recorder.args.output_directory / "invitation.closed"
+    while not marker_path.exists():
+        time.sleep(RETRY_INTERVAL_S)
+        with suppress(OSError):
+            has_all_boxes = len(recorder.run_kvmesh("members", "--url", url)) >= box_count
+            if has_all_boxes and submit_change(recorder, url, "closure", "", "invite", "--close", invitation_path):
+                marker_path.touch()
 
 
 def publish_workload_templates(recorder: Recorder, workload: WorkloadFile, url: str) -> None:
@@ -69,12 +81,15 @@ def main() -> None:
     parser.add_argument(
         "--urls", nargs="+", required=True, help="the boxes that take the changes in turn, by IP address"
     )
+    parser.add_argument("--invitation", type=Path, required=True, help="closed once all boxes have joined")
     parser.add_argument("--publication-interval-s", type=float, default=1.5)
     parser.add_argument("--revoke", type=int, nargs="*", default=[], metavar="INDEX", help="evenly spaced in time")
     parser.add_argument("--changes-from-s", type=float, default=0, help="when publications and revocations begin")
     args = parser.parse_args()
     recorder, workload = Recorder(args, "operator"), WorkloadFile(args.workload)
     start_s, urls = recorder.get_time_s(), itertools.cycle(args.urls)
+    box_count = len({*range(workload.scenario["nodes"]), *args.revoke})
+    close_invitation(recorder, args.urls[0], args.invitation, box_count)
     publish_workload_templates(recorder, workload, args.urls[0])
     schedule = build_schedule(
         args.changes_from_s, workload.scenario["duration_s"], args.publication_interval_s, args.revoke
