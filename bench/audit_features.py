@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one fixed fault scenario on six real processes, for promises that random faults rarely exercise.
+"""Runs one fixed fault scenario on real processes, for promises that random faults rarely exercise.
 
 Exits with 1 if a promise was violated, and with 2 if a check missed its planted violation.
 """
@@ -11,12 +11,14 @@ from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
 
-from audit import state_scenarios, template_scenarios
+from audit import reuse_scenarios, signer_scenarios, state_scenarios, template_scenarios
 from audit.answer_checks import check_exchanges
+from audit.catalog_checks import check_summaries
 from audit.checker import check_changes
 from audit.mesh import Mesh
 from audit.reference import compute_real_references
 from audit.scenario import Scenario
+from audit.trace_checks import check_traces, read_trace
 from harness.lab_mesh import BINARY_DIRECTORY
 
 SCENARIOS = {
@@ -28,6 +30,11 @@ SCENARIOS = {
     "unshare": state_scenarios.run_unshare_scenario,
     "encryption": state_scenarios.run_encryption_scenario,
     "preemption": state_scenarios.run_preemption_scenario,
+    "upgrade": signer_scenarios.run_upgrade_scenario,
+    "open-invitation": signer_scenarios.run_open_invitation_scenario,
+    "collusion": signer_scenarios.run_collusion_scenario,
+    "pasted": reuse_scenarios.run_pasted_text_scenario,
+    "copies": reuse_scenarios.run_copy_scenario,
 }
 
 
@@ -36,15 +43,24 @@ def main() -> int:
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--output-directory", type=Path, required=True, help="must not exist; receives record.json")
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
-    parser.add_argument("--model", type=Path, help="a GGUF file, only for preemption (default: the stand-in engine)")
+    parser.add_argument(
+        "--model", type=Path, help="a GGUF file, only for preemption and copies (default: the stand-in engine)"
+    )
+    parser.add_argument("--old-binary", type=Path, nargs=2, default=[], help="0.4.0 and 0.5.0, only for upgrade")
     parser.add_argument("--seed", type=int, default=1)
-    parser.set_defaults(nodes=6, old_binary=None)
+    parser.set_defaults(nodes=6)
     options = parser.parse_args()
-    if options.model and options.scenario != "preemption":
+    if options.model and options.scenario not in ("preemption", "copies"):
         parser.error(f"--model is not supported by the scenario {options.scenario}")
+    if bool(options.old_binary) != (options.scenario == "upgrade"):
+        parser.error("--old-binary is required by the scenario upgrade, and supported by no other")
+    if options.scenario == "copies":
+        options.nodes = 14
     options.output_directory.mkdir(parents=True)
     with ExitStack() as exit_stack:
-        scenario = Scenario(Mesh(options, exit_stack), options.seed)
+        open_count = options.nodes - 1 if options.scenario == "open-invitation" else 0
+        scenario = Scenario(Mesh(options, exit_stack, options.old_binary[:1], open_count), options.seed)
+        scenario.old_binaries = options.old_binary
         SCENARIOS[options.scenario](scenario)
     record, findings, planted_findings = scenario.record, scenario.findings, scenario.planted_findings
     if options.model:
@@ -53,6 +69,10 @@ def main() -> int:
     planted_promises = set(findings.trial_counts)
     check_exchanges(record, findings)
     check_changes(record, findings)
+    if options.scenario == "copies":
+        traces = [read_trace(directory) for directory in record.node_directories]
+        check_traces(record, traces, findings)
+        check_summaries(record, traces, findings)
     fetch_count = sum(exchange.usage.get("fetched_tokens", 0) > 0 for exchange in record.exchanges)
     print(f"{len(record.exchanges)} requests, {fetch_count} answers with fetched state")
     findings.print_results()

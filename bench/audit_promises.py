@@ -22,7 +22,7 @@ from audit.load import Load
 from audit.mesh import Mesh
 from audit.operator import Operator
 from audit.plants import list_undetected_violations
-from audit.record import Record
+from audit.record import DEFAULT_NEIGHBOR_COUNT, Record
 from audit.reference import compute_real_references
 from harness.lab_mesh import BINARY_DIRECTORY
 
@@ -35,10 +35,10 @@ def run_load_with_faults(options: argparse.Namespace, mesh: Mesh) -> None:
     operator = Operator(mesh, injector, create_rng("operator"))
     operator.publish_first_text()
     victims = create_rng("victims").sample(range(options.nodes), options.nodes)
-    started_at = time.time()
+    started_at, client_count = time.time(), options.clients or options.nodes
     deadline = started_at + options.duration_s
-    with ThreadPoolExecutor(options.nodes + 4) as pool:
-        tasks = [pool.submit(load.run_client, index, deadline) for index in range(options.nodes)]
+    with ThreadPoolExecutor(client_count + 4) as pool:
+        tasks = [pool.submit(load.run_client, index, deadline) for index in range(client_count)]
         for rng in map(create_rng, ("faults 0", "faults 1")):
             tasks.append(pool.submit(injector.run_node_faults, rng, victims, 6.0 if options.model else 0.5, deadline))
         if options.dishonest:
@@ -59,7 +59,7 @@ def run_load_with_faults(options: argparse.Namespace, mesh: Mesh) -> None:
 
 def record_run(options: argparse.Namespace) -> Record:
     with ExitStack() as exit_stack:
-        mesh = Mesh(options, exit_stack)
+        mesh = Mesh(options, exit_stack, [*options.old_binary, options.binary_directory / "kvmesh"])
         run_load_with_faults(options, mesh)
     if options.model:
         compute_real_references(options, mesh.record)
@@ -87,10 +87,18 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output-directory", type=Path, required=True, help="must not exist; receives record.json")
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
-    parser.add_argument("--old-binary", type=Path, help="an earlier release, which every other node runs at first")
+    parser.add_argument(
+        "--old-binary",
+        type=Path,
+        nargs="+",
+        default=[],
+        help="up to two earlier releases, oldest first, which some nodes run at first",
+    )
     parser.add_argument("--model", type=Path, help="a GGUF file (default: the stand-in engine)")
     parser.add_argument("--dishonest", action="store_true", help="one member signs and serves wrong state")
-    parser.add_argument("--nodes", type=int, choices=range(5, 25), metavar="5..24", default=12)
+    parser.add_argument("--nodes", type=int, choices=range(5, 101), metavar="5..100", default=12)
+    parser.add_argument("--neighbor-count", type=int, default=DEFAULT_NEIGHBOR_COUNT, help="of each node")
+    parser.add_argument("--clients", type=int, help="concurrent conversations (default: one per node)")
     parser.add_argument("--duration-s", type=float, default=120)
     parser.add_argument("--settle-s", type=float, default=CATALOG_LIMIT_S + 2, help="time without faults at the end")
     parser.add_argument("--seed", type=int, default=1)

@@ -1,10 +1,13 @@
 """Checks each node's copies of its neighbors' summaries."""
 
+from bisect import bisect_right
 from functools import cache
+from itertools import accumulate
+from operator import or_
 
 from audit.file_checks import get_block_key
 from audit.findings import Findings
-from audit.record import ERASING_ACTIONS, PACKET_LIFETIME_S, PARTITION_ACTIONS, STOPPING_ACTIONS, Record, Trace
+from audit.record import ERASING_ACTIONS, NEVER, PACKET_LIFETIME_S, PARTITION_ACTIONS, STOPPING_ACTIONS, Record, Trace
 from audit.stand_in import mix_hash
 
 CATALOG_LIMIT_S = 30.0
@@ -37,6 +40,48 @@ def list_outages(record: Record, nodes: set[int]) -> list[tuple[float, float]]:
         if fault.action in PARTITION_ACTIONS and len(nodes.intersection(fault.nodes)) == 1
     ]
     return sorted(outages)
+
+
+def list_unlinked_periods(trace: Trace, neighbor_id: str) -> list[tuple[float, float]]:
+    """Return the periods in which the node of trace did not list neighbor_id."""
+    periods: list[tuple[float, float]] = []
+    unlinked_at: float | None = 0.0
+    for event in trace:
+        if event["event"] != "neighbors_changed":
+            continue
+        if neighbor_id not in event["neighbors"]:
+            unlinked_at = event["unix_time_s"] if unlinked_at is None else unlinked_at
+        elif unlinked_at is not None:
+            periods.append((unlinked_at, event["unix_time_s"]))
+            unlinked_at = None
+    return periods if unlinked_at is None else [*periods, (unlinked_at, NEVER)]
+
+
+def check_neighbors(record: Record, traces: list[Trace], findings: Findings) -> None:
+    """A large mesh has catalog deadlines only between neighbors, so each member must end with enough mutual ones."""
+    neighbor_ids = {
+        node_id: next(event["neighbors"] for event in reversed(trace) if event["event"] == "neighbors_changed")
+        for node_id, trace in zip(record.node_ids, traces, strict=True)
+    }
+    for node, node_id in enumerate(record.node_ids):
+        count = sum(node_id in neighbor_ids[other_id] for other_id in neighbor_ids[node_id])
+        if node != record.revoked_node:
+            findings.add_trial("mutual_neighbors", count >= record.get_min_neighbor_count(), f"node {node}: {count}")
+
+
+class SavedKeys:
+    """The shared blocks that one node has ever saved, in the order of their first saves."""
+
+    def __init__(self, saves: list[tuple[float, str]]) -> None:
+        self.saves = sorted({key: (time, key) for time, key in sorted(saves, reverse=True)}.values())
+        # By the summary's size: the bits of each prefix of saves.
+        self.prefix_bits: dict[int, list[int]] = {}
+
+    def compute_allowed_bits(self, bit_count: int, time: float) -> int:
+        if bit_count not in self.prefix_bits:
+            key_bits = (compute_summary_bits(key, bit_count) for _, key in self.saves)
+            self.prefix_bits[bit_count] = list(accumulate(key_bits, or_, initial=0))
+        return self.prefix_bits[bit_count][bisect_right(self.saves, time, key=lambda save: save[0])]
 
 
 def compute_catalog_deadline(outages: list[tuple[float, float]], saved_at: float) -> float:
@@ -97,10 +142,9 @@ def compute_socket_drain_time(record: Record, node: int) -> float:
 
 
 def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> None:
-    """Each node's copy of a summary gains every saved shared block in time, and has no other bit.
-
-    An audit has at most 24 nodes, so all members are neighbors.
-    """
+    """Each neighbor's copy of a summary gains every shared block in time, and has no bit before its block is saved."""
+    if not record.is_fully_linked():
+        check_neighbors(record, traces, findings)
     for holder, holder_trace in enumerate(traces):
         saves = [
             (event["unix_time_s"], event["id"]["key"])
@@ -114,12 +158,13 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
             if fault.node == holder and fault.action in ("corrupt", "delete")
         }
         # A kill can fall between a save and its report.
-        shared_keys = {key for _, key in saves} | {
-            get_block_key(name)
+        unreported_saves = [
+            (fault.started_at, get_block_key(name))
             for fault in record.faults
             for name in fault.file_names
             if fault.node == holder and "-shared-" in name
-        }
+        ]
+        saved_keys = SavedKeys(saves + unreported_saves)
         for receiver in set(range(len(traces))) - {holder}:
             name = f"node {receiver}'s copy of node {holder}'s summary"
             summaries = [
@@ -128,9 +173,8 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
                 if event["event"] == "summary_updated" and event["neighbor"] == record.node_ids[holder]
             ]
             for updated_at, summary in summaries:
-                other_bits = int.from_bytes(summary, "little")
-                for key in shared_keys:
-                    other_bits &= ~compute_summary_bits(key, 8 * len(summary))
+                allowed_bits = saved_keys.compute_allowed_bits(8 * len(summary), updated_at)
+                other_bits = int.from_bytes(summary, "little") & ~allowed_bits
                 findings.add_trial("summary_bits", not other_bits, f"{name} at {updated_at}")
             if receiver == record.revoked_node:
                 late_times = [
@@ -151,6 +195,10 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
             if record.revoked_node in (holder, receiver):
                 continue
             outages = list_outages(record, {holder, receiver})
+            if not record.is_fully_linked():
+                outages += list_unlinked_periods(holder_trace, record.node_ids[receiver])
+                outages += list_unlinked_periods(traces[receiver], record.node_ids[holder])
+                outages.sort()
             for saved_at, key in saves:
                 deadline = compute_catalog_deadline(outages, saved_at)
                 is_removed = (

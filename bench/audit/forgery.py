@@ -44,7 +44,9 @@ def forge_block(content: bytes, key: SigningKey) -> bytes:
         offset, start = digest_offset + KEY_BYTES, end
     signature = key.sign(blake3(SIGNATURE_CONTEXT + header).digest()).signature
     header += bytes(key.verify_key) + bytes([len(signature)]) + signature
-    header += LOCAL_PROVENANCE + blake3(LOCAL_PROVENANCE).digest()
+    # Releases up to 0.4.0 wrote format version 1, which has no provenance.
+    if content[4] > 1:
+        header += LOCAL_PROVENANCE + blake3(LOCAL_PROVENANCE).digest()
     return content[: PREFIX_BYTES - 2] + len(header).to_bytes(2, "little") + header + payload
 
 

@@ -5,6 +5,7 @@ import json
 import shutil
 import socket
 import subprocess
+from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -13,7 +14,7 @@ from harness.lab_mesh import parse_metrics, read_url, run_process, wait_until
 
 from audit.memory_scan import MemoryScanner, build_library
 from audit.packet_checks import CALLS_FILE_NAME
-from audit.record import Record
+from audit.record import DEFAULT_NEIGHBOR_COUNT, Record
 from audit.relay import Relay
 
 SOCKET_CALLS = "connect,sendto,sendmsg,sendmmsg,setsockopt"
@@ -66,41 +67,62 @@ class Node:
 
 
 class Mesh:
-    def __init__(self, options: argparse.Namespace, exit_stack: ExitStack) -> None:
+    def __init__(
+        self, options: argparse.Namespace, exit_stack: ExitStack, binaries: Sequence[Path] = (), open_count: int = 0
+    ) -> None:
+        """The nodes run binaries in turn. The last open_count nodes join with an invitation that stays open."""
         directory: Path = options.output_directory.absolute()
         self.binary: Path = options.binary_directory / "kvmesh"
-        self.key_path, invitation_path = directory / "operator.key", directory / "invitation"
+        self.binaries = list(binaries or [self.binary])
+        self.neighbor_count: int = getattr(options, "neighbor_count", DEFAULT_NEIGHBOR_COUNT)
+        self.key_path, self.open_invitation_path = directory / "operator.key", directory / "open-invitation"
+        invitation_path = directory / "invitation"
         node_ips = [f"127.78.0.{index + 1}" for index in range(options.nodes)]
         mesh_port, http_port = (reserve_port(exit_stack, kind) for kind in (socket.SOCK_DGRAM, socket.SOCK_STREAM))
         self.relay = Relay(node_ips, mesh_port, 100 if options.model else 50, directory / "packets.bin")
         self.relay.start_process(exit_stack)
         run_kvmesh(self.binary, "init", "--operator-key", self.key_path)
         join_options = [f"--join-address={ip}:{mesh_port}" for ip in node_ips[:2]]
-        run_kvmesh(self.binary, "invite", invitation_path, "--operator-key", self.key_path, *join_options)
+        for path in (invitation_path, self.open_invitation_path):
+            run_kvmesh(self.binary, "invite", path, "--operator-key", self.key_path, *join_options)
         # Small enough to cause evictions.
         self.cache_budget_bytes = 150_000_000 if options.model else 40_000_000
         build_library(directory)
         self.nodes = []
         for index, ip in enumerate(node_ips):
-            binary = options.old_binary if options.old_binary and index % 2 == 0 else self.binary
+            binary = self.binaries[index % len(self.binaries)]
             is_traced = index == TRACED_NODE and shutil.which("strace") is not None
             node = Node(directory / f"node-{index}", f"http://{ip}:{http_port}", binary, is_traced, exit_stack)
             self.write_config(node, f"{ip}:{mesh_port}", options.model)
             arguments = ("--config", node.config_path, "--label", index, "--keep-invitation")
-            run_kvmesh(binary, "join", invitation_path, *arguments)
+            is_open = index >= options.nodes - open_count
+            run_kvmesh(binary, "join", self.open_invitation_path if is_open else invitation_path, *arguments)
             node.start_process()
             self.nodes.append(node)
-        wait_until(
-            lambda: all(node.count_reachable_neighbors() == len(node_ips) - 1 for node in self.nodes),
-            "all nodes are neighbors",
-        )
-        closure_options = ("--operator-key", self.key_path, "--url", self.nodes[0].url, "--yes")
-        run_kvmesh(self.binary, "invite", "--close", invitation_path, *closure_options)
         node_ids = [(node.get_status() or {})["membership"]["id"] for node in self.nodes]
         directories = [node.directory for node in self.nodes]
         self.record = Record(
             directories, node_ids, node_ips, self.relay.capture_path, not options.model, self.cache_budget_bytes
         )
+        self.record.neighbor_count = self.neighbor_count
+        wait_until(lambda: all(map(self.has_joined, self.nodes)), "all nodes have their members and neighbors")
+        self.close_invitation(invitation_path)
+
+    def has_joined(self, node: Node) -> bool:
+        has_all_members = (node.get_status() or {})["membership"]["member_count"] == len(self.nodes)
+        return has_all_members and node.count_reachable_neighbors() >= self.record.get_min_neighbor_count()
+
+    def close_invitation(self, path: Path) -> None:
+        # The last node of a cycle of binaries runs the newest one.
+        url = self.nodes[len(self.binaries) - 1].url
+        run_kvmesh(self.binary, "invite", "--close", path, "--operator-key", self.key_path, "--url", url, "--yes")
+
+    def upgrade_oldest_binary(self) -> None:
+        """Takes effect at each node's next start."""
+        oldest_binary = self.binaries.pop(0) if self.binaries else None
+        for node in self.nodes:
+            if node.binary == oldest_binary:
+                node.binary = self.binary
 
     def write_config(self, node: Node, mesh_address: str, model_path: Path | None) -> None:
         settings: dict[str, object] = {
@@ -108,6 +130,7 @@ class Mesh:
             "cache.budget_bytes": self.cache_budget_bytes,
             "http.listen_address": node.url.removeprefix("http://"),
             "mesh.listen_address": mesh_address,
+            "mesh.neighbor_count": self.neighbor_count,
             "lab.relay_port": self.relay.port,
             "lab.trace_file": str(node.directory / "trace.jsonl"),
         }

@@ -26,7 +26,7 @@ EDIT_PERIOD_S = 40.0
 
 class Operator:
     def __init__(self, mesh: Mesh, injector: FaultInjector, rng: random.Random) -> None:
-        self.binary, self.record, self.nodes = mesh.binary, mesh.record, mesh.nodes
+        self.mesh, self.binary, self.record, self.nodes = mesh, mesh.binary, mesh.record, mesh.nodes
         self.injector, self.rng = injector, rng
         # Each path stands for one computer, because the files beside a key record what was signed with it.
         self.key_path, self.other_key_path = mesh.key_path, mesh.key_path.with_stem("other-computer")
@@ -152,14 +152,13 @@ class Operator:
     def kill_mesh_after_change(self) -> None:
         """Kill every node as soon as a change is confirmed, and wipe two of the nodes that have it.
 
-        Nodes that ran `--old-binary` restart with the current one.
+        Nodes that ran the oldest remaining `--old-binary` restart with the current one.
         """
         with ExitStack() as exit_stack:
             for lock in (self.injector.link_lock, *self.injector.locks):
                 exit_stack.enter_context(lock)
             change = self.publish_notice()
-            for node in self.nodes:
-                node.binary = self.binary
+            self.mesh.upgrade_oldest_binary()
             self.injector.kill_mesh([change.node, *(set(change.copy_nodes or []) - {change.node})][:2])
             self.observe_state("change_survives")
 

@@ -65,6 +65,8 @@ def plant_in_files(record: Record) -> None:
     for directory in directories:
         with (directory / "trace.jsonl").open("a") as trace:
             trace.writelines(json.dumps({"unix_time_s": PLANTED_AT, **event}) + "\n" for event in events)
+    with (directories[1] / "trace.jsonl").open("a") as trace:
+        trace.write(json.dumps({"unix_time_s": PLANTED_AT, "event": "neighbors_changed", "neighbors": []}) + "\n")
 
 
 def plant_violations(original: Record) -> Record:

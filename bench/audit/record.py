@@ -15,6 +15,8 @@ PARTITION_ACTIONS = {"partition", "block_sending", "block_receiving"}
 ERASING_ACTIONS = {"wipe", "restore"}
 STOPPING_ACTIONS = {"kill", "terminate", "forge", *ERASING_ACTIONS}
 
+DEFAULT_NEIGHBOR_COUNT = 24
+
 NEVER = 1e20
 # The relay delays a packet by at most 0.25 s. The rest is for the receiver's scheduling.
 PACKET_LIFETIME_S = 1.0
@@ -106,6 +108,7 @@ class Record:
     capture_path: Path
     is_stand_in: bool
     cache_budget_bytes: int
+    neighbor_count: int = DEFAULT_NEIGHBOR_COUNT
     published_texts: list[str] = field(default_factory=list)
     notice_texts: list[str] = field(default_factory=list)
     exchanges: list[Exchange] = field(default_factory=list)
@@ -129,6 +132,12 @@ class Record:
     ended_at: float = 0.0
     # A real model's answer and prompt length, by `format_reference_key`.
     references: dict[str, tuple[str, int]] = field(default_factory=dict)
+
+    def is_fully_linked(self) -> bool:
+        return len(self.node_ids) <= self.neighbor_count
+
+    def get_min_neighbor_count(self) -> int:
+        return len(self.node_ids) - 1 if self.is_fully_linked() else self.neighbor_count // 2
 
     def has_fault(self, node: int, actions: set[str], started_at: float, ended_at: float) -> bool:
         return any(

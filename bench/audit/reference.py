@@ -12,6 +12,8 @@ from harness.lab_mesh import run_process, send_chat, wait_for_endpoint
 from audit.answer_checks import format_reference_key
 from audit.record import Record
 
+MAX_PROCESS_COUNT = 6
+
 
 def compute_real_reference(options: argparse.Namespace, key: str) -> tuple[str, int]:
     """Answer in a new process with an empty data directory."""
@@ -39,5 +41,5 @@ def compute_real_references(options: argparse.Namespace, record: Record) -> None
             for messages in exchange.variants
         }
     )
-    with ThreadPoolExecutor(options.nodes) as pool:
+    with ThreadPoolExecutor(MAX_PROCESS_COUNT) as pool:
         record.references = dict(zip(keys, pool.map(partial(compute_real_reference, options), keys), strict=True))

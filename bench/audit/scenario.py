@@ -1,9 +1,11 @@
 """The steps that the scenarios of `audit_features.py` share."""
 
+import json
 import random
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from audit.client import send_request
 from audit.faults import FaultInjector
@@ -12,6 +14,17 @@ from audit.mesh import Mesh
 from audit.operator import SPREAD_LIMIT_S, Operator
 from audit.record import Exchange, Messages
 from audit.relay import BASE_LOSS
+from audit.stand_in import run_stand_in
+
+# With these, only a verifier computes a copy, so the other nodes must fetch.
+POLICY_WITHOUT_COPIES: dict[str, object] = {
+    "fetch_mode": "Overlapped",
+    # Only 0.4.0 has this key.
+    "audits": True,
+    **dict.fromkeys(["uses_peers", "uses_partial_blocks", "uses_rendezvous", "evicts_by_value", "attests"], True),
+    **dict.fromkeys(["precomputes_published", "replicates", "preempts", "rebuilds_prefixes"], False),
+    **dict.fromkeys(["prepares_next_turn", "preloads_prefix", "keeps_decoded_blocks"], False),
+}
 
 
 def create_messages(system_text: str, question: str = "Which rule applies?") -> Messages:
@@ -22,6 +35,7 @@ class Scenario:
     def __init__(self, mesh: Mesh, seed: int) -> None:
         self.mesh, self.nodes, self.record, self.rng = mesh, mesh.nodes, mesh.record, random.Random(seed)
         self.indices = list(range(len(self.nodes)))
+        self.old_binaries: list[Path] = []
         self.injector = FaultInjector(mesh)
         self.operator = Operator(mesh, self.injector, self.rng)
         # planted_findings has the trials in which the scenario itself breaks the promise.
@@ -63,6 +77,21 @@ class Scenario:
         self.record.exchanges.append(exchange)
         send_request(self.nodes[index].url, model, messages, marked_bytes, None, exchange)
         return exchange
+
+    def send_unrecorded_prompt(
+        self, index: int, messages: Messages, is_marked: bool = False
+    ) -> tuple[bool, dict[str, int]]:
+        """Return whether the answer is correct, and its usage."""
+        exchange = self.send_prompt(index, messages, is_marked)
+        self.record.exchanges.remove(exchange)
+        return exchange.text == run_stand_in(messages, exchange.max_tokens)[0], exchange.usage
+
+    def write_policy(self, indices: list[int], policy: dict[str, object]) -> None:
+        """Takes effect at each node's next start. An empty policy is the default one."""
+        for path in (self.nodes[index].config_path for index in indices):
+            lines = [line for line in path.read_text().splitlines() if not line.startswith("lab.policy.")]
+            lines += [f"lab.policy.{key} = {json.dumps(value)}" for key, value in policy.items()]
+            path.write_text("\n".join(lines))
 
     def restart_node(self, index: int, action: str) -> None:
         self.injector.start_node(self.injector.stop_node(index, action))

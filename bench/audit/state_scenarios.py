@@ -1,6 +1,5 @@
 """Scenarios for shared and private state. Each includes a planted violation."""
 
-import json
 import os
 import random
 import shutil
@@ -17,27 +16,13 @@ from audit.forgery import forge_shared_blocks
 from audit.load import create_text
 from audit.mesh import run_kvmesh
 from audit.record import CANARY
-from audit.scenario import Scenario, create_messages
-from audit.stand_in import compute_template_seeds, run_stand_in
+from audit.scenario import POLICY_WITHOUT_COPIES, Scenario, create_messages
+from audit.stand_in import compute_template_seeds
 from audit.trace_checks import read_trace
 
 # An origin asks three verifiers in turn.
 ATTESTATION_TIMEOUT_S = 90.0
 SAVE_DELAY_S = 3.0
-POLICY_WITHOUT_COPIES = """
-[lab.policy]
-fetch_mode = "Overlapped"
-uses_peers = true
-uses_partial_blocks = true
-uses_rendezvous = true
-evicts_by_value = true
-precomputes_published = false
-replicates = false
-preempts = false
-rebuilds_prefixes = false
-prepares_next_turn = false
-preloads_prefix = false
-"""
 
 
 def list_files_containing(directory: Path, pattern: str, content: bytes) -> list[str]:
@@ -56,15 +41,20 @@ def compute_state_sample(text: str) -> bytes:
 
 
 def run_verifier_scenario(scenario: Scenario) -> None:
-    """Two of the five possible verifiers fail. Each of the other three must still hold or fetch every text."""
+    """Two of the five possible verifiers fail. One node without state must then fetch every text, which shows that it
+    has two signatures. The other two must hold or fetch it.
+    """
     origin, *others = scenario.rng.sample(scenario.indices, len(scenario.indices))
     *texts, planted_text = (create_text(scenario.rng, 700) for _ in range(9))
 
     def request_text(index: int, text: str) -> None:
         usage = scenario.send_prompt(index, create_messages(text), is_marked=True).usage
-        is_reused = usage["fetched_tokens"] > 0 or usage["local_tokens"] >= 256
+        is_reused = usage["fetched_tokens"] > 0 or (index != others[2] and usage["local_tokens"] >= 256)
         scenario.add_trial("verifier_failover", text == planted_text, is_reused, f"node {index}: {usage}")
 
+    with scenario.stop_nodes(scenario.indices):
+        scenario.write_policy(others[2:3], POLICY_WITHOUT_COPIES)
+    time.sleep(SAVE_DELAY_S)
     with scenario.partition_nodes(others[:1]):
         for text in texts[:4]:
             scenario.send_prompt(origin, create_messages(text), is_marked=True)
@@ -72,6 +62,9 @@ def run_verifier_scenario(scenario: Scenario) -> None:
             for text in texts[4:]:
                 scenario.send_prompt(origin, create_messages(text), is_marked=True)
             time.sleep(ATTESTATION_TIMEOUT_S)
+            with scenario.stop_nodes(others[2:3]):
+                shutil.rmtree(scenario.nodes[others[2]].data_directory / "blocks", ignore_errors=True)
+            time.sleep(CATALOG_LIMIT_S / 2)
             for index, text in product(others[2:], texts):
                 request_text(index, text)
     with scenario.partition_nodes([origin]):
@@ -85,12 +78,11 @@ def run_forgery_scenario(scenario: Scenario) -> None:
     The planted violation is a round in which no node requires signatures.
     """
     dishonest, others = scenario.nodes[0], scenario.indices[1:]
-    configs = [node.config_path.read_text() + POLICY_WITHOUT_COPIES for node in scenario.nodes]
     for case in ("after_signing", "before_signing", "planted"):
         is_planted, texts = case == "planted", [create_text(scenario.rng, 700) for _ in others]
         with scenario.stop_nodes(scenario.indices):
-            for node, config in zip(scenario.nodes, configs, strict=True):
-                node.config_path.write_text(f"{config}attests = {json.dumps(not is_planted)}\n")
+            scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES | {"attests": not is_planted})
+            for node in scenario.nodes:
                 (node.data_directory / "state/blocklist").unlink(missing_ok=True)
                 shutil.rmtree(node.data_directory / "blocks", ignore_errors=True)
         time.sleep(SAVE_DELAY_S)
@@ -117,9 +109,7 @@ def run_forgery_scenario(scenario: Scenario) -> None:
 
 def request_marked_text(scenario: Scenario, index: int, text: str) -> tuple[bool, dict[str, int]]:
     """Return whether the answer is correct, and its usage. The exchange is not recorded."""
-    exchange = scenario.send_prompt(index, create_messages(text), is_marked=True)
-    scenario.record.exchanges.remove(exchange)
-    return exchange.text == run_stand_in(exchange.variants[0], exchange.max_tokens)[0], exchange.usage
+    return scenario.send_unrecorded_prompt(index, create_messages(text), is_marked=True)
 
 
 def run_unshare_scenario(scenario: Scenario) -> None:

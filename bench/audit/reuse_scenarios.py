@@ -1,0 +1,85 @@
+"""Scenarios for state that a node holds without a prompt that marked it."""
+
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from audit.catalog_checks import CATALOG_LIMIT_S
+from audit.load import create_text
+from audit.scenario import POLICY_WITHOUT_COPIES, Scenario, create_messages
+from audit.state_scenarios import SAVE_DELAY_S
+from audit.trace_checks import read_trace
+
+# Longer than a prompt's computation and the delta that would follow it.
+OBSERVATION_S = 8.0
+
+
+def count_observed_events(scenario: Scenario, index: int) -> int:
+    """Count the lookups and summaries of the node at index that the others have received."""
+    node_id = scenario.record.node_ids[index]
+    events = (event for node in scenario.nodes for event in read_trace(node.directory))
+    return sum(node_id in (event.get("requester"), event.get("neighbor")) for event in events)
+
+
+def run_pasted_text_scenario(scenario: Scenario) -> None:
+    """Node 0 gets unmarked prompts with texts that others hold, and of which it holds all, the front or nothing.
+
+    No other node may observe them. The planted violations are marked prompts.
+    """
+    with scenario.stop_nodes(scenario.indices):
+        scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES)
+    cases = {
+        case: [create_text(scenario.rng, 800) for _ in range(3)] for case in ("all", "front", "nothing", "planted")
+    }
+    with scenario.stop_nodes([0]):
+        for index, texts in enumerate(cases.values(), 1):
+            for text in texts:
+                scenario.send_prompt(index, create_messages(text), is_marked=True)
+        time.sleep(CATALOG_LIMIT_S)
+    for text in [*cases["all"], *(text.rsplit(" ", 400)[0] for text in cases["front"])]:
+        scenario.send_prompt(0, create_messages(text), is_marked=True)
+    time.sleep(2 * CATALOG_LIMIT_S)
+    sent_packet_counts = scenario.mesh.relay.sent_packet_counts
+    for case, texts in cases.items():
+        is_planted, packet_counts = case == "planted", []
+        for text in texts:
+            event_count, packet_count = count_observed_events(scenario, 0), sent_packet_counts[0]
+            usage = scenario.send_prompt(0, create_messages(text), is_marked=is_planted).usage
+            time.sleep(OBSERVATION_S)
+            is_unobserved = count_observed_events(scenario, 0) == event_count and usage["fetched_tokens"] == 0
+            scenario.add_trial("pasted_text_unobserved", is_planted, is_unobserved, f"{case}: {usage}")
+            packet_counts.append(sent_packet_counts[0] - packet_count)
+            print(f"{case}: {usage['local_tokens']} local tokens, {packet_counts[-1]} packets")
+        # An idle node also sends a packet now and then, but not after every prompt.
+        scenario.add_trial("pasted_text_packets", is_planted, min(packet_counts) == 0, f"{case}: {packet_counts}")
+
+
+def run_copy_scenario(scenario: Scenario) -> None:
+    """New texts are used on one node after another, while their copies are computed, staged and saved in groups.
+
+    Nodes are killed throughout. Each node also alternates between its texts, marked and pasted, so that it restores
+    them from every tier. The checks are those of `audit_promises.py`, which has their planted violations.
+    """
+    word_count, gap_s = (800, 4.0) if scenario.record.is_stand_in else (300, 7.0)
+    deadline = time.time() + 200
+
+    def run_client(seed: float) -> None:
+        rng = random.Random(seed)
+        while time.time() < deadline:
+            texts, indices = [create_text(rng, word_count) for _ in range(2)], rng.sample(scenario.indices, 7)
+            for index in indices:
+                for text, is_marked in [(texts[0], True), (texts[1], True), (texts[0], rng.random() < 0.5)]:
+                    if time.time() < deadline:
+                        scenario.send_prompt(index, create_messages(text), is_marked, max_tokens=12)
+                        time.sleep(rng.uniform(0, gap_s))
+
+    with ThreadPoolExecutor(4) as pool:
+        tasks = [pool.submit(run_client, scenario.rng.random()) for _ in range(4)]
+        while time.time() < deadline:
+            time.sleep(2 * SAVE_DELAY_S)
+            scenario.restart_node(scenario.rng.choice(scenario.indices), "kill")
+        for task in tasks:
+            task.result()
+    scenario.record.ended_at = time.time()
+    for index in scenario.indices:
+        scenario.injector.stop_node(index, "kill")

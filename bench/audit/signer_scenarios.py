@@ -1,0 +1,138 @@
+"""Scenarios for state whose signers must not count. Each includes a planted violation."""
+
+import shutil
+import time
+
+from audit.catalog_checks import CATALOG_LIMIT_S
+from audit.file_checks import list_block_files
+from audit.forgery import forge_shared_blocks
+from audit.load import create_text
+from audit.scenario import POLICY_WITHOUT_COPIES, Scenario, create_messages
+from audit.state_scenarios import SAVE_DELAY_S, request_marked_text
+
+
+def request_extensions(scenario: Scenario, index: int, text: str, suffix: str) -> list[tuple[bool, dict[str, int]]]:
+    """Request text alone, and with a marked and a private suffix, whose blocks depend on its state."""
+    cases = [(text, True), (f"{text} marked {suffix}", True), (f"{text} private {suffix}", False)]
+    return [scenario.send_unrecorded_prompt(index, create_messages(text), is_marked) for text, is_marked in cases]
+
+
+def run_upgrade_scenario(scenario: Scenario) -> None:
+    """Node 0 publishes and forges under 0.4.0, and nodes 1 to 4 fetch its state.
+
+    Nodes 1 and 2 then upgrade directly, and 3 and 4 through 0.5.0, where they save further blocks. Node 5 has no
+    state, and upgrades while the others could still sign theirs. The planted violations are the old releases' answers.
+    """
+    (oldest_binary, previous_binary), operator = scenario.old_binaries, scenario.operator
+    texts = [create_text(scenario.rng, 1100) for _ in range(3)]
+    suffixes = [create_text(scenario.rng, 300) for _ in range(2)]
+
+    def request_texts(index: int, suffix: str, is_planted: bool) -> None:
+        results = [result for text in texts for result in request_extensions(scenario, index, text, suffix)]
+        for is_correct, usage in results:
+            scenario.add_trial("old_forgery_unused", is_planted, is_correct, f"node {index}: {usage}")
+        wrong_count = sum(not is_correct for is_correct, _ in results)
+        print(f"node {index} on {scenario.nodes[index].binary}: {wrong_count} wrong answers of {len(results)}")
+
+    def restart_with_binary(index: int, is_current: bool) -> None:
+        scenario.nodes[index].binary = scenario.mesh.binary if is_current else previous_binary
+        scenario.write_policy([index], {} if is_current and index % 2 else POLICY_WITHOUT_COPIES)
+        scenario.injector.start_node(stops.pop(index))
+
+    with scenario.stop_nodes(scenario.indices):
+        scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES)
+    for text in texts:
+        scenario.send_prompt(0, create_messages(text), is_marked=True)
+    time.sleep(SAVE_DELAY_S)
+    with scenario.stop_nodes([0], "terminate"):
+        forge_shared_blocks(scenario.nodes[0].directory, scenario.record.node_ids[0])
+        # 0.4.0 signs what its engine exports, so it must compute the later blocks from the forged first one.
+        for path in list_block_files(scenario.nodes[0].directory):
+            if "-shared-0-" not in path.name:
+                path.unlink()
+    operator.binary, operator.members = oldest_binary, [0]
+    for number, text in enumerate(texts):
+        operator.publish_text(f"house{number}", text)
+    time.sleep(CATALOG_LIMIT_S)
+    stops = {}
+    for index in (1, 2, 3, 4):
+        request_texts(index, suffixes[0], is_planted=True)
+        # Before the node is idle for long enough to recompute the state.
+        stops[index] = scenario.injector.stop_node(index, "terminate")
+    for index in (3, 4):
+        restart_with_binary(index, is_current=False)
+        request_texts(index, suffixes[1], is_planted=True)
+        if index == 3:
+            stops[index] = scenario.injector.stop_node(index, "terminate")
+    for index in (1, 2, 3, 5, 4):
+        if index not in stops:
+            stops[index] = scenario.injector.stop_node(index, "kill")
+        restart_with_binary(index, is_current=True)
+        for suffix in reversed(suffixes):
+            request_texts(index, suffix, is_planted=False)
+
+
+def run_open_invitation_scenario(scenario: Scenario) -> None:
+    """All nodes but node 0 hold an open invitation, so node 0 must fetch nothing that they signed.
+
+    The planted violation is a round after the invitation's closure.
+    """
+    with scenario.stop_nodes(scenario.indices):
+        scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES)
+    for is_planted in (False, True):
+        if is_planted:
+            time.sleep(SAVE_DELAY_S)
+            scenario.mesh.close_invitation(scenario.mesh.open_invitation_path)
+        texts = [create_text(scenario.rng, 700) for _ in scenario.indices[1:]]
+        with scenario.stop_nodes([0]):
+            for index, text in enumerate(texts, 1):
+                for origin in (index, index % len(texts) + 1):
+                    scenario.send_prompt(origin, create_messages(text), is_marked=True)
+            time.sleep(CATALOG_LIMIT_S)
+        time.sleep(2 * SAVE_DELAY_S)
+        for text in texts:
+            usage = scenario.send_prompt(0, create_messages(text), is_marked=True).usage
+            scenario.add_trial("open_signers_unused", is_planted, usage["fetched_tokens"] == 0, str(usage))
+
+
+def run_collusion_scenario(scenario: Scenario) -> None:
+    """Nodes 0 to 4 sign the same wrong state, which node 5 fetches, extends and uses until it is in every tier.
+
+    Its answers must be right as soon as the origin is revoked. The planted violations are those before.
+    """
+    *colluders, victim = scenario.indices
+    texts, suffix = [create_text(scenario.rng, 800) for _ in range(3)], create_text(scenario.rng, 300)
+
+    def request_texts(is_planted: bool) -> None:
+        results = [result for text in texts for result in request_extensions(scenario, victim, text, suffix)]
+        for is_correct, usage in results:
+            scenario.add_trial("revoked_signer_unused", is_planted, is_correct, str(usage))
+        print(f"{sum(not is_correct for is_correct, _ in results)} wrong answers of {len(results)}")
+
+    with scenario.stop_nodes([victim]):
+        with scenario.stop_nodes(colluders):
+            scenario.write_policy(colluders, POLICY_WITHOUT_COPIES)
+            idle_work = dict.fromkeys(["prepares_next_turn", "preloads_prefix", "keeps_decoded_blocks"], True)
+            scenario.write_policy([victim], POLICY_WITHOUT_COPIES | idle_work | {"preempts": True})
+        for index in colluders:
+            for text in texts:
+                request_marked_text(scenario, index, text)
+        time.sleep(CATALOG_LIMIT_S / 2)
+        with scenario.stop_nodes(colluders, "terminate"):
+            for index in colluders:
+                forge_shared_blocks(scenario.nodes[index].directory, scenario.record.node_ids[index])
+                shutil.rmtree(scenario.nodes[index].data_directory / "templates")
+        for text in texts:
+            request_marked_text(scenario, 0, text)
+        time.sleep(CATALOG_LIMIT_S)
+    time.sleep(2 * SAVE_DELAY_S)
+    for _ in range(3):
+        request_texts(is_planted=True)
+        time.sleep(SAVE_DELAY_S)
+    scenario.operator.members = [victim]
+    scenario.operator.repeat_until_confirmed("revoke", scenario.record.node_ids[0])
+    with scenario.partition_nodes([victim]):
+        texts.reverse()
+        request_texts(is_planted=False)
+        scenario.restart_node(victim, "kill")
+        request_texts(is_planted=False)
