@@ -4,8 +4,15 @@ from pathlib import Path
 
 import pytest
 from audit.answer_checks import is_template_unavailable
-from audit.catalog_checks import compute_socket_drain_time, has_no_witness, was_queued_before_revocation
-from audit.record import Exchange, Fault, LinkFault, Record
+from audit.catalog_checks import (
+    SavedKeys,
+    compute_socket_drain_time,
+    compute_summary_bits,
+    has_no_witness,
+    list_unlinked_periods,
+    was_queued_before_revocation,
+)
+from audit.record import NEVER, Exchange, Fault, LinkFault, Record
 
 REVOKED_NODE = 4
 
@@ -36,3 +43,15 @@ def test_only_a_pause_with_unread_packets_delays_the_check_of_a_revoked_node() -
     pauses = [Fault(REVOKED_NODE, "pause", start, end) for start, end in [(40, 42), (49, 53), (53.5, 55), (57, 60)]]
     assert compute_socket_drain_time(create_record(), REVOKED_NODE) == 51
     assert compute_socket_drain_time(create_record(*pauses), REVOKED_NODE) == 56
+
+
+def test_catalog_deadline_is_suspended_only_while_a_node_does_not_list_the_other() -> None:
+    changes = [(1, "b"), (2, "ab"), (3, "a"), (4, "b"), (5, ""), (6, "a"), (7, "")]
+    trace = [{"event": "neighbors_changed", "unix_time_s": time, "neighbors": list(ids)} for time, ids in changes]
+    assert list_unlinked_periods(trace, "a") == [(0, 2), (4, 6), (7, NEVER)]
+
+
+def test_summary_may_have_the_bits_of_a_block_only_from_its_first_save() -> None:
+    key = "ab" * 32
+    saved_keys = SavedKeys([(20, key), (10, key)])
+    assert [saved_keys.compute_allowed_bits(4096, time) for time in (9.9, 10)] == [0, compute_summary_bits(key, 4096)]
