@@ -163,14 +163,18 @@ boxes=(old1 new1 old2 new2)
 run_on new new1 revoke old3 --yes >/dev/null 2>&1
 run_on old old1 revoke new3 --yes >/dev/null 2>&1
 check_all_boxes "revocations spread in both directions" 'length == 4' members
+run_on new old1 invite --close old-invitation --yes >/dev/null
+check_all_boxes "a later closure readmits no revoked box" 'length == 4' members
 
 stop_box new2
 start_box old new2
 assert_json "new2 answers after a downgrade" "$(ask_box new2 "$(<Shed.txt)")" ".answer == $expected_answer"
 stop_box old2
 start_box new old2
-# The new release may recompute the old block files once.
+# The new release recomputes the old block files, while idle or for this prompt.
 expected_answer=$expected_hall_answer
 assert_json "old2 answers after an upgrade" "$(ask_box old2 "$(<Hall.txt)")" ".answer == $expected_answer"
+assert_json "old2 has recomputed its blocks" "$(old2 status --json)" \
+    '.node | .audited_block_count > 0 and .failed_audit_count == 0'
 check_cache_hit old2 Hall
 check_edits new old2

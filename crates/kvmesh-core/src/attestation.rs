@@ -122,15 +122,25 @@ pub fn rank_verifiers(anchor: KeyHash, members: impl Iterator<Item = NodeId>) ->
     ranked.into_iter().map(|(_, id)| id).collect()
 }
 
-/// Returns an origin and another box among `verifiers` that both attested `certificate`.
+/// Whether `id` is among the ranked `verifiers` of `anchor`, or would be if it had their fingerprint.
+///
+/// A signature then outlasts a change of its signer's model. Each box declares its own fingerprint,
+/// so this admits no box that could not have qualified anyway.
+pub fn is_qualified_verifier(anchor: KeyHash, id: &NodeId, verifiers: &[NodeId]) -> bool {
+    let seed = Digest::compute(&anchor.0);
+    (verifiers.get(QUALIFIED_VERIFIER_COUNT - 1))
+        .is_none_or(|last| compute_rank(&seed, id) <= compute_rank(&seed, last))
+}
+
+/// Returns an origin and another box, a verifier, that both attested `certificate`.
 pub fn select_signers(
     certificate: &Certificate,
     is_origin: impl Fn(&NodeId) -> bool,
-    verifiers: &[NodeId],
+    is_verifier: impl Fn(&NodeId) -> bool,
 ) -> Option<[NodeId; 2]> {
     let iter_signers = || certificate.attestations.iter().map(|entry| entry.signer);
     iter_signers().filter(is_origin).find_map(|origin| {
-        let verifier = iter_signers().find(|id| *id != origin && verifiers.contains(id))?;
+        let verifier = iter_signers().find(|id| *id != origin && is_verifier(id))?;
         Some([origin, verifier])
     })
 }
@@ -193,8 +203,24 @@ mod tests {
         ];
         for (signers, expected) in cases {
             let certificate = create_certificate(0, signers.iter().copied());
-            let actual = select_signers(&certificate, is_origin, &verifiers).is_some();
+            let actual =
+                select_signers(&certificate, is_origin, |id| verifiers.contains(id)).is_some();
             assert_eq!(actual, expected, "signers are {signers:?}");
+        }
+    }
+
+    #[test]
+    fn verifier_stays_qualified_after_it_leaves_the_ranking() {
+        let anchor = BlockKey([1; 32]).to_key_hash();
+        let verifiers = rank_verifiers(anchor, (0..20).map(get_id));
+        for id in (0..20).map(get_id) {
+            let others = rank_verifiers(anchor, (0..20).map(get_id).filter(|other| *other != id));
+            for ranking in [&verifiers, &others] {
+                assert_eq!(
+                    is_qualified_verifier(anchor, &id, ranking),
+                    verifiers.contains(&id)
+                );
+            }
         }
     }
 

@@ -115,7 +115,7 @@ impl PromptRunner {
         let is_answering = job.state.generated_tokens > 0;
         // An answer that has begun cannot start again, and continues as an uninterrupted one would.
         let mut suspended = (job.state.suspended.take())
-            .filter(|sequence| is_answering || self.trust.is_trusted(&sequence.provenance));
+            .filter(|sequence| is_answering || self.trust.may_resume(&sequence.provenance));
         if suspended.is_none() {
             job.state.sources = TokenSources::default();
             // Refuses an invalid schema before the prefill.

@@ -1,6 +1,6 @@
 //! The certificates of this box's templates.
 
-use kvmesh_core::attestation::{Attestation, Certificate};
+use kvmesh_core::attestation::{Attestation, Certificate, DigestList};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::TemplateVersion;
 
@@ -8,18 +8,47 @@ use super::Trust;
 use crate::templates::Template;
 
 impl Trust {
-    /// Whether other boxes would accept this box's state of the template.
+    /// Whether other boxes would accept this box's state of the template, or will once the operator
+    /// has closed the invitations of all its verifiers.
     pub fn is_attested(&self, version: TemplateVersion) -> bool {
-        (self.templates.library().get_certificate(version)).is_some_and(|certificate| {
-            self.select_own_signers(version.anchor, &certificate)
-                .is_some()
-        })
+        let Some(certificate) = self.templates.library().get_certificate(version) else {
+            return false;
+        };
+        let awaits_closure = || {
+            let verifiers = self.select_verifiers(version.anchor);
+            let marked_anchor =
+                (self.find_trusted_origins(&certificate).is_none()).then_some(version.anchor);
+            let is_member = |id: &NodeId| {
+                self.env
+                    .mesh
+                    .iter()
+                    .any(|mesh| mesh.get_member(id).is_some())
+                    && !self.is_blocked(id)
+            };
+            !verifiers.iter().any(|id| self.is_valid_signer(id))
+                && self
+                    .select_signers(&certificate, marked_anchor, is_member)
+                    .is_some()
+        };
+        self.select_own_signers(version.anchor, &certificate)
+            .is_some()
+            || awaits_closure()
     }
 
     /// The certificate of the template, if this box computed and signed it.
     pub fn get_signed_certificate(&self, version: TemplateVersion) -> Option<Certificate> {
         (self.templates.library().get_certificate(version))
             .filter(|certificate| certificate.get_attestation(&self.env.local_id()).is_some())
+    }
+
+    /// `digests` must be those of state that this box computed without fetched state.
+    pub fn sign_template(&self, template: &Template, mut digests: DigestList) {
+        digests.retain(|(key, _)| template.chain.iter().any(|id| id.key == *key));
+        let mut certificate = Certificate::new(digests);
+        certificate.sign(&self.env.key_pair);
+        let (version, now_s) = (template.version, self.env.get_uptime_s());
+        (self.templates.library()).insert_text(version.id, &template.text, false, now_s);
+        self.store_certificate(version, certificate);
     }
 
     /// Merges `certificate` into the library's certificate of the template.

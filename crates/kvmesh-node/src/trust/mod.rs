@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use derive_new::new;
-use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Certificate, Provenance, select_signers};
+use kvmesh_core::attestation::{
+    ASKED_VERIFIER_COUNT, Certificate, Provenance, is_qualified_verifier, select_signers,
+};
 use kvmesh_core::block::VerifiedHeader;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
@@ -51,9 +53,24 @@ impl Trust {
         (self.rankings.lock()).rank_verifiers(anchor, &members, &self.env.key_space.fingerprint)
     }
 
+    /// The holder of an open invitation can enrol any number of boxes, so only those count that the
+    /// operator has confirmed by closing it.
     fn is_valid_signer(&self, id: &NodeId) -> bool {
-        let is_member = (self.env.mesh.as_ref()).is_some_and(|mesh| mesh.get_member(id).is_some());
-        is_member && !self.blocklist.contains_box(id)
+        let is_confirmed =
+            (self.env.mesh.as_ref()).is_some_and(|mesh| mesh.is_confirmed_member(id));
+        is_confirmed && !self.blocklist.contains_box(id)
+    }
+
+    /// The qualified verifiers that a holder may ask, in rank order. While none is confirmed, as
+    /// during an installation, it collects signatures that will count after the closure.
+    pub fn list_usable_verifiers(&self, anchor: KeyHash) -> Vec<NodeId> {
+        let mut verifiers = self.select_verifiers(anchor);
+        let has_valid_verifier = verifiers.iter().any(|id| self.is_valid_signer(id));
+        verifiers.retain(|id| match has_valid_verifier {
+            true => self.is_valid_signer(id),
+            false => !self.blocklist.contains_box(id),
+        });
+        verifiers
     }
 
     /// Whether no signer that the state rests on was revoked, expelled or caught since.
@@ -61,6 +78,17 @@ impl Trust {
         !self.blocklist.intersects(provenance)
             && provenance.signers.iter().all(|id| self.is_valid_signer(id))
             && (!provenance.has_unrecorded_source || self.has_only_own_legacy_state())
+    }
+
+    /// Whether a prompt that has begun may continue on its state after a suspension, as it would
+    /// have without one. With one signer lost, each block keeps a valid signature. An audit that
+    /// finds wrong state blocks both.
+    pub fn may_resume(&self, provenance: &Provenance) -> bool {
+        let mut remainder = provenance.clone();
+        if let Some(id) = (provenance.signers.iter()).find(|id| !self.is_valid_signer(id)) {
+            remainder.signers.remove(id);
+        }
+        self.is_trusted(&remainder)
     }
 
     /// The boxes that the operator trusts as origins of the text that `certificate` covers, or
@@ -83,18 +111,20 @@ impl Trust {
         &self,
         certificate: &Certificate,
         marked_anchor: Option<KeyHash>,
+        is_counted: impl Fn(&NodeId) -> bool,
     ) -> Option<[NodeId; 2]> {
         let (anchor, origins) = match marked_anchor {
             Some(anchor) => (anchor, None),
             None => (self.find_trusted_origins(certificate))
                 .map(|(anchor, origins)| (anchor, Some(origins)))?,
         };
-        let mut verifiers = self.select_verifiers(anchor);
-        verifiers.retain(|id| self.is_valid_signer(id));
+        let verifiers = self.select_verifiers(anchor);
+        let is_verifier =
+            |id: &NodeId| is_counted(id) && is_qualified_verifier(anchor, id, &verifiers);
         let is_origin = |id: &NodeId| {
-            self.is_valid_signer(id) && origins.as_ref().is_none_or(|origins| origins.contains(id))
+            is_counted(id) && origins.as_ref().is_none_or(|origins| origins.contains(id))
         };
-        select_signers(certificate, is_origin, &verifiers)
+        select_signers(certificate, is_origin, is_verifier)
     }
 
     /// The signers for which other boxes accept this box's `certificate` of the template with `anchor`.
@@ -103,8 +133,11 @@ impl Trust {
         anchor: KeyHash,
         certificate: &Certificate,
     ) -> Option<[NodeId; 2]> {
-        let is_marked = self.find_trusted_origins(certificate).is_none();
-        self.select_signers(certificate, is_marked.then_some(anchor))
+        let marked_anchor = self
+            .find_trusted_origins(certificate)
+            .is_none()
+            .then_some(anchor);
+        self.select_signers(certificate, marked_anchor, |id| self.is_valid_signer(id))
     }
 
     /// Returns what the state under a fetched `header` rests on, if a prompt with `layout` may use it.
@@ -122,8 +155,9 @@ impl Trust {
             return None;
         }
         let is_marked = header.id.token_range().end > layout.boundaries().published;
+        let marked_anchor = is_marked.then_some(layout.get_anchor()?);
         let signers =
-            self.select_signers(certificate, is_marked.then_some(layout.get_anchor()?))?;
+            self.select_signers(certificate, marked_anchor, |id| self.is_valid_signer(id))?;
         Some(Provenance {
             signers: signers.into(),
             has_unrecorded_source: false,

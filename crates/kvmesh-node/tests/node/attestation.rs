@@ -117,6 +117,90 @@ fn revoking_one_of_two_signers_discards_their_state_and_its_descendants() {
 }
 
 #[test]
+fn boxes_of_an_open_invitation_change_no_answer_and_count_after_its_closure() {
+    run_simulation(async {
+        let forged_text = create_text("word", 1200);
+        let (verifiers, others) = split_by_rank(&forged_text);
+        let forgers = [others[0], verifiers[0]];
+        let settings = Settings {
+            dishonest_indexes: forgers.into(),
+            ..create_settings()
+        };
+        let mesh = TestMesh::start_with_open_invitation(NODE_COUNT, settings).await;
+        let honest_text = (0..)
+            .map(|number| create_text(&format!("w{number}x"), 1200))
+            .find(|text| {
+                let verifiers = split_by_rank(text).0;
+                ![forgers[0], forgers[1], others[1], others[2]].contains(&verifiers[0])
+            })
+            .unwrap();
+        mesh.ask_unchecked(forgers[0], create_marked_request(&forged_text))
+            .await;
+        mesh.ask(others[1], create_marked_request(&honest_text))
+            .await;
+        sleep_seconds(60).await;
+        let answer = mesh
+            .ask(others[1], create_marked_request(&forged_text))
+            .await;
+        assert_eq!(answer.sources.fetched_tokens, 0);
+
+        mesh.close_invitation((0..NODE_COUNT).filter(|index| *index != forgers[1]))
+            .await;
+        sleep_seconds(10).await;
+        let answer = mesh
+            .ask(others[2], create_marked_request(&honest_text))
+            .await;
+        assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
+        mesh.ask(others[2], create_marked_request(&forged_text))
+            .await;
+    });
+}
+
+#[test]
+fn suspended_prefill_starts_again_only_if_both_signers_are_lost() {
+    for revoked_count in [1, 2] {
+        run_simulation(async {
+            let text = create_text("word", 1200);
+            let (verifiers, others) = split_by_rank(&text);
+            let (signers, index) = ([others[0], verifiers[0]], others[1]);
+            let settings = Settings {
+                dishonest_indexes: if revoked_count == 2 {
+                    signers.into()
+                } else {
+                    Vec::new()
+                },
+                ..create_settings()
+            };
+            let mesh = TestMesh::start(NODE_COUNT, settings).await;
+            mesh.ask_unchecked(signers[0], create_marked_request(&text))
+                .await;
+            sleep_seconds(30).await;
+            let long_text = text.clone() + &create_text("device", 1200);
+            let interrupt_prefill = async {
+                sleep_seconds(15).await;
+                let short_request = create_request(&create_text("short", 200), 0);
+                let revoke_signers = async {
+                    sleep_seconds(1).await;
+                    for signer in &signers[..revoked_count] {
+                        mesh.revoke_node(*signer, index).await;
+                    }
+                };
+                futures::join!(mesh.ask(index, short_request), revoke_signers).0
+            };
+            let long_request = create_request(&long_text, text.len());
+            let (answer, short_answer) =
+                futures::join!(mesh.ask(index, long_request), interrupt_prefill);
+            assert!(short_answer.ttft_s < 6.0, "{short_answer:?}");
+            assert_eq!(
+                answer.sources.fetched_tokens > 0,
+                revoked_count == 1,
+                "{answer:?}"
+            );
+        });
+    }
+}
+
+#[test]
 fn unrelated_prompt_does_not_inherit_the_fetched_state_of_its_first_token() {
     run_simulation(async {
         let text = create_text("word", 600);

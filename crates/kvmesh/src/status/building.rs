@@ -475,7 +475,7 @@ pub(super) fn list_invitation_warnings(mesh: &Mesh) -> Vec<String> {
     (invitations.iter())
         .filter(|id| !mesh.is_invitation_closed(id))
         .map(|id| format!(
-            "Anyone with the invitation {id:?} can still enrol boxes, and two boxes together can change others' answers. \
+            "Anyone with the invitation {id:?} can still enrol boxes, so no box fetches state that only its boxes have signed. \
              When all have joined, check `kvmesh members` and run `kvmesh invite --close {id:?}`."
         ))
         .collect()

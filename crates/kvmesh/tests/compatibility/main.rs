@@ -170,8 +170,8 @@ fn check_recorded_commands(fixture_directory: &Path) {
     for box_name in BOX_NAMES {
         building.start_box(box_name);
         let box_commands = commands.iter().filter(|other| other.box_name == box_name);
-        if box_name != "standalone" && has_version_1_blocks(fixture_directory) {
-            recompute_legacy_blocks(&building, box_name, box_commands.clone());
+        if box_name == "flat" && has_version_1_blocks(fixture_directory) {
+            recompute_legacy_blocks(&building, box_commands.clone());
         }
         for command in box_commands {
             let actual = building.run_command(box_name, &command.arguments);
@@ -196,13 +196,13 @@ fn has_version_1_blocks(fixture_directory: &Path) -> bool {
         .any(|path| fs::read(path).unwrap().starts_with(b"KVMB\x01\x00"))
 }
 
-/// An enrolled box uses a block of format version 1 only after it has computed the block again. The
+/// `flat` trusted `office`, so it uses a block of format version 1 only after computing it again. The
 /// counts prove that it opened the recorded files, and found the same keys and the same state.
 fn recompute_legacy_blocks<'a>(
     building: &Building,
-    box_name: &str,
     mut commands: impl Iterator<Item = &'a RecordedCommand>,
 ) {
+    let box_name = "flat";
     let wait_for_audits = |expected_count| {
         wait_until("the recorded blocks are recomputed", || {
             let status = &building.run_command(box_name, &["status"])["node"];
@@ -211,7 +211,7 @@ fn recompute_legacy_blocks<'a>(
         });
     };
     // `house` has 3 blocks, and `laundry` 1 for each of its texts. The registered text has 2.
-    let shared_block_count = if box_name == "flat" { 7 } else { 5 };
+    let shared_block_count = 7;
     wait_for_audits(shared_block_count);
     // These releases stored no private tokens, so only a prompt can supply them.
     let is_private = |argument: &String| argument.starts_with("devices1 ");
