@@ -1,4 +1,6 @@
-//! A token bucket.
+//! Limits on a rate: a token bucket, and a sliding window.
+
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,53 @@ impl Budget {
     }
 }
 
+const HOUR_S: f64 = 3600.0;
+const DAY_S: f64 = 24.0 * HOUR_S;
+
+/// The amounts of the last 24 hours. A token bucket cannot allow a day's total at once without
+/// allowing twice that in one day.
+///
+/// It is stored like a [`Budget`], as one amount and its time, so a restart can only delay its expiry.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "(f64, f64)", into = "(f64, f64)")]
+pub struct DailyTotal {
+    /// Oldest first, one per hour: the amount, and the time of its latest part.
+    entries: VecDeque<(f64, f64)>,
+}
+
+impl DailyTotal {
+    pub fn add_amount(&mut self, amount: f64, now_s: f64) {
+        self.entries.retain(|(_, time_s)| now_s - time_s < DAY_S);
+        match self.entries.back_mut() {
+            Some(entry) if (entry.1 / HOUR_S).floor() >= (now_s / HOUR_S).floor() => {
+                *entry = (entry.0 + amount, now_s);
+            }
+            _ => self.entries.push_back((amount, now_s)),
+        }
+    }
+
+    pub fn sum_amounts(&self, now_s: f64) -> f64 {
+        let entries = self.entries.iter();
+        let recent_entries = entries.filter(|(_, time_s)| now_s - time_s < DAY_S);
+        recent_entries.map(|(amount, _)| amount).sum()
+    }
+}
+
+impl From<(f64, f64)> for DailyTotal {
+    fn from(entry: (f64, f64)) -> Self {
+        Self {
+            entries: [entry].into(),
+        }
+    }
+}
+
+impl From<DailyTotal> for (f64, f64) {
+    fn from(total: DailyTotal) -> Self {
+        let time_s = total.entries.back().map_or(0.0, |(_, time_s)| *time_s);
+        (total.sum_amounts(time_s), time_s)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -46,5 +95,19 @@ mod tests {
         budget.spend(limit, 12.0, 1000.0);
         assert!(budget.is_exhausted(limit, 1002.0));
         assert!(!budget.is_exhausted(limit, 1002.5));
+    }
+
+    #[test]
+    fn amounts_expire_after_a_day_and_no_earlier_after_a_restart() {
+        let mut total = DailyTotal::default();
+        total.add_amount(5.0, 100.0);
+        total.add_amount(2.0, 10.0 * HOUR_S);
+        assert_eq!(total.sum_amounts(DAY_S), 7.0);
+        assert_eq!(total.sum_amounts(DAY_S + 100.0), 2.0);
+        let content = crate::codec::encode(&total);
+        let restored: DailyTotal = crate::codec::decode(&content).unwrap();
+        assert_eq!(restored.sum_amounts(DAY_S + 100.0), 7.0);
+        assert_eq!(restored.sum_amounts(DAY_S + 10.0 * HOUR_S), 0.0);
+        assert_eq!(crate::codec::decode::<Budget>(&content).unwrap().debt, 7.0);
     }
 }

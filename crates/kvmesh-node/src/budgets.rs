@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use derive_new::new;
-use kvmesh_core::budget::{Budget, BudgetLimit};
+use kvmesh_core::budget::{Budget, BudgetLimit, DailyTotal};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -24,17 +24,14 @@ const REPLICA_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 5400.0,
     ..COMPUTE_LIMIT
 };
-/// Background work can fill the default cache at once, and then writes at most 0.8 GB a day.
-const BACKGROUND_WRITE_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 1200e6,
-    refill_per_s: 800e6 / 86_400.0,
-};
+/// In any 24 hours. The rest of 1 GB is left to published templates and to the staged copies.
+const MAX_DAILY_REPLICA_BYTES: f64 = 900e6;
 
 /// What background work has spent. It survives a restart.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Spending {
     compute: Budget,
-    writes: Budget,
+    writes: DailyTotal,
 }
 
 #[derive(new)]
@@ -55,9 +52,8 @@ impl BackgroundBudgets {
     }
 
     pub fn has_replica_budget(&self) -> bool {
-        let writes = self.spending.lock().writes;
-        self.has_compute_budget(REPLICA_COMPUTE_LIMIT)
-            && !writes.is_exhausted(BACKGROUND_WRITE_LIMIT, self.env.get_uptime_s())
+        let written_bytes = (self.spending.lock().writes).sum_amounts(self.env.get_uptime_s());
+        self.has_compute_budget(REPLICA_COMPUTE_LIMIT) && written_bytes < MAX_DAILY_REPLICA_BYTES
     }
 
     pub fn has_trending_budget(&self) -> bool {
@@ -69,14 +65,10 @@ impl BackgroundBudgets {
     }
 
     pub fn charge_write(&self, size_bytes: u64) {
-        (self.spending.lock().writes).spend(
-            BACKGROUND_WRITE_LIMIT,
-            size_bytes as f64,
-            self.env.get_uptime_s(),
-        );
+        (self.spending.lock().writes).add_amount(size_bytes as f64, self.env.get_uptime_s());
     }
 
     pub fn get_spending(&self) -> Spending {
-        *self.spending.lock()
+        self.spending.lock().clone()
     }
 }
