@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use derive_new::new;
 use kvmesh_core::attestation::Attestation;
-use kvmesh_core::codec::encode;
+use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::template::{Advertisement, TemplateVersion};
 use kvmesh_net::mesh::{MemberTopic, Urgency};
@@ -88,7 +88,8 @@ impl Advertiser {
 
     /// Tells the mesh if the template is trending, newly attested or much more popular.
     pub fn update_advertisement(&self, version: TemplateVersion) -> Option<()> {
-        self.table.lock().contains(&version.id).then_some(())?;
+        // A box that is alone values its blocks by its own uses, which an advertisement would replace.
+        (self.env.count_members() > 1 && self.table.lock().contains(&version.id)).then_some(())?;
         let text = self.templates.library().get_text(&version.id)?;
         let attestations = self.list_advertised_attestations(version);
         let certificate = self.templates.library().get_certificate(version);
@@ -132,6 +133,33 @@ impl Advertiser {
     pub fn withdraw_expired_advertisements(&self) {
         let slots = (self.table.lock()).remove_expired(self.env.get_uptime_s());
         self.clear_slots(slots, Urgency::Lazy);
+        self.remove_trending_texts();
+    }
+
+    /// After a trend, every box would store the text for as long as the advertisement.
+    fn remove_trending_texts(&self) {
+        let (topic, now_s) = (MemberTopic::TemplateAdvertisement, self.env.get_uptime_s());
+        let records = self
+            .env
+            .mesh
+            .iter()
+            .flat_map(|mesh| mesh.get_records(topic));
+        for record in records.filter(|record| record.signer == self.env.local_id()) {
+            if let Ok(mut advertisement) = decode::<Advertisement>(&record.body)
+                && advertisement.trending_text.take().is_some()
+                && !self
+                    .table
+                    .lock()
+                    .is_trending(&advertisement.version.id, now_s)
+            {
+                (self.env).publish_record(
+                    topic,
+                    record.slot,
+                    encode(&advertisement),
+                    Urgency::Lazy,
+                );
+            }
+        }
     }
 
     pub fn clear_slots(&self, slots: impl IntoIterator<Item = u16>, urgency: Urgency) {

@@ -82,6 +82,10 @@ impl RendezvousTable {
             .is_some_and(|entry| entry.uses.is_recurring(duration_s))
     }
 
+    pub fn is_trending(&self, template_id: &TemplateId, now_s: f64) -> bool {
+        (self.0.get(template_id)).is_some_and(|entry| entry.uses.is_trending(now_s))
+    }
+
     pub fn get_use_count(&self, template_id: &TemplateId, now_s: f64) -> f64 {
         self.0
             .get(template_id)
@@ -307,6 +311,22 @@ mod tests {
         assert!(table.0.contains_key(&TEMPLATE_ID));
         assert!(table.remove_expired(3.0 * DEMAND_HALF_LIFE_S).is_empty());
         assert!(table.0.is_empty());
+    }
+
+    #[test]
+    fn burst_is_trending_although_its_text_arrives_late() {
+        let mut table = RendezvousTable::default();
+        for user in 0..50 {
+            table.record_use(
+                TEMPLATE_ID,
+                PublicKey([user; 32]),
+                1,
+                1.0,
+                0.3 * f64::from(user),
+            );
+        }
+        let urgency = table.claim_advertisement(&TEMPLATE_ID, AdvertisedState::Unattested, 15.0);
+        assert_eq!(urgency, Some(Urgency::Immediate));
     }
 
     #[test]

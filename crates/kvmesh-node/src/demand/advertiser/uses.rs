@@ -21,6 +21,9 @@ pub struct UseCounter {
     /// Oldest first.
     recent_uses: VecDeque<(NodeId, LookupId, f64)>,
     has_several_users: bool,
+    /// The time of the last use at which demand was surging.
+    #[serde(skip)]
+    surge_time_s: Option<f64>,
 }
 
 impl UseCounter {
@@ -43,6 +46,9 @@ impl UseCounter {
             self.recent_uses.pop_front();
         }
         self.recent_uses.push_back((user, lookup_id, now_s));
+        if self.is_surging(now_s) {
+            self.surge_time_s = Some(now_s);
+        }
     }
 
     pub fn get_count(&self, now_s: f64) -> f64 {
@@ -72,7 +78,13 @@ impl UseCounter {
         !self.has_several_users && self.recent_uses.iter().all(|(other, ..)| *other == user)
     }
 
+    /// Outlasts the surge, because a large burst outgrows `recent_uses` within seconds, perhaps
+    /// before the text has arrived.
     pub fn is_trending(&self, now_s: f64) -> bool {
+        (self.surge_time_s).is_some_and(|time_s| now_s - time_s <= TRENDING_WINDOW_S)
+    }
+
+    fn is_surging(&self, now_s: f64) -> bool {
         let users: BTreeSet<_> = (self.recent_uses.iter())
             .filter(|(.., at_s)| now_s - at_s <= TRENDING_WINDOW_S)
             .map(|(user, ..)| user)
