@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use derive_new::new;
-use kvmesh_core::attestation::{Certificate, DigestList};
+use kvmesh_core::attestation::DigestList;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::EngineError;
@@ -19,7 +19,7 @@ use crate::environment::Environment;
 use crate::jobs::{BackgroundJob, Purpose};
 use crate::prefill::{Goal, Prefill, Prefiller};
 use crate::sequence::EngineSequence;
-use crate::templates::{Template, TemplateRegistry};
+use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
 
 #[derive(new)]
@@ -34,21 +34,6 @@ pub struct JobRunner {
 }
 
 impl JobRunner {
-    fn sign_template(&self, template: &Template, mut digests: DigestList) {
-        let version = template.version;
-        digests.retain(|(key, _)| template.chain.iter().any(|id| id.key == *key));
-        let mut certificate = Certificate::new(digests);
-        certificate.sign(&self.env.key_pair);
-        (self.templates.library()).insert_text(
-            version.id,
-            &template.text,
-            false,
-            self.env.get_uptime_s(),
-        );
-        self.trust.store_certificate(version, certificate);
-        self.advertisements.apply_advertised_attestations(version);
-    }
-
     /// Returns `false` if the job was interrupted and must run again.
     pub async fn run_background_job(
         &self,
@@ -73,16 +58,14 @@ impl JobRunner {
             return Ok(true);
         }
         let started_at = Instant::now();
-        Prefill::new(&self.prefiller, sequence, layout, Goal::Template, interrupt)
-            .run_locally()
-            .await?;
+        self.compute_blocks(sequence, layout, interrupt).await?;
         let duration_s = started_at.elapsed().as_secs_f64();
         self.budgets.charge_compute(duration_s);
         self.env.lock_status().background_compute_s += duration_s;
         self.env
             .record_event(Event::BackgroundCompute { duration_s });
-        if sequence.tokens().len() < layout.tokens().len() {
-            // A copy is planned and charged again, because its state is probably lost.
+        if sequence.tokens().len() < layout.tokens().len() || interrupt.is_cancelled() {
+            // The planner decides again whether a copy is worth finishing.
             return Ok(job.purpose == Purpose::Replica);
         }
 
@@ -94,7 +77,9 @@ impl JobRunner {
         };
         self.trust.audit_headers(&job.fetched_headers, &digests);
         if let Some(template) = job.template.as_ref().filter(|_| self.env.policy.attests) {
-            self.sign_template(template, digests);
+            self.trust.sign_template(template, digests);
+            self.advertisements
+                .apply_advertised_attestations(template.version);
         }
         let blocks = sequence.cache_blocks(layout).await?;
         if is_withdrawn() || matches!(job.purpose, Purpose::Trending | Purpose::Verification) {
@@ -103,6 +88,35 @@ impl JobRunner {
             self.cache.stage_blocks(blocks);
         }
         Ok(true)
+    }
+
+    /// Puts each missing block into the memory tier as soon as it is computed, so that an
+    /// interruption loses less than a block.
+    async fn compute_blocks(
+        &self,
+        sequence: &mut EngineSequence,
+        layout: &Layout,
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError> {
+        let mut ids = layout.list_blocks();
+        ids.pop();
+        ids.retain(|id| id.is_full() && !self.cache.is_cached(id));
+        for id in ids {
+            let end = id.token_range().end;
+            let tokens = layout.tokens()[..end].to_vec();
+            let step = Layout::new(&self.env.key_space, tokens, layout.boundaries());
+            Prefill::new(&self.prefiller, sequence, &step, Goal::Template, interrupt)
+                .run_locally()
+                .await?;
+            if interrupt.is_cancelled() {
+                return Ok(());
+            }
+            let block = sequence.export_block(id).await?;
+            self.cache.lock_memory_tier().insert(block);
+        }
+        Prefill::new(&self.prefiller, sequence, layout, Goal::Template, interrupt)
+            .run_locally()
+            .await
     }
 
     /// Call this when `sequence` holds `layout`, computed without fetched state. Removes the cached blocks

@@ -81,6 +81,7 @@ impl RecordFollower {
                     let names = self.templates.load_published_texts();
                     if !names.is_empty() {
                         self.pinner.queue_published_jobs(false);
+                        self.certifier.clear_attested_versions();
                         self.attest_publications(&names);
                         self.household.invalidate_prefixes(&names);
                         self.work.wake_scheduler();

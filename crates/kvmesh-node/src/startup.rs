@@ -201,7 +201,6 @@ impl NodeState {
         ));
         let rendezvous_server = Arc::new(RendezvousServer::new(
             env.clone(),
-            trust.clone(),
             advertisements.clone(),
             advertiser.clone(),
             verifier.clone(),
@@ -220,6 +219,7 @@ impl NodeState {
             env.clone(),
             templates.clone(),
             trust.clone(),
+            cache.clone(),
             work.clone(),
             advertisements.clone(),
             advertiser.clone(),

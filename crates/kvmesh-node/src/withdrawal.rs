@@ -8,7 +8,6 @@ use kvmesh_platform::Disk;
 use crate::cache::BlockCache;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::environment::Environment;
-use crate::jobs::Purpose;
 use crate::templates::TemplateRegistry;
 use crate::work_queue::WorkQueue;
 
@@ -35,11 +34,8 @@ impl Withdrawer {
             .withdraw_text(template.version.id, text);
         let withdrawer = self.clone();
         self.env.platform.spawn(async move {
-            // Waits for the queued prompts, which would cache the blocks again.
-            withdrawer
-                .work
-                .run_job(Purpose::Attestation, template.clone())
-                .await;
+            // The queued prompts and the running job would cache the blocks again.
+            withdrawer.work.wait_until_drained().await;
             withdrawer.cache.wait_for_pending_writes().await;
             for id in template.layout.list_template_blocks() {
                 if withdrawer

@@ -36,6 +36,8 @@ struct QueueState {
     preparation: Option<CancellationToken>,
     /// Ends the idle period, with its preload.
     idle_period: CancellationToken,
+    /// Cancelled the next time that the engine is free and no prompt waits.
+    drained: CancellationToken,
 }
 
 /// `Preparation` is a step of the household's idle work.
@@ -66,6 +68,13 @@ impl WorkQueue {
             ..BackgroundJob::new(purpose, template)
         });
         finished.cancelled().await;
+    }
+
+    /// Returns once the running work has ended, and no prompt is left.
+    pub async fn wait_until_drained(&self) {
+        let drained = self.state.lock().drained.clone();
+        self.wake_scheduler();
+        drained.cancelled().await;
     }
 
     pub fn count_prompts(&self) -> usize {
@@ -114,9 +123,11 @@ impl WorkQueue {
         if precedes_household(job.purpose) {
             state.preparation.iter().for_each(CancellationToken::cancel);
         }
-        let index = state
-            .background_jobs
-            .partition_point(|other| other.purpose <= job.purpose);
+        // A text that was used last is the likeliest to be used again soon.
+        let precedes_equals = job.purpose == Purpose::Verification;
+        let index = state.background_jobs.partition_point(|other| {
+            other.purpose < job.purpose || (other.purpose == job.purpose && !precedes_equals)
+        });
         state.background_jobs.insert(index, job);
         state.background_jobs.truncate(MAX_BACKGROUND_JOB_COUNT);
         state.idle_period.cancel();
@@ -214,6 +225,7 @@ impl WorkQueue {
         if let Some(job) = state.prompts.remove(index.unwrap_or(0)) {
             return Work::Prompt(Box::new(job));
         }
+        std::mem::take(&mut state.drained).cancel();
         let is_padding = self.env.padding.is_active();
         let has_urgent_job = !is_padding
             && state

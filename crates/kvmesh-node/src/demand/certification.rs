@@ -1,11 +1,14 @@
 //! How a holder gets the two signatures of its template.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
 use kvmesh_core::attestation::ASKED_VERIFIER_COUNT;
-use kvmesh_core::template::TemplateVersion;
+use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
+use kvmesh_platform::ReadPriority;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
@@ -13,6 +16,7 @@ use super::advertisements::Advertisements;
 use super::advertiser::Advertiser;
 use super::rendezvous::client::RendezvousClient;
 use super::verifier::Verifier;
+use crate::cache::BlockCache;
 use crate::environment::Environment;
 use crate::jobs::Purpose;
 use crate::task_set::TaskSet;
@@ -35,6 +39,7 @@ pub struct Certifier {
     env: Arc<Environment>,
     templates: Arc<TemplateRegistry>,
     trust: Arc<Trust>,
+    cache: Arc<BlockCache>,
     work: Arc<WorkQueue>,
     advertisements: Arc<Advertisements>,
     advertiser: Arc<Advertiser>,
@@ -42,6 +47,9 @@ pub struct Certifier {
     rendezvous: Arc<RendezvousClient>,
     #[new(default)]
     certifications: TaskSet<TemplateVersion>,
+    /// Of this box's own texts, as of the last pass. It saves tokenizing them in the next.
+    #[new(default)]
+    attested_versions: Mutex<BTreeMap<TemplateId, TemplateVersion>>,
 }
 
 impl Certifier {
@@ -55,11 +63,13 @@ impl Certifier {
         self.certifications
             .spawn(&self.env.platform, version, async move {
                 certifier.env.padding.delay_action().await;
-                if certifier.trust.get_signed_certificate(version).is_none() {
-                    certifier
+                if certifier.trust.get_signed_certificate(version).is_none()
+                    && certifier.sign_cached_blocks(&template).await.is_none()
+                {
+                    (certifier
                         .work
-                        .run_job(Purpose::Attestation, template.clone())
-                        .await;
+                        .run_job(Purpose::Attestation, template.clone()))
+                    .await;
                 }
                 certifier.collect_attestations(&template).await;
                 certifier.advertiser.update_advertisement(version);
@@ -67,6 +77,23 @@ impl Certifier {
                     sleep(RETRY_DELAY).await;
                 }
             });
+    }
+
+    /// Signs without the engine, which may stay busy, if this box computed all blocks by itself.
+    async fn sign_cached_blocks(&self, template: &Template) -> Option<()> {
+        let mut digests = Vec::new();
+        for id in &template.chain {
+            let block = (self
+                .cache
+                .read_cached_block(id, ReadPriority::Background)
+                .await)
+                .filter(|block| block.provenance().is_local())?;
+            digests.push((id.key, block.header().compute_payload_digest()));
+        }
+        self.trust.sign_template(template, digests);
+        self.advertisements
+            .apply_advertised_attestations(template.version);
+        Some(())
     }
 
     async fn collect_attestations(&self, template: &Template) -> Option<()> {
@@ -82,20 +109,14 @@ impl Certifier {
         if (is_advertised || !self.trust.is_origin(template)) && !self.trust.is_attested(version) {
             sleep(timeout).await;
         }
-        let mut verifiers = self.trust.select_verifiers(version.anchor);
-        verifiers.retain(|id| *id != self.env.local_id() && !self.trust.is_blocked(id));
+        let mut verifiers = self.trust.list_usable_verifiers(version.anchor);
+        verifiers.retain(|id| *id != self.env.local_id());
         for verifier in verifiers.into_iter().take(ASKED_VERIFIER_COUNT) {
             let (deadline, mut interval) = (Instant::now() + 2 * timeout, INITIAL_POLL_INTERVAL);
             while !self.trust.is_attested(version) && Instant::now() < deadline {
-                let Some(reply) = self
-                    .rendezvous
-                    .request_attestations(verifier, version, own)
-                    .await
-                else {
-                    break;
-                };
-                self.verifier
-                    .receive_attestations(version, verifier, &reply.attestations);
+                let request = self.rendezvous.request_attestations(verifier, version, own);
+                let Some(reply) = request.await else { break };
+                (self.verifier).receive_attestations(version, verifier, &reply.attestations);
                 if !reply.is_pending {
                     break;
                 }
@@ -116,13 +137,30 @@ impl Certifier {
         }
         let mut texts = self.templates.list_own_texts();
         texts.shuffle(&mut *self.env.lock_rng());
+        let previous_versions = std::mem::take(&mut *self.attested_versions.lock());
+        let resolve_unattested = |text: Arc<TemplateText>| {
+            let id = text.derive_id(&self.env.key_space.fingerprint);
+            let mut version = previous_versions.get(&id).copied();
+            if !version.is_some_and(|version| self.trust.is_attested(version)) {
+                let template = self.templates.resolve_template(text)?;
+                if !self.trust.is_attested(template.version) {
+                    return Some(template);
+                }
+                version = Some(template.version);
+            }
+            self.attested_versions.lock().insert(id, version?);
+            None
+        };
         (texts.into_iter())
-            .filter_map(|text| self.templates.resolve_template(text))
-            .filter(|template| {
-                self.has_last_block(template) && !self.trust.is_attested(template.version)
-            })
+            .filter_map(resolve_unattested)
+            .filter(|template| self.has_last_block(template))
             .take(MAX_RETRIED_TEMPLATE_COUNT)
             .for_each(|template| self.start_certification(template));
+    }
+
+    /// Call this when a published text has changed, and with it the versions of its extensions.
+    pub fn clear_attested_versions(&self) {
+        self.attested_versions.lock().clear();
     }
 
     pub fn certify_published_text(self: &Arc<Self>, text: &PublishedText) {

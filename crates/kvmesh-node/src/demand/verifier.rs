@@ -1,10 +1,12 @@
 //! The verifier's side of a certification, and the collection of evidence after a mismatch.
 
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
-use kvmesh_core::attestation::{Attestation, Certificate, Provenance};
+use kvmesh_core::attestation::{Attestation, Certificate, Provenance, QUALIFIED_VERIFIER_COUNT};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::TemplateVersion;
 use tokio::time::sleep;
@@ -41,7 +43,12 @@ pub struct Verifier {
     #[new(default)]
     verifications: TaskSet<(TemplateVersion, NodeId)>,
     #[new(default)]
+    backup_pulls: TaskSet<TemplateVersion>,
+    #[new(default)]
     evidence_collections: TaskSet<NodeId>,
+    /// Of the requesters of each running verification. This box cannot check them yet.
+    #[new(default)]
+    relayed_attestations: Mutex<BTreeMap<TemplateVersion, Vec<Attestation>>>,
 }
 
 impl Verifier {
@@ -68,6 +75,33 @@ impl Verifier {
         Some(())
     }
 
+    /// Returns the attestations for `requester`, which sent `own`. Until this box has computed the
+    /// template, those are the other requesters': one of them may qualify as its verifier.
+    pub fn exchange_attestations(
+        self: &Arc<Self>,
+        version: TemplateVersion,
+        requester: NodeId,
+        own: Attestation,
+    ) -> Vec<Attestation> {
+        self.receive_attestations(version, requester, &[own]);
+        if let Some(certificate) = self.trust.get_signed_certificate(version) {
+            return certificate.attestations().to_vec();
+        }
+        let mut relayed = self.relayed_attestations.lock();
+        let Some(attestations) = relayed
+            .get_mut(&version)
+            .filter(|_| own.signer == requester)
+        else {
+            return Vec::new();
+        };
+        attestations.retain(|other| other.signer != requester);
+        let others = attestations.clone();
+        if attestations.len() < QUALIFIED_VERIFIER_COUNT {
+            attestations.push(own);
+        }
+        others
+    }
+
     /// Starts to compute a template as its verifier, at the expense of `requester`, which has its
     /// text. Returns whether an attestation is still to come.
     pub fn start_verification(
@@ -77,6 +111,7 @@ impl Verifier {
     ) -> bool {
         let running = self.verifications.list_keys();
         if running.iter().any(|(other, _)| *other == version) {
+            self.start_backup_pull(version, requester, &running);
             return true;
         }
         let requested_count = running.iter().filter(|(_, id)| *id == requester).count();
@@ -106,10 +141,32 @@ impl Verifier {
                     || token_count
                         .is_none_or(|count| this.member_shares.admit_member_job(requester, count));
                 if let Some(template) = template.filter(|_| is_admitted) {
+                    this.relayed_attestations.lock().insert(version, Vec::new());
                     this.work.run_job(Purpose::Verification, template).await;
+                    this.relayed_attestations.lock().remove(&version);
                     this.advertiser.update_advertisement(version);
                 }
             })
+    }
+
+    /// The path to the first requester may be bad, and a trend cannot be advertised without the text.
+    fn start_backup_pull(
+        self: &Arc<Self>,
+        version: TemplateVersion,
+        requester: NodeId,
+        running: &[(TemplateVersion, NodeId)],
+    ) {
+        if running.contains(&(version, requester))
+            || self.templates.library().get_text(&version.id).is_some()
+        {
+            return;
+        }
+        let this = self.clone();
+        self.backup_pulls
+            .spawn(&self.env.platform, version, async move {
+                this.texts.obtain_template(requester, version).await;
+                this.advertiser.update_advertisement(version);
+            });
     }
 
     /// `peer` attested other state than this box computed for `certificate`. An attestation does not

@@ -3,6 +3,7 @@
 
 mod altered_messages;
 mod attestation;
+mod busy_boxes;
 mod caching;
 mod exhaustion;
 mod fetching;

@@ -19,12 +19,10 @@ use crate::demand::advertiser::Advertiser;
 use crate::demand::advertiser::holders::Hint;
 use crate::demand::verifier::Verifier;
 use crate::environment::Environment;
-use crate::trust::Trust;
 
 #[derive(new)]
 pub struct RendezvousServer {
     env: Arc<Environment>,
-    trust: Arc<Trust>,
     advertisements: Arc<Advertisements>,
     advertiser: Arc<Advertiser>,
     verifier: Arc<Verifier>,
@@ -102,12 +100,9 @@ impl RendezvousServer {
                 self.advertiser
                     .lock_table()
                     .adopt_template(template_id, requester, 1.0, now_s);
-                self.verifier
-                    .receive_attestations(version, requester, &[*attestation]);
-                let certificate = self.trust.get_signed_certificate(version);
-                reply
-                    .attestations
-                    .extend(certificate.iter().flat_map(|own| own.attestations()));
+                reply.attestations =
+                    self.verifier
+                        .exchange_attestations(version, requester, *attestation);
                 true
             }
             RequestKind::Handover { use_count } => {
