@@ -12,6 +12,7 @@ pub enum FetchMode {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Policy {
     /// Discover neighbors, exchange summaries and serve blocks. Operator records travel regardless.
     pub uses_peers: bool,
@@ -37,6 +38,12 @@ pub struct Policy {
     pub preloads_prefix: bool,
     /// Keep the most likely blocks decoded, in the memory that snapshots leave free.
     pub keeps_decoded_blocks: bool,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
 }
 
 impl Policy {
