@@ -9,6 +9,7 @@ use constriction::stream::stack::DefaultAnsCoder;
 
 pub const MAX_SYMBOL_COUNT: usize = 256;
 pub const PRECISION: usize = 12;
+const BUCKET_QUANTILES: usize = 8;
 /// Precedes the two bytes of a code that the table lacks. The other symbols are 0, -1, 1, -2, ...
 const ESCAPE_SYMBOL: u8 = 0;
 /// The [`Symbol::code`] of the escape.
@@ -22,10 +23,10 @@ pub struct Symbol {
     pub is_escape: bool,
 }
 
-/// A lookup has two steps, so that the tables of a channel fit into the L1 cache.
+/// A lookup starts from a coarse index, so that the tables of a channel stay in the L1 cache.
 pub struct SymbolTable {
-    /// By quantile.
-    symbol_indexes: [u8; 1 << PRECISION],
+    /// The symbol of every [`BUCKET_QUANTILES`]th quantile.
+    symbol_indexes: [u8; (1 << PRECISION) / BUCKET_QUANTILES],
     symbols: [Symbol; MAX_SYMBOL_COUNT],
     symbol_count: usize,
 }
@@ -53,8 +54,9 @@ impl SymbolTable {
             };
             symbol_indexes.resize(symbol_indexes.len() + usize::from(frequency), index as u8);
         }
+        let symbol_indexes: [u8; 1 << PRECISION] = symbol_indexes.try_into().ok()?;
         Some(Self {
-            symbol_indexes: symbol_indexes.try_into().ok()?,
+            symbol_indexes: std::array::from_fn(|index| symbol_indexes[index * BUCKET_QUANTILES]),
             symbols,
             symbol_count: frequencies.len(),
         })
@@ -72,7 +74,15 @@ impl SymbolTable {
 
     #[inline(always)]
     pub fn find_symbol(&self, quantile: usize) -> &Symbol {
-        &self.symbols[usize::from(self.symbol_indexes[quantile])]
+        let mut index = self.symbol_indexes[quantile / BUCKET_QUANTILES];
+        loop {
+            let symbol = &self.symbols[usize::from(index)];
+            if quantile - usize::from(symbol.first_quantile) < symbol.frequency.get().into() {
+                return symbol;
+            }
+            std::hint::cold_path();
+            index += 1;
+        }
     }
 }
 
