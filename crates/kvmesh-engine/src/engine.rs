@@ -42,6 +42,8 @@ pub struct ModelInfo {
     pub max_snapshot_tokens: usize,
     /// Measured when the model was loaded. The node refines it.
     pub prefill_tokens_per_s: f64,
+    /// Measured and refined likewise.
+    pub import_s_per_token: f64,
 }
 
 /// Describes a model to clients. An unknown text is empty.

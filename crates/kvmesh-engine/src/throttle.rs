@@ -43,6 +43,7 @@ pub fn throttle_model(mut model: Model, profile: &EngineProfile) -> Model {
     let prefill_tokens_per_s = profile.prefill_tokens_per_s;
     let info = &mut model.info;
     info.prefill_tokens_per_s = info.prefill_tokens_per_s.min(prefill_tokens_per_s);
+    info.import_s_per_token = info.import_s_per_token.max(profile.import_s_per_token);
     let step_tokens = match info.state_reuse {
         StateReuse::AnyPosition => info.prefill_step_tokens,
         StateReuse::Aligned { tokens, .. } => info.prefill_step_tokens.max(tokens),

@@ -220,6 +220,7 @@ fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Sess
         padding_bytes_per_token: 0,
         prefill_step_tokens: session::ALIGNED_BATCH_TOKENS,
         prefill_tokens_per_s: report.prefill_tokens_per_s,
+        import_s_per_token: report.import_s_per_token,
     };
     Ok((info, tokenizer, session))
 }

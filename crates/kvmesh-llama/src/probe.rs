@@ -51,6 +51,7 @@ pub struct ProbeReport {
     /// Covers the state and the logits of a fixed token sequence.
     pub digest: blake3::Hash,
     pub prefill_tokens_per_s: f64,
+    pub import_s_per_token: f64,
 }
 
 /// Configures `session` for the result, and leaves it empty.
@@ -69,12 +70,27 @@ pub fn probe_session(session: &mut Session) -> Result<ProbeReport, EngineError> 
     } else {
         compare_schedules(session)?
     };
+    let import_s_per_token = match state_reuse {
+        StateReuse::Unsupported { .. } => 0.0,
+        _ => measure_import(session)?,
+    };
     session.truncate(0)?;
     Ok(ProbeReport {
         state_reuse,
         digest,
         prefill_tokens_per_s,
+        import_s_per_token,
     })
+}
+
+/// Returns the seconds per token. `session` holds at least the head.
+fn measure_import(session: &mut Session) -> Result<f64, EngineError> {
+    session.truncate(HEAD_TOKENS)?;
+    let slices = session.export_slices()?;
+    session.truncate(0)?;
+    let started_at = Instant::now();
+    session.import(&slices)?;
+    Ok(started_at.elapsed().as_secs_f64() / HEAD_TOKENS as f64)
 }
 
 /// `session` holds the head of the reference run.

@@ -404,9 +404,9 @@ impl<'a> Prefill<'a> {
 }
 
 impl Prefiller {
-    /// 0 before the first import.
     pub fn get_import_s_per_token(&self) -> f64 {
-        self.import_meter.lock().get_s_per_token()
+        (self.import_meter.lock().get_s_per_token())
+            .unwrap_or(self.env.model_info.import_s_per_token)
     }
 }
 

@@ -147,6 +147,7 @@ pub fn load_model(config: StandInConfig) -> Model {
             prefill_step_tokens: profile.prefill_step_tokens,
             max_snapshot_tokens: MAX_SNAPSHOT_TOKENS,
             prefill_tokens_per_s: (config.prefill_tokens_per_s).unwrap_or(UNDELAYED_TOKENS_PER_S),
+            import_s_per_token: profile.import_s_per_token,
         },
         tokenizer: Arc::new(tokenizer),
         engine: throttle_engine(engine, pace),

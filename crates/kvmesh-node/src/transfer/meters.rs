@@ -78,9 +78,9 @@ impl ImportMeter {
         self.duration_s = self.duration_s * decay + duration.as_secs_f64();
     }
 
-    /// 0 before the first import.
-    pub fn get_s_per_token(&self) -> f64 {
-        self.duration_s / self.token_count.max(1.0)
+    /// `None` before the first import.
+    pub fn get_s_per_token(&self) -> Option<f64> {
+        (self.token_count > 0.0).then(|| self.duration_s / self.token_count)
     }
 }
 

@@ -338,18 +338,19 @@ fn slow_import_overlaps_with_the_transfer() {
             let mesh = TestMesh::start(3, settings).await;
             let texts = iter_texts(2400);
             let mut answers = Vec::new();
-            // The first fetch measures the import.
+            // The first fetch relies on the model's import time, and the second on the measured one.
             for text in texts.take(2) {
                 mesh.ask(0, create_marked_request(&text)).await;
                 sleep_seconds(90).await;
                 answers.push(mesh.ask(1, create_marked_request(&text)).await);
             }
-            answers.pop().unwrap()
+            answers
         })
     };
-    let (instant, slow) = (measure_fetch(0.0), measure_fetch(0.001));
-    let import_s = 0.001 * slow.sources.fetched_tokens as f64;
-    println!("{instant:?} {slow:?}");
-    assert!(slow.is_identical && import_s > 1.5);
-    assert!(slow.ttft_s < instant.ttft_s + import_s / 2.0);
+    for (instant, slow) in measure_fetch(0.0).iter().zip(measure_fetch(0.001)) {
+        let import_s = 0.001 * slow.sources.fetched_tokens as f64;
+        println!("{instant:?} {slow:?}");
+        assert!(slow.is_identical && import_s > 1.5);
+        assert!(slow.ttft_s < instant.ttft_s + import_s / 2.0);
+    }
 }
