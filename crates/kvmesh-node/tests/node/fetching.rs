@@ -106,7 +106,8 @@ fn measure_ttft_with_two_holders(inject_fault: impl Fn(&TestMesh)) -> f64 {
             .unwrap();
         let (mesh, _) = start_with_holder(4, create_settings(Policy::NO_REPLICATION), &text).await;
         mesh.ask(3, create_marked_request(&text)).await;
-        sleep_seconds(30).await;
+        // A holder of an advertised template waits one computation before it collects signatures.
+        sleep_seconds(120).await;
         inject_fault(&mesh);
         mesh.ask(1, create_marked_request(&text)).await.ttft_s
     })
