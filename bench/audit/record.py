@@ -1,5 +1,6 @@
 """What an `audit_promises.py` run records. Times are Unix times in seconds."""
 
+import math
 import re
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -137,7 +138,8 @@ class Record:
         return len(self.node_ids) <= self.neighbor_count
 
     def get_min_neighbor_count(self) -> int:
-        return len(self.node_ids) - 1 if self.is_fully_linked() else self.neighbor_count // 2
+        """In a large mesh, a node that is nobody's nearest is entitled only to a third of neighbor_count."""
+        return len(self.node_ids) - 1 if self.is_fully_linked() else math.ceil(self.neighbor_count / 3)
 
     def has_fault(self, node: int, actions: set[str], started_at: float, ended_at: float) -> bool:
         return any(
