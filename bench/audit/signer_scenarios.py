@@ -22,6 +22,7 @@ def run_upgrade_scenario(scenario: Scenario) -> None:
 
     Nodes 1 and 2 then upgrade directly, and 3 and 4 through 0.5.0, where they save further blocks. Node 5 has no
     state, and upgrades while the others could still sign theirs. The planted violations are the old releases' answers.
+    Node 2 upgrades in a partition and with old records, by which it is the only box that was ever trusted.
     """
     (oldest_binary, previous_binary), operator = scenario.old_binaries, scenario.operator
     texts = [create_text(scenario.rng, 1100) for _ in range(3)]
@@ -41,16 +42,20 @@ def run_upgrade_scenario(scenario: Scenario) -> None:
 
     with scenario.stop_nodes(scenario.indices):
         scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES)
+    operator.binary, operator.members = oldest_binary, [2]
+    operator.publish_text("notice", "The laundry room is closed.")
     for text in texts:
         scenario.send_prompt(0, create_messages(text), is_marked=True)
     time.sleep(SAVE_DELAY_S)
-    with scenario.stop_nodes([0], "terminate"):
+    records_directory = scenario.nodes[2].data_directory / "records"
+    with scenario.stop_nodes([0, 2], "terminate"):
+        old_records_directory = shutil.copytree(records_directory, scenario.nodes[2].directory / "old-records")
         forge_shared_blocks(scenario.nodes[0].directory, scenario.record.node_ids[0])
         # 0.4.0 signs what its engine exports, so it must compute the later blocks from the forged first one.
         for path in list_block_files(scenario.nodes[0].directory):
             if "-shared-0-" not in path.name:
                 path.unlink()
-    operator.binary, operator.members = oldest_binary, [0]
+    operator.members = [0]
     for number, text in enumerate(texts):
         operator.publish_text(f"house{number}", text)
     time.sleep(CATALOG_LIMIT_S)
@@ -64,12 +69,15 @@ def run_upgrade_scenario(scenario: Scenario) -> None:
         request_texts(index, suffixes[1], is_planted=True)
         if index == 3:
             stops[index] = scenario.injector.stop_node(index, "terminate")
+    shutil.rmtree(records_directory)
+    shutil.copytree(old_records_directory, records_directory)
     for index in (1, 2, 3, 5, 4):
         if index not in stops:
             stops[index] = scenario.injector.stop_node(index, "kill")
-        restart_with_binary(index, is_current=True)
-        for suffix in reversed(suffixes):
-            request_texts(index, suffix, is_planted=False)
+        with scenario.partition_nodes([2] if index == 2 else []):
+            restart_with_binary(index, is_current=True)
+            for suffix in reversed(suffixes):
+                request_texts(index, suffix, is_planted=False)
 
 
 def run_open_invitation_scenario(scenario: Scenario) -> None:
