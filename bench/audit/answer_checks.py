@@ -1,7 +1,7 @@
 """Checks what the clients received."""
 
 import json
-from itertools import permutations
+from itertools import accumulate, permutations
 
 from audit.findings import Findings
 from audit.record import PARTITION_ACTIONS, RECORD_SPREAD_LIMIT_S, STOPPING_ACTIONS, Exchange, Messages, Record
@@ -44,10 +44,12 @@ def is_template_unavailable(record: Record, exchange: Exchange) -> bool:
     return any(record.has_fault(exchange.node, {"wipe"}, start, end) for start, end in periods if start < end)
 
 
-def compute_idle_seeds(record: Record, messages: Messages, answer: str) -> set[int]:
+def compute_idle_seeds(record: Record, messages: Messages, answers: list[str]) -> set[int]:
     """Return the seeds that a node may compute while idle: the next turn's start, and the prompt on an edited text."""
     system_text = messages[0]["content"]
-    chats = [[*messages, {"role": "assistant", "content": answer}, {"role": "user", "content": ""}]]
+    chats = [
+        [*messages, {"role": "assistant", "content": answer}, {"role": "user", "content": ""}] for answer in answers
+    ]
     chats += [
         [{"role": "system", "content": new_base + system_text.removeprefix(base)}]
         for base, new_base in permutations(record.published_texts, 2)
@@ -68,7 +70,9 @@ def check_exchanges(record: Record, findings: Findings) -> list[set[int]]:
                 text, variant_seeds = run_stand_in(messages, exchange.max_tokens)
                 references.append((text, len(variant_seeds) - exchange.max_tokens))
                 seeds.append(variant_seeds)
-                node_seeds[exchange.node].update(variant_seeds, compute_idle_seeds(record, messages, text))
+                # A disconnect can end the answer after any word.
+                answers = list(accumulate(f"{word} " for word in text.split())) if exchange.is_disconnected else [text]
+                node_seeds[exchange.node].update(variant_seeds, compute_idle_seeds(record, messages, answers))
             elif usage or exchange.text:
                 references.append(record.references[format_reference_key(messages, exchange.max_tokens)])
         is_killed = record.has_fault(exchange.node, STOPPING_ACTIONS, exchange.started_at, exchange.ended_at)
