@@ -144,6 +144,12 @@ def measure_templates(node: Node, neighbor: Node) -> None:
         print_row(f"Turn {turn} on a neighbor's 3,600-token template", reply)
         messages += [create_message("assistant", reply.text), create_message("user", "And the garden?")]
         time.sleep(10)
+    text = create_system_text(5)
+    messages = [create_message("system", text), create_message("user", "When does the gym close?")]
+    send_chat(neighbor, messages, 1, "", extra_headers={"Kvmesh-Shared-Prefix-Bytes": str(len(text))})
+    # The box computes its copy.
+    time.sleep(60)
+    print_row("Pasting a neighbor's template that the box holds", send_chat(node, messages, 1, ""))
 
 
 def measure_restart(node: Node, peers: list[Node]) -> None:
