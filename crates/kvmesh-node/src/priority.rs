@@ -63,8 +63,11 @@ impl Progress {
     /// `run_time` is the time since `running` last got the engine.
     pub fn may_preempt(&self, running: &Self, run_time: Duration) -> bool {
         let has_had_quantum = run_time >= running.wait.mul_f64(QUANTUM_SHARE);
-        if (running.is_unread() && self.is_streamed) || (self.is_unread() && running.is_streamed) {
-            return self.is_streamed && has_had_quantum;
+        if self.is_unread() {
+            return false;
+        }
+        if running.is_unread() && self.is_streamed {
+            return has_had_quantum;
         }
         let is_shorter = match running.generated_tokens {
             0 => {
@@ -101,6 +104,16 @@ pub fn select_next(
     if !progress.is_long_prefill() {
         return Some(index);
     }
+    let unread = prompts
+        .iter()
+        .find(|(_, progress)| progress.is_unread())
+        .copied();
     prompts.retain(|(_, progress)| progress.is_long_prefill());
-    find_first(&prompts, LONG_AGING_RATE).map(|(index, _)| index)
+    let (index, progress) = find_first(&prompts, LONG_AGING_RATE)?;
+    // Several unread answers would fill the snapshot memory, and then could not be interrupted.
+    Some(
+        unread
+            .filter(|_| !progress.is_streamed)
+            .map_or(index, |(index, _)| index),
+    )
 }

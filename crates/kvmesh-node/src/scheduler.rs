@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::answer::{Outcome, PromptRunner};
 use crate::background::JobRunner;
 use crate::cache::BlockCache;
+use crate::cache::decoded::SNAPSHOT_TOKENS_PER_DECODED_TOKEN;
 use crate::environment::Environment;
 use crate::household::Household;
 use crate::sequence::EngineSequence;
@@ -140,7 +141,10 @@ impl Scheduler {
         if !self.env.policy.keeps_decoded_blocks || sequence.is_background() {
             return;
         }
-        let ids = (self.household).rank_blocks(self.work.count_free_snapshot_tokens());
+        let max_tokens =
+            self.env.model_info.max_snapshot_tokens / SNAPSHOT_TOKENS_PER_DECODED_TOKEN;
+        let ids =
+            (self.household).rank_blocks(max_tokens.min(self.work.count_free_snapshot_tokens()));
         if let Err(error) = sequence.update_decoded_tier(&ids).await {
             log_engine_error(&error);
             erase_state(sequence).await;

@@ -5,6 +5,10 @@ use kvmesh_core::attestation::Provenance;
 use kvmesh_core::key::BlockKey;
 use kvmesh_engine::StateCopy;
 
+/// Snapshots are brief, but these blocks stay. A third of the snapshots' memory keeps an idle box with
+/// SmolLM2-135M under 400 MB.
+pub const SNAPSHOT_TOKENS_PER_DECODED_TOKEN: usize = 3;
+
 #[derive(Clone)]
 pub struct DecodedBlock {
     pub key: BlockKey,
@@ -12,7 +16,7 @@ pub struct DecodedBlock {
     pub provenance: Provenance,
 }
 
-/// It uses the memory that snapshots leave free, and yields it to them.
+/// It uses part of the memory that snapshots leave free, and yields it to them.
 #[derive(Default)]
 pub struct DecodedTier {
     /// Most valuable first.

@@ -18,10 +18,12 @@ impl State {
         (self.conversations.iter()).filter(|conversation| conversation.is_open())
     }
 
-    /// The prefixes that the next prompt may have, each with its relative likelihood.
-    fn list_candidates(&self) -> Vec<(&Layout, f64)> {
+    /// The prefixes that the next prompt may have, each with its relative likelihood. One-offs
+    /// are texts that were seen once, and conversations that no one is expected to continue.
+    fn list_candidates(&self, includes_one_offs: bool) -> Vec<(&Layout, f64)> {
         let mut candidates = Vec::new();
-        for entry in &self.prefixes.entries {
+        let entries = self.prefixes.entries.iter();
+        for entry in entries.filter(|entry| includes_one_offs || entry.is_recurring) {
             // Most text is never seen a second time.
             let weight = entry.use_count * if entry.is_recurring { 1.0 } else { 0.5 };
             let targets = (entry.targets.iter().flatten()).filter(|target| !target.is_staged);
@@ -31,7 +33,8 @@ impl State {
         // answer than after a title or a tag.
         let total_weight: f64 = candidates.iter().map(|(_, weight)| weight).sum();
         let weight = total_weight.max(1.0) / 2.0;
-        let conversations = self.iter_open_conversations();
+        let conversations = (self.iter_open_conversations())
+            .filter(|conversation| includes_one_offs || conversation.is_urgent);
         let total_bytes: usize = (conversations.clone())
             .map(|conversation| conversation.answer_bytes)
             .sum();
@@ -67,7 +70,7 @@ impl Household {
     /// Returns the best cached prefix, unless `engine_tokens` are as good, and when that choice expires.
     fn select_prefix(&self, engine_tokens: &[Token]) -> (Option<Layout>, Option<Instant>) {
         let state = self.state.lock();
-        let candidates = state.list_candidates();
+        let candidates = state.list_candidates(true);
         let estimate_saving = |tokens: &[Token]| -> f64 {
             (candidates.iter())
                 .map(|(layout, weight)| {
@@ -92,7 +95,7 @@ impl Household {
     /// `max_tokens`. A block is at least as likely as its children, and precedes them.
     pub fn rank_blocks(&self, max_tokens: usize) -> Vec<BlockId> {
         let mut weights = BTreeMap::<BlockKey, (BlockId, f64)>::new();
-        for (layout, weight) in self.state.lock().list_candidates() {
+        for (layout, weight) in self.state.lock().list_candidates(false) {
             for id in self.cache.iter_cached_blocks(layout, 0) {
                 weights.entry(id.key).or_insert((id, 0.0)).1 += weight;
             }

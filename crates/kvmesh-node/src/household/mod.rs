@@ -52,7 +52,7 @@ struct Conversation {
     next_turn: Target,
     answer_bytes: usize,
     follow_up_deadline: Instant,
-    /// Whether its preparation precedes longer prompts.
+    /// Someone read a long answer, so the preparation precedes longer prompts.
     is_urgent: bool,
 }
 

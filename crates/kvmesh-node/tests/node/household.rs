@@ -140,10 +140,11 @@ fn recurring_prefix_is_not_decoded_again_after_another_prompt() {
                 ..Settings::with_realistic_engine()
             };
             let mesh = TestMesh::start(1, settings).await;
-            // Its import takes 2 s.
-            let request = create_request(&create_text("device", 2000), 0);
+            // Its import takes 1.2 s.
+            let request = create_request(&create_text("device", 1200), 0);
             mesh.ask(0, request.clone()).await;
             mesh.ask(0, request.clone()).await;
+            sleep_seconds(1).await;
             mesh.ask(0, create_request(&create_text("other", 600), 0))
                 .await;
             let answer = mesh.ask(0, request).await;
@@ -164,14 +165,14 @@ fn decoded_blocks_are_not_used_after_the_revocation_of_a_signer() {
         mesh.ask(0, create_marked_request(&template)).await;
         sleep_seconds(120).await;
         let request = create_request(
-            &(template.clone() + &create_text("device", 600)),
+            &(template.clone() + &create_text("device", 400)),
             template.len(),
         );
         assert!(mesh.ask(1, request.clone()).await.sources.fetched_tokens > 300);
         assert!(mesh.ask(1, request.clone()).await.ttft_s < 0.3);
         mesh.revoke_node(0, 1).await;
         let answer = mesh.ask(1, request).await;
-        assert!(answer.sources.computed_tokens > 600, "{answer:?}");
+        assert!(answer.sources.computed_tokens > 400, "{answer:?}");
     });
 }
 

@@ -97,6 +97,29 @@ fn long_answer_that_is_not_streamed_yields_to_a_long_streamed_prompt() {
 }
 
 #[test]
+fn long_answers_that_are_not_streamed_run_one_at_a_time() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let ask = |name| {
+            let request = create_long_request(&create_text(name, 300), 500);
+            mesh.ask(
+                0,
+                CompletionRequest {
+                    is_streamed: false,
+                    ..request
+                },
+            )
+        };
+        let (first, second, _) = futures::join!(
+            ask("title"),
+            ask("tags"),
+            ask_after(&mesh, 0, 50.0, create_request("lights", 0))
+        );
+        assert!(first.duration_s < second.ttft_s, "{first:?} {second:?}");
+    });
+}
+
+#[test]
 fn waiting_prompts_run_in_order_of_their_remaining_work() {
     run_simulation(async {
         let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
