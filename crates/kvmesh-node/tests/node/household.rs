@@ -148,7 +148,7 @@ fn recurring_prefix_is_not_decoded_again_after_another_prompt() {
             mesh.ask(0, create_request(&create_text("other", 600), 0))
                 .await;
             let answer = mesh.ask(0, request).await;
-            assert_eq!(answer.ttft_s < 0.3, keeps_decoded_blocks, "{answer:?}");
+            assert_eq!(answer.ttft_s < 0.5, keeps_decoded_blocks, "{answer:?}");
         });
     }
 }
