@@ -18,7 +18,7 @@ from typing import Any
 
 import ollama
 import openai
-from harness.lab_mesh import BINARY_DIRECTORY, Node, read_peak_rss_mb, run_mesh
+from harness.lab_mesh import BINARY_DIRECTORY, Node, parse_metrics, read_peak_rss_mb, read_url, run_mesh
 from harness.real_model import create_system_text
 
 PREFILL_TOKENS_PER_S = 43
@@ -132,24 +132,27 @@ def measure_turns(node: Node, executor: ThreadPoolExecutor) -> None:
     print_row("A later turn after 25 s idle", send_chat(node, messages, 20))
 
 
-def measure_templates(node: Node, neighbor: Node) -> None:
+def read_background_compute_s(node: Node) -> float:
+    return parse_metrics(read_url(f"{node.url}/metrics") or "")["background_compute_seconds_total"]
+
+
+def measure_templates(neighbor: Node, others: list[Node]) -> None:
     text = " ".join(create_system_text(seed) for seed in (2, 3, 4))
     messages = [create_message("system", text), create_message("user", "When does the gym close?")]
     marking = {"Kvmesh-Shared-Prefix-Bytes": str(len(text))}
     send_chat(neighbor, messages, 1, "", extra_headers=marking)
     # The verifier computes the template.
     time.sleep(120)
+    node = min(others, key=read_background_compute_s)
+    assert read_background_compute_s(node) < 1, "both boxes computed the template"
     for turn in (1, 2, 3):
         reply = send_chat(node, messages, 40, "", extra_headers=marking)
         print_row(f"Turn {turn} on a neighbor's 3,600-token template", reply)
         messages += [create_message("assistant", reply.text), create_message("user", "And the garden?")]
         time.sleep(10)
-    text = create_system_text(5)
-    messages = [create_message("system", text), create_message("user", "When does the gym close?")]
-    send_chat(neighbor, messages, 1, "", extra_headers={"Kvmesh-Shared-Prefix-Bytes": str(len(text))})
-    # The box computes its copy.
-    time.sleep(60)
-    print_row("Pasting a neighbor's template that the box holds", send_chat(node, messages, 1, ""))
+    messages[1:] = [create_message("user", "Where are the bicycles?")]
+    send_chat(node, messages[1:], 1, "")
+    print_row("Pasting that template without a mark", send_chat(node, messages, 1, ""))
 
 
 def measure_restart(node: Node, peers: list[Node]) -> None:
@@ -166,11 +169,13 @@ def main() -> None:
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
     args = parser.parse_args()
     options = ["--nodes", "3", "--prefill-tokens-per-s", str(PREFILL_TOKENS_PER_S)]
-    mesh = run_mesh(args.binary_directory, args.output_directory, *options, policy="default")
+    # Without copies, the template is fetched.
+    policy = "no-replication" if args.scenario == "template" else "default"
+    mesh = run_mesh(args.binary_directory, args.output_directory, *options, policy=policy)
     with mesh as (node, *peers), ThreadPoolExecutor() as executor:
         print("| Case | TTFT (s) |\n| --- | --- |")
         if args.scenario == "template":
-            measure_templates(node, peers[0])
+            measure_templates(node, peers)
             return
         measure_commands(node, args.output_directory)
         measure_interruptions(node, executor)
