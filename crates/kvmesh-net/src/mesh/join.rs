@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::{JoinResponse, Request};
-use kvmesh_control::reconcile::{MAX_SMALL_MESH_MEMBER_COUNT, Message, SAMPLING_DURATION};
+use kvmesh_control::reconcile::{MAX_SMALL_MESH_MEMBER_COUNT, Message};
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::timing::add_jitter;
@@ -24,12 +24,10 @@ use crate::transport::{Identification, PathLoad};
 
 /// How long a join may take before its address is identified again.
 const FIRST_REIDENTIFICATION_DELAY: Duration = Duration::from_secs(3);
-const RESPONDENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A box that has identified itself is running, so its silence is loss.
 const JOIN_CALL_COUNT: usize = 3;
-/// On a path that needs this many copies, the revocations go first: the copies of the larger
-/// responses to `Join` would use up the peer's limit before either succeeds.
-const MIN_SEQUENTIAL_COPY_COUNT: u8 = 12;
+/// On a path that needs this many copies, most attempts fail nevertheless.
+const MIN_PERSISTENT_COPY_COUNT: u8 = 12;
 const SAMPLE_ROUND_COUNT: usize = 2;
 const PEERS_PER_SAMPLE_ROUND: usize = 7;
 /// From the first response of a round. It covers one retry.
@@ -172,41 +170,32 @@ impl Mesh {
             path_load,
         } = identification;
         self.lock_state().has_lossy_join_path |= copy_count > 1;
-        let _repetition = self.transport().repeat_packets(address, copy_count);
-        if copy_count >= MIN_SEQUENTIAL_COPY_COUNT
-            && !self.lock_state().reconciler.search.has_respondent()
-        {
-            self.fetch_revocations_persistently(peer).await?;
-        }
-        if path_load != PathLoad::Overloaded {
-            self.lock_state().reconcile(Message::Identified(peer));
-        }
-        // After a failure with copies, the path is measured again, because they may have congested it.
-        let (call_count, policy) = match copy_count {
-            1 => (JOIN_CALL_COUNT, RetryPolicy::NORMAL),
-            _ => (1, RetryPolicy::REPEATED),
-        };
-        let mut result = None;
-        for _ in 0..call_count {
-            if result.is_none() {
-                result = self.request_join(peer, policy).await;
+        if copy_count > 1 {
+            // The copies end before any download. Those of one closure would use up the peer's limit.
+            let _repetition = self.transport().repeat_packets(address, copy_count);
+            let policy = if copy_count >= MIN_PERSISTENT_COPY_COUNT {
+                RetryPolicy::PERSISTENT
+            } else {
+                RetryPolicy::REPEATED
+            };
+            // After a failure, the path is measured again, because the copies may have congested it.
+            self.fetch_small_revocations(peer, policy).await?;
+            self.request_join(peer, RetryPolicy::REPEATED).await?;
+        } else {
+            if path_load != PathLoad::Overloaded {
+                self.lock_state().reconcile(Message::Identified(peer));
             }
+            let mut result = None;
+            for _ in 0..JOIN_CALL_COUNT {
+                if result.is_none() {
+                    result = self.request_join(peer, RetryPolicy::NORMAL).await;
+                }
+            }
+            result?;
         }
-        result?;
         self.lock_state().reconcile(Message::Joined(peer));
         self.sample_members(peer, path_load).await;
-        if copy_count > 1 {
-            // The comparison of revocations needs the copies too.
-            let _ = timeout(SAMPLING_DURATION, self.wait_for_respondent()).await;
-        }
         Some(())
-    }
-
-    /// Resolves once this box holds the revocations of a member.
-    async fn wait_for_respondent(&self) {
-        while !self.lock_state().reconciler.search.has_respondent() {
-            sleep(RESPONDENT_POLL_INTERVAL).await;
-        }
     }
 
     /// Resolves if a join makes no progress, and its ID was damaged or its path is lossy.

@@ -93,15 +93,25 @@ impl Mesh {
         Some(())
     }
 
-    /// Downloads the small revocations of `peer` over a path where most attempts fail.
-    pub(super) async fn fetch_revocations_persistently(&self, peer: NodeId) -> Option<()> {
+    /// Downloads the revocations of `peer` that fit a datagram. The first request follows `policy`.
+    pub(super) async fn fetch_small_revocations(
+        &self,
+        peer: NodeId,
+        policy: RetryPolicy,
+    ) -> Option<()> {
         let digest = self.lock_state().records.compute_revocation_digest();
         let request = Request::ListRevocations {
             digest,
             cursor: None,
         };
-        let page: ListResponse = (self.call_peer(peer, &request, RetryPolicy::PERSISTENT)).await?;
-        self.download_revocations(peer, &page.announcements).await
+        let page: ListResponse = self.call_peer(peer, &request, policy).await?;
+        self.download_revocations(peer, &page.announcements).await?;
+        let mut state = self.lock_state();
+        let is_missing = |announcement: &Announcement| state.needs_record(&announcement.id);
+        if page.next_cursor.is_none() && !page.announcements.iter().any(is_missing) {
+            state.reconcile(Message::Downloaded(peer));
+        }
+        Some(())
     }
 
     /// Downloads the listed records that fit a datagram. In the queue of `pull`, they could wait
