@@ -19,6 +19,7 @@ run_on() {
     KVMESH_OPERATOR_KEY=$1.key KVMESH_DATA_DIRECTORY=$2 "${programs[$1]}" "${@:3}"
 }
 print_version() { "${programs[$1]}" --version | cut --delimiter ' ' --fields 2; }
+is_old_before_0_5() { [[ $(print_version old) == 0.[0-4].* ]]; }
 old2() { run_on old old2 "$@"; }
 new2() { run_on new new2 "$@"; }
 
@@ -132,19 +133,30 @@ check_all_boxes "closures spread" 'map(select(.is_invitation_closed)) | length =
 check_edits old new1
 # The new program edits only through a box that retains revisions.
 check_edits new new1
-run_on old old1 template rollback house --yes >/dev/null 2>&1 && fail_test "the old program rolled back without the history"
-check_text "the old program refuses to undo the new one's rollback" "second text, by the new program through new1"
+if is_old_before_0_5; then
+    run_on old old1 template rollback house --yes >/dev/null 2>&1 && fail_test "the old program rolled back without the history"
+    check_text "the old program refuses to undo the new one's rollback" "second text, by the new program through new1"
+fi
 run_on new new1 template rollback house --yes >/dev/null 2>&1
 check_text "the new program undoes its rollback" "third text"
 
 wait_until has_json old2 'any(.neighbors[]; .label == "new2")' status
-# The old release cannot give the two signatures that the new one requires.
+# A release before 0.5.0 cannot give the two signatures that the new one requires.
 check_computation old2 Hall
 sleep $catalog_delay_s
-assert_json "new2 computes too" "$(ask_shared_text new2 Hall)" ".answer == $expected_answer and .kvmesh.fetched_tokens == 0"
+if is_old_before_0_5; then
+    assert_json "new2 computes too" "$(ask_shared_text new2 Hall)" ".answer == $expected_answer and .kvmesh.fetched_tokens == 0"
+fi
 expected_hall_answer=$expected_answer
 check_computation new2 Shed
-check_fetch old2 Shed
+if is_old_before_0_5; then
+    check_fetch old2 Shed
+else
+    # In so small a mesh, old2 may have computed the state as its verifier.
+    sleep $catalog_delay_s
+    assert_json "old2 reuses the state" "$(ask_shared_text old2 Shed)" \
+        ".answer == $expected_answer and .kvmesh.computed_tokens < $sentence_count"
+fi
 check_published_answer old old1 new new3
 check_published_answer new new1 old old3
 check_named_template
