@@ -70,7 +70,7 @@ fn box_that_loses_its_links_gets_a_revocation_that_has_finished_spreading() {
 }
 
 #[test]
-fn survey_is_cheap_in_a_healthy_mesh_and_ends_on_an_isolated_box() {
+fn peer_sampling_is_cheap_in_a_healthy_mesh_and_ends_on_an_isolated_box() {
     run_simulation(async {
         let mut cluster = start_settled_cluster().await;
         cluster.network.take_counters();
@@ -132,7 +132,7 @@ fn revocation_reaches_random_sides_of_a_building_of_600_boxes() {
 
 /// Such a box has no samples of the queueing delay, and their default must not throttle it.
 #[test]
-fn survey_of_an_isolated_box_asks_all_members_within_15_s() {
+fn peer_sampling_of_an_isolated_box_asks_all_members_within_15_s() {
     run_simulation(async {
         let cluster = start_settled_cluster().await;
         let asked_boxes = Arc::new(Mutex::new(BTreeSet::new()));

@@ -1,4 +1,4 @@
-//! Revocations do not wait for other records, and their surveys stay small.
+//! Revocations do not wait for other records, and their peer samplings stay small.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -85,9 +85,9 @@ async fn revoke_during_download(seed: u64, is_dropped: fn(usize, usize) -> bool)
 }
 
 #[test]
-fn revocation_that_a_survey_offers_bypasses_the_download_queue() {
+fn revocation_that_peer_sampling_offers_bypasses_the_download_queue() {
     run_with_seeds(async |seed| {
-        // The survey's offer is longer than the push: it includes a membership record.
+        // The sampled offer is longer than the push: it includes a membership record.
         let is_dropped = |size_bytes, push_bytes| size_bytes == push_bytes;
         let cluster = revoke_during_download(seed, is_dropped).await;
         wait_for_revocation(&cluster, 30).await;
@@ -96,12 +96,12 @@ fn revocation_that_a_survey_offers_bypasses_the_download_queue() {
 }
 
 #[test]
-fn revocation_that_a_survey_finds_bypasses_the_download_queue() {
+fn revocation_that_peer_sampling_finds_bypasses_the_download_queue() {
     run_with_seeds(async |seed| {
         // Only the response to a download request is shorter than the push.
         let is_dropped = |size_bytes, push_bytes| size_bytes >= push_bytes;
         let cluster = revoke_during_download(seed, is_dropped).await;
-        // Starts a survey on the receiver.
+        // Starts peer sampling on the receiver.
         cluster.start_revocation(RECEIVER, OTHER_REVOKED);
         wait_for_revocation(&cluster, 30).await;
         assert!(cluster.meshes[RECEIVER].is_downloading());
@@ -109,7 +109,7 @@ fn revocation_that_a_survey_finds_bypasses_the_download_queue() {
 }
 
 #[test]
-fn survey_does_not_grow_while_a_large_invitation_closure_is_downloaded() {
+fn peer_sampling_does_not_grow_while_a_large_invitation_closure_is_downloaded() {
     // The closure lists each box, and takes two chunks.
     const BOX_COUNT: usize = 60;
     run_with_seeds(async |seed| {

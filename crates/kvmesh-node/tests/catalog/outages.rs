@@ -90,7 +90,7 @@ fn box_that_probes_for_neighbors_is_offered_a_recent_revocation() {
         let revoked_id = cluster.get_id(REVOKED);
         let change = create_operator().sign_revocation(revoked_id).unwrap();
         (cluster.nodes[0].mesh.submit_change(&change.encoded).await).unwrap();
-        // The surveys end meanwhile, and only the links keep retrying.
+        // Peer sampling ends meanwhile, and only the links keep retrying.
         sleep_seconds(120).await;
         senders.lock().clear();
         sleep_seconds(200).await;

@@ -91,7 +91,7 @@ impl LocalStatus {
         }
         let mut problems = find_problems(&report, &MeshSummary::new(&members));
         let outcome = probe.and_then(|probe| probe.get_best_outcome());
-        if outcome == Some(ProbeOutcome::AwaitsWitness) {
+        if outcome == Some(ProbeOutcome::AwaitsSyncedPeer) {
             let summary = "This box or its neighbor has restarted and has reached no third box, so they share nothing yet";
             problems.push(Problem::new(ProblemKind::NoWitness, summary));
         }

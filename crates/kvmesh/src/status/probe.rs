@@ -23,7 +23,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(4);
 pub enum ProbeOutcome {
     Answered,
     /// Both are members, but one has restarted and has reached no third box.
-    AwaitsWitness,
+    AwaitsSyncedPeer,
     /// The box gives its ID to anyone, but answers only members.
     Refused,
     TimedOut,
@@ -67,7 +67,7 @@ impl ProbeResult {
         let outcome = self.neighbor_outcomes.get(id)?;
         Some(matches!(
             outcome,
-            ProbeOutcome::Answered | ProbeOutcome::AwaitsWitness
+            ProbeOutcome::Answered | ProbeOutcome::AwaitsSyncedPeer
         ))
     }
 
@@ -113,7 +113,7 @@ async fn probe_address(mesh: &Mesh, address: SocketAddr) -> ProbeOutcome {
 /// For a running box `id` that has sent no report.
 async fn classify_missing_report(mesh: &Mesh, id: NodeId) -> ProbeOutcome {
     match timeout(PING_TIMEOUT, mesh.ping_peer(id)).await {
-        Ok(true) => ProbeOutcome::AwaitsWitness,
+        Ok(true) => ProbeOutcome::AwaitsSyncedPeer,
         _ => ProbeOutcome::Refused,
     }
 }
