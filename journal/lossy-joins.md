@@ -67,3 +67,26 @@ The 52.7 s of small seed 8383 did not recur: it takes 9 s on 0.3.0, and at most 
   instead of 16 and 58 s. Upgrade the box at the join address first.
 - After a power cut with every link slow and lossy, responses wait 10 s and more in queues, and copies would add to them.
   One joiner in ten is still late there.
+
+## Paths that deliver one packet in forty
+
+The two cases `join-path-loses-95-percent` have such paths. At three loss probes a second, a first response took 40 s on average.
+The copies of `Join`, and later those of an invitation closure, then used up the limit of the box at the join address.
+
+| Version; 100 joins at 2.5 % delivery | Median / p90 / worst (s) | Late |
+| --- | --- | --- |
+| 0.5.0 | 83 / 756 / 3,016 | 66 |
+| 12 probes a second from 10 to 50 s unless congestion was seen; the revocations before `Join` | 36 / 76 / 718 | 13 |
+| No limit on the copies of a box's own requests; a response restarts the 40 s | 36 / 72 / 385 | 13 |
+| **The copies end before any download** | 33 / 62 / 166 | Not counted; above 10 |
+
+A dead join address now costs 3,170 packets in the first hour instead of 2,850. The join of 600 boxes through an address that
+appears late was not measured again, and will cost more.
+
+The two cases and four copies with shifted times had a worst delay of 38, 54, 55, 68, 82 and 121 s. With the former rate of probes
+it was 80 to 150 s, and the cases took 89 and 150 s on 0.5.0. On two later builds, both cases met the revocation's deadline
+(38 to 58 s), but one had a catalog 115 s late, in the traced run between the box at the join address and a neighbor. So they stay in `failing`.
+
+Airtime does not rule out a design that passes. One packet in one direction takes 3 s at this rate of probes. The box at the join
+address could then name other members, some of which are near the joining box. That needs a new cleartext message, which
+discloses members' addresses, and it was not built. Real radios retry each frame, so such paths should be rare.

@@ -97,9 +97,29 @@ With 64, one seed's `burst-no-lead` was late instead, so one of 45 bursts rather
 Of the large fuzz seeds 1000 to 1159, three miss a deadline with 27 (1098, 1136, 1152) and two with 64 (1027, 1098). More seeds have a
 catalog delay above 20 s with 64, so the limit does cost margin.
 
+## Bulk publications
+
+1,000 texts of 7,000 random letters, one a second, with 200 boxes. They compress to 3,250 packets per box, so even the whole
+flooding limit of 125 packets per box in five minutes would need 2.2 hours. One run per row.
+
+| Version | Time to the last box | Packets per box in five minutes |
+| --- | --- | --- |
+| 0.5.0 | 12.7 h | About 38, and up to 362 once holders stopped waiting for a batch |
+| Four templates per batch, and twice the budget | Stopped | 100 to 380 |
+| The same, evenly paced | Stopped | 63 to 255 |
+| The same, with a longer fallback delay | Stopped | 81 to 281 |
+| **Evenly paced, and a template that overtakes its batch is pushed lazily** | 6.0 h | About 85, at most 114 |
+
+The spikes were floods. A fallback push takes along whatever is pending on its link, so it announced a batch that had just
+arrived, and each box that pulled it pushed it at once, ahead of the batch. The last 75 templates get the normal budget.
+
+The test of 20 overlapping publications had passed by luck: over eight link seeds it took 31 to 71 packets, and seven exceeded its 42.
+There the second urgent batch was overtaken. Delaying queued publications by 10 s (45 on the test's seed) and postponing earlier
+fallbacks alone (35 to 64) did nothing. Giving a closely following publication the long fallback delay, and pacing templates evenly,
+gave 23 to 38.
+
 ## Open
 
-- 1,000 templates of 7 KB that are published at once need about 14 hours to reach all boxes (computed).
 - A box that restarts can download a withheld template in its freshness check, and then floods it.
 - Syncs after restarts are outside the budget: `faults` still has 79 record packets/s, against 86.
 - The large regression `joining-boxes-resume-behind-slow-relays` missed its revocation deadline; the other ten passed. In it and nine
