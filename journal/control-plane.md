@@ -58,7 +58,7 @@ The lab has since begun to close its invitation, which adds 38 KB to each joinin
 | --- | --- | --- |
 | The closure is submitted after the join | None | 7 of 8 |
 | The closure is on disk; with the neighbor period below | None | 2 of 8, and 3 of 8 without the faster loss probes |
-| The closure is on disk; as committed | The third case: a revocation after 282 s | Not evaluated |
+| The closure is on disk; as committed | The third case: a revocation after 282 s | 1 of 8 |
 
 In that miss, other joining boxes' downloads filled the slow relays to the join address. A box had no response to its `Join` for 88 s,
 and was then paused and switched off. That is open. The first two cases passed on all three builds, but stay in `failing`, because a

@@ -78,7 +78,7 @@ The copies of `Join`, and later those of an invitation closure, then used up the
 | 0.5.0 | 83 / 756 / 3,016 | 66 |
 | 12 probes a second from 10 to 50 s unless congestion was seen; the revocations before `Join` | 36 / 76 / 718 | 13 |
 | No limit on the copies of a box's own requests; a response restarts the 40 s | 36 / 72 / 385 | 13 |
-| **The copies end before any download** | 33 / 62 / 166 | Not counted; above 10 |
+| **The copies end before any download** | 33 / 62 / 166 | Between 10 and 20 |
 
 A dead join address now costs 3,170 packets in the first hour instead of 2,850. The join of 600 boxes through an address that
 appears late was not measured again, and will cost more.
