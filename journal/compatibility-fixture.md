@@ -19,3 +19,7 @@ recording, with only a question after the template, saved no private block; a pr
 The fingerprint covers the CPU's numerics, so a box on another CPU would discard both. The test verifies the files
 and imports them into the engine directly. The recorded text says that the door is red and the test's prompt says
 blue, so the answer "red" proves that the state was decoded.
+
+**0.5.0.** Its fixture adds encrypted blocks with their key, certificates, a recurring prefix, a named template and coded state of the real model, in 380 KB.
+The loaders of `state/household` and `defaults/state-format` ignored a damaged file silently, and now warn. `state/local-key.v1` no longer affects any recorded
+block, so the test corrupts it in the fixture of 0.4.0. There is no `state/blocklist`, which only wrong state creates.

@@ -27,7 +27,7 @@ The choices within it were argued, and not measured one by one:
 | | By block 0 | All templates on the house text would have one verifier |
 | The rendezvous box is the first verifier | Separate rankings | It saves a text pull. The price is a handover after an edit of the base, which changes the anchor |
 | Every background job imports only this box's own state | A separate audit | Its result can be signed, and comparing it with the cached blocks is the audit |
-| Any member may sign | Only members of closed invitations | That would disable fetching during installation. So an open invitation's holder can be both signers, and `doctor` and the building view say so |
+| Any member may sign (0.5.0; [reversed](#open-invitations)) | Only members of closed invitations | That would disable fetching during installation |
 | Evidence blocks a box only on its accuser | On all boxes | Checking costs a recomputation, and acting without it would let one member cut off any other |
 
 ## Cost
@@ -58,25 +58,101 @@ Format version 1 does not say what a block rests on. 0.4.0 saved marked state on
 | Use none at or after any prefix in the templates' history | Not built. The history has 8 texts, and no earlier staged ones. And the premise is wrong: see below |
 | Recompute a chain's first block, and accept the rest if it is equal | Not built. That block may have been evicted and recomputed since the rest was built |
 | Use them only if no other box was ever trusted (fbc95b0) | No wrong answer, but it emptied every cache except the publishing box's, and stored blocks must survive an upgrade |
-| Use them until a box that was ever trusted leaves, a block has another box's header, or an audit differs (3cfb0f9) | Chosen |
+| Use them until a box that was ever trusted leaves, a block has another box's header, or an audit differs (3cfb0f9) | Released as 0.5.0, with **wrong answers** until one of those events |
+| Keep each on flash as a miss until this box has computed it again (89a4f12) | Chosen |
 
 We had assumed that only blocks at or after a published prefix could be affected. But the engine keeps the tokens that consecutive prompts
 have in common, and all chats begin with the same token. A queued prompt fetches from position 0, so an unrelated private prompt
 inherits fetched state, saves it, and passes it on. One inherited token changed the stand-in's answer.
 
-So a doubt about one such block applies to all. The chosen rule keeps 0.4.0's trust in the publishing box for these blocks: by reading, its wrong state is
+So a doubt about one such block applies to all. The rule of 0.5.0 kept 0.4.0's trust in the publishing box for these blocks: by reading, its wrong state was
 used until one of the three events, and indefinitely if the shared blocks that would reveal it were evicted and the box is never revoked.
 
 The audit reproduced this with six real processes. The office forged its blocks under 0.4.0, and two boxes fetched 151 and 183 tokens.
-Right after the upgrade they gave the same kind of wrong answer as before it, and 30 s later right ones. Treating old blocks as misses until
-the idle recomputation matches would close that window. We did not, because the released compatibility test requires a hit at the first
-prompt after an upgrade, and nothing on the card tells the two cases apart.
+Right after the upgrade they gave the same kind of wrong answer as before it, and 30 s later right ones. 0.5.0 left that window open, because the released
+compatibility test required a hit at the first prompt after an upgrade, and nothing on the disk tells the two cases apart.
 
-The trusted boxes accumulate in a template's record until a removal, so the proof that none was revoked needs every version that could be a removal.
-The proof can be mistaken if 0.4.0 dropped one of two concurrent edits, or while a box that lost its records but not its blocks catches up.
+Now the store reports each such block as it verifies the files after a start, and the node suspends it. Blocks that 0.5.0 computed on
+one carry the same flag. The idle engine recomputes every published, registered and marked text with such a block, and the recurring prefixes that
+0.5.0 stored. The result is compared with the old header, and replaces the file. 0.4.0 stored no private tokens, so a private text is
+computed once by its next prompt. A match of its ancestors would not do, for the reason in the table. `first_answer_after_the_upgrade_is_right_although_the_forger_is_a_member`
+failed before this change.
+
+Two kinds of box use these blocks at once: one that is not enrolled, and the only box that any template ever trusted. The trusted boxes accumulate in a
+template's record until a removal, so that proof needs every version that could be a removal. It also needs one template, because a box that lost
+its records would otherwise pass. It can still be mistaken on a publishing box if 0.4.0 dropped a concurrent edit through another box, or if it
+lost only some records. A header of another box among its blocks then ends the exemption.
 
 The same inheritance was recorded correctly in format version 2, but spread the signers of one fetch to unrelated blocks,
 which one revocation would all have discarded. The engine now drops fetched state if it would keep fewer than 16 tokens.
+
+## Open invitations
+
+The holder of an open invitation can generate keys until one is the verifier of a template, enrol it, and give both signatures.
+The options were argued, and only the last was built:
+
+| Rule | Objection |
+| --- | --- |
+| The boxes of one open invitation count as one signer | A household with a confirmed box and a copy of the next batch's invitation is still two. A building that is installed with one invitation fetches nothing either |
+| One of the two signers must be confirmed | The same household |
+| Also accept a publishing box with any other member | The publishing box saw the invitation when it enrolled, and would suffice alone. And a stored block lists signers, not pairs, so what 0.5.0 accepted could not be told apart |
+| A command that confirms boxes and leaves the invitation open | A new kind of record, for what one invitation per batch already does |
+| Only the boxes of closed invitations count | Chosen. The guide closes the invitation before it publishes anything, and the rule covers stored blocks too |
+
+Boxes of an open invitation compute templates while idle, and fetch what confirmed boxes signed. While no verifier of a template is confirmed,
+its holder collects signatures as before, and they count when the closure arrives.
+
+The lab had never closed its invitation. Doing so in a formed mesh of 600 took about 490,000 control packets, and closing it before
+the others joined saved none, so simulated nodes start with the closure on their disks. That exposed a fault: a joining box with only a closure took itself for
+the last box of its mesh, and confirmed a change alone (d5ac30a).
+
+## Busy boxes
+
+In the audit with the real model, 0.5.0 fetched for 10 of 108 answers, and 0.4.0 for 57 of 130. We had blamed the verifiers' lack of idle time.
+The largest cause was the origin: it had computed the template, but signed it in a background job, behind its prompts and its verifications for others.
+
+`busy_boxes.rs` has that load in the simulator: 8 boxes, one client each, and 70 % repeats of a recent text on another box. The table gives the share of the repeats'
+tokens that were computed, pooled over 6 seeds and about 1,000 repeats, for texts of up to 400 and up to 1,500 tokens.
+
+| Change | 400 | 1,500 |
+| --- | --- | --- |
+| None | 0.66 | 0.69 |
+| The origin signs from its cache | 0.53 | 0.51 |
+| A job keeps each finished block, alone | 0.62 | 0.56 |
+| Signing from the cache, and a verifier passes on its requesters' signatures | 0.44 | 0.43 |
+| All three | 0.40 | 0.34 |
+| **All three, and the newest verification first** | **0.38** | **0.32** |
+| The next rank is asked once a verifier is late, alone | 0.69 | 0.75 |
+| That, with all three | 0.49 | 0.41 |
+| That, newest first, and no job for an advertised template | 0.36 | 0.32 |
+| No signatures required | 0.18 | 0.17 |
+
+Asking the next rank sooner was our first idea. It adds work to boxes that lack time, and helped only together with cancelling the surplus jobs. It was deleted, and never committed.
+Passing on signatures matters in a small mesh, where the second box that computes a text for a prompt is usually one of its six verifiers.
+
+On `cold-start-building` (stand-in, seeds 1 to 4, about 440 marked templates), from the first token of a template's first use until its origin has both signatures:
+
+| Build | p50 / p75 / p90 / p99, s | TTFT p99, s |
+| --- | --- | --- |
+| None of the changes | 3.5 / 6.75 / 25.5 / 90.5 | 36.7 |
+| Chosen | 0.25 / 3.0 / 15.5 / 72.75 | 36.7 |
+| With the next rank asked sooner | 0.25 / 3.25 / 18.25 / 72.5 | 36.4 |
+
+The resolution is 0.25 s. The first use's lookup starts the verifier, so it usually ends together with the origin.
+
+**`burst-no-lead`** had a p50 of 2.0 s on 0.4.0 and 3.6 s on 0.5.0 over seeds 101 to 116, but 2.50 and 2.57 s over seeds 1 to 8. The difference is
+seed 115, with 28 s, where no box computed the text in advance. A template was trending only while its last 16 uses were half of all, which a burst of 200
+ends within 10 s, and it can be advertised only once its text has arrived. A trend now lasts 20 s longer, and a second requester is asked for the text too.
+
+## A suspended prefill that loses a signer
+
+Ten of 10,023 fuzz seeds were 3 to 30 s late, because a suspended prefill started again when one of its signers was revoked or caught. Keeping the part before the
+first fetched token would not have sufficed: in seed 7717, 19 of the 30 s were computed after it. A running prefill has never been restarted, so a box that keeps the
+0.5 s promise must finish some prompts on state that has just lost a signer. A suspended one now continues too if only one signer is lost, because each block then still
+has a valid signature. An audit that finds wrong state blocks both, and the prefill starts again. The price: if two signers collude, and one of them is revoked
+during a suspension, that answer is wrong, as it would have been without the suspension.
+
+The closure shifted the timing of all seeds. Only 4768 and 6406 still failed without the change, and they are saved as cases.
 
 ## What a review with altered messages found
 

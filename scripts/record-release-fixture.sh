@@ -89,7 +89,7 @@ publish_template() {
 
 record_command() {
     run_on "$@" --json | jq --compact-output \
-        '{box: $ARGS.positional[0], arguments: $ARGS.positional[1:], output: del(.prefill_time_s?)}' \
+        '{box: $ARGS.positional[0], arguments: $ARGS.positional[1:], output: del(.prefill_time_s?, .kvmesh_wait?)}' \
         --args -- "$@" >>commands.jsonl
 }
 
@@ -125,14 +125,18 @@ publish_template laundry washer 20
 publish_template laundry dryer 20 --stage
 print_text recipe 300 >recipes.txt
 run_on flat template share recipes.txt --yes
-rm recipes.txt
+print_text chore 20 >chores.txt
+run_on flat template name chores.txt --yes
+rm recipes.txt chores.txt
+# A system text that recurs is saved for rebuilding.
+ask_questions run_on "First question"
 ask_questions run_on "First question"
 # Lets the boxes become neighbors, and save the blocks of the templates.
 sleep 30
 stop_boxes
 rm -r revoked revoked.toml
 
-# Only the blocks of the real model are kept. A token takes 23 KB, so the texts are short.
+# Only the real model's blocks and their key are kept. A token takes up to 23 KB, so the texts are short.
 real_model_directory=$(mktemp -d)
 pushd "$real_model_directory" >/dev/null
 write_config office 127.86.0.1
@@ -151,7 +155,9 @@ wait_until has_json '.node | .shared_block_count > 0 and .private_block_count > 
 stop_boxes
 popd >/dev/null
 mkdir real-model
-mv "$real_model_directory/office/blocks" real-model
+mv "$real_model_directory/office/blocks" "$real_model_directory/office/keys" real-model
+# The test asks another question, so it can use only the private block that ends with the system text.
+find real-model/blocks -name '*-private-*' | sort --version-sort | tail --lines +2 | xargs --no-run-if-empty rm
 rm -r "$real_model_directory"
 
 # The recorded commands run on a copy, so that the fixture does not contain their blocks.

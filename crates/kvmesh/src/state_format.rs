@@ -17,10 +17,11 @@ const PATH: &str = "defaults/state-format";
 /// Chooses the format at the first call, which must precede the first server's start.
 pub async fn load_default_state_format(data_directory: &Path) -> StateFormat {
     let disk = OsDisk::new(data_directory);
-    if let Ok(content) = disk.read(PATH).await
-        && let Ok(state_format) = serde_json::from_slice(&content)
-    {
-        return state_format;
+    if let Ok(content) = disk.read(PATH).await {
+        match serde_json::from_slice(&content) {
+            Ok(state_format) => return state_format,
+            Err(_) => tracing::warn!("ignoring {PATH}, which is damaged or newer"),
+        }
     }
     let blocks = disk.list(kvmesh_store::BLOCK_DIRECTORY).await;
     if Endpoint::load(data_directory).is_ok() || blocks.is_ok_and(|files| !files.is_empty()) {

@@ -20,7 +20,7 @@ pub fn check_drift(evidence: &Evidence, time_s: f64, samples: &[NodeSample], fin
         let trace = &evidence.traces[node];
         &trace[..trace.partition_point(|event| event.time_s <= time_s)]
     };
-    let mut settled_blocks = BTreeMap::new();
+    let mut stable_blocks = BTreeMap::new();
     for (node, sample) in samples.iter().enumerate() {
         let has_changed = (get_trace(node).iter().rev())
             .take_while(|event| event.time_s > time_s - SETTLING_TIME_S)
@@ -45,12 +45,12 @@ pub fn check_drift(evidence: &Evidence, time_s: f64, samples: &[NodeSample], fin
                 index_keys.difference(&file_keys).count(),
             )
         });
-        settled_blocks.insert(evidence.node_ids[node], (node, &sample.indexed_blocks));
+        stable_blocks.insert(evidence.node_ids[node], (node, &sample.indexed_blocks));
     }
     for receiver in 0..samples.len() {
         let trace = get_trace(receiver);
-        for neighbor in list_settled_neighbors(trace, time_s) {
-            let Some((holder, blocks)) = settled_blocks.get(&neighbor) else {
+        for neighbor in list_stable_neighbors(trace, time_s) {
+            let Some((holder, blocks)) = stable_blocks.get(&neighbor) else {
                 continue;
             };
             let summary = trace.iter().rev().find_map(|event| match &event.value {
@@ -68,17 +68,17 @@ pub fn check_drift(evidence: &Evidence, time_s: f64, samples: &[NodeSample], fin
 }
 
 /// The neighbors that the node has listed throughout the settling time.
-fn list_settled_neighbors(trace: &[Timed<Event>], time_s: f64) -> Vec<NodeId> {
-    let mut settled: Option<Vec<NodeId>> = None;
+fn list_stable_neighbors(trace: &[Timed<Event>], time_s: f64) -> Vec<NodeId> {
+    let mut stable: Option<Vec<NodeId>> = None;
     for event in trace.iter().rev() {
         if let Event::NeighborsChanged { neighbors } = &event.value {
-            (settled.get_or_insert_with(|| neighbors.clone())).retain(|id| neighbors.contains(id));
+            (stable.get_or_insert_with(|| neighbors.clone())).retain(|id| neighbors.contains(id));
             if event.time_s <= time_s - SETTLING_TIME_S {
                 break;
             }
         }
     }
-    settled.unwrap_or_default()
+    stable.unwrap_or_default()
 }
 
 fn is_exact_summary(summary: Option<&BloomFilter>, blocks: &[BlockId]) -> bool {

@@ -84,8 +84,11 @@ impl Household {
     }
 
     pub async fn load_state(disk: &dyn Disk, store: &Store) -> State {
+        let Ok(content) = disk.read(FILE_PATH).await else {
+            return State::default();
+        };
         let load_state = async {
-            let content = store.decrypt(&disk.read(FILE_PATH).await.ok()?).await?;
+            let content = store.decrypt(&content).await?;
             let (entries, rebuild_budget) =
                 decode(content.strip_prefix(&[FORMAT_VERSION])?).ok()?;
             Some(State {
@@ -94,7 +97,10 @@ impl Household {
                 ..State::default()
             })
         };
-        load_state.await.unwrap_or_default()
+        load_state.await.unwrap_or_else(|| {
+            tracing::warn!("ignoring {FILE_PATH}, which is damaged or newer");
+            State::default()
+        })
     }
 
     /// Learns from a prompt that has ended. Its answer may be incomplete.

@@ -13,7 +13,8 @@ use std::process::{Child, Command};
 use kvmesh::config::Config;
 use kvmesh::data_directory::Endpoint;
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_store::verify_block_file;
+use kvmesh_platform::os::OsDisk;
+use kvmesh_store::{Cipher, ENCRYPTED_MAGIC, verify_block_file};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
@@ -76,13 +77,18 @@ impl Building {
         command
     }
 
-    fn start_box(&mut self, box_name: &str) {
+    fn edit_config(&self, box_name: &str, edit: impl FnOnce(&mut Config)) {
         let config_path = self.get_path(&format!("{box_name}.toml"));
         let mut config = Config::load(&config_path).unwrap();
-        config.mesh.listen_address.set_port(self.mesh_port);
-        config.lab.relay_port = Some(self.mesh_port);
-        config.lab.stand_in.as_mut().unwrap().prefill_tokens_per_s = Some(0.0);
+        edit(&mut config);
         fs::write(config_path, config.to_toml().unwrap()).unwrap();
+    }
+
+    fn start_box(&mut self, box_name: &str) {
+        self.edit_config(box_name, |config| {
+            config.mesh.listen_address.set_port(self.mesh_port);
+            config.lab.relay_port = Some(self.mesh_port);
+        });
         let mut command = self.create_command(box_name);
         command.stderr(fs::File::create(self.get_log_path(box_name)).unwrap());
         let server = command.args(["serve", "--log-level", "warn"]).spawn();
@@ -168,9 +174,16 @@ fn check_recorded_commands(fixture_directory: &Path) {
         .map(|line| serde_json::from_str(line).unwrap())
         .collect();
     for box_name in BOX_NAMES {
+        let is_recomputing = box_name == "flat" && has_version_1_blocks(fixture_directory);
+        // Any other box stays too slow to replace an unreadable block before the prompt.
+        if is_recomputing {
+            building.edit_config(box_name, |config| {
+                config.lab.stand_in.as_mut().unwrap().prefill_tokens_per_s = Some(0.0);
+            });
+        }
         building.start_box(box_name);
         let box_commands = commands.iter().filter(|other| other.box_name == box_name);
-        if box_name == "flat" && has_version_1_blocks(fixture_directory) {
+        if is_recomputing {
             recompute_legacy_blocks(&building, box_commands.clone());
         }
         for command in box_commands {
@@ -289,7 +302,14 @@ fn check_loading(fixture_directory: &Path) {
 
 fn read_block(path: &Path) -> VerifiedBlock {
     let name = path.file_name().unwrap().to_str().unwrap();
-    verify_block_file(name, fs::read(path).unwrap().into()).unwrap()
+    let mut content = fs::read(path).unwrap();
+    if content.starts_with(&ENCRYPTED_MAGIC) {
+        let disk = OsDisk::new(path.ancestors().nth(2).unwrap());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let cipher = runtime.block_on(Cipher::load(&disk)).unwrap().unwrap();
+        content = cipher.decrypt(&content).unwrap();
+    }
+    verify_block_file(name, content.into()).unwrap()
 }
 
 fn list_files(path: &Path) -> Vec<PathBuf> {
@@ -304,7 +324,27 @@ fn list_files(path: &Path) -> Vec<PathBuf> {
 /// Proves that the other tests would notice a file that today's binary can no longer read.
 #[test]
 fn random_bytes_in_any_one_file_fail_the_checks() {
-    let copy = Building::copy_fixture(&list_fixture_directories().into_iter().max().unwrap());
+    let mut directories = list_fixture_directories();
+    directories.sort();
+    let [.., previous, latest] = &directories[..] else {
+        panic!("expected the fixtures of 2 releases");
+    };
+    let mut paths: Vec<_> = (list_files(latest).iter())
+        .map(|path| path.strip_prefix(latest).unwrap().to_owned())
+        .collect();
+    // A lock file has no content.
+    paths.retain(|path| !path.ends_with("kvmesh.lock"));
+    paths.sort();
+    retain_undetected_paths(latest, &mut paths);
+    // Any 32 bytes are a key, and only the blocks of earlier releases depend on this one.
+    assert_eq!(paths, [Path::new("standalone/state/local-key.v1")]);
+    retain_undetected_paths(previous, &mut paths);
+    assert_eq!(paths, Vec::<PathBuf>::new());
+}
+
+/// Keeps those of the relative `paths` that can hold random bytes without failing a check.
+fn retain_undetected_paths(fixture_directory: &Path, paths: &mut Vec<PathBuf>) {
+    let copy = Building::copy_fixture(fixture_directory);
     let directory = copy.directory.path();
     let run_checks = || {
         check_loading(directory);
@@ -313,20 +353,13 @@ fn random_bytes_in_any_one_file_fail_the_checks() {
     };
     run_checks();
     let mut rng = StdRng::seed_from_u64(1);
-    let mut undetected_paths = list_files(directory);
-    // A lock file has no content.
-    undetected_paths.retain(|path| !path.ends_with("kvmesh.lock"));
-    undetected_paths.sort();
-    undetected_paths.retain(|path| {
-        let content = fs::read(path).unwrap();
-        fs::write(
-            path,
-            Vec::from_iter(content.iter().map(|_| rng.random::<u8>())),
-        )
-        .unwrap();
+    paths.retain(|path| {
+        let path = directory.join(path);
+        let content = fs::read(&path).unwrap();
+        let random_bytes = Vec::from_iter(content.iter().map(|_| rng.random::<u8>()));
+        fs::write(&path, random_bytes).unwrap();
         let is_undetected = std::panic::catch_unwind(run_checks).is_ok();
-        fs::write(path, content).unwrap();
+        fs::write(&path, content).unwrap();
         is_undetected
     });
-    assert_eq!(undetected_paths, Vec::<PathBuf>::new());
 }

@@ -3,18 +3,31 @@
 
 use std::path::Path;
 
+use kvmesh_core::block::VerifiedBlock;
 use kvmesh_engine::{Message, Prompt, Role, Sampling};
 use kvmesh_llama::{LlamaConfig, StateFormat, load_model};
 
 use crate::{list_files, list_fixture_directories, read_block};
 
-#[tokio::test]
+#[test]
 #[ignore = "requires scripts/get-model.sh"]
-async fn engine_answers_from_recorded_state() {
+fn engine_answers_from_recorded_state() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for (release, state_format) in [("0.4.0", StateFormat::F16), ("0.5.0", StateFormat::Coded)] {
+        let mut directories = list_fixture_directories().into_iter();
+        let directory = directories.find(|path| path.ends_with(release)).unwrap();
+        let paths = list_files(&directory.join("real-model/blocks"));
+        assert_eq!(paths.len(), 2);
+        let blocks = paths.iter().map(|path| read_block(path)).collect();
+        runtime.block_on(check_answers(blocks, state_format));
+    }
+}
+
+async fn check_answers(blocks: Vec<VerifiedBlock>, state_format: StateFormat) {
     let mut model = load_model(&LlamaConfig {
         model_path: Path::new(env!("CARGO_MANIFEST_DIR"))
             .join("../../models/SmolLM2-135M-Instruct-Q8_0.gguf"),
-        state_format: StateFormat::F16,
+        state_format,
         thread_count: 1,
         ..LlamaConfig::default()
     })
@@ -29,13 +42,8 @@ async fn engine_answers_from_recorded_state() {
         tools: Vec::new(),
     };
     let tokens = model.tokenizer.encode_prompt(&prompt).unwrap().tokens;
-    let paths: Vec<_> = (list_fixture_directories().iter())
-        .flat_map(|directory| list_files(directory))
-        .filter(|path| path.parent().unwrap().ends_with("real-model/blocks"))
-        .collect();
-    assert!(paths.len() >= 2);
-    for path in paths {
-        let (block, engine) = (read_block(&path), &mut model.engine);
+    for block in blocks {
+        let engine = &mut model.engine;
         let (prefix, suffix) = tokens.split_at(block.id().token_range().end);
         engine.erase_state().await.unwrap();
         engine.import(prefix, block.slices()).await.unwrap();
@@ -47,6 +55,10 @@ async fn engine_answers_from_recorded_state() {
         {
             answer += &String::from_utf8_lossy(&token.text);
         }
-        assert!(answer.contains(" red"), "{}: {answer}", path.display());
+        assert!(
+            answer.contains(" red"),
+            "{state_format:?}, {:?}: {answer}",
+            block.id()
+        );
     }
 }

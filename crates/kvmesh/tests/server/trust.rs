@@ -29,7 +29,7 @@ const LABELS: [&str; 6] = [
     "office",
     "victim",
     "control",
-    "witness",
+    "third",
     "verifier",
 ];
 
@@ -126,8 +126,8 @@ fn wrong_state_of_a_published_template_changes_no_answer() {
     );
 
     // Leaves the dishonest box as the only holder. Restarted boxes catch up with a third one.
-    let witness = start_member("witness", Some(&office), Policy::LOCAL_ONLY);
-    for test_box in [&witness, &victim, &dishonest] {
+    let third_box = start_member("third", Some(&office), Policy::LOCAL_ONLY);
+    for test_box in [&third_box, &victim, &dishonest] {
         test_box.wait_for_members(5);
     }
     victim.stop_process(Signal::TERM);
