@@ -111,12 +111,13 @@ impl PromptJob {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
     Published,
-    /// Stays in memory until demand appears here, so that 600 copies cause no deltas.
-    Trending,
     /// For another box. The copy reaches flash like any other, if it is worth that.
     Verification,
     /// Of a template that this box used or is trusted for.
     Attestation,
+    /// Serves only this box, whereas the whole mesh waits for a signature.
+    /// Stays in memory until demand appears here, so that 600 copies cause no deltas.
+    Trending,
     Replica,
 }
 
