@@ -416,7 +416,10 @@ impl Plan {
     }
 
     pub fn record_missing_block(&mut self, holder: NodeId, id: &BlockId) {
-        for block in self.blocks.iter_mut().filter(|block| block.id == *id) {
+        // Without a summary, a holder is expected to have the template from some block to its end.
+        let is_hinted = self.is_overlapped && !self.neighbors.contains(&holder);
+        let is_missing = |other: &BlockId| other == id || (is_hinted && other.index < id.index);
+        for block in self.blocks.iter_mut().filter(|block| is_missing(&block.id)) {
             block.holders.retain(|other| *other != holder);
         }
     }
