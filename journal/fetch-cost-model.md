@@ -12,7 +12,7 @@ them, an engine of 200 tokens/s and 23,040 bytes per token excluded a healthy ne
 
 ## The model
 
-A wait costs its square. Let `c` be the prefill rate, `r` the idle rate of this transfer's path, `t` the median neighbor's rate, and `N`
+A wait costs its square ([later its fifth power](first-copies.md#one-cost-of-a-wait)). Let `c` be the prefill rate, `r` the idle rate of this transfer's path, `t` the median neighbor's rate, and `N`
 the median length of the advertised templates, or the length of this prompt's template if there are none. (The tables were measured with the
 mean, which one member could inflate.)
 

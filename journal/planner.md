@@ -56,7 +56,7 @@ for 0.85 of that rate (6 seeds), so the factor was removed. Shorter or longer st
 
 [tail-roofline.md](tail-roofline.md) puts perfect knowledge at 9.9. What remains is 2,000-token templates from a middling
 neighbor, contention, and rare templates of which a neighborhood holds only the last block.
-Not built: placement by hash rank alone, stripes and erasure codes.
+[first-copies.md](first-copies.md) has placement by hash rank, stripes and erasure codes, and the later packet budget.
 
 ## A regression on `flat`, and a wrong diagnosis
 

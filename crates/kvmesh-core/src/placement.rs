@@ -1,11 +1,35 @@
 //! Predicts what a copy of a block saves this box and its neighbors. See journal/planner.md.
 
+use crate::identity::NodeId;
+use crate::template::{TemplateId, compute_rank};
+
+/// For placement and for fetching.
+pub const WAIT_COST_EXPONENT: i32 = 5;
+/// The competitors for the first copy of a template of median length. Fewer cost more text packets.
+const ELECTION_SIZE: f64 = 20.0;
+/// A holder among this many nearest neighbors is about as fast as the nearest.
+const MIN_ELECTION_SIZE: usize = 6;
 /// Neighbors are modeled in groups of this many, by link rate.
 const GROUP_SIZE: usize = 8;
 
 /// Convex, so that one long wait outweighs several short ones, and without a scale of its own.
 pub fn compute_wait_cost(wait_s: f64) -> f64 {
-    wait_s.powi(5)
+    wait_s.powi(WAIT_COST_EXPONENT)
+}
+
+/// Whether `own_id` makes its neighborhood's first copy of a template: it has the lowest rank among
+/// its nearest `neighbors`, so no messages are needed. A longer template needs a nearer holder, so
+/// `relative_length`, its length over the median, divides the number of competitors.
+pub fn is_elected(
+    template_id: &TemplateId,
+    relative_length: f64,
+    own_id: &NodeId,
+    neighbors: impl Iterator<Item = NodeId>,
+) -> bool {
+    let own_rank = compute_rank(template_id, own_id);
+    let competitor_count = (ELECTION_SIZE / relative_length).round() as usize;
+    (neighbors.take(competitor_count.max(MIN_ELECTION_SIZE)))
+        .all(|id| own_rank < compute_rank(template_id, &id))
 }
 
 /// The shares of this box's prompts, and of each neighbor's, that use a template.
@@ -164,6 +188,8 @@ impl Neighborhood {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::digest::Digest;
+    use crate::identity::PublicKey;
 
     const DEMAND: TemplateDemand = TemplateDemand {
         own_share: 1.0,
@@ -197,6 +223,30 @@ mod tests {
                 "{rates:?}: {actual_s}"
             );
         }
+    }
+
+    #[test]
+    fn election_chooses_one_box_per_neighborhood_and_more_for_a_long_template() {
+        let ids: Vec<NodeId> = (0..=20).map(|index| PublicKey([index; 32])).collect();
+        let count_elected = |seed: u8, relative_length: f64| {
+            let is_elected = |index: &usize| {
+                let neighbors = (1..ids.len()).map(|offset| ids[(index + offset) % ids.len()]);
+                is_elected(
+                    &Digest([seed; 32]),
+                    relative_length,
+                    &ids[*index],
+                    neighbors,
+                )
+            };
+            (0..ids.len()).filter(is_elected).count()
+        };
+        assert!((0..100).all(|seed| count_elected(seed, 1.0) == 1));
+        // Each of 21 boxes competes with 6.
+        let long_count: usize = (0..100).map(|seed| count_elected(seed, 4.0)).sum();
+        assert!(
+            (270..330).contains(&long_count),
+            "long_count is {long_count}"
+        );
     }
 
     #[test]

@@ -263,6 +263,7 @@ impl NodeState {
             pacer.clone(),
             member_shares.clone(),
             texts.clone(),
+            rendezvous.clone(),
             certifier.clone(),
             pinner.clone(),
             valuator.clone(),
@@ -278,7 +279,12 @@ impl NodeState {
             rendezvous.clone(),
             locator,
         ));
-        let uploader = Arc::new(Uploader::new(env.clone(), templates.clone(), trust.clone()));
+        let uploader = Arc::new(Uploader::new(
+            env.clone(),
+            templates.clone(),
+            trust.clone(),
+            cache.clone(),
+        ));
         let prompt_runner = Arc::new(PromptRunner::new(
             env.clone(),
             trust.clone(),
@@ -371,6 +377,7 @@ impl NodeState {
             platform.spawn(texts.run_text_server(transport.receive_datagrams(Service::Texts)));
             if policy.replicates {
                 platform.spawn(replicator.run_planner());
+                platform.spawn(pacer.charge_unpaced_packets());
             }
         }
         platform.spawn(saver.clone().run_saver(write_requests));

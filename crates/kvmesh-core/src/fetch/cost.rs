@@ -1,5 +1,9 @@
 //! Weighs what a transfer saves its prompt against the delay that it causes other prompts.
 
+use crate::placement::WAIT_COST_EXPONENT;
+
+/// An idle rate is known only within 25 %, so a higher share of it is no evidence of contention.
+const UNCONTENDED_SHARE: f64 = 0.75;
 /// A request must be expected to save at least this much, to pay for its round trips.
 const MIN_SAVING_S: f64 = 0.1;
 /// The probability that a transfer meets another one at the peak. See journal/tail-roofline.md.
@@ -61,9 +65,10 @@ impl CostModel {
     }
 
     /// The wait at which a transfer's airtime is worth as much to its competitors as to its prompt.
-    /// A wait costs its square, so a second is worth more the longer the wait that it shortens.
+    /// The cost of a wait is convex, so a second is worth more the longer the wait that it shortens.
     pub fn compute_yielding_wait_s(&self, idle_rate: f64, contention: Contention) -> f64 {
         let competitor_count = match contention {
+            Contention::Measured { airtime_share } if airtime_share > UNCONTENDED_SHARE => 0.0,
             Contention::Measured { airtime_share } => airtime_share.recip() - 1.0,
             Contention::Unknown => CONTENTION_PROBABILITY,
         };
@@ -75,7 +80,7 @@ impl CostModel {
         let delay_ratio = competitor_count.min(1.0)
             * (self.typical_rate / idle_rate)
             * (self.prefill_rate / total_rate);
-        competitor_wait_s * delay_ratio
+        competitor_wait_s * delay_ratio.powf(1.0 / f64::from(WAIT_COST_EXPONENT - 1))
     }
 
     /// How many of a request's `token_count` tokens to leave for the time in which the engine

@@ -36,6 +36,10 @@ impl MemoryTier {
             .cloned()
     }
 
+    pub fn get_staged(&self, key: &BlockKey) -> Option<VerifiedBlock> {
+        self.staged_keys.contains(key).then(|| self.get(key))?
+    }
+
     pub fn list_children(&self, parent: &BlockKey) -> Vec<BlockId> {
         self.blocks
             .iter()

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_core::key::{BLOCK_TOKENS, BlockId, KeyHash};
+use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash};
 use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateVersion;
 use kvmesh_core::trace::LookupId;
@@ -175,6 +175,20 @@ impl BlockCache {
     /// Whether the block is on flash, or staged for it.
     pub fn is_held(&self, id: &BlockId) -> bool {
         self.env.store.get(&id.key).is_some() || self.memory.lock().is_staged(id)
+    }
+
+    pub fn find_held_block(&self, key: &BlockKey) -> Option<BlockId> {
+        let stored_id = self.env.store.get(key).map(|stored| stored.id);
+        stored_id.or_else(|| Some(*self.memory.lock().get_staged(key)?.id()))
+    }
+
+    /// Reads a block for another box. The rest of the memory tier would reveal this box's prompts.
+    pub async fn read_held_block(&self, key: &BlockKey) -> Option<VerifiedBlock> {
+        let staged_block = self.memory.lock().get_staged(key);
+        match staged_block {
+            Some(block) => Some(block),
+            None => self.env.store.read(key).await,
+        }
     }
 
     pub fn is_cached(&self, id: &BlockId) -> bool {

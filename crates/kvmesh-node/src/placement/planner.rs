@@ -10,12 +10,13 @@ use std::time::Duration;
 use derive_new::new;
 use kvmesh_core::eviction::compute_price;
 use kvmesh_core::key::{BLOCK_TOKENS, KeyHash};
+use kvmesh_core::placement::is_elected;
 use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::eviction::Evictor;
 use super::pinning::Pinner;
@@ -27,6 +28,7 @@ use crate::demand::advertisements::Advertisements;
 use crate::demand::certification::Certifier;
 use crate::demand::member_share::MemberShares;
 use crate::demand::pacing::Pacer;
+use crate::demand::rendezvous::client::RendezvousClient;
 use crate::demand::texts::TextExchange;
 use crate::environment::Environment;
 use crate::jobs::{BackgroundJob, Purpose};
@@ -42,6 +44,9 @@ const COPY_OVERHEAD_TOKENS: f64 = 256.0;
 const STAGE_FACTOR: f64 = 1.5;
 /// In delta intervals. A copy that waits for its delta keeps no neighbor from making it too.
 const SCARCE_CREDIT_INTERVALS: f64 = 0.3;
+const CREDIT_INTERVALS: f64 = 1.0;
+/// In delta intervals: the mean time until an elected neighbor's copy appears in its summary.
+const ELECTION_WAIT_INTERVALS: f64 = 0.5;
 /// Bounds the time for which a review occupies the thread that also serves prompts.
 const MAX_REVIEWED_TEMPLATE_COUNT: usize = 256;
 const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
@@ -50,6 +55,18 @@ struct Candidate {
     due_time: Instant,
     /// The gain per computed token.
     priority: f64,
+    /// The copy goes first, and does not wait for the packet budget.
+    is_elected: bool,
+}
+
+impl Candidate {
+    fn get_start_time(&self, credit_time: Instant) -> Instant {
+        if self.is_elected {
+            self.due_time
+        } else {
+            self.due_time.max(credit_time)
+        }
+    }
 }
 
 /// Receives advertisements, and runs the planner.
@@ -65,6 +82,7 @@ pub struct Replicator {
     pacer: Arc<Pacer>,
     member_shares: Arc<MemberShares>,
     texts: Arc<TextExchange>,
+    rendezvous: Arc<RendezvousClient>,
     certifier: Arc<Certifier>,
     pinner: Arc<Pinner>,
     valuator: Arc<Valuator>,
@@ -113,6 +131,67 @@ impl Replicator {
         self.advertisement_arrived.notify_one();
     }
 
+    fn has_neighbor_copy(&self, template: &Advertisement) -> bool {
+        (template.key_hashes.last())
+            .is_some_and(|key_hash| !self.env.find_holders(*key_hash).is_empty())
+    }
+
+    /// Whether this box is to make its neighborhood's first copy.
+    fn is_elected(&self, template: &Advertisement) -> bool {
+        !self.has_neighbor_copy(template) && {
+            let token_count = f64::from(template.token_count - template.published_token_count);
+            let median_token_count = self.advertisements.get_index().compute_median_token_count();
+            is_elected(
+                &template.version.id,
+                token_count / median_token_count.unwrap_or(token_count),
+                &self.env.local_id(),
+                self.env.list_neighbor_rates().into_iter().map(|(id, _)| id),
+            )
+        }
+    }
+
+    /// The time that this box leaves to its neighbors for a copy of `token_count` tokens.
+    fn draw_copy_delay(&self, template: &Advertisement, token_count: usize) -> Duration {
+        // Without signatures, only the earlier holders know the template on its new base.
+        let is_known = !template.attestations.is_empty();
+        // With flash for everything, all boxes copy. A few go first, to supply the text.
+        let stage_s = if is_known && self.advertisements.is_flash_scarce() {
+            STAGE_FACTOR * token_count as f64 / self.env.get_prefill_tokens_per_s()
+        } else {
+            0.0
+        };
+        let delay = self
+            .pacer
+            .draw_suppression_delay(Duration::from_secs_f64(stage_s));
+        if is_known && !self.has_neighbor_copy(template) {
+            return delay
+                + self
+                    .pacer
+                    .get_delta_interval()
+                    .mul_f64(ELECTION_WAIT_INTERVALS);
+        }
+        delay
+    }
+
+    /// When this box has the packets for a copy that it is not elected for.
+    fn compute_credit_time(&self) -> Instant {
+        let credit =
+            self.pacer
+                .get_delta_interval()
+                .mul_f64(if self.advertisements.is_flash_scarce() {
+                    SCARCE_CREDIT_INTERVALS
+                } else {
+                    CREDIT_INTERVALS
+                });
+        // A rounding error must not start a timer again and again.
+        let delay_ms = self
+            .pacer
+            .get_packet_debt()
+            .saturating_sub(credit)
+            .as_millis();
+        Instant::now() + Duration::from_millis(delay_ms as u64)
+    }
+
     pub async fn run_planner(self: Arc<Self>) {
         // The budget is not saved, and after a power cut the catalogs need the airtime first.
         if self.env.store.get_used_bytes() > 0 {
@@ -146,14 +225,15 @@ impl Replicator {
                     .map(|(_, template)| template)
                     .collect(),
             );
-            if let Some(version) = planner.take_best_candidate() {
+            let credit_time = self.compute_credit_time();
+            if let Some(version) = planner.take_best_candidate(credit_time) {
                 planner.copy_template(version).await;
                 tokio::task::yield_now().await;
             } else {
                 let due_times = planner
                     .candidates
                     .values()
-                    .map(|candidate| candidate.due_time);
+                    .map(|candidate| candidate.get_start_time(credit_time));
                 let deadline = due_times.fold(planner.review_time, Instant::min);
                 let _ = timeout_at(deadline, self.advertisement_arrived.notified()).await;
             }
@@ -271,42 +351,38 @@ impl Planner {
             let Some(CopyGain { gain, token_count }) = copy else {
                 continue;
             };
+            let is_elected = replicator.is_elected(template);
             let draw_due_time = || {
-                let compute_s = token_count as f64 / replicator.env.get_prefill_tokens_per_s();
-                // With flash for everything, all boxes copy. A few go first, to supply the text.
-                // Without signatures, only the earlier holders know the template on its new base.
-                let duration_s = if replicator.advertisements.is_flash_scarce()
-                    && !template.attestations.is_empty()
-                {
-                    compute_s * STAGE_FACTOR
-                } else {
-                    0.0
-                };
                 let attempt_count = self
                     .attempt_counts
                     .get(&template.version)
                     .map_or(0, |count| *count);
-                let backoff = MIN_REVIEW_INTERVAL * (4_u32.pow(attempt_count.min(7)) - 1);
-                Instant::now()
-                    + backoff
-                    + replicator
-                        .pacer
-                        .draw_suppression_delay(Duration::from_secs_f64(duration_s))
+                let start_time =
+                    Instant::now() + MIN_REVIEW_INTERVAL * (4_u32.pow(attempt_count.min(7)) - 1);
+                if is_elected {
+                    start_time
+                } else {
+                    start_time + replicator.draw_copy_delay(template, token_count)
+                }
             };
             let candidate = Candidate {
                 due_time: previous.map_or_else(draw_due_time, |previous| previous.due_time),
                 // Neighbors have the same list, and should start at different ends of it.
                 priority: gain / token_count as f64 * replicator.env.lock_rng().random::<f64>(),
+                is_elected,
             };
             self.candidates.insert(template.version, candidate);
         }
     }
 
-    fn take_best_candidate(&mut self) -> Option<TemplateVersion> {
+    fn take_best_candidate(&mut self, credit_time: Instant) -> Option<TemplateVersion> {
         let now = Instant::now();
         let (&version, _) = (self.candidates.iter())
-            .filter(|(_, candidate)| candidate.due_time <= now)
-            .max_by(|left, right| left.1.priority.total_cmp(&right.1.priority))?;
+            .filter(|(_, candidate)| candidate.get_start_time(credit_time) <= now)
+            .max_by(|(_, left), (_, right)| {
+                (left.is_elected.cmp(&right.is_elected))
+                    .then(left.priority.total_cmp(&right.priority))
+            })?;
         self.candidates.remove(&version);
         Some(version)
     }
@@ -335,14 +411,6 @@ impl Planner {
             )
             .await;
         }
-        let credit = replicator.pacer.get_delta_interval().mul_f64(
-            if replicator.advertisements.is_flash_scarce() {
-                SCARCE_CREDIT_INTERVALS
-            } else {
-                2.0
-            },
-        );
-        sleep(replicator.pacer.get_packet_debt().saturating_sub(credit)).await;
         // A neighbor may have saved a copy meanwhile.
         evaluate_copy()?;
         *self.attempt_counts.entry(version).or_default() += 1;
@@ -376,6 +444,13 @@ impl Planner {
             .work
             .run_job(Purpose::Replica, template.clone())
             .await;
+        let is_needed_soon = replicator.advertisements.is_flash_scarce()
+            && !replicator.has_neighbor_copy(&advertisement);
+        if is_needed_soon || replicator.is_elected(&advertisement) {
+            replicator
+                .rendezvous
+                .report_staged_copy(advertisement.clone());
+        }
         if advertisement.attestations.is_empty()
             && replicator.templates.library().has_certificate(version)
         {

@@ -1,7 +1,7 @@
 //! Writes blocks to flash, off the path of any prompt.
 //!
 //! A save costs a delta to each neighbor, however many blocks it has. A prompt's blocks are saved at
-//! once. Copies are staged in memory, where this box's prompts can use them, and saved in groups.
+//! once. Copies are staged in memory, where prompts can use and fetch them, and saved in groups.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,10 +21,8 @@ use crate::demand::pacing::Pacer;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::environment::Environment;
 
-/// In delta intervals: half an hour with 600 boxes. A power cut loses the copies of that time.
+/// In delta intervals: 20 minutes with 600 boxes. A power cut loses the copies of that time.
 const MAX_GROUP_AGE_INTERVALS: f64 = 8.0;
-/// In delta intervals.
-const MAX_JITTER_INTERVALS: f64 = 0.5;
 
 #[derive(new)]
 pub struct Saver {
@@ -79,14 +77,10 @@ impl Saver {
             let deadline = Instant::now() + self.pacer.get_delta_interval().mul_f64(age_factor);
             while cache.lock_memory_tier().has_staged_blocks() {
                 if cache.lock_memory_tier().is_group_full() || Instant::now() >= deadline {
-                    // All boxes may have computed the same templates, and be here at once.
-                    let jitter = self.env.lock_rng().random_range(0.0..MAX_JITTER_INTERVALS);
-                    let earliest_time =
-                        Instant::now() + self.pacer.get_delta_interval().mul_f64(jitter);
-                    self.pacer.wait_for_packet_budget().await;
-                    tokio::time::sleep_until(earliest_time + Duration::from_secs(1)).await;
+                    self.pacer.wait_for_delta_budget().await;
+                    sleep(Duration::from_secs(1)).await;
                 } else if self.has_first_copy() {
-                    self.pacer.wait_for_packet_budget().await;
+                    self.pacer.wait_for_delta_budget().await;
                     sleep(self.pacer.draw_suppression_delay(Duration::ZERO)).await;
                     if !self.has_first_copy() {
                         continue;
@@ -116,6 +110,7 @@ impl Saver {
         let blocks = self.cache.lock_memory_tier().list_staged();
         self.save_blocks(blocks.clone(), true).await;
         self.cache.lock_memory_tier().unstage_blocks(&blocks);
+        self.rendezvous.withdraw_unsaved_copies();
         self.group_saved.notify_one();
     }
 

@@ -144,9 +144,12 @@ impl<'a> Valuation<'a> {
         if missing_blocks.is_empty() {
             return CopyGain::default();
         }
+        let reserve_value = self.evaluate_reserve(template, false);
         let gains = (self.evaluate_template(template, |_| true).into_iter())
             .filter(|(key_hash, ..)| !is_held(key_hash))
-            .map(|(_, token_count, value)| token_count as f64 * (value - price).max(0.0));
+            .map(|(_, token_count, value)| {
+                token_count as f64 * (value + reserve_value - price).max(0.0)
+            });
         CopyGain {
             gain: gains.sum(),
             token_count: missing_blocks
@@ -164,7 +167,9 @@ impl<'a> Valuation<'a> {
         let is_valued = |key_hash: &KeyHash| key_hashes.contains(key_hash);
         let mut values = FxHashMap::default();
         for template in self.valuator.advertisements.list_by_block(is_valued) {
-            let reserve_value = self.evaluate_reserve(&template);
+            let is_used = (template.key_hashes.last())
+                .is_some_and(|key_hash| self.valuator.cache.lock_usage().get(key_hash).is_some());
+            let reserve_value = self.evaluate_reserve(&template, is_used);
             for (key_hash, _, value) in self.evaluate_template(&template, is_valued) {
                 *values.entry(key_hash).or_default() += value + reserve_value;
             }
@@ -177,21 +182,29 @@ impl<'a> Valuation<'a> {
         values
     }
 
-    /// The value per token of a user's complete copy, which rendezvous boxes name to the whole mesh.
-    /// Neighborhoods count on such copies, and keep only the back of a rare template.
-    fn evaluate_reserve(&self, template: &Advertisement) -> f64 {
-        let usage_table = self.valuator.cache.lock_usage();
-        let usage = template
-            .key_hashes
-            .last()
-            .and_then(|key_hash| usage_table.get(key_hash));
+    /// The value per token of a complete copy, which rendezvous boxes name to the whole mesh.
+    /// Neighborhoods count on such copies, and keep only the back of a rare template. Its advertiser
+    /// makes sure that there is one, and its users add nearer ones.
+    fn evaluate_reserve(&self, template: &Advertisement, is_used: bool) -> f64 {
+        let current = self
+            .valuator
+            .advertisements
+            .get_index()
+            .get(&template.version);
+        let is_advertiser =
+            current.is_some_and(|(signer, _)| signer == self.valuator.env.local_id());
+        let factor = match (is_advertiser, is_used) {
+            (true, _) => 1.0,
+            (false, true) => RESERVE_FACTOR,
+            (false, false) => return 0.0,
+        };
         let front_tokens = 2.0 * BLOCK_TOKENS as f64;
         let saving = compute_wait_cost(front_tokens / self.valuator.env.get_prefill_tokens_per_s())
             / front_tokens;
         // The demand grows with the count, but the other users' copies serve most of it.
         let use_count = f64::from(template.use_count) + PRIOR_USE_COUNT;
         let share = self.valuator.env.count_members() as f64 / self.total_use_count / use_count;
-        usage.map_or(0.0, |_| RESERVE_FACTOR * share * saving)
+        factor * share * saving
     }
 
     /// The value per token of blocks that no other box can supply.

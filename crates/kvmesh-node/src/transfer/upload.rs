@@ -1,4 +1,4 @@
-//! Serves saved shared blocks to members, a few at a time.
+//! Serves saved and staged shared blocks to members, a few at a time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::messages::{Request, Response, STALL_TIMEOUT, SliceRange};
+use crate::cache::BlockCache;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
@@ -48,6 +49,7 @@ pub struct Uploader {
     env: Arc<Environment>,
     templates: Arc<TemplateRegistry>,
     trust: Arc<Trust>,
+    cache: Arc<BlockCache>,
 }
 
 struct UploadServer {
@@ -130,7 +132,7 @@ impl UploadServer {
         let mut sent_certificate: Option<Certificate> = None;
         for range in ranges {
             // A block without a certificate is withdrawn, or not signed yet.
-            let id = (uploader.env.store.get(&range.key).map(|stored| stored.id)).filter(|id| {
+            let id = uploader.cache.find_held_block(&range.key).filter(|id| {
                 id.scope == Scope::Shared
                     && !(uploader.env.policy.attests
                         && uploader
@@ -159,7 +161,7 @@ impl UploadServer {
     async fn send_range(&self, stream: &mut Stream, range: SliceRange) -> Option<bool> {
         let uploader = &self.uploader;
         (self.member_budgets.lock()).spend(stream.peer(), BLOCK_READ_COST_TOKENS);
-        let Some(block) = uploader.env.store.read(&range.key).await else {
+        let Some(block) = uploader.cache.read_held_block(&range.key).await else {
             return Some(false);
         };
         write_frame(

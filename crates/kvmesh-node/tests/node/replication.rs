@@ -1,8 +1,10 @@
 //! Computing templates ahead of demand.
 
+use std::time::Duration;
+
 use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::MemberTopic;
-use kvmesh_sim::run_simulation;
+use kvmesh_sim::{DiskFaults, run_simulation};
 
 use crate::harness::*;
 
@@ -17,6 +19,40 @@ fn template_spreads_from_its_first_use() {
         for index in 1..6 {
             let answer = mesh.ask(index, request.clone()).await;
             assert!(answer.sources.count_cached_tokens() > 750, "{answer:?}");
+        }
+    });
+}
+
+#[test]
+fn first_copy_is_served_before_it_is_saved() {
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 4_500_000,
+            neighbor_count: 2,
+            ..Settings::default()
+        };
+        let node_count = 12;
+        let mut mesh = TestMesh::start(node_count, settings).await;
+        let text = create_text("word", 1200);
+        let [.., origin, requester] = rank_verifier_indexes(node_count, &text)[..] else {
+            unreachable!("node_count is at least 2");
+        };
+        let other_indexes = (0..node_count).filter(|index| ![origin, requester].contains(index));
+        for index in other_indexes.clone() {
+            mesh.network.get_disk(index).set_faults(DiskFaults {
+                latency: Duration::from_secs(3600),
+                ..DiskFaults::default()
+            });
+        }
+        mesh.network.kill_node(requester);
+        mesh.ask(origin, create_marked_request(&text)).await;
+        sleep_seconds(300).await;
+        mesh.network.kill_node(origin);
+        mesh.start_node_again(requester).await;
+        let answer = mesh.ask(requester, create_marked_request(&text)).await;
+        assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
+        for index in other_indexes {
+            assert_eq!(mesh.nodes[index].get_status().shared_block_count, 0);
         }
     });
 }

@@ -1,6 +1,6 @@
 //! Asks rendezvous boxes for holders, and tells them what this box uses and holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use kvmesh_core::template::{Advertisement, TemplateVersion};
 use kvmesh_core::trace::LookupId;
 use kvmesh_net::mesh::Urgency;
 use kvmesh_net::transport::{Priority, Service};
+use parking_lot::Mutex;
 
 use super::messages::{FORMAT_VERSION, RENDEZVOUS_BOX_COUNT, Reply, Request, RequestKind};
 use super::server::RendezvousServer;
@@ -30,6 +31,7 @@ const MIN_HELD_SHARE: f64 = 0.72;
 const ATTEMPT_COUNT: u32 = 4;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(6);
+const ATTESTATION_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Lets an edit reach the new rendezvous box, which cannot resolve the template before.
 const HANDOVER_DELAY: Duration = Duration::from_secs(10);
 /// Names what a lookup is for, within one datagram.
@@ -52,6 +54,9 @@ pub struct RendezvousClient {
     advertiser: Arc<Advertiser>,
     texts: Arc<TextExchange>,
     rendezvous_server: Arc<RendezvousServer>,
+    /// Staged, and known to their rendezvous boxes.
+    #[new(default)]
+    reported_copies: Mutex<BTreeMap<TemplateVersion, Arc<Advertisement>>>,
 }
 
 impl RendezvousClient {
@@ -177,17 +182,54 @@ impl RendezvousClient {
         } in holdings
         {
             let is_holder = self.is_holder(&template);
-            if is_holder == was_holder {
-                continue;
+            let is_reported = self.reported_copies.lock().contains_key(&template.version);
+            if is_holder != was_holder && !is_reported {
+                self.report_holding(template.version, is_holder);
             }
-            let (client, version) = (self.clone(), template.version);
-            self.env.platform.spawn(async move {
-                if let Some(rendezvous) = client.select_rendezvous_boxes(version.anchor).first() {
-                    let kind = RequestKind::Holding { is_holder };
-                    client.call_rendezvous(*rendezvous, version, 0, kind).await;
-                }
-            });
         }
+    }
+
+    /// Announces a staged copy once it can be served. That takes two packets, and a delta two for
+    /// each neighbor.
+    pub fn report_staged_copy(self: &Arc<Self>, template: Arc<Advertisement>) {
+        let client = self.clone();
+        self.env.platform.spawn(async move {
+            let (policy, version) = (client.env.policy, template.version);
+            while policy.uses_rendezvous && client.is_staged(&template) {
+                if !policy.attests || client.trust.is_attested(version) {
+                    client.reported_copies.lock().insert(version, template);
+                    return client.report_holding(version, true);
+                }
+                tokio::time::sleep(ATTESTATION_POLL_INTERVAL).await;
+            }
+        });
+    }
+
+    /// Call after a group was saved, which may have kept only a part of a reported copy.
+    pub fn withdraw_unsaved_copies(self: &Arc<Self>) {
+        let templates = std::mem::take(&mut *self.reported_copies.lock());
+        for (version, template) in templates {
+            if self.is_staged(&template) {
+                self.reported_copies.lock().insert(version, template);
+            } else if !self.is_holder(&template) {
+                self.report_holding(version, false);
+            }
+        }
+    }
+
+    fn is_staged(&self, template: &Advertisement) -> bool {
+        let staged_hashes = self.cache.lock_memory_tier().list_staged_hashes();
+        (template.key_hashes.last()).is_some_and(|key_hash| staged_hashes.contains(key_hash))
+    }
+
+    fn report_holding(self: &Arc<Self>, version: TemplateVersion, is_holder: bool) {
+        let client = self.clone();
+        self.env.platform.spawn(async move {
+            if let Some(rendezvous) = client.select_rendezvous_boxes(version.anchor).first() {
+                let kind = RequestKind::Holding { is_holder };
+                client.call_rendezvous(*rendezvous, version, 0, kind).await;
+            }
+        });
     }
 
     pub async fn call_rendezvous(
