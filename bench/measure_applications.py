@@ -119,8 +119,10 @@ def measure_home_assistant(executable: str, node: Node, directory: Path) -> None
                 # A command that calls a tool makes several requests, and all their waits count.
                 previous_total_s = read_metrics(node)["ttft_seconds_sum"]
                 result = post_json(client, "/api/conversation/process", **fields)
-                print_row(f"`{integration}`: {case}", read_metrics(node)["ttft_seconds_sum"] - previous_total_s)
-                assert result["response"]["response_type"] != "error", result
+                if result["response"]["response_type"] == "error":
+                    print(f"| `{integration}`: {case} | {result['response']['speech']['plain']['speech']} |")
+                else:
+                    print_row(f"`{integration}`: {case}", read_metrics(node)["ttft_seconds_sum"] - previous_total_s)
                 conversation = {"conversation_id": result["conversation_id"]} if case.startswith("Second") else {}
 
 

@@ -50,4 +50,4 @@ With the profile, raw p50 on `default-cache-building` fell from 1.50 s (seeds 1 
 copy planner (seed 11). There, 95 of 631 prompts with the house text and 429 of 474 with another template still waited over
 0.5 s for something other than computing. A copy job replaces the preloaded prefix, which probably also explains the
 rise of `voice`'s p50 from 0.7 to 1.9 s with the planner. Keeping that prefix as a raw snapshot during copies would avoid the
-decoding, for up to 90 MiB; not built.
+decoding, for up to 90 MiB. [Decoded blocks](decoded-blocks.md) later did that.

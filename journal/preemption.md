@@ -55,7 +55,8 @@ Without the rebuild, `voice`'s p99 is worse than before: a long prefill now yiel
 `prepares_next_turn` and `preloads_prefix` were not measured by themselves.
 
 Tasks pay for the others' gain. With the profile, a next turn that arrives during the tasks must still prefill the last
-answer. Doing that ahead of the tasks would delay real prompts for a guess, and was not built.
+answer. Doing that ahead of the tasks would delay real prompts for a guess, and was not built then;
+[it is now](decoded-blocks.md).
 
 p99 excess TTFT on `peak-building`, with the stand-in: 11.70 before and 11.51 after the first version (seeds 1 to 3).
 With the copy planner, it is 10.08 with `preempts=false` and 9.45 by default (seeds 11 to 13).

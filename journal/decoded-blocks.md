@@ -1,0 +1,54 @@
+# The real model's next turn, and decoded blocks
+
+Figures are raw TTFT in seconds from the simulator with the engine profile, unless stated otherwise.
+
+**Problem.** On `household-building` (0.5.0, seeds 1 and 2), p99 was 6.0 for `voice`, 44.8 for `chat` and 185 for `task`.
+Listing each slow prompt with its box's other prompts showed four causes:
+
+| Prompts | Cause |
+| --- | --- |
+| The slowest `voice` prompts, and the median too | They decoded 4,000 to 5,000 cached tokens. A copy job or a task had replaced the preloaded prefix |
+| `chat`, from the median on | The tasks left no idle time, so the turn prefilled the last answer: 200 to 500 tokens |
+| `chat`, 25 to 61 s | Such a turn counted as short only until it was suspended once. It then queued behind the tasks |
+| `task` | Long tasks were overtaken by the shorter ones of two later turns |
+
+## Avoiding the second prefill
+
+| Option | Verdict |
+| --- | --- |
+| Generate exactly the state of a prefill: round each token with the codec, and pad its batch | Rejected. With the rounding alone, KL against `f16` rose from 0.0065, 0.0054, 0.0066, 0.0100 and 0.0061 to 0.0106, 0.0114, 0.0129, 0.0205 and 0.0083 (real model, five tuning texts, about 140 tokens each). A token attends most to its neighbors, which then are rounded too. ARM would also need batches of 4 |
+| Prefill the answer in batches during its generation | Not built. It is the same work, slows an answer that someone reads, and rounds its state likewise |
+| Prepare the next turn before long prompts | Chosen, after a streamed answer of 64 tokens or more, if each waiting prompt has over a block of private text to compute |
+
+A prompt that misses a template never waits for a preparation. My first rule required the preparation to be shorter than
+the waiting prompts. The remainders of earlier tasks are often shorter, so `chat` stayed at 5.9; with a factor of 4 it was 3.5.
+
+## Decoded blocks
+
+The engine copies a block out in llama.cpp's own format, and appends it in 0.05 ms per token on a box, where an import takes 0.88.
+The tier is keyed by block, so the house text is held once for all prefixes. Blocks are ranked by the summed likelihood of the
+recurring prefixes and open conversations that contain them. They are copied after a prompt, a preparation or a preload, and
+dropped when a snapshot needs the memory. Background jobs never use them, because their duration would reveal the household's use.
+
+One snapshot of the preloaded prefix would have been simpler, but helps only against copy jobs, and not for a conversation.
+
+My first tier could take all of the snapshots' 90 MiB. Real boxes then peaked at about 450 MB, and would keep those blocks while
+idle. That leaves a 512 MB box no slack, so the tier has a third.
+
+## Results
+
+The 40 boxes with chats of `household-building`, alone, seeds 1 to 8, p50 / p99. Each row adds to the one before.
+
+| Version | Import (ms per token) | `voice` | `chat` | `task` |
+| --- | --- | --- | --- | --- |
+| The whole tier, and urgent preparation | 1.16 | 0.8 / 4.0 | 0.8 / 5.9 | 52 / 183 |
+| The factor of 4 | 1.16 | 0.8 / 4.0 | 0.8 / 3.5 | 52 / 184 |
+| Long prefills age at 0.3 among themselves, instead of 0.1 | 1.16 | 0.8 / 4.0 | 0.8 / 3.4 | 59 / 157 |
+| (At 1.0 instead) | 1.16 | 0.8 / 3.9 | 0.8 / 3.3 | 61 / 157 |
+| A third of the memory | 0.88 | 1.5 / 4.5 | 1.2 / 4.7 | 62 / 159 |
+| Only recurring prefixes and streamed conversations, as shipped | 0.88 | 1.5 / 4.6 | 1.2 / 4.7 | 62 / 159 |
+| (With snapshots of 2,730 tokens instead of 4,096) | 0.88 | 1.5 / 4.8 | 1.4 / 5.0 | 63 / 160 |
+
+With all 600 boxes and the whole tier, p99 was 2.95, 3.77 and 158 (seven seeds; an eighth ran out of the machine's memory).
+On `default-cache-building`, the whole tier alone lowered p99 excess TTFT from 2.23 to 1.83 (seeds 1 to 4).
+
