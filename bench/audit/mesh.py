@@ -137,7 +137,8 @@ class Mesh:
         # The engines are slow enough that fetching pays.
         if model_path:
             settings |= {"model.path": str(model_path.absolute()), "model.thread_count": 1}
-            settings |= {"lab.throttle_tokens_per_s": 43}
+            # The default context of a box with 512 MB, whose limit the audit checks.
+            settings |= {"model.context_tokens": 4096, "lab.throttle_tokens_per_s": 43}
         else:
             settings |= {"lab.stand_in.prefill_tokens_per_s": 250}
         node.directory.mkdir()
