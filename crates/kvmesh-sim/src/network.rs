@@ -23,7 +23,7 @@ use crate::process::Process;
 use crate::trace::{Trace, TracedEvent};
 
 /// Like a kernel's receive buffer, this fills while a node is paused.
-const INBOX_CAPACITY_PACKETS: usize = 256;
+const RECEIVE_QUEUE_CAPACITY_PACKETS: usize = 256;
 /// Several times the blocks that a node signs in a day, which keeps collisions rare.
 const MEMO_SLOTS_PER_NODE: usize = 4096;
 
@@ -44,7 +44,7 @@ struct Host {
     process: Option<Process>,
     /// In a process that was killed since.
     has_panicked: bool,
-    inbox: VecDeque<(SocketAddr, Bytes)>,
+    receive_queue: VecDeque<(SocketAddr, Bytes)>,
     receive_waker: Option<Waker>,
 }
 
@@ -99,8 +99,8 @@ impl State {
 
     fn deliver_packet(&mut self, packet: Packet) {
         let host = &mut self.hosts[packet.destination];
-        if host.process.is_some() && host.inbox.len() < INBOX_CAPACITY_PACKETS {
-            host.inbox.push_back((
+        if host.process.is_some() && host.receive_queue.len() < RECEIVE_QUEUE_CAPACITY_PACKETS {
+            host.receive_queue.push_back((
                 (get_node_ip(packet.source), self.port).into(),
                 packet.payload,
             ));
@@ -151,7 +151,7 @@ impl SimNetwork {
             disk: SimDisk::new(rng.random()),
             process: None,
             has_panicked: false,
-            inbox: VecDeque::new(),
+            receive_queue: VecDeque::new(),
             receive_waker: None,
         });
         let state = State {
@@ -224,7 +224,7 @@ impl SimNetwork {
     /// Like SIGKILL: the radio keeps forwarding, and unsynced writes survive.
     pub fn kill_node(&self, node: usize) {
         let mut state = self.state.lock();
-        state.hosts[node].inbox.clear();
+        state.hosts[node].receive_queue.clear();
         let process = state.hosts[node].process.take();
         state.hosts[node].has_panicked |= process.as_ref().is_some_and(Process::has_panicked);
         drop(state);
@@ -378,7 +378,7 @@ impl Socket for NodeHandle {
             return Poll::Pending;
         }
         let host = &mut self.network.state.lock().hosts[self.node];
-        let Some(datagram) = host.inbox.pop_front() else {
+        let Some(datagram) = host.receive_queue.pop_front() else {
             host.receive_waker = Some(context.waker().clone());
             return Poll::Pending;
         };

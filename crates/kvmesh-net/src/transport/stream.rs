@@ -104,7 +104,7 @@ impl Stream {
         Ok(())
     }
 
-    /// Ends the sending direction, and waits until the peer has everything or gave up.
+    /// Ends the sending direction, and waits until the peer has everything or has stopped the stream.
     pub async fn finish(&mut self) -> Result<(), TransportError> {
         self.flush_chunks().await?;
         // This fails only on a stream that is finished already.
