@@ -36,6 +36,25 @@ Headers are 5 % of the link, and the engine's step is 0.19 s. My first limit let
 impossible, and against that the run at 8 Mbps was up to 20 % over. The test kernel has no `netem`, so aggregation, delay and jitter are
 covered only by a unit test with calculated arrival times.
 
+## The last engine step
+
+I suspected slow start and handshakes, but the window is fixed, and a connection takes milliseconds. In virtual time, the excess at 8 Mbps rose and fell with the
+template's length, with a period of one engine step plus the tokens that arrive during it. The prompt waited for a step whose state had already arrived.
+The engine now shortens a step to its share of the gap before a running transfer, by the interval between the last two slices. llama.cpp can abandon a step
+at once, but then loses its work, so it should gain too. That was not measured.
+
+| TTFT relative to its limit | 2 Mbps | 8 Mbps |
+| --- | --- | --- |
+| Virtual time, 12 lengths, before | 1.04 to 1.08 | 1.06 to 1.14 |
+| The same, now | 1.04 to 1.06 | 1.06 to 1.08 |
+| Processes behind `tbf`, debug build, load average 50 on 32 cores | 1.06 to 1.08 | 1.07 to 1.13 |
+| Two machines, one capped in both directions and with 6 ms of delay, five fetches | 1.05 to 1.06 | 1.08 to 1.11 |
+
+The first fetch of a process run is the slowest, because it also waits for a step of the cancelled prompt before it. What remains is mostly headers.
+Between the machines, the estimates were 7.7 Mbps at 8, and 1.9 and 1.3 at 2. The 1.3 is 36 % low. It is probably the probe of a neighbor that served no transfer, which takes the delay for airtime.
+`link_limit.rs` bounds every length at 1.15 in virtual time, and the estimates at 25 % under aggregation and a random delay of each packet. With up to 20 ms of delay at 8 Mbps,
+the fixed window limits the transfer: the estimate is 6.2 Mbps, and TTFT 1.5 times its limit. A window that grows with the least round trip would correct that, and was not built.
+
 ## Traffic classes
 
 Block packets have DSCP 0 and all others AF41, which Linux's `cfg80211_classify8021d` maps to the video access category. Marking blocks as
