@@ -77,6 +77,8 @@ Our first recall texts used eight rooms with the same three facts each; `f16` re
 
 ## Speed
 
+This section and the next describe 0.5.0. [The codec's speed](codec-speed.md) has the later changes.
+
 A matrix is 4.4 million products per token, and a prefill over 106 million. Encoding needs three matrices, and decoding
 two and 11,520 symbols. At AVX2's 32 products per cycle, and a guessed 6 cycles per symbol, we expected
 decoding to take 3.8 % of a prefill. **It takes 5 to 7 %, and misses the aim of 4 %.**
