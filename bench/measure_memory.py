@@ -16,19 +16,20 @@ from harness.real_words import WordSource
 
 # Leaves room for the chat format, a question and its answer.
 FREE_TOKENS = 200
-# Their last blocks stay in memory, and fill the node's memory tier.
+# No block is admitted to flash, so the conversations fill the node's memory tier.
+CACHE_BUDGET_BYTES = 1000
 CONVERSATION_COUNT = 56
 CONVERSATION_TOKENS = 210
 # New blocks reach the neighbors' catalogs within this time.
 CATALOG_DELAY_S = 30
-COMMAND_INTERVAL_S = 3
+COMMANDS_PER_PREFILL = 8
 PROMPT_TIMEOUT_S = 1800
 
 
-def configure_node(node: Node, context_tokens: int, thread_count: int) -> None:
+def configure_node(node: Node, **settings: int) -> None:
     path = Path(node.command[-1])
-    text = re.sub(r"context_tokens = \d+", f"context_tokens = {context_tokens}", path.read_text())
-    path.write_text(re.sub(r"thread_count = \d+", f"thread_count = {thread_count}", text))
+    for key, value in settings.items():
+        path.write_text(re.sub(rf"(?m)^{key} = \d+", f"{key} = {value}", path.read_text()))
     node.restart()
 
 
@@ -61,11 +62,11 @@ def measure_stages(holders: list[Node], node: Node, context_tokens: int, executo
 
     future = executor.submit(send_text, node, "preempted")
     command_count = 0
-    while not wait([future], timeout=COMMAND_INTERVAL_S).done:
+    while not wait([future], timeout=prefill_s / COMMANDS_PER_PREFILL).done:
         send_text(node, "command", 10)
         command_count += 1
     prefill_s = round(future.result().first_token_s)
-    print_stage("a long prompt and its answer, preempted", prefill_s=prefill_s, command_count=command_count)
+    print_stage("a prompt that fills the context, preempted", prefill_s=prefill_s, command_count=command_count)
 
 
 def main() -> None:
@@ -79,10 +80,11 @@ def main() -> None:
         run_mesh(arguments.binary_directory, Path(directory), "--nodes=3", "--link-mbps=1000") as [*holders, node],
         ThreadPoolExecutor() as executor,
     ):
+        context_tokens, thread_count = arguments.context_tokens, arguments.thread_count
         for holder in holders:
-            configure_node(holder, arguments.context_tokens, max(1, arguments.thread_count // 2))
-        configure_node(node, arguments.context_tokens, arguments.thread_count)
-        measure_stages(holders, node, arguments.context_tokens, executor)
+            configure_node(holder, context_tokens=context_tokens, thread_count=max(1, thread_count // 2))
+        configure_node(node, context_tokens=context_tokens, thread_count=thread_count, budget_bytes=CACHE_BUDGET_BYTES)
+        measure_stages(holders, node, context_tokens, executor)
 
 
 if __name__ == "__main__":
