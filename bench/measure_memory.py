@@ -72,12 +72,12 @@ def measure_stages(holders: list[Node], node: Node, context_tokens: int, executo
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--context-tokens", type=int, default=4096)
-    parser.add_argument("--thread-count", type=int, default=4, help="of the measured box; the two others use half")
+    parser.add_argument("--thread-count", type=int, default=4, help="of the measured box; the three others use half")
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as directory,
-        run_mesh(arguments.binary_directory, Path(directory), "--nodes=3", "--link-mbps=1000") as [*holders, node],
+        run_mesh(arguments.binary_directory, Path(directory), "--nodes=4", "--link-mbps=1000") as [*holders, node],
         ThreadPoolExecutor() as executor,
     ):
         context_tokens, thread_count = arguments.context_tokens, arguments.thread_count
