@@ -8,7 +8,7 @@ pub const MIN_DEFAULT_CONTEXT_TOKENS: usize = 4096;
 const MAX_DEFAULT_CONTEXT_TOKENS: usize = 8192;
 /// What a box needs besides the weights and the context's state if all its buffers are full, as
 /// `bench/measure_memory.py` prints it.
-const BUFFER_BYTES: u64 = 270_000_000;
+const BUFFER_BYTES: u64 = 330_000_000;
 /// For the operating system and the page cache.
 const FREE_MEMORY_SHARE: f64 = 0.25;
 

@@ -108,6 +108,7 @@ pub enum LoadError {
 /// Loads a model and checks where its state can be reused. Blocks for a few seconds.
 pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
     let (info, tokenizer, session) = load_session(config)?;
+    ffi::limit_retained_memory();
     if let Some(reason) = &info.uncoded_state_reason {
         tracing::info!("state is not coded: {reason}");
     }

@@ -1,5 +1,6 @@
 //! Safe wrappers of the llama.cpp C API. The `llama-cpp-2` crate lacks the abort callback.
 
+mod allocator;
 mod cache_kernels;
 mod context;
 #[cfg(all(target_arch = "aarch64", target_os = "linux"))]
@@ -16,6 +17,7 @@ use std::sync::OnceLock;
 
 use llama_cpp_sys_2 as sys;
 
+pub use allocator::limit_retained_memory;
 pub use cache_kernels::{Rope, convert_to_f16};
 pub use context::{Context, DecodeOutcome, SCRATCH_SEQUENCE};
 pub use sampler_chain::SamplerChain;

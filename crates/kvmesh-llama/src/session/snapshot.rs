@@ -10,10 +10,13 @@ use kvmesh_engine::EngineError::{self, Internal};
 use kvmesh_engine::{Snapshot, StateCopy};
 
 use super::Session;
+use crate::MIN_DEFAULT_CONTEXT_TOKENS;
 use crate::sampler::Sampler;
 
-/// One default context of SmolLM2-135M, which keeps the process within a box's 512 MB.
-const MAX_SNAPSHOT_BYTES: usize = 90 << 20;
+/// What a box with 512 MB can spare when its other buffers are full. See `journal/memory.md`.
+const SHORT_CONTEXT_SNAPSHOT_BYTES: usize = 60 << 20;
+/// A box with a longer context has more memory.
+const LONG_CONTEXT_SNAPSHOT_BYTES: usize = 90 << 20;
 
 struct Cells {
     token_count: usize,
@@ -33,9 +36,11 @@ struct SessionSnapshot {
 
 impl Session {
     pub fn count_max_snapshot_tokens(&self) -> usize {
-        (self.layout.as_ref()).map_or(0, |layout| {
-            MAX_SNAPSHOT_BYTES / layout.count_bytes_per_token()
-        })
+        let max_bytes = match self.capacity_tokens {
+            ..=MIN_DEFAULT_CONTEXT_TOKENS => SHORT_CONTEXT_SNAPSHOT_BYTES,
+            _ => LONG_CONTEXT_SNAPSHOT_BYTES,
+        };
+        (self.layout.as_ref()).map_or(0, |layout| max_bytes / layout.count_bytes_per_token())
     }
 
     pub fn copy_state(&mut self, range: Range<usize>) -> Result<StateCopy, EngineError> {
