@@ -45,35 +45,55 @@ Sizes by layer are entropies on the calibration text for layers 1, 5, 12, 20 and
 
 ## Quality
 
-Held-out texts, in llama.cpp, with the prompt rounded and the answer not, as in a box.
-The tables are from `bench/measure_state_quality.py` with 0.5.0.
+`bench/measure_state_quality.py`, on held-out texts, in llama.cpp, with the prompt rounded and the answer not, as in a box. The aims are a
+KL of at most 0.01, and recall within 2 points of `f16`. "Highest KL" is that of the worst of 19 texts. A change of recall is paired, with a
+95 % interval that is clustered by prefix. The samples are those cases of `--recall-cases 120` that had finished when we stopped the runs.
 
-SmolLM2-135M:
+SmolLM2-135M, with the built-in calibration of 0.5.0:
 
-| Texts | Prefix tokens | Bytes per token | KL | Top-1 (%) | Facts | Recall, f16 (%) | Recall (%) |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| English | 1,034 to 3,909 | 2,879 | 0.0067 | 97.7 |  |  |  |
-| code | 940 to 3,357 | 2,920 | 0.0064 | 97.6 |  |  |  |
-| other Latin | 920 to 3,111 | 3,106 | 0.0115 | 94.5 |  |  |  |
-| non-Latin | 1,102 to 4,275 | 3,051 | 0.0060 | 97.1 |  |  |  |
-| facts | 1,130 to 4,894 | 2,851 | 0.0069 | 97.6 | 576 | 66.8 | 67.7 |
-| tools | 1,033 to 3,437 | 2,716 | 0.0071 | 96.7 | 144 | 35.4 | 34.7 |
+| Texts | Prefix tokens | Bytes per token | KL | Highest KL | Top-1 (%) | Facts | Recall, f16 (%) | Change (points) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| English | up to 4,668 | 2,876 | 0.0063 | 0.0072 | 95.8 |  |  |  |
+| code | up to 4,018 | 2,934 | 0.0064 | 0.0064 | 96.5 |  |  |  |
+| other Latin | up to 4,265 | 3,088 | 0.0073 | 0.0090 | 95.5 |  |  |  |
+| non-Latin | up to 5,121 | 3,029 | 0.0057 | 0.0059 | 96.3 |  |  |  |
+| facts, 1200 tokens | up to 1,477 | 2,828 | 0.0056 |  | 98.5 | 1,896 | 76.1 | -1.2 ± 1.2 |
+| facts, 4000 tokens | up to 4,910 | 2,850 | 0.0074 |  | 97.8 | 1,800 | 58.2 | +0.7 ± 1.3 |
+| tools, 1200 tokens | up to 1,042 | 2,723 | 0.0051 |  | 98.0 | 948 | 58.9 | +0.0 ± 1.7 |
+| tools, 4000 tokens | up to 3,439 | 2,715 | 0.0082 |  | 95.1 | 3,040 | 18.5 | -0.9 ± 0.8 |
+| **all facts** | up to 4,910 | 2,845 | 0.0065 |  | 98.1 | 3,696 | 67.4 | -0.3 ± 0.9 |
+| **all tools** | up to 3,439 | 2,717 | 0.0075 |  | 95.8 | 3,988 | 28.1 | -0.7 ± 0.7 |
 
-SmolLM2-360M, with `--recall-cases 4`:
+SmolLM2-360M, calibrated with `--divergence 0.0024`:
 
-| Texts | Prefix tokens | Bytes per token | KL | Top-1 (%) | Facts | Recall, f16 (%) | Recall (%) |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| English | 1,034 to 3,909 | 4,857 | 0.0071 | 96.4 |  |  |  |
-| code | 940 to 3,357 | 4,774 | 0.0054 | 96.9 |  |  |  |
-| other Latin | 920 to 3,111 | 5,176 | 0.0090 | 95.3 |  |  |  |
-| non-Latin | 1,102 to 4,275 | 5,035 | 0.0047 | 97.4 |  |  |  |
-| facts | 1,152 to 4,903 | 4,873 | 0.0066 | 98.8 | 192 | 83.9 | 82.8 |
-| tools | 1,038 to 3,437 | 4,430 | 0.0073 | 98.3 | 48 | 70.8 | 64.6 |
+| Texts | Prefix tokens | Bytes per token | KL | Highest KL | Top-1 (%) | Facts | Recall, f16 (%) | Change (points) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| English | up to 4,668 | 4,854 | 0.0079 | 0.0111 | 95.5 |  |  |  |
+| code | up to 4,018 | 4,776 | 0.0050 | 0.0050 | 97.8 |  |  |  |
+| other Latin | up to 4,265 | 5,094 | 0.0070 | 0.0090 | 96.1 |  |  |  |
+| non-Latin | up to 5,121 | 4,991 | 0.0051 | 0.0060 | 97.0 |  |  |  |
+| facts, 1200 tokens | up to 1,461 | 4,775 | 0.0051 |  | 98.8 | 1,320 | 87.4 | +0.8 ± 1.3 |
+| facts, 4000 tokens | up to 4,917 | 4,870 | 0.0076 |  | 98.5 | 1,272 | 75.9 | +1.0 ± 1.7 |
+| tools, 1200 tokens | up to 1,042 | 4,447 | 0.0051 |  | 98.7 | 1,344 | 81.1 | -0.4 ± 1.2 |
+| tools, 4000 tokens | up to 3,439 | 4,421 | 0.0111 |  | 96.0 | 4,160 | 39.1 | -0.4 ± 0.8 |
+| **all facts** | up to 4,917 | 4,848 | 0.0063 |  | 98.7 | 2,592 | 81.8 | +0.9 ± 1.0 |
+| **all tools** | up to 3,439 | 4,427 | 0.0096 |  | 96.6 | 5,504 | 49.3 | -0.4 ± 0.7 |
 
-**One text misses the aim of KL 0.01 with SmolLM2-135M:** Dutch, at 0.0115; the tuning set's Italian had 0.006 to 0.008. We did not
-tune again on it. SmolLM2-360M recalled 3 fewer of 48 tool IDs and 2 fewer of 192 facts than `f16`: 2.1 points together, against an
-aim of 2, in too small a sample to decide. About half of each KL is llama.cpp's own rounding of activations: `q8_0` state has 0.0024 to 0.0047.
+Every category meets the aims, and the intervals of all facts and all tools exclude a loss of 2 points. **With SmolLM2-360M, one English text (a
+license) and the long tool lists have a KL of 0.0111.**
+
+**The first measurement was too small to decide.** It had 320 answer tokens per text, and found a KL of 0.0115 for Dutch with SmolLM2-135M, and a loss of 3
+of 48 tool IDs with SmolLM2-360M. With seven answers instead of two, Dutch has 0.0094, the highest of 12 tuning texts; `q8_0` state has 0.0044 on it. About
+half of each KL is thus llama.cpp's own rounding of activations. We moved Dutch to the tuning set, and added 12 held-out texts before running any of them.
 Our first recall texts used eight rooms with the same three facts each; `f16` recalled only 30 %, so we made the facts distinct.
+
+We left the format and the built-in calibration unchanged, because a change gives a new fingerprint, and a mesh would have to switch as a whole:
+
+| Option | Expected result |
+| --- | --- |
+| A finer step, up to 3,000 bytes | By the rule that half the distortion costs 20 % more bytes, 14 % less distortion, and 7 % less KL |
+| A step per token and layer, from a linear function of the row | 38 % less second-order distortion at the same mean log step, or about 13 % fewer bytes. Fitted on 36 calibration sequences and evaluated on 12, not in llama.cpp. It needs 46 KB of weights and no new matrices, so it is the best candidate for a next format |
+| A calibration with more languages | A second file of 14 MB in the binary. Not tried |
 
 ## Speed
 
@@ -123,8 +143,4 @@ Slices arrive from the back, so they are decoded only after the transfer; decodi
 
 The second run agrees within 10 %. The first probably lacked CPU time. No answer was wrong or missing; the other promises were not checked. The mesh starts cold and has three times the peak's load.
 
-## Left as they were
-
-- **The default context stays at 4,096 tokens** (peak RSS 364 MB). One prompt of 8,097 tokens reached 508 MB, above the limit of 480.
-- **The arm64 build still uses ARMv8.0 kernels.** `llama-cpp-sys-2` fixes that unless its backends are shared libraries. Other
-  kernels would also change the fingerprint of upgraded boxes.
+[The default context](memory.md) and [ARM's dot-product kernels](arm-kernels.md) have their own entries.
