@@ -26,3 +26,10 @@ A suspended block keeps its bytes in the budget and is evicted by value like any
 
 The trace has `block_removed` for a suspension and `block_saved` for the return. So the checker verifies that catalogs follow both, but still
 cannot tell a needless deletion from an eviction.
+
+## Resuming a block that was never durable
+
+Fuzz seed 652 reported a lost block. Its commit had failed at the directory's fsync, the process was killed before it removed the file, and the next one found it.
+After a read error, the resumption reported that file as saved, and a power cut then removed it. No confirmed data was lost, but the report was false.
+A resumption now commits the file's bytes again, and reports it only if that succeeds. Reporting only this process's saves would have been shorter,
+but would have hidden the loss of every other resumed block from the checker. The seed stopped failing with other timing, so a store test covers the case.

@@ -421,10 +421,22 @@ impl Shared {
         })
     }
 
-    pub fn resume_entry(&self, entry: &Entry) {
-        let (mut index, id) = (self.index.lock(), entry.block.id);
+    /// The file counts as saved only after another commit: it may stem from an earlier process, whose
+    /// fsync failed. Without that commit it is as usable as any file that a start finds.
+    pub async fn resume_entry(&self, entry: &Entry) {
+        let (id, disk) = (entry.block.id, &*self.platform.disk);
+        let (_guard, path) = (self.lock_file(&id.key).await, self.get_path(id));
+        let commit = async {
+            let content = disk.read(&path).await?;
+            commit_file(disk, &path, vec![content]).await
+        };
+        let is_current = self.index.lock().is_current(entry);
+        let is_durable = is_current && commit.await.is_ok();
+        let mut index = self.index.lock();
         if index.is_current(entry) {
-            (self.platform.observer).record_event(Event::BlockSaved { id });
+            if is_durable {
+                (self.platform.observer).record_event(Event::BlockSaved { id });
+            }
             let entry = index.set_suspended(entry, false);
             index.mark_verified(&entry);
         }

@@ -53,7 +53,7 @@ pub(crate) async fn retry_suspended_blocks(store: Arc<Shared>) {
             continue;
         }
         match store.read_file(&entry, ReadPriority::Background).await {
-            Ok(_) => store.resume_entry(&entry),
+            Ok(_) => store.resume_entry(&entry).await,
             Err(error) if error.proves_damage() || retry_count + 1 == MAX_RETRY_COUNT => {
                 (store.remove_unreadable_entry(entry, &error, ReadPriority::Background)).await;
             }

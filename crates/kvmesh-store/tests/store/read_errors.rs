@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use kvmesh_platform::ReadPriority;
+use kvmesh_platform::{Disk, ReadPriority};
 use kvmesh_sim::{DiskFaults, run_simulation};
 use kvmesh_store::{Store, StoreConfig};
 use tokio::time::{Instant, sleep};
@@ -40,6 +40,28 @@ fn transient_read_error_hides_a_block_until_it_is_readable() {
         sleep(10 * MINUTE).await;
         assert_eq!(list_announced_blocks(&store), [id]);
         assert!(store.read(&id.key).await.is_some());
+    });
+}
+
+#[test]
+fn resumed_block_is_durable_even_if_an_earlier_process_did_not_sync_it() {
+    run_simulation(async {
+        for seed in 0..8 {
+            let host = Host::new(seed);
+            let block = host.save_blocks(1).await.remove(0);
+            let (key, path) = (block.id().key, get_path(&block));
+            let content = host.disk.get_file(&path).unwrap();
+            host.disk.delete_files(&path);
+            host.disk.write(&path, vec![content], false).await.unwrap();
+            let store = host.open_store(CONFIG).await;
+            store.wait_until_verified().await;
+            host.set_error_shares(1.0, 0.0);
+            assert!(store.read(&key).await.is_none());
+            host.set_error_shares(0.0, 0.0);
+            sleep(MINUTE).await;
+            host.disk.lose_power();
+            assert!(store.read(&key).await.is_some(), "seed is {seed}");
+        }
     });
 }
 
