@@ -78,10 +78,9 @@ one carry the same flag. The idle engine recomputes every published, registered 
 computed once by its next prompt. A match of its ancestors would not do, for the reason in the table. `first_answer_after_the_upgrade_is_right_although_the_forger_is_a_member`
 failed before this change.
 
-Two kinds of box use these blocks at once: one that is not enrolled, and the only box that any template ever trusted. The trusted boxes accumulate in a
-template's record until a removal, so that proof needs every version that could be a removal. It also needs one template, because a box that lost
-its records would otherwise pass. It can still be mistaken on a publishing box if 0.4.0 dropped a concurrent edit through another box, or if it
-lost only some records. A header of another box among its blocks then ends the exemption.
+Only a box that is not enrolled uses these blocks at once. For a while, so did the only box that any template had ever trusted (fffa6b2), which saved the
+publishing box one recomputation. That proof rested on the records being complete. The audit gave such a box an old copy of its records and cut it off,
+and all 18 of its answers were wrong, so the exemption was removed.
 
 The same inheritance was recorded correctly in format version 2, but spread the signers of one fetch to unrelated blocks,
 which one revocation would all have discarded. The engine now drops fetched state if it would keep fewer than 16 tokens.

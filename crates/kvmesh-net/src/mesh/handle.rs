@@ -99,12 +99,6 @@ impl Mesh {
         templates
     }
 
-    /// See [`kvmesh_records::RecordSet::has_trusted_only`].
-    pub fn is_sole_trusted_box(&self) -> bool {
-        let local_id = self.local_id();
-        self.lock_state().records.has_trusted_only(&local_id)
-    }
-
     pub fn get_records(&self, topic: MemberTopic) -> Vec<MemberRecord> {
         let state = self.lock_state();
         let records = state.records.iter_topic(Topic::Member(topic));

@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::BlockId;
-use kvmesh_net::mesh::Mesh;
 
 use super::Trust;
 
@@ -21,7 +20,7 @@ const UNRECORDED_SOURCE: Provenance = Provenance {
 impl Trust {
     /// Whether no other box's state can have reached a block with an unrecorded source.
     pub fn has_only_own_legacy_state(&self) -> bool {
-        self.env.mesh.as_ref().is_none_or(Mesh::is_sole_trusted_box)
+        self.env.mesh.is_none()
     }
 
     /// Quarantines the legacy blocks that the store has read, unless they are this box's own work.

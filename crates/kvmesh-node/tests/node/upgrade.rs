@@ -207,31 +207,3 @@ fn marked_template_of_format_version_1_gains_its_signatures() {
         assert!(mesh.nodes[others[0]].get_status().uploaded_bytes > 0);
     });
 }
-
-#[test]
-fn only_box_that_was_ever_trusted_uses_its_blocks_at_once() {
-    for has_trusted_other_box in [false, true] {
-        run_simulation(async {
-            let mut mesh = TestMesh::start(3, Settings::default()).await;
-            let text = create_text("house", 700);
-            let first_edit = TemplateEdit::Publish("an earlier text".into());
-            edit_house_template(&mesh, usize::from(has_trusted_other_box), first_edit).await;
-            for edit in [
-                TemplateEdit::Remove,
-                TemplateEdit::Publish(text.as_str().into()),
-            ] {
-                edit_house_template(&mesh, 0, edit).await;
-            }
-            let request = create_request(&(text + &create_text("own", 400)), 0);
-            mesh.ask(0, request.clone()).await;
-            sleep_seconds(60).await;
-            downgrade_files(&mut mesh, 0, LegacyFormat::Version1, has_trusted_other_box).await;
-            let sources = mesh.ask(0, request).await.sources;
-            assert_eq!(
-                sources.computed_tokens >= 400,
-                has_trusted_other_box,
-                "{sources:?}"
-            );
-        });
-    }
-}

@@ -3,12 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use kvmesh_core::identity::NodeId;
-
 use super::revision::{Revision, RevisionId};
 use crate::content::Content;
 use crate::record::derive_slot;
-use crate::record_set::RecordSet;
 use crate::topic::Topic;
 use crate::view::MeshView;
 
@@ -77,34 +74,6 @@ impl LegacyHistory {
             unchanged_versions,
             latest_version,
         }
-    }
-}
-
-impl RecordSet {
-    /// Whether the records prove that `id` is the only box that any template has ever trusted.
-    ///
-    /// An edit inherits the trusted boxes, unless it follows a removal. So every version that could
-    /// be a removal must be stored. A set without templates proves nothing: its files may be lost.
-    pub fn has_trusted_only(&self, id: &NodeId) -> bool {
-        let backups: BTreeSet<_> = (self.iter_topic(Topic::TemplateHistory))
-            .filter_map(|record| match &record.content {
-                Content::TemplateHistory(body) => Some((derive_slot(&body.name), body.version)),
-                _ => None,
-            })
-            .collect();
-        let mut latest_records = self.iter_topic(Topic::Template).peekable();
-        latest_records.peek().is_some()
-            && latest_records.all(|latest| {
-                let is_stored = |version| {
-                    backups.contains(&(latest.header.key.slot, version))
-                        || (self.iter_versions(latest))
-                            .any(|record| record.header.version == version)
-                };
-                let mut templates =
-                    (self.iter_versions(latest)).filter_map(|record| record.decode_template());
-                templates.all(|template| template.trusted_boxes.iter().all(|other| other == id))
-                    && (2..latest.header.version).all(is_stored)
-            })
     }
 }
 

@@ -174,7 +174,7 @@ fn check_recorded_commands(fixture_directory: &Path) {
         .map(|line| serde_json::from_str(line).unwrap())
         .collect();
     for box_name in BOX_NAMES {
-        let is_recomputing = box_name == "flat" && has_version_1_blocks(fixture_directory);
+        let is_recomputing = box_name != "standalone" && has_version_1_blocks(fixture_directory);
         // Any other box stays too slow to replace an unreadable block before the prompt.
         if is_recomputing {
             building.edit_config(box_name, |config| {
@@ -184,7 +184,7 @@ fn check_recorded_commands(fixture_directory: &Path) {
         building.start_box(box_name);
         let box_commands = commands.iter().filter(|other| other.box_name == box_name);
         if is_recomputing {
-            recompute_legacy_blocks(&building, box_commands.clone());
+            recompute_legacy_blocks(&building, box_name, box_commands.clone());
         }
         for command in box_commands {
             let actual = building.run_command(box_name, &command.arguments);
@@ -209,13 +209,13 @@ fn has_version_1_blocks(fixture_directory: &Path) -> bool {
         .any(|path| fs::read(path).unwrap().starts_with(b"KVMB\x01\x00"))
 }
 
-/// `flat` trusted `office`, so it uses a block of format version 1 only after computing it again. The
+/// An enrolled box uses a block of format version 1 only after computing it again. The
 /// counts prove that it opened the recorded files, and found the same keys and the same state.
 fn recompute_legacy_blocks<'a>(
     building: &Building,
+    box_name: &str,
     mut commands: impl Iterator<Item = &'a RecordedCommand>,
 ) {
-    let box_name = "flat";
     let wait_for_audits = |expected_count| {
         wait_until("the recorded blocks are recomputed", || {
             let status = &building.run_command(box_name, &["status"])["node"];
@@ -224,7 +224,7 @@ fn recompute_legacy_blocks<'a>(
         });
     };
     // `house` has 3 blocks, and `laundry` 1 for each of its texts. The registered text has 2.
-    let shared_block_count = 7;
+    let shared_block_count = if box_name == "flat" { 7 } else { 5 };
     wait_for_audits(shared_block_count);
     // These releases stored no private tokens, so only a prompt can supply them.
     let is_private = |argument: &String| argument.starts_with("devices1 ");
