@@ -114,3 +114,14 @@ usage table. Allocations of 256 bytes still grew by 0.4 KB a day. They are proba
 which each box has 32, but I did not confirm that.
 
 A soak of 600 nodes took 8 minutes for its first 7.5 hours, and was stopped.
+
+## State growth and writes after 0.5.0
+
+`soak --nodes 40 --seed 4` failed `current_state_growth` with 3.4 % a day. Of the 19 KB, about 8 were a trending text, which stayed in its advertisement for days.
+The rendezvous box now removes it at its next maintenance. **Seeds 3 and 4 of 1 to 6 still fail over 7 days,** with 2.3 and 2.6 %. Most of the state is the texts of cached
+templates, which vary by up to 15 KB from day to day, and the check compares two single days with a tolerance of 11 KB. Over 21 days all six seeds pass it: from day 11 to day 21,
+seed 3 goes from 166 to 198 KB, seed 4 from 199 to 213 KB, and seed 2 from 195 to 185 KB. The check is unchanged. In that longer run, one node of seed 4 exceeds `record_file_size`
+on days 14 and 17, by 1 and 5 %; the cause is unknown.
+
+Background writes had a token bucket of 1.2 GB that refilled by 0.8 GB a day, so the first day could have 2 GB. A bucket for 1 GB in any day would either fill the default
+cache slowly or keep it current slowly. Copies now stop at 0.9 GB within a sliding 24 hours. Published templates and a box's own attestations count, but are not refused.

@@ -129,6 +129,10 @@ tokens that were computed, pooled over 6 seeds and about 1,000 repeats, for text
 Asking the next rank sooner was our first idea. It adds work to boxes that lack time, and helped only together with cancelling the surplus jobs. It was deleted, and never committed.
 Passing on signatures matters in a small mesh, where the second box that computes a text for a prompt is usually one of its six verifiers.
 
+The gain is much less clear in the audit itself (8 real processes, SmolLM2-135M, 200 s, one run each on an overloaded machine). Answers with fetched state went from
+9 of 94 to 27 of 117 with seed 2, but from 15 of 80 to 14 of 83 with seed 1. That load also has about 25 kills and over 30 publications, each of which every box computes
+before any verification. We did not separate those causes. 0.4.0's 57 of 130 needed no second computation, and is out of reach.
+
 On `cold-start-building` (stand-in, seeds 1 to 4, about 440 marked templates), from the first token of a template's first use until its origin has both signatures:
 
 | Build | p50 / p75 / p90 / p99, s | TTFT p99, s |
@@ -141,7 +145,8 @@ The resolution is 0.25 s. The first use's lookup starts the verifier, so it usua
 
 **`burst-no-lead`** had a p50 of 2.0 s on 0.4.0 and 3.6 s on 0.5.0 over seeds 101 to 116, but 2.50 and 2.57 s over seeds 1 to 8. The difference is
 seed 115, with 28 s, where no box computed the text in advance. A template was trending only while its last 16 uses were half of all, which a burst of 200
-ends within 10 s, and it can be advertised only once its text has arrived. A trend now lasts 20 s longer, and a second requester is asked for the text too.
+ends within 10 s, and it can be advertised only once its text has arrived. We inferred from that, without a trace, that the text came late. A trend now lasts 20 s longer, and a second
+requester is asked for the text too. With ce19d4f, which has many other changes, the p50 over seeds 101 to 116 is 1.7 s, and 2.5 s in seed 115. That seed is no longer held out for this change.
 
 ## A suspended prefill that loses a signer
 
@@ -152,6 +157,8 @@ has a valid signature. An audit that finds wrong state blocks both, and the pref
 during a suspension, that answer is wrong, as it would have been without the suspension.
 
 The closure shifted the timing of all seeds. Only 4768 and 6406 still failed without the change, and they are saved as cases.
+With ce19d4f, 500 seeds with two colluders pass, and 2,999 of seeds 0 to 2999. In seed 652, the store reported a block as saved when it became readable again, although
+no commit of its file had succeeded, and a power cut then removed it. That is not fixed.
 
 ## What a review with altered messages found
 
