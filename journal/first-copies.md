@@ -49,8 +49,9 @@ A box now also charges the control packets that nothing paces (records, lookups,
 | 160, 1.6, 2 only for a box at rest | 16.9 at 236 | 13.5 at 243 | **2.32; 2.44** at 212 |
 | 175, 1.6, the same | 16.2 at 234 (with signatures first) | 13.8 at 252 | 0.28; 1.32 at 217 |
 | 190, 2, the same | 16.2 at 246 | 13.6 at 245 | 0.28; 0.80 at 222 |
+| 200, 2, the same, with signatures first | 21.1 at 253 (seeds 11 to 18) | 13.9 at 257 | 0.28 at 220 (seeds 11 to 18) |
 
-Each cell is the p99 and the maximum. We chose 200 and 2, a step beyond the last row, because the default cache matters most; docs/performance.md has its figures.
+Each cell is the p99 and the maximum. We chose 205 and 2.3, which leaves a filling cache the packets of the last row and a burst fewer; docs/performance.md has its figures.
 
 - I expected the charge alone to bound the maximum. It did nothing: in a quiet mesh every box has no debt, so all spend one delta at once,
   which is 96 packets/s over five minutes. The jitter removes that, and costs no latency now that first copies do not wait for deltas.

@@ -14,9 +14,9 @@ use crate::environment::Environment;
 
 /// For all control traffic of all boxes together. 250 counts as flooding, and the rest is a margin
 /// for the debts that boxes run up. See journal/first-copies.md.
-const MESH_PACKETS_PER_S: f64 = 200.0;
-/// Unpaced traffic comes in bursts and is seen late, so as much again is reserved.
-const UNPACED_WEIGHT: f64 = 2.0;
+const MESH_PACKETS_PER_S: f64 = 205.0;
+/// Unpaced traffic comes in bursts and is seen late, so room is reserved for more of it.
+const UNPACED_WEIGHT: f64 = 2.3;
 /// In delta intervals. A box that relays or counts for many others must still get to save.
 const MAX_WAIT_INTERVALS: f64 = 3.0;
 /// Spreads one delta of every box over more than five minutes.
