@@ -52,3 +52,13 @@ The 40 boxes with chats of `household-building`, alone, seeds 1 to 8, p50 / p99.
 With all 600 boxes and the whole tier, p99 was 2.95, 3.77 and 158 (seven seeds; an eighth ran out of the machine's memory).
 On `default-cache-building`, the whole tier alone lowered p99 excess TTFT from 2.23 to 1.83 (seeds 1 to 4).
 
+All 600 boxes with a third of the memory, on seeds that were not tuned on, p50 / p99 with the range of p99 by seed:
+
+| Engine | Seeds | `voice` | `chat` | `task` |
+| --- | --- | --- | --- | --- |
+| Stand-in | 101 to 116 | 0.6 / 1.95 | 0.7 / 2.4 | 36 / 127 |
+| Profile | 101 to 116 | 1.8 / 4.55 (4.2 to 5.0) | 1.25 / 5.1 (2.5 to 9.8) | 57 / 167 (145 to 193) |
+| Profile, with a 512 MB box's snapshots of 2,730 tokens | 101 to 106 | 1.8 / 4.5 | 1.4 / 4.5 | 60 / 172 |
+
+What is left of `voice` is the import of 4,000 to 5,000 tokens, of which the tier holds 1,280. In the small runs, the slowest
+`chat` prompts were still unprepared: a prompt that missed a template was waiting, or the turn came too soon.

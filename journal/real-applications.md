@@ -36,6 +36,7 @@ does not stream. Open WebUI's last from the Enter key until the page shows text,
 | Before the last two changes | 40.3 (38.9) | 0.9 (0.3) | 5.6 (4.8) | 3.4 (2.8) |
 | With the trimmed answer | 39.3 | 0.9 | 0.8 (0.5) | 11.1 (10.3) |
 | As shipped | 42.5 (41.7) | 2.6 (1.4) | 3.2 (1.3) | 1.9 (1.0) |
+| As shipped, repeated at a lower load | 40.6 | 1.4 | 1.9 | 1.3 |
 
 The first prompt computes the tools and the device list once.
 
