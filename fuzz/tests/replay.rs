@@ -53,7 +53,7 @@ fn mesh_scenario_exposes_every_protocol_and_state_file() {
     println!("{subjects}");
     for expected in [
         "HandshakePayload",
-        "mesh::protocol::Request",
+        "kvmesh_control::protocol::Request",
         "JoinResponse",
         "CompareResponse",
         "ListResponse",
@@ -67,10 +67,10 @@ fn mesh_scenario_exposes_every_protocol_and_state_file() {
         "summaries::messages::Request",
         "summaries::messages::Response",
         "SummaryUpdate",
-        "transfer::Request",
-        "transfer::Response",
-        "rendezvous::Request",
-        "rendezvous::Reply",
+        "transfer::messages::Request",
+        "transfer::messages::Response",
+        "rendezvous::messages::Request",
+        "rendezvous::messages::Reply",
         "texts::Message",
         "TemplateText",
         "Advertisement",
