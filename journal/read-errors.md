@@ -31,5 +31,6 @@ cannot tell a needless deletion from an eviction.
 
 Fuzz seed 652 reported a lost block. Its commit had failed at the directory's fsync, the process was killed before it removed the file, and the next one found it.
 After a read error, the resumption reported that file as saved, and a power cut then removed it. No confirmed data was lost, but the report was false.
-A resumption now commits the file's bytes again, and reports it only if that succeeds. Reporting only this process's saves would have been shorter,
+A resumption now commits the file's bytes again, and is retried until that succeeds. My first version resumed the block without a report
+after a failed commit, and fuzz seed 7 caught it advertising a block that it had not reported. Reporting only this process's saves would have been shorter,
 but would have hidden the loss of every other resumed block from the checker. The seed stopped failing with other timing, so a store test covers the case.

@@ -421,25 +421,20 @@ impl Shared {
         })
     }
 
-    /// The file counts as saved only after another commit: it may stem from an earlier process, whose
-    /// fsync failed. Without that commit it is as usable as any file that a start finds.
-    pub async fn resume_entry(&self, entry: &Entry) {
+    /// Commits the file again, because it may stem from an earlier process whose fsync failed.
+    pub async fn resume_entry(&self, entry: &Entry) -> io::Result<()> {
         let (id, disk) = (entry.block.id, &*self.platform.disk);
         let (_guard, path) = (self.lock_file(&id.key).await, self.get_path(id));
-        let commit = async {
-            let content = disk.read(&path).await?;
-            commit_file(disk, &path, vec![content]).await
-        };
-        let is_current = self.index.lock().is_current(entry);
-        let is_durable = is_current && commit.await.is_ok();
+        if self.index.lock().is_current(entry) {
+            commit_file(disk, &path, vec![disk.read(&path).await?]).await?;
+        }
         let mut index = self.index.lock();
         if index.is_current(entry) {
-            if is_durable {
-                (self.platform.observer).record_event(Event::BlockSaved { id });
-            }
+            (self.platform.observer).record_event(Event::BlockSaved { id });
             let entry = index.set_suspended(entry, false);
             index.mark_verified(&entry);
         }
+        Ok(())
     }
 
     pub async fn remove_unreadable_entry(

@@ -16,6 +16,8 @@ use crate::store::Shared;
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The delays add up to 68 minutes.
 const MAX_RETRY_COUNT: u32 = 12;
+/// The file is intact, so the retries after a failed commit neither slow down further nor end.
+const FAILED_COMMIT_RETRY_COUNT: u32 = MAX_RETRY_COUNT / 2;
 
 #[derive(Default)]
 pub(crate) struct RetryQueue {
@@ -53,7 +55,11 @@ pub(crate) async fn retry_suspended_blocks(store: Arc<Shared>) {
             continue;
         }
         match store.read_file(&entry, ReadPriority::Background).await {
-            Ok(_) => store.resume_entry(&entry).await,
+            Ok(_) => {
+                if store.resume_entry(&entry).await.is_err() {
+                    (store.retry_queue).schedule_retry(entry, FAILED_COMMIT_RETRY_COUNT);
+                }
+            }
             Err(error) if error.proves_damage() || retry_count + 1 == MAX_RETRY_COUNT => {
                 (store.remove_unreadable_entry(entry, &error, ReadPriority::Background)).await;
             }
