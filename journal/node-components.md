@@ -30,8 +30,8 @@ counters and the handles of the store and the mesh, and calls no component.
 
 ## Check
 
-With seed 1, both `smoke` workloads give the same `prompts.jsonl` as 0.5.0, and 120 fuzz seeds the
-same counts and worst delays.
+With seed 1, both `smoke` workloads, and `peak`, `published` and `default-cache` on 600 boxes, give the
+same `prompts.jsonl` as 0.5.0, and 120 fuzz seeds the same counts and worst delays.
 
 ## Left in the product
 

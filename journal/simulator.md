@@ -93,6 +93,54 @@ I expected signatures, prefill and the checker to matter. In `default-cache` the
 all of those would still not reach the goals. `peak` sends 4.7 million packets at about 30 µs each, all
 work included; a minute allows 13 µs.
 
+## Speed, third attempt
+
+The goals were the same, and **all three are missed again**. Runs take about a fifth less time.
+
+The figures are CPU seconds for seed 1 of `building` with the stand-in. "After" is 0.5.0 with the
+[split of the node](node-components.md) and the changes below, and without other changes of behavior, so
+`prompts.jsonl` is byte-identical in every pair.
+
+| Workload | 0.5.0 | After | Method |
+| --- | --- | --- | --- |
+| `peak` | 227, 222, 222 | 179, 179, 224 | Alternating, on an idle 32 vCPU VM. The last run waited 8 s for its host |
+| `default-cache` | 287, 290, 284 | 219, 217, 271 | At the same time as `peak` |
+| `published` | 608 | 488 | One pair, side by side, at a load average of about 60 |
+
+Peak RSS fell by at most 3 %. `long-tail` was profiled, but not run to its end.
+
+| Change | Its code in `perf` samples |
+| --- | --- |
+| Verifier rankings are cached per box, and memoized between simulated boxes | About 8 % of part of `peak` before; under 0.5 % afterwards |
+| Compression of texts is memoized | 7 % of part of `default-cache` before; under 1 % |
+| Layouts reuse their full blocks; sizes are counted without encoding; identifiers compare by words | About 4 % before; not isolated afterwards |
+| Neighbor discovery has no quadratic scans | About 8 % of the first 100 s before; not isolated afterwards |
+| The four rows above together | `peak`: 265 to 232 s, side by side |
+| Valuation copies the neighbors' filters once, and tests three bits before it branches | 20.8 to 8.9 s |
+| Hash sets in the valuation of held blocks | 33.0 to 19.0 s, including its share of the row above |
+| aws-lc signs | 7.8 to 4.3 s |
+| `simulate` counts no heap bytes, and keeps free pages | **No measurable gain**: allocator 36.7 and 37.0 s, page faults 7.9 and 7.3 s |
+| The four rows above together | `peak`: 397 to 362 s, side by side at a load average of 70 |
+| A flat index of advertised blocks | 17 % of `long-tail` before; not measured afterwards |
+| Only changed published templates are loaded | 6 % of part of `published` before; not isolated afterwards |
+
+I expected the allocator's trailer to cost a size class and a cache miss per allocation. The profile
+does not show it.
+
+| Rejected | Result |
+| --- | --- |
+| The checker on another thread | Not built: it takes about 1 % |
+| Cryptography on other threads | Not built: experiments already use one core per seed |
+| Closing the invitation after the first 64 boxes | No gain: each later box spread the closure as it joined |
+
+### Roofline
+
+`peak` sends 5.2 million packets, now at 34 µs each with all work included. A minute allows 11.5 µs. Before
+the valuation's changes, the planner and eviction took 27 % of the profile, the scheduler and the engine 10 %,
+and QUIC 11 %. Most of the rest is the datagram transport and its protocols, in parts of under 7 %. With a free
+planner and a free engine, a run would still take about two minutes. Reaching one needs fewer packets, or
+a history that is not simulated packet by packet, and either changes the results.
+
 ## What random faults found
 
 | Finding | Fix |
