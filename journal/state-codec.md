@@ -81,6 +81,8 @@ SmolLM2-360M, calibrated with `--divergence 0.0024`:
 
 Every category meets the aims, and the intervals of all facts and all tools exclude a loss of 2 points. **With SmolLM2-360M, one English text (a
 license) and the long tool lists have a KL of 0.0111.**
+We then made that calibration's step 16 % finer by rescaling its file, which approximates `--divergence 0.0017`. English took 5,290 to 5,446 bytes, and the license's KL
+fell to 0.0084. Ten long tool lists went from 0.0107 to 0.0100, within their noise. The default stays, because the tool itself was not run with that value.
 
 **The first measurement was too small to decide.** It had 320 answer tokens per text, and found a KL of 0.0115 for Dutch with SmolLM2-135M, and a loss of 3
 of 48 tool IDs with SmolLM2-360M. With seven answers instead of two, Dutch has 0.0094, the highest of 12 tuning texts; `q8_0` state has 0.0044 on it. About
@@ -142,5 +144,15 @@ Slices arrive from the back, so they are decoded only after the transfer; decodi
 | Processes, repeated at a load average of 17 to 80 | 3.00 / 34.7 | 139,623 / 29,194 / 38,275 |
 
 The second run agrees within 10 %. The first probably lacked CPU time. No answer was wrong or missing; the other promises were not checked. The mesh starts cold and has three times the peak's load.
+
+With `kvmesh-lab run --model`, the lab's checker judges every promise. Shortly before 0.6.0, with decoded blocks and the faster decoder's profile:
+
+| 100 boxes, 221 prompts | TTFT p50 / p95 (s) | Local / fetched / computed tokens | Violations |
+| --- | --- | --- | --- |
+| Simulation with the profile | 2.02 / 29.1 | 214,396 / 26,282 / 48,971 | 0 |
+| Processes, at raised priority and a load average of 45 to 113 on 32 vCPUs | 2.67 / 35.6 | 212,724 / 29,408 / 50,339 | 0 |
+
+**The processes are 32 and 22 % slower, which misses the aim of 15 %.** They computed only 3 % more tokens, and need about 20 cores, so we suspect
+a lack of CPU time; there was no run on a quiet machine. An earlier attempt ended without a result when the disk was full.
 
 [The default context](memory.md) and [ARM's dot-product kernels](arm-kernels.md) have their own entries.
