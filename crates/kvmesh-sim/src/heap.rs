@@ -2,16 +2,12 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use mimalloc::{MiMalloc, sys};
+use mimalloc::MiMalloc;
 
 /// Nodes with a higher index are not counted.
 const MAX_COUNTED_NODE_COUNT: usize = 1024;
 const NO_OWNER: u16 = u16::MAX;
-
-/// Never becomes true again, so an allocation without a trailer is not mistaken for one with.
-static IS_COUNTING: AtomicBool = AtomicBool::new(true);
 
 thread_local! {
     static CURRENT_OWNER: Cell<u16> = const { Cell::new(NO_OWNER) };
@@ -28,19 +24,6 @@ pub struct CountingAllocator;
 /// The bytes that the tasks of `node` have allocated on this thread, and that are not freed yet.
 pub fn get_heap_bytes(node: usize) -> u64 {
     LIVE_BYTES.with(|counts| counts.get(node).map_or(0, Cell::get).max(0) as u64)
-}
-
-/// Makes [`CountingAllocator`] faster for the rest of the process: it counts nothing, and keeps free
-/// pages instead of faulting them in again.
-pub fn disable_heap_counting() {
-    IS_COUNTING.store(false, Ordering::Relaxed);
-    mimalloc::option_set(sys::mi_option_purge_delay, -1);
-}
-
-/// A thread that receives an allocation without a trailer has synchronized with its allocator, and
-/// so sees the flag too.
-fn is_counting() -> bool {
-    IS_COUNTING.load(Ordering::Relaxed)
 }
 
 /// Returns the free pages of [`CountingAllocator`] to the operating system.
@@ -78,14 +61,10 @@ unsafe fn write_owner(pointer: *mut u8, size: usize, owner: u16) -> *mut u8 {
     pointer
 }
 
-// SAFETY: while counting, `MiMalloc` receives the caller's layout extended by the trailer. The
-// caller's bytes are never accessed.
+// SAFETY: `MiMalloc` always receives the caller's layout extended by the trailer, and the caller's
+// bytes are never accessed.
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if !is_counting() {
-            // SAFETY: the caller's guarantees are those that `MiMalloc` requires.
-            return unsafe { MiMalloc.alloc(layout) };
-        }
         let Some(extended) = add_trailer(layout.size(), layout.align()) else {
             return std::ptr::null_mut();
         };
@@ -94,10 +73,6 @@ unsafe impl GlobalAlloc for CountingAllocator {
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        if !is_counting() {
-            // SAFETY: the caller's guarantees are those that `MiMalloc` requires.
-            return unsafe { MiMalloc.alloc_zeroed(layout) };
-        }
         let Some(extended) = add_trailer(layout.size(), layout.align()) else {
             return std::ptr::null_mut();
         };
@@ -112,10 +87,6 @@ unsafe impl GlobalAlloc for CountingAllocator {
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        if !is_counting() {
-            // SAFETY: mimalloc allocated `pointer`. `mi_free` needs no size, which a trailer would change.
-            return unsafe { sys::mi_free(pointer.cast()) };
-        }
         // SAFETY: `pointer` was allocated with this extended layout, and has an initialized trailer.
         unsafe {
             let owner = pointer.add(layout.size()).cast::<u16>().read_unaligned();
@@ -129,11 +100,6 @@ unsafe impl GlobalAlloc for CountingAllocator {
 
     /// The allocation keeps its owner, so that the simulator's growing queues stay its own.
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        if !is_counting() {
-            // SAFETY: as in `dealloc`.
-            return unsafe { sys::mi_realloc_aligned(pointer.cast(), new_size, layout.align()) }
-                .cast();
-        }
         let Some(new_layout) = add_trailer(new_size, layout.align()) else {
             return std::ptr::null_mut();
         };

@@ -24,7 +24,7 @@ mod trace;
 
 pub use address::{Destination, get_node_address, get_node_ip, resolve_destination};
 pub use disk::{DiskFaults, ExternalDisk, SimDisk};
-pub use heap::{CountingAllocator, disable_heap_counting, get_heap_bytes, release_free_memory};
+pub use heap::{CountingAllocator, get_heap_bytes, release_free_memory};
 pub use link::{Counters, HwmpConfig, LinkConfig, LinkFault, LinkModel, MacConfig, Topology};
 pub use network::{DeliveryFaults, SimNetwork};
 pub use part_pool::PartPool;

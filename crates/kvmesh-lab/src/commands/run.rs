@@ -67,7 +67,6 @@ pub struct RunOptions {
 }
 
 pub fn simulate_workload(options: ReplayOptions) -> Result<ExitCode> {
-    kvmesh_sim::disable_heap_counting();
     let (workload, settings) = prepare_run(&options, kvmesh::config::DEFAULT_MESH_PORT)?;
     check_resources(&Requirements {
         directory: &options.output_directory,
