@@ -119,7 +119,7 @@ Peak RSS fell by at most 3 %. `long-tail` was profiled, but not run to its end.
 | Valuation copies the neighbors' filters once, and tests three bits before it branches | 20.8 to 8.9 s |
 | Hash sets in the valuation of held blocks | 33.0 to 19.0 s, including its share of the row above |
 | aws-lc signs | 7.8 to 4.3 s |
-| `simulate` counts no heap bytes, and keeps free pages | **No measurable gain**: allocator 36.7 and 37.0 s, page faults 7.9 and 7.3 s |
+| `simulate` counts no heap bytes, and keeps free pages (5a41d86, reverted) | **No measurable gain**: allocator 36.7 and 37.0 s, page faults 7.9 and 7.3 s |
 | The four rows above together | `peak`: 397 to 362 s, side by side at a load average of 70 |
 | A flat index of advertised blocks | 17 % of `long-tail` before; not measured afterwards |
 | Only changed published templates are loaded | 6 % of part of `published` before; not isolated afterwards |

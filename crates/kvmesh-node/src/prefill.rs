@@ -216,14 +216,15 @@ impl<'a> Prefill<'a> {
     }
 
     /// Imports blocks until position `end` is reached, and returns whether there were any.
-    /// A prompt has the disk to itself until the last of them.
+    /// A prompt has the disk to itself until it has read its last block that is not pasted: other
+    /// boxes see their uploads stall meanwhile, and must not learn from that whether a guess matched.
     async fn import_cached_blocks(&mut self, end: usize) -> Result<bool, EngineError> {
         let disk = &self.prefiller.env.platform.disk;
-        let _deferral = (self.disk_deferral.take()).or_else(|| {
+        let deferral = &Mutex::new((self.disk_deferral.take()).or_else(|| {
             self.goal
                 .as_prompt()
                 .map(|_| disk.defer_queued_operations())
-        });
+        }));
         let (prefiller, layout, interrupt) = (self.prefiller, self.layout, self.interrupt);
         let import_limit = self.get_import_limit().min(end);
         let mut has_imported = self.append_decoded_blocks(import_limit).await?;
@@ -238,7 +239,11 @@ impl<'a> Prefill<'a> {
                 // Of equally long blocks, this takes the last.
                 let id = (layouts.filter(|_| position < import_limit))
                     .filter_map(|layout| prefiller.cache.find_cached_block(layout, position))
-                    .max_by_key(|id| id.token_count)?;
+                    .max_by_key(|id| id.token_count);
+                if id.is_none_or(|id| is_pasted_block(layout, &id)) {
+                    *deferral.lock() = None;
+                }
+                let id = id?;
                 let read = async {
                     match is_pasted_block(layout, &id) {
                         true => prefiller.cache.read_pasted_block(&id).await,

@@ -78,6 +78,7 @@ struct PasteObservation {
     send_times: Vec<u32>,
     /// When the job that waited for the prompt ended.
     job_end_time: u32,
+    upload_read_time: u32,
     shared_keys: Vec<BlockKey>,
 }
 
@@ -100,7 +101,15 @@ fn observe_paste(name: &str, cache_budget_bytes: u64) -> (Answer, PasteObservati
 
         let request = create_request(&(house + &create_text(&name, 900)), 0);
         let observe = async {
-            sleep_seconds(1).await;
+            let time_upload_read = async {
+                tokio::time::sleep(Duration::from_millis(500)).await;
+                let (store, start_time) = (mesh.nodes[1].store(), tokio::time::Instant::now());
+                let mut ids = store.list_blocks().into_iter().map(|block| block.id);
+                let id = ids.find(|id| id.scope == Scope::Shared).unwrap();
+                store.read(&id.key).await.unwrap();
+                start_time.elapsed().as_millis() as u32 / 100
+            };
+            let (upload_read_time, ()) = futures::join!(time_upload_read, sleep_seconds(1));
             mesh.publish_template("other", &create_text("other", 100))
                 .await;
             let get_compute_s = || mesh.nodes[1].get_status().background_compute_s;
@@ -120,6 +129,7 @@ fn observe_paste(name: &str, cache_budget_bytes: u64) -> (Answer, PasteObservati
             let mut blocks = mesh.nodes[1].store().list_blocks();
             blocks.retain(|block| block.id.scope == Scope::Shared);
             PasteObservation {
+                upload_read_time,
                 packet_count,
                 send_times,
                 job_end_time,
@@ -145,6 +155,7 @@ fn pasted_text_uses_held_blocks_and_other_boxes_observe_no_difference() {
         assert!(
             expected.job_end_time > 200
                 && is_close(&actual.job_end_time, &expected.job_end_time)
+                && is_close(&actual.upload_read_time, &expected.upload_read_time)
                 && actual.packet_count == expected.packet_count
                 && actual.send_times.len() == expected.send_times.len()
                 && std::iter::zip(&actual.send_times, &expected.send_times)

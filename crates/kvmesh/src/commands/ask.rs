@@ -19,7 +19,7 @@ pub struct AskOptions {
     /// The question
     #[arg(required = true)]
     prompt: Vec<String>,
-    /// The name of a published template to put before the question
+    /// The name of a published or named template to put before the question
     #[arg(long, value_name = "NAME")]
     template: Option<String>,
     /// A private system message
