@@ -83,7 +83,12 @@ struct PasteObservation {
 }
 
 /// Box 1 holds the template "guess", and gets a prompt with the house text and the unmarked text `name`.
-fn observe_paste(name: &str, cache_budget_bytes: u64) -> (Answer, PasteObservation) {
+/// A trending guess is left in the engine and in memory instead of on flash.
+fn observe_paste(
+    name: &str,
+    cache_budget_bytes: u64,
+    is_trending: bool,
+) -> (Answer, PasteObservation) {
     let name = name.to_owned();
     run_simulation(async move {
         let settings = Settings {
@@ -91,12 +96,19 @@ fn observe_paste(name: &str, cache_budget_bytes: u64) -> (Answer, PasteObservati
             ..Settings::with_realistic_engine()
         };
         let mesh = TestMesh::start(3, settings).await;
-        let house = create_text("house", 300);
-        mesh.publish_template("house", &house).await;
+        let house = create_text("house", if is_trending { 0 } else { 300 });
+        if !is_trending {
+            mesh.publish_template("house", &house).await;
+        }
         sleep_seconds(60).await;
         let guess = house.clone() + &create_text("guess", 900);
-        mesh.ask(0, create_marked_request(&guess)).await;
-        sleep_seconds(3600).await;
+        if is_trending {
+            advertise_as_trending(&mesh, guess);
+            sleep_seconds(120).await;
+        } else {
+            mesh.ask(0, create_marked_request(&guess)).await;
+            sleep_seconds(3600).await;
+        }
         mesh.network.take_counters();
 
         let request = create_request(&(house + &create_text(&name, 900)), 0);
@@ -144,9 +156,13 @@ fn observe_paste(name: &str, cache_budget_bytes: u64) -> (Answer, PasteObservati
 /// In the small cache, the prompt's private blocks compete with shared ones.
 #[test]
 fn pasted_text_uses_held_blocks_and_other_boxes_observe_no_difference() {
-    for cache_budget_bytes in [100_000_000, 7_000_000] {
-        let (slow_answer, expected) = observe_paste("other", cache_budget_bytes);
-        let (fast_answer, actual) = observe_paste("guess", cache_budget_bytes);
+    for (cache_budget_bytes, is_trending) in [
+        (100_000_000, false),
+        (7_000_000, false),
+        (100_000_000, true),
+    ] {
+        let (slow_answer, expected) = observe_paste("other", cache_budget_bytes, is_trending);
+        let (fast_answer, actual) = observe_paste("guess", cache_budget_bytes, is_trending);
         assert!(
             slow_answer.ttft_s > 20.0 && fast_answer.ttft_s < 2.0,
             "{slow_answer:?} and {fast_answer:?}"
