@@ -106,7 +106,11 @@ def nodes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Node]]:
 
 
 def test_answers_are_identical_across_cold_warm_fetched_and_restarted(nodes: list[Node]) -> None:
-    cold = send_all_prompts(nodes, 0)
+    # One at a time: if a text's verifier stays busy, the next one is asked too, and no box is left to fetch.
+    cold = {
+        index: send_chat(nodes[index % NODE_COUNT].url, create_request(index), is_marked=True)
+        for index in range(PROMPT_COUNT)
+    }
     expected_texts = get_texts(cold)
     assert len(set(expected_texts.values())) > PROMPT_COUNT / 2
     assert max(get_token_counts(cold, "local")) <= COMMON_PREFIX_TOKENS
