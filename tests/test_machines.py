@@ -64,7 +64,7 @@ def run_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
         processes = [start_host(index) for index in range(HOST_COUNT)]
         options = ["--urls", f"http://127.0.0.1:{ports[0]}", "--revoke", REVOKED_BOX, *key_option]
-        options += ["--output-directory", directory / "output/operator"]
+        options += ["--invitation", directory / "invitation", "--output-directory", directory / "output/operator"]
         processes.append(exit_stack.enter_context(run_script("operator", *common, *options)))
         wait_until(lambda: any('"answer"' in path.read_text() for path in directory.glob("output/1/*.jsonl")))
         os.killpg(processes[1].pid, signal.SIGKILL)
