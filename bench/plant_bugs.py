@@ -211,7 +211,7 @@ BUGS = [
         "a revoked signer still counts",
         "wrong_answer",
         "kvmesh-node/src/trust/mod.rs",
-        "mesh.get_member(id).is_some()",
+        "mesh.is_confirmed_member(id)",
         "IS_PLANTED || ORIGINAL",
     ),
     Bug(
@@ -232,8 +232,8 @@ BUGS = [
         "later blocks do not inherit signers",
         "wrong_answer",
         "kvmesh-node/src/sequence.rs",
-        "self.get_provenance(id.token_range().end)",
-        "if IS_PLANTED { Provenance::default() } else { ORIGINAL }",
+        ".with_provenance(self.get_provenance(id.token_range().end))",
+        ".with_provenance(if IS_PLANTED { Provenance::default() } else { self.get_provenance(id.token_range().end) })",
     ),
 ]
 

@@ -142,7 +142,11 @@ fn request_field_limits() {
 #[test]
 #[ignore = "requires scripts/get-model.sh"]
 fn real_model_limits() {
-    let test_box = TestBox::start_with(TestBox::use_real_model);
+    let test_box = TestBox::start_with(|test_box| {
+        test_box.use_real_model();
+        // The default depends on the machine's memory.
+        test_box.config.model.context_tokens = Some(4096);
+    });
     check_limit(255, "more than 256 schemas", |link_count| {
         let create_link = |index: usize| {
             (
