@@ -114,3 +114,20 @@ About half of the remaining gap is contention, which needs a signal between tran
 
 Placement by hash loses to feedback, even with evenly spread phases, so it serves only for the first copy. Erasure codes were not built: a prompt takes from one holder at a time, and a coded piece is of no use to its own box or before the others arrive,
 whereas a plain block is. A logistic cost at the target gave up the longest templates, and had a p99 of 21 to 24.
+
+## On untuned seeds
+
+Seeds 101 to 116, 0.5.0 and then 0.6.0 with all its changes. The profile's decoder also became faster.
+
+| Workload | Stand-in | Profile | Maximum |
+| --- | --- | --- | --- |
+| `default-cache` | 0.28, 0.28 | 2.7, 2.0 | 328, 245 |
+| `peak` | 11.8, 11.8 | 9.7, 9.1 | 278, 232 |
+| `published` | 12.1, 12.2 | 9.3, **9.7** | 451, 420 |
+| `long-tail` (5 seeds, with the budget of 200 and 2) | 9.8, **11.1** | 9.4, 7.8 | 335, 248 |
+| `scale` | 16.6, **17.1** | 12.8, 12.3 | 381, 301 |
+| `house-update` | 13.8, 12.6 | 12.8, 11.2 | 331, 272 |
+| `cold-start` | 23.3, 17.6 | 21.9, 16.4 | 347, 258 |
+| `faults` | 20.3, 16.2 | 19.6, 14.4 | 506, 393 |
+
+The gain of the fifth power on `peak` did not carry over, so it was probably noise. We did not trace the three figures that got worse.

@@ -113,3 +113,14 @@ Real processes of 0.4.0 and of a build with the planner also ran alternately on 
 | 3 | 0.7 / 15.2 / 21.0 | 10.3 | 0.7 / 2.5 / 23.8 | 0.27 |
 
 The raw p99 is the second slowest prompt, and is 2.6 s worse. We did not trace why.
+
+## Real processes
+
+Version 0.5.0. These figures are from `kvmesh-lab run` with 600 processes, the stand-in and seed 101, on a 32 vCPU AMD EPYC VM under other load. No promise was violated.
+
+| Workload | TTFT p50 / p95 / p99 | Simulated | p99 excess | Simulated | Control packets/s | Simulated | Peak RSS |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 0.9 / 10.7 / 14.6 | 0.9 / 9.7 / 14.4 | 13.2 | 12.7 | 107 | 62 | 68 MB |
+| `published` | 0.8 / 8.4 / 11.6 | 0.8 / 8.3 / 11.8 | 10.9 | 11.1 | 118 | 14 | 73 MB |
+
+Restarting all simulated boxes just before the peak, as `run` does, [explains most of the extra packets](control-plane.md) on `peak`, and half on `published`.
