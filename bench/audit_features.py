@@ -35,7 +35,10 @@ SCENARIOS = {
     "collusion": signer_scenarios.run_collusion_scenario,
     "pasted": reuse_scenarios.run_pasted_text_scenario,
     "copies": reuse_scenarios.run_copy_scenario,
+    "staged-copies": reuse_scenarios.run_staged_copy_scenario,
 }
+# The others have 6 nodes. A copy stays in memory longer in a larger mesh.
+NODE_COUNTS = {"copies": 14, "staged-copies": 64}
 
 
 def main() -> int:
@@ -48,14 +51,12 @@ def main() -> int:
     )
     parser.add_argument("--old-binary", type=Path, nargs=2, default=[], help="0.4.0 and 0.5.0, only for upgrade")
     parser.add_argument("--seed", type=int, default=1)
-    parser.set_defaults(nodes=6)
     options = parser.parse_args()
     if options.model and options.scenario not in ("preemption", "copies"):
         parser.error(f"--model is not supported by the scenario {options.scenario}")
     if bool(options.old_binary) != (options.scenario == "upgrade"):
         parser.error("--old-binary is required by the scenario upgrade, and supported by no other")
-    if options.scenario == "copies":
-        options.nodes = 14
+    options.nodes = NODE_COUNTS.get(options.scenario, 6)
     options.output_directory.mkdir(parents=True)
     with ExitStack() as exit_stack:
         open_count = options.nodes - 1 if options.scenario == "open-invitation" else 0

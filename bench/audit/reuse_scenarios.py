@@ -1,6 +1,7 @@
 """Scenarios for state that a node holds without a prompt that marked it."""
 
 import random
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -83,3 +84,42 @@ def run_copy_scenario(scenario: Scenario) -> None:
     scenario.record.ended_at = time.time()
     for index in scenario.indices:
         scenario.injector.stop_node(index, "kill")
+
+
+def list_unsaved_lookups(scenario: Scenario, index: int, started_at: float) -> list[bool]:
+    """For each lookup that the node has received since started_at, return whether it had saved none of its keys."""
+    saved_keys, results = set[str](), []
+    for event in read_trace(scenario.nodes[index].directory):
+        if event["event"] == "block_saved":
+            saved_keys.add(event["id"]["key"])
+        elif event["event"] == "lookup_received" and event["unix_time_s"] >= started_at:
+            results.append(saved_keys.isdisjoint(event["keys"]))
+    return results
+
+
+def run_staged_copy_scenario(scenario: Scenario) -> None:
+    """Each user of a new text then loses its blocks, so the next one must fetch a copy that may still be in memory.
+
+    Fails unless some node uploads blocks that it has not saved.
+    """
+    deadline, staged_upload_count = time.time() + 200, 0
+
+    def list_uploaded_bytes() -> list[int]:
+        return [(node.get_status() or {})["node"]["uploaded_bytes"] for node in scenario.nodes]
+
+    while time.time() < deadline:
+        text = create_text(scenario.rng, 600)
+        for number, index in enumerate(scenario.rng.sample(scenario.indices, 10)):
+            previous_bytes = list_uploaded_bytes()
+            exchange = scenario.send_prompt(index, create_messages(text), is_marked=True)
+            for holder, (before, after) in enumerate(zip(previous_bytes, list_uploaded_bytes(), strict=True)):
+                if after > before and exchange.usage["fetched_tokens"]:
+                    lookups = list_unsaved_lookups(scenario, holder, exchange.started_at)
+                    staged_upload_count += bool(lookups) and all(lookups)
+            # The origin must first collect its verifier's signature.
+            time.sleep(0 if number else 2 * SAVE_DELAY_S)
+            with scenario.stop_nodes([index]):
+                shutil.rmtree(scenario.nodes[index].data_directory / "blocks", ignore_errors=True)
+    print(f"uploads of unsaved copies: {staged_upload_count}")
+    if not staged_upload_count:
+        raise RuntimeError("no node uploaded an unsaved copy")
