@@ -51,7 +51,7 @@ def compute_idle_seeds(record: Record, messages: Messages, answers: list[str]) -
         [*messages, {"role": "assistant", "content": answer}, {"role": "user", "content": ""}] for answer in answers
     ]
     chats += [
-        [{"role": "system", "content": new_base + system_text.removeprefix(base)}]
+        [{"role": "system", "content": new_base + system_text.removeprefix(base)}, {"role": "user", "content": ""}]
         for base, new_base in permutations(record.published_texts, 2)
         if system_text.startswith(base)
     ]
