@@ -162,7 +162,7 @@ signature, so only the idle recomputation finds it.
 **Busy boxes fetch far less.** With the real model and seed 2, 57 of 130 answers had fetched state on 0.4.0, and 10 of 108 now; with 6 nodes, 1 of 50.
 These are single runs. The likely cause is that a verifier needs idle time, which this load hardly leaves. The audit thus also checks fewer fetches than before.
 
-Five results changed the audit instead of the product. These changes have had no second reviewer.
+Five results changed the audit instead of the product. [A second reviewer](#second-review-of-050) later found the third too weak.
 
 | Result | Change |
 | --- | --- |
@@ -194,6 +194,76 @@ Not covered:
 - The codec's answer quality, other models and ARM. Its reference is the same program without a cache.
 - Sampling, tools and JSON output across a preemption; the 0.2 s yield; the daily budgets; timing channels.
 - Copies saved in groups have no check of their own. `unshare` was tested only on an isolated box, for a text that nobody else had.
+
+## The audit after 0.5.0
+
+Another model that wrote none of the product ran it, on real processes on a shared 32 vCPU VM at load averages of 40 to 100.
+The promises and checks [above](#the-audit-of-050) still apply. The manual's other promises have these checks:
+
+| Promise | Check | Planted violation |
+| --- | --- | --- |
+| The six promises, where boxes are not all neighbors | `audit_promises.py --nodes 36 --neighbor-count 12`. A catalog's deadline counts while both boxes list each other, and `mutual_neighbors` requires enough such pairs | A box without neighbors |
+| Boxes can be upgraded one at a time | `--old-binary` with 0.4.0 and 0.5.0: a third of the boxes run each release, and each kill of the mesh upgrades the oldest | Those of every run |
+| State forged under 0.4.0 changes no answer after an upgrade | `upgrade`: directly, through 0.5.0, and with old records in a partition | The old releases' own wrong answers |
+| Signatures count only after the invitation's closure | `open-invitation` | The closure |
+| No new prompt uses state of a revoked signer, from flash, the decoded tier or the engine | `collusion`: five boxes sign wrong state, and the sixth uses it until the origin is revoked | The answers before the revocation |
+| Unmarked text causes no traffic, although it now uses held blocks | `pasted`: no lookup, summary or packet in the 8 s after the prompt | Marked prompts |
+| A copy in memory is advertised only after its save | `copies`: 14 boxes under kills. `summary_bits` now rejects a bit before its block's save, in every run | A summary with all bits set |
+| A copy that is served from memory gives right answers | `staged-copies`: 64 boxes, and each user then loses its blocks. It fails unless a box uploads blocks that it has not saved | An edited answer |
+
+Not checked here: the daily budgets of CPU, airtime and flash, the limits per member, joining at 90 % loss, and the 0.5 s bound on a prompt's delay.
+The lab's fuzzer, its soak and focused tests cover those.
+
+### Findings
+
+The first passes ran on `adf646d`, `5a54692` and `ce19d4f`.
+
+**The wrong answer after an upgrade came back by another route.** `89a4f12` had fixed it: 42 of the old releases' 54 answers were wrong, and none of 90 after the upgrade.
+`fffa6b2` then let a box use its old blocks at once if its records show that no other box was ever trusted. Reading that rule suggested records that
+are incomplete. A box that had fetched forged state under 0.4.0 got its earlier `records/` back, and upgraded in a partition: all 18 of its answers were wrong.
+`18b016d` removed the exception, and the scenario keeps that case.
+
+**By reading, pasted text has a timing channel.** A prompt holds back its disk's other reads while it imports, also pasted blocks. A member that is
+downloading from that box would see a stall that only a right guess causes. This was not reproduced. `bd3b1ac`, after the final pass, ends the deferral before the first pasted block.
+No check measures that stall, and the reads themselves still occupy the card.
+
+Five results changed the audit instead of the product. These changes have had no second reviewer.
+
+| Result | Change |
+| --- | --- |
+| The box under strace ended with 5 mutual neighbors of 12 | The new check had guessed a floor of a half. A box that is nobody's nearest is entitled to a third |
+| `private_state` reported a private block with 2 unknown tokens | Its client had disconnected after 3 of 7 words, and the box prepared a next turn on those. The block equals exactly that, which is now allowed after a disconnect |
+| In the final pass, it reported one more private block | Decoded token by token, it was its box's own system message on the edited template, and then the user's role token. That token is now allowed. The same record then passed, and so did a repetition |
+| A real-model box peaked at 512.7 MB | On this machine the default context is 8,192 tokens. The audit now sets the 4,096 of a 512 MB box. Its load fills no buffer; `bench/measure_memory.py` does |
+| Two attempts to forge under 0.4.0 gave no wrong answer | 0.4.0 signs what its engine exports, which differs from a forged file. The scenario forges only the first block, and lets the box compute the rest |
+
+### Final pass after 0.5.0
+
+It ran once on `1119c05`, with seeds 41 to 43. **No promise was violated,** and every planted violation was detected.
+
+| Run | Answers checked | With fetched state | Other trials |
+| --- | --- | --- | --- |
+| Random faults, 36 boxes with 12 neighbors and a forging member, twice | 895; 887 | 122; 134 | 38,124 catalog deadlines, at most 7.1 s. The forger gave 14 and 28 wrong answers itself |
+| The same, 30 boxes of 0.4.0, 0.5.0 and this commit | 981 | 145 | 359 faults; 31,324 deadlines, at most 7.4 s |
+| The same, 12 boxes with one client each | 592 | 83 | 246 faults |
+| The same, 14 boxes with the real model and the codec | 92 | 38 | 82 faults; peak RSS 348 MB |
+| `copies`: stand-in; real model | 200; 130 | 56; 47 | |
+| `staged-copies` | 110 | 26 | 23 uploads of unsaved copies |
+| `preemption`: stand-in; real model | 87; 101 | 2; 3 | 88 and 94 suspensions |
+| `upgrade` | 90 | | 48 of the old releases' 54 answers were wrong |
+| `collusion` | 18 | | All 27 answers before the revocation were wrong |
+| Disk audit; pause audit | 320; 265 | | 885 saves |
+| 248 power losses of 20 machines with 44 boxes, at 4 Mbps, 2 % loss and 200 disk operations a second | 811 | 129 | 25,695 checks of saved blocks, and 171 confirmed changes. 56 losses came within 2 s of a save, and 6 cuts hit all machines |
+
+`forgery`, `verifiers`, `open-invitation`, `pasted`, `unshare`, `encryption`, `merge`, `catch-up` and `naming` passed with 10, 24, 5, 12, 8, 6, 4, 41 and 10 trials.
+The same 248 power losses had passed on `ce19d4f`, with 777 answers. The runs with random faults have 12 clients, or 6 with the real model, so each box is far busier than at the morning peak.
+With the node change of `bd3b1ac`, only `pasted`, `copies` and random faults on 12 boxes were repeated. They passed, with 699 answers, of which 146 had fetched state.
+
+Not covered:
+
+- More than 64 boxes, and so record batches; real radios, cards and ARM.
+- A member with changed code, a forging member with the real model, and timing channels. `pasted` counts packets, not their times.
+- Whether a given answer came from the decoded tier. The box reports no such count, so `copies` and `collusion` only create the conditions for it.
 
 ## Assumptions, checked against the source
 
@@ -343,6 +413,47 @@ The auditor reviewed that reviewer's own changes, and the later ones:
 | `c24edf1`, `675ec46` | An advertisement that understates its length must cause no computation | **Stricter.** The honest control keeps the old bounds |
 | `b5fb693` | The delay checker counts only a prompt's own suspensions. 16 of 26 failing seeds then pass | **More lenient; accepted.** Another prompt's suspension does not show that this one held the engine. It trusts the node's `lookup_id`, and nothing here bounds the wait of an overtaken prompt. [Ten seeds still fail](preemption.md) |
 | `8b3bdcb` | The shaped link's test prints its TTFT, after 1.159 times the limit failed its bound of 1.15 | **Weaker; accepted,** because it is a speed figure without a fault. That test no longer fails on a slow fetch |
+
+### Second review of 0.5.0
+
+The auditor of the next release reviewed what had only one reviewer, or was rated weaker.
+
+| Change | Decision |
+| --- | --- |
+| `private_state` allows the next turn's start and rebuilt prefixes | **As strict.** Both derive from the same box's prompts, and the set for shared blocks did not grow |
+| The forging member's files and answers are exempt | **Accepted.** It also skips that box's `token_counts` and `fetch_scope`, which every other box has. Its packets, summaries and logs are still checked |
+| `verifiers` asks each box for each text | **Weaker; restored.** A local copy satisfied it, and a box computes copies without any signature. One box now loses its blocks, and must fetch all 8 texts |
+| The forging member must itself answer wrongly; it is the only holder | **Stricter,** both |
+| `d382414`: exactly 20 computed tokens instead of fewer than 10 | **As strict** for its purpose: an exact count fails on any lost block |
+| `4027bae`: an upgraded box may or may not recompute | **Weaker; restored** in `fffa6b2`, as a count of recomputed blocks. The `upgrade` scenario checks the answers |
+| `b5fb693`: only a prompt's own suspensions count | **Accepted.** The old rule charged a prompt for a run that was not its own. Without the prompt's final event the old rule applies, and both cases have a test. Nothing bounds an overtaken prompt's wait |
+| `8b3bdcb`: the shaped link's TTFT is only printed | **Weaker; restored** in `c5189fd`, in virtual time, for each of 12 lengths instead of a mean of 3. Between processes it is still only printed |
+
+### Changes of tests after 0.5.0
+
+A script listed every Rust test whose body differs from `6e30256`, and the auditor read those, the harnesses, the lab's checker and the shell tests. It planted no bugs.
+
+| Commit | Change | Decision |
+| --- | --- | --- |
+| `89a4f12` | Three tests of old blocks became three others. The compatibility test waits for the recomputation before it requires hits | **Stricter** about answers: two of the old tests required the unsafe hit. Equal digests now prove that the old files were read |
+| `ab645b0` | Harnesses close their invitation. A fuzz case's own closure covers its last node instead of all | **Narrower; accepted,** since nothing is fetched without a closure. The mixed mesh lost its only closure after a revocation, which `fffa6b2` **restored** |
+| `05b9bb3` | Simulated nodes start with the closure on disk | **As strict** as 0.5.0, which closed none. But no simulation of 600 boxes now spreads a closure, which had cost 490,000 packets and missed its confirmation |
+| `260b5fc` | The test of a stream's halves went with `split` | **As strict:** every assertion is kept |
+| `dcea3b9` | Two tests of the codec's kernels were rewritten | **As strict:** the same ranges and overflow, against a plain product |
+| `e2503e4` | Half of the suspensions restore their prefix from a copy | **Stricter** in scope; the recomputed case has half of its trials |
+| `081fcc6` | `--routing hwmp` begins after the history | **Weaker; open.** A collapse during the history no longer shows, so Linux's default settings pass `peak-building`, which they had failed. That pass says nothing about them |
+| `21f1613` | A slow holder is excluded through two calls | **As strict:** the same rates and result |
+| `96c2fdf` | Pasted text may be faster, but others must observe no difference | **Stricter** for a saved copy. **Weaker** for a trending guess, which stays in the engine. **Restored** in `973e45d` |
+| | Three tests of flash reads turn the decoded tier off; a fourth of the interrupted prompts are not streamed | **As strict:** each restores the situation that its test needs |
+| `3518c0e`, `231a173` | Two new tests of the decoded tier use shorter prefixes, and one allows 0.5 s instead of 0.3 s | **Accepted.** It still requires the opposite result without the tier |
+| `bcbd64f` | The new test of a dead holder waits 120 s instead of 30 s for its second holder | **Accepted** for its limits, which are unchanged. No test bounds the time until a second holder serves |
+| `238cbc1`, `83ebdd7`, `82fa8b3` | Tests and planted bugs follow the moved code | **Unchanged** |
+| `7cdcfa5` | With 0.5.0 as the old release, the mixed mesh skips two checks of 0.4.0's limits, and accepts a local copy for a fetch | **Unchanged** for 0.4.0. It shows no fetch between 0.5.0 and this release |
+| `9e27f28`, `18b016d` | The fixture of 0.5.0; only a box that recomputes has a fast engine; the test of the sole trusted box went with its rule | **Stricter.** `89a4f12` had made every box fast enough to hide an unreadable block |
+| `e918db0`, `0067c61` | Five tests and five message types are renamed | **Unchanged** |
+| | Two new tests of the control plane got their limits after a measurement: 20 late joins of 100 instead of 10, and 125 packets and 7 h instead of 100 and 6 h | **Accepted** as guards against regressions. They do not show that the first limits are met |
+| `39eeba4` | The real model's identity test sends its cold prompts one at a time | **Accepted:** every assertion is kept, and the other rounds are still concurrent. It no longer has busy verifiers, which the audit has |
+| `1259500` | A test of limits sets the former default context, and two planted bugs follow the code | **Unchanged** |
 
 ## Can the checker fail?
 
