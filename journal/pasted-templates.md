@@ -12,7 +12,7 @@ and watch for a match.
 | Use counts, and with them the order of eviction | The prompt counts only its own, salted keys |
 | The blocks that its private state evicts | It still saves private copies, as if it had computed them |
 | The removal of a block whose signer is no longer trusted | Such a read is a miss, and removes nothing |
-| Uploads, whose reads wait while a prompt reads its blocks | That wait ends before the first pasted block. The audit found this channel in the first version |
+| Uploads, whose reads wait while a prompt reads its blocks | That wait ends before the first pasted block. The audit found this channel in the first version. Ending the wait of writes too made 13 of 10,000 fuzz seeds late on slow flash |
 | Time: the report of the house text's use, the next delta, a certification, the end of a waiting job | They wait until the engine has been idle for as long as the import saved (`padding.rs`) |
 
 Time was the reason why 0.5.0 did not do this: a test required that a matching prompt take as long as any other. The
@@ -32,5 +32,6 @@ packets, their times, the end of a job and the shared blocks. Without the paddin
 - The padding uses the measured prefill rate, which ignores that later positions are slower. The error is a share of the
   saved time, inside a wait that also has the unknown lengths of the question and the answer.
 - A card serves one read at a time, so a pasted block's read can delay the start of an upload by about 40 ms.
+- Writes still wait for pasted blocks, so a member that names a template at that moment could see a later confirmation.
 - The reads that find a corrupt block still withdraw it.
 - The operator sees a box's waits while it shares, and so a shorter one. The operator can already publish a guess.

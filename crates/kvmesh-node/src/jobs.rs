@@ -8,7 +8,7 @@ use kvmesh_core::Token;
 use kvmesh_core::layout::{KeySpace, Layout, count_common_tokens};
 use kvmesh_core::trace::LookupId;
 use kvmesh_engine::{Prompt, Sampling};
-use kvmesh_platform::Deferral;
+use kvmesh_platform::DiskDeferral;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -40,7 +40,7 @@ pub struct PromptJob {
     pub cancellation: CancellationToken,
     pub buffer: Arc<ReorderBuffer>,
     /// Lets the disk finish its operations while the engine finishes a background job's step.
-    pub disk_deferral: Option<Deferral>,
+    pub disk_deferral: Option<DiskDeferral>,
     pub _close_buffer_on_drop: DropGuard,
 }
 

@@ -11,7 +11,7 @@ use kvmesh_core::key::{BLOCK_TOKENS, BlockId, Scope};
 use kvmesh_core::layout::{Boundaries, Layout};
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::{EngineError, Sampling};
-use kvmesh_platform::{Deferral, ReadPriority};
+use kvmesh_platform::{DiskDeferral, ReadPriority};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -81,7 +81,7 @@ pub struct Prefill<'a> {
     /// State was unusable or flash timed out, so all remaining tokens are computed.
     pub has_import_failed: bool,
     /// Ends after the first run of cached blocks.
-    pub disk_deferral: Option<Deferral>,
+    pub disk_deferral: Option<DiskDeferral>,
     /// A prompt's keys if all of it were marked. They find a pasted template's blocks, and never leave
     /// this struct.
     pub marked_layout: Option<Arc<Layout>>,
@@ -216,8 +216,8 @@ impl<'a> Prefill<'a> {
     }
 
     /// Imports blocks until position `end` is reached, and returns whether there were any.
-    /// A prompt has the disk to itself until it has read its last block that is not pasted: other
-    /// boxes see their uploads stall meanwhile, and must not learn from that whether a guess matched.
+    /// A prompt has the disk to itself until the last of them. Uploads resume before any pasted block,
+    /// because other boxes must not learn from a stall whether a guess matched.
     async fn import_cached_blocks(&mut self, end: usize) -> Result<bool, EngineError> {
         let disk = &self.prefiller.env.platform.disk;
         let deferral = &Mutex::new((self.disk_deferral.take()).or_else(|| {
@@ -240,8 +240,10 @@ impl<'a> Prefill<'a> {
                 let id = (layouts.filter(|_| position < import_limit))
                     .filter_map(|layout| prefiller.cache.find_cached_block(layout, position))
                     .max_by_key(|id| id.token_count);
-                if id.is_none_or(|id| is_pasted_block(layout, &id)) {
-                    *deferral.lock() = None;
+                if id.is_none_or(|id| is_pasted_block(layout, &id))
+                    && let Some(deferral) = &mut *deferral.lock()
+                {
+                    deferral.resume_uploads();
                 }
                 let id = id?;
                 let read = async {

@@ -54,10 +54,28 @@ pub enum ReadPriority {
 pub struct DiskScheduler {
     pub(crate) device: Arc<dyn Disk>,
     spawner: Arc<dyn Spawner>,
-    upload_lock: Arc<Mutex<()>>,
-    background_lock: Arc<Mutex<()>>,
+    upload_queue: Queue,
+    background_queue: Queue,
     directory_locks: LockMap<String>,
+}
+
+#[derive(Default)]
+struct Queue {
+    lock: Arc<Mutex<()>>,
     deferral_count: watch::Sender<usize>,
+}
+
+/// Each queued operation waits for up to [`DEFERRAL_TIMEOUT`] while its part of this exists.
+#[must_use]
+pub struct DiskDeferral {
+    upload: Option<Deferral>,
+    _background: Deferral,
+}
+
+impl DiskDeferral {
+    pub fn resume_uploads(&mut self) {
+        self.upload = None;
+    }
 }
 
 impl DiskScheduler {
@@ -65,16 +83,17 @@ impl DiskScheduler {
         Self {
             device,
             spawner,
-            upload_lock: Arc::default(),
-            background_lock: Arc::default(),
+            upload_queue: Queue::default(),
+            background_queue: Queue::default(),
             directory_locks: LockMap::default(),
-            deferral_count: watch::Sender::default(),
         }
     }
 
-    /// Until the result is dropped, each queued operation waits for up to [`DEFERRAL_TIMEOUT`].
-    pub fn defer_queued_operations(&self) -> Deferral {
-        Deferral::new(&self.deferral_count)
+    pub fn defer_queued_operations(&self) -> DiskDeferral {
+        DiskDeferral {
+            upload: Some(Deferral::new(&self.upload_queue.deferral_count)),
+            _background: Deferral::new(&self.background_queue.deferral_count),
+        }
     }
 
     pub async fn read_with_priority(
@@ -82,13 +101,13 @@ impl DiskScheduler {
         path: &str,
         priority: ReadPriority,
     ) -> io::Result<Bytes> {
-        let lock = match priority {
-            ReadPriority::Background => &self.background_lock,
-            ReadPriority::Upload => &self.upload_lock,
+        let queue = match priority {
+            ReadPriority::Background => &self.background_queue,
+            ReadPriority::Upload => &self.upload_queue,
             ReadPriority::Prompt => return self.device.read(path).await,
         };
         self.run_queued(
-            lock,
+            queue,
             path,
             |disk, path| async move { disk.read(&path).await },
         )
@@ -97,13 +116,13 @@ impl DiskScheduler {
 
     async fn run_queued<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
-        lock: &Arc<Mutex<()>>,
+        queue: &Queue,
         path: &str,
         create_operation: impl FnOnce(Arc<dyn Disk>, String) -> F,
     ) -> T {
-        let guard = lock.clone().lock_owned().await;
-        if *self.deferral_count.borrow() > 0 {
-            let mut deferral_count = self.deferral_count.subscribe();
+        let guard = queue.lock.clone().lock_owned().await;
+        if *queue.deferral_count.borrow() > 0 {
+            let mut deferral_count = queue.deferral_count.subscribe();
             let _ = timeout(
                 DEFERRAL_TIMEOUT,
                 deferral_count.wait_for(|count| *count == 0),
@@ -158,8 +177,8 @@ impl Disk for DiskScheduler {
     }
 
     async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
-        let lock = &self.background_lock;
-        self.run_queued(lock, path, |disk, path| async move {
+        let queue = &self.background_queue;
+        self.run_queued(queue, path, |disk, path| async move {
             disk.write(&path, parts, sync).await
         })
         .await
@@ -167,17 +186,17 @@ impl Disk for DiskScheduler {
 
     async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {
         let destination = destination.to_owned();
-        let lock = &self.background_lock;
-        self.run_queued(lock, source, |disk, source| async move {
+        let queue = &self.background_queue;
+        self.run_queued(queue, source, |disk, source| async move {
             disk.rename(&source, &destination).await
         })
         .await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {
-        let lock = &self.background_lock;
+        let queue = &self.background_queue;
         self.run_queued(
-            lock,
+            queue,
             path,
             |disk, path| async move { disk.remove(&path).await },
         )
@@ -185,16 +204,16 @@ impl Disk for DiskScheduler {
     }
 
     async fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        let lock = &self.background_lock;
-        self.run_queued(lock, directory, |disk, directory| async move {
+        let queue = &self.background_queue;
+        self.run_queued(queue, directory, |disk, directory| async move {
             disk.sync_directory(&directory).await
         })
         .await
     }
 
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
-        let lock = &self.background_lock;
-        self.run_queued(lock, directory, |disk, directory| async move {
+        let queue = &self.background_queue;
+        self.run_queued(queue, directory, |disk, directory| async move {
             disk.list(&directory).await
         })
         .await

@@ -24,7 +24,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 pub use disk::{Disk, FileEntry, TEMPORARY_SUFFIX, commit_file};
-pub use disk_scheduler::{Deferral, DiskScheduler, ReadPriority};
+pub use disk_scheduler::{Deferral, DiskDeferral, DiskScheduler, ReadPriority};
 pub use lock_map::LockMap;
 pub use socket::{MAX_DATAGRAM_BYTES, MAX_UDP_PAYLOAD_BYTES, SAFE_UDP_PAYLOAD_BYTES, Socket};
 pub use state_file::{HeaderOrder, StateFile};
