@@ -175,6 +175,19 @@ pub enum BroadcastRequest {
         announcement: Announcement,
         is_in_flight: bool,
     },
+    /// Like `Chunk`, but the response is also `None` if the receiver lacks the dictionary.
+    /// Boxes before 0.6.0 do not respond to this and the next.
+    DictionaryChunk(DictionaryId, Chunk),
+    /// Asks for the published template in `slot`. The response is an `Option<Announcement>`.
+    FindTemplate { slot: u128 },
+}
+
+/// Bytes that most boxes have already, with which a batch is compressed.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DictionaryId {
+    Record(RecordId),
+    /// The members' IDs, by the start of their digest.
+    Members([u8; 8]),
 }
 
 impl From<BroadcastRequest> for Request {
@@ -204,6 +217,20 @@ pub struct TreeStatus {
     /// Changes when a restart has deleted the box's edges.
     pub nonce: u32,
     pub is_leaf: bool,
+}
+
+/// The low half of the nonce of a box that accepts dictionaries. Boxes of 0.5.0 reject a new field,
+/// and draw the whole nonce at random.
+const NONCE_TAG: u16 = u16::from_le_bytes(*b"d1");
+
+impl TreeStatus {
+    pub fn create_nonce(random_bits: u16) -> u32 {
+        u32::from(random_bits) << 16 | u32::from(NONCE_TAG)
+    }
+
+    pub fn accepts_dictionaries(self) -> bool {
+        self.nonce as u16 == NONCE_TAG
+    }
 }
 
 pub type BatchId = [u8; 8];

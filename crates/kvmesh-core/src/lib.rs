@@ -5,6 +5,7 @@ pub mod block;
 pub mod budget;
 pub mod catalog;
 pub mod codec;
+pub mod compression;
 pub mod decay;
 pub mod digest;
 pub mod eviction;

@@ -35,7 +35,7 @@ pub use named_template::{NAME_SEPARATOR, NamedTemplate};
 pub use operator::{ChangeTarget, Operator, TemplateEdit};
 pub use own_records::OwnRecords;
 pub use record::{
-    Header, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Record, RecordId,
+    Header, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Record, RecordId, derive_slot,
 };
 pub use record_file::commit_record_file;
 pub use record_set::{REPLICA_COUNT, RecordSet};

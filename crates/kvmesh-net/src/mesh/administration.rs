@@ -118,7 +118,11 @@ impl Mesh {
         }
     }
 
-    async fn wait_until_saved(&self, peer: NodeId, records: &[Arc<Record>]) -> Option<()> {
+    pub(super) async fn wait_until_saved(
+        &self,
+        peer: NodeId,
+        records: &[Arc<Record>],
+    ) -> Option<()> {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
         let mut poll_count = 0;
         for record in records {

@@ -102,8 +102,7 @@ fn overlapping_publications_on_slow_links_are_confirmed_and_paced_behind_an_edit
         let window_end_time = Instant::now() + Duration::from_secs(300);
         let publish_text = async |index: usize| {
             sleep(Duration::from_millis(100 * index as u64)).await;
-            let mut rng = StdRng::seed_from_u64(index as u64);
-            let text: String = (0..7000).map(|_| rng.random_range('a'..='z')).collect();
+            let text = create_random_text(index as u64, 7000);
             let (mesh, name) = (&cluster.meshes[0], format!("template-{index}"));
             (cluster.operator.publish_template(mesh, &name, &text).await).unwrap();
         };
@@ -350,5 +349,90 @@ fn publication_bypasses_a_broken_tree_whose_batcher_stopped() {
         let has_text = |mesh: &Mesh| has_template_text(mesh, "first");
         let delay = (cluster.wait_until(running_indices.iter().copied(), 90, has_text)).await;
         println!("publication after {delay:.1?}");
+    });
+}
+
+fn create_random_text(seed: u64, length: usize) -> String {
+    let mut rng = StdRng::seed_from_u64(seed);
+    (0..length).map(|_| rng.random_range('a'..='z')).collect()
+}
+
+#[test]
+fn edit_and_extension_of_a_long_text_cost_only_their_differences() {
+    run_simulation(async {
+        let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
+        // It compresses to 14 chunks.
+        let base = create_random_text(0, 30_000);
+        cluster.publish_template(0, &base).await.unwrap();
+        // Builds the tree.
+        publish_advertisement(&cluster, 0, 320, Urgency::Normal);
+        for name in ["house", "kitchen"] {
+            sleep_seconds(600).await;
+            cluster.network.take_counters();
+            let (mesh, text) = (&cluster.meshes[0], format!("{base} {name}"));
+            (cluster.operator.publish_template(mesh, name, &text).await).unwrap();
+            (cluster.wait_until(0..BOX_COUNT, 30, |mesh| has_template_text(mesh, &text))).await;
+            sleep_seconds(60).await;
+            assert!(take_packets_per_box(&cluster) < 12);
+        }
+    });
+}
+
+#[test]
+fn box_without_the_dictionary_gets_the_whole_batch() {
+    run_simulation(async {
+        let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
+        publish_advertisement(&cluster, 0, 320, Urgency::Normal);
+        sleep_seconds(600).await;
+        // The other boxes miss the first version, which the edit then names as its dictionary.
+        (cluster.network).apply_fault(&LinkFault::Partition((0..BOX_COUNT / 2).collect()));
+        let base = create_random_text(0, 7000);
+        cluster.publish_template(0, &base).await.unwrap();
+        sleep_seconds(25).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        let text = format!("{base} edit");
+        cluster.publish_template(0, &text).await.unwrap();
+        let delay =
+            (cluster.wait_until(0..BOX_COUNT, 3, |mesh| has_template_text(mesh, &text))).await;
+        println!("edit after {delay:.1?}");
+    });
+}
+
+#[test]
+fn queued_template_reaches_the_boxes_that_need_it_without_a_flood() {
+    run_simulation(async {
+        let cluster = start_cluster_with_paced_publications().await;
+        saturate_batcher(&cluster).await;
+        cluster.publish_template(0, "first").await.unwrap();
+        sleep_seconds(5).await;
+        let has_text = |mesh: &&Mesh| has_template_text(mesh, "first");
+        let others: Vec<_> = (cluster.meshes.iter().filter(|mesh| !has_text(mesh))).collect();
+        others[100].download_queued_template("house").await;
+        others[101].download_queued_template("unknown").await;
+        (cluster.meshes[0].send_queued_template("house", others[102].local_id())).await;
+        sleep_seconds(60).await;
+        let ids: Vec<_> = (others.iter().copied().filter(has_text))
+            .map(Mesh::local_id)
+            .collect();
+        assert_eq!(ids, [others[100].local_id(), others[102].local_id()]);
+    });
+}
+
+#[test]
+fn series_of_publications_is_not_overtaken_by_floods() {
+    run_simulation(async {
+        let cluster = start_cluster_with_paced_publications().await;
+        cluster.network.take_counters();
+        for index in 0..30 {
+            let (name, text) = (format!("template-{index}"), create_random_text(index, 5000));
+            (cluster
+                .operator
+                .publish_template(&cluster.meshes[0], &name, &text)
+                .await)
+                .unwrap();
+            sleep_seconds(60).await;
+        }
+        // A text has three chunks and an acknowledgement.
+        assert!(take_packets_per_box(&cluster) < 30 * 7);
     });
 }

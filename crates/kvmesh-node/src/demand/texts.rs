@@ -8,14 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use derive_new::new;
 use kvmesh_core::codec::{decode, decode_versioned, encode, encode_versioned};
+use kvmesh_core::compression::{compress, decompress};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::memo::{memoize_bytes, try_memoize_bytes};
 use kvmesh_core::template::{
     Advertisement, MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText, TemplateVersion,
 };
 use kvmesh_net::transport::{Datagram, Priority, SAFE_DATAGRAM_BYTES, Service};
-use miniz_oxide::deflate::compress_to_vec;
-use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -32,7 +31,6 @@ const FORMAT_VERSION: u8 = 1;
 const CHUNK_BYTES: usize = SAFE_DATAGRAM_BYTES - 40;
 /// The chunks that one request brings: most texts whole, and a small part of a link's queue.
 const WINDOW_CHUNK_COUNT: u8 = 6;
-const COMPRESSION_LEVEL: u8 = 6;
 /// Leaves room for the fields beside the suffix.
 const MAX_ENCODED_TEXT_BYTES: usize = MAX_TEMPLATE_TEXT_BYTES + CHUNK_BYTES;
 const NEIGHBOR_GUESS_COUNT: usize = 2;
@@ -194,13 +192,11 @@ impl TextExchange {
 
 fn compress_text(text: &TemplateText) -> Vec<u8> {
     let bytes = encode(text);
-    memoize_bytes("deflate text", &bytes, || {
-        compress_to_vec(&bytes, COMPRESSION_LEVEL)
-    })
+    memoize_bytes("deflate text", &bytes, || compress(&bytes, &[]))
 }
 
 fn decompress_text(bytes: &[u8]) -> Option<TemplateText> {
-    let decompress = || decompress_to_vec_with_limit(bytes, MAX_ENCODED_TEXT_BYTES).ok();
+    let decompress = || decompress(bytes, &[], MAX_ENCODED_TEXT_BYTES);
     decode(&try_memoize_bytes("inflate text", bytes, decompress)?).ok()
 }
 

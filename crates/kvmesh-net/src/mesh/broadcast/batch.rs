@@ -3,23 +3,25 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kvmesh_control::protocol::{Announcement, BatchId, Chunk, MAX_ANNOUNCEMENT_COUNT};
+use kvmesh_control::protocol::{
+    Announcement, BatchId, Chunk, DictionaryId, MAX_ANNOUNCEMENT_COUNT,
+};
 use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::compression::{compress, decompress};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::MAX_RECORD_BYTES;
-use miniz_oxide::deflate::compress_to_vec;
-use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
 use crate::transport::MAX_DATAGRAM_BYTES;
 
 /// Leaves room for the other fields of a [`Chunk`].
-pub const CHUNK_BYTES: usize = MAX_DATAGRAM_BYTES - 24;
-/// A larger batch saves few acknowledgements.
-pub const FULL_BATCH_CHUNK_COUNT: usize = 4;
+const MAX_CHUNK_BYTES: usize = MAX_DATAGRAM_BYTES - 24;
+/// Also leaves room for a [`DictionaryId`].
+pub const CHUNK_BYTES: usize = MAX_CHUNK_BYTES - 9;
+/// Chunks per acknowledgement.
+pub const WINDOW_SIZE: usize = 8;
 /// The largest record, with the records and announcements that can accompany it.
 const MAX_BATCH_BYTES: usize = MAX_RECORD_BYTES + (16 << 10);
-const COMPRESSION_LEVEL: u8 = 6;
 const MAX_PARTIAL_BATCH_COUNT: usize = 8;
 const MAX_COMPLETED_ID_COUNT: usize = 64;
 
@@ -36,45 +38,68 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn compress(&self) -> Bytes {
-        compress_to_vec(&encode(self), COMPRESSION_LEVEL).into()
+    pub fn compress(&self, dictionary: &[u8]) -> Bytes {
+        compress(&encode(self), dictionary).into()
     }
 
-    pub fn decompress(compressed: &[u8]) -> Option<Self> {
-        let encoded = decompress_to_vec_with_limit(compressed, MAX_BATCH_BYTES).ok()?;
+    pub fn decompress(compressed: &[u8], dictionary: &[u8]) -> Option<Self> {
+        let encoded = decompress(compressed, dictionary, MAX_BATCH_BYTES)?;
         (decode::<Self>(&encoded).ok())
             .filter(|batch| batch.announcements.len() <= MAX_ANNOUNCEMENT_COUNT)
     }
 }
 
+#[derive(Clone)]
+pub struct CompressedBatch {
+    pub dictionary_id: Option<DictionaryId>,
+    pub bytes: Bytes,
+}
+
+impl CompressedBatch {
+    pub fn count_chunks(&self) -> usize {
+        self.bytes.len().div_ceil(CHUNK_BYTES)
+    }
+}
+
+/// A batch has other chunks with each dictionary.
+type EncodingId = (BatchId, Option<DictionaryId>);
+
 #[derive(Default)]
 pub struct Reassembler {
     /// Newest first, like `completed_ids`.
-    partial_batches: VecDeque<(BatchId, Vec<Option<Bytes>>)>,
+    partial_batches: VecDeque<(EncodingId, Vec<Option<Bytes>>)>,
     completed_ids: VecDeque<BatchId>,
 }
 
 impl Reassembler {
     /// Returns the compressed batch if `chunk` completes it.
-    pub fn add_chunk(&mut self, chunk: Chunk) -> Option<Bytes> {
+    pub fn add_chunk(
+        &mut self,
+        chunk: Chunk,
+        dictionary_id: Option<DictionaryId>,
+    ) -> Option<CompressedBatch> {
+        let encoding_id = (chunk.batch_id, dictionary_id);
         if self.completed_ids.contains(&chunk.batch_id) {
             return None;
         }
-        let index = (self.partial_batches.iter()).position(|(id, _)| *id == chunk.batch_id);
+        let index = (self.partial_batches.iter()).position(|(id, _)| *id == encoding_id);
         let index = index.unwrap_or_else(|| {
             let chunks = vec![None; chunk.chunk_count.into()];
-            self.partial_batches.push_front((chunk.batch_id, chunks));
+            self.partial_batches.push_front((encoding_id, chunks));
             self.partial_batches.truncate(MAX_PARTIAL_BATCH_COUNT);
             0
         });
         let (_, chunks) = &mut self.partial_batches[index];
         *chunks.get_mut(usize::from(chunk.index))? =
-            Some(chunk.data).filter(|data| data.len() <= CHUNK_BYTES);
+            Some(chunk.data).filter(|data| data.len() <= MAX_CHUNK_BYTES);
         let parts: Vec<&[u8]> = chunks.iter().map(Option::as_deref).collect::<Option<_>>()?;
         let compressed = parts.concat();
         self.partial_batches.remove(index);
         self.mark_completed(chunk.batch_id);
-        Some(compressed.into())
+        Some(CompressedBatch {
+            dictionary_id,
+            bytes: compressed.into(),
+        })
     }
 
     pub fn mark_completed(&mut self, batch_id: BatchId) {
@@ -82,9 +107,9 @@ impl Reassembler {
         self.completed_ids.truncate(MAX_COMPLETED_ID_COUNT);
     }
 
-    pub fn list_missing_indices(&self, batch_id: BatchId) -> Vec<u8> {
+    pub fn list_missing_indices(&self, encoding_id: EncodingId) -> Vec<u8> {
         (self.partial_batches.iter())
-            .filter(|(id, _)| *id == batch_id)
+            .filter(|(id, _)| *id == encoding_id)
             .flat_map(|(_, chunks)| chunks.iter().zip(0..=u8::MAX))
             .filter_map(|(chunk, index)| chunk.is_none().then_some(index))
             .collect()

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_control::protocol::{BatchId, MAX_ANNOUNCEMENT_COUNT};
-use kvmesh_records::{Record, Urgency};
+use kvmesh_records::{MAX_RECORD_BYTES, Record, Urgency};
 use rand::RngExt;
 use tokio::time::{Instant, timeout};
 
-use super::batch::{Batch, CHUNK_BYTES, FULL_BATCH_CHUNK_COUNT};
+use super::batch::{Batch, CHUNK_BYTES, CompressedBatch, WINDOW_SIZE};
+use super::dictionary::concatenate_records;
 use super::relay::REPETITION_DELAY;
 use super::withheld::{Entry, is_new_template};
 use crate::mesh::handle::Mesh;
@@ -18,44 +19,37 @@ use crate::mesh::state::State;
 
 /// Of a batch without its records.
 const BATCH_OVERHEAD_BYTES: usize = 128;
-const FULL_BATCH_BYTES: usize = FULL_BATCH_CHUNK_COUNT * CHUNK_BYTES;
-/// From this backlog of new templates on, a batch takes several of them. They share the
-/// acknowledgements, the last chunk and the announcements on the other links.
-const MIN_BULK_BACKLOG_BYTES: usize = 32 * FULL_BATCH_BYTES;
-const BULK_BATCH_BYTES: usize = 6 * FULL_BATCH_BYTES;
-/// A backlog that would take an hour also gets the larger budget.
-const MIN_LARGE_BUDGET_BACKLOG_BYTES: usize = 3 * MIN_BULK_BACKLOG_BYTES;
+/// Advertisements that fill this many chunks gain little by waiting for more.
+const BURST_CHUNK_COUNT: usize = 4;
+/// From this backlog of new templates on, batches are larger and get the larger budget.
+const MIN_BULK_BACKLOG_BYTES: usize = 384 * CHUNK_BYTES;
+const BULK_CHUNK_COUNT: usize = 2 * WINDOW_SIZE;
+/// Bounds the time to fill a batch.
+const MAX_BATCH_RECORD_COUNT: usize = 64;
 /// A leaf may have missed an unacknowledged batch, which has few records.
 const ANNOUNCED_RECORD_COUNT: usize = 8;
 const LAZY_BATCH_DELAY: Duration = Duration::from_secs(3600);
-/// Within this time of a batch with a publication, the next batch gives publications no precedence.
-const PUBLICATION_BACKOFF: Duration = Duration::from_secs(60);
 /// The pacing delay changes with the budget.
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Takes the first of `records`, and the next ones that fit. One that is paired with `true` only
-/// fills a chunk that others have begun.
-fn fill_batch<'a>(
-    records: impl Iterator<Item = (&'a Arc<Record>, bool)>,
-    capacity_bytes: usize,
-) -> Vec<Arc<Record>> {
-    let (mut batch, mut size_bytes) = (Vec::new(), BATCH_OVERHEAD_BYTES);
-    for (record, is_filler) in records {
-        let max_bytes = if is_filler {
-            size_bytes.next_multiple_of(CHUNK_BYTES)
-        } else {
-            capacity_bytes
-        };
-        if !batch.is_empty() && size_bytes + record.encoded.len() > max_bytes {
-            break;
-        }
-        size_bytes += record.encoded.len();
-        batch.push(record.clone());
-    }
-    batch
-}
-
 impl State {
+    fn count_chunks(&self, records: &[Arc<Record>]) -> usize {
+        (BATCH_OVERHEAD_BYTES + self.measure_compressed_bytes(records)).div_ceil(CHUNK_BYTES)
+    }
+
+    /// Returns how many of the leading `records` fit in `chunk_count` chunks. The first always does.
+    fn count_fitting_records(&self, records: &[Arc<Record>], chunk_count: usize) -> usize {
+        let mut size_bytes = records.first().map_or(0, |record| record.encoded.len());
+        let counts: Vec<_> = (2..=records.len().min(MAX_BATCH_RECORD_COUNT))
+            .take_while(|count| {
+                size_bytes += records[count - 1].encoded.len();
+                size_bytes <= MAX_RECORD_BYTES
+            })
+            .collect();
+        records.len().min(1)
+            + counts.partition_point(|count| self.count_chunks(&records[..*count]) <= chunk_count)
+    }
+
     fn iter_withheld_records(&self) -> impl Iterator<Item = (&Entry, &Arc<Record>)> {
         (self.broadcast.withheld_records.entries.iter())
             .filter_map(|(id, entry)| Some((entry, self.records.get_by_id(id)?)))
@@ -87,8 +81,8 @@ impl State {
         }
         let backlog_bytes = self.compute_publication_backlog_bytes();
         // Batches of templates in a row would fill the queues, and their fallback pushes overtake them.
-        let may_burst = size_bytes >= FULL_BATCH_BYTES && backlog_bytes == 0;
-        let is_bulk = backlog_bytes >= MIN_LARGE_BUDGET_BACKLOG_BYTES;
+        let may_burst = size_bytes >= BURST_CHUNK_COUNT * CHUNK_BYTES && backlog_bytes == 0;
+        let is_bulk = backlog_bytes >= MIN_BULK_BACKLOG_BYTES;
         Some(
             record_delay?.max(
                 self.broadcast
@@ -99,7 +93,7 @@ impl State {
     }
 
     /// Urgent records go first, and lazy ones last. Within a class, the submitters take turns.
-    /// Publications precede all in at least every second batch, so that none is starved.
+    /// One publication leads, unless publications took the whole previous batch, so nothing starves.
     fn select_paced_records(&self) -> Vec<Arc<Record>> {
         let mut queue: Vec<_> = self
             .iter_queued_records()
@@ -114,36 +108,54 @@ impl State {
             *record_count += 1;
             *round_number = *record_count;
         }
-        let is_publication_due = (self.broadcast.publication_batch_time)
-            .is_none_or(|time| time.elapsed() > PUBLICATION_BACKOFF);
-        queue.sort_by_key(|(round_number, entry, record)| {
-            let has_precedence = is_publication_due && is_new_template(record);
-            (!has_precedence, entry.urgency, *round_number)
+        let is_deferred = |record| self.broadcast.defers_publications && is_new_template(record);
+        queue.sort_by_key(|&(round_number, entry, record)| {
+            (entry.urgency, is_deferred(record), round_number)
         });
-        let capacity_bytes = if self.compute_publication_backlog_bytes() >= MIN_BULK_BACKLOG_BYTES {
-            BULK_BATCH_BYTES
+        if !self.broadcast.defers_publications
+            && let Some(index) = (queue.iter()).position(|(.., record)| is_new_template(record))
+        {
+            queue[..=index].rotate_right(1);
+        }
+        let is_bulk = self.compute_publication_backlog_bytes() >= MIN_BULK_BACKLOG_BYTES;
+        let max_chunk_count = (self.broadcast.budget.count_free_chunks(is_bulk)).min(if is_bulk {
+            BULK_CHUNK_COUNT
         } else {
-            FULL_BATCH_BYTES
-        };
+            WINDOW_SIZE
+        });
         let allows_lazy_records = self.broadcast.budget.allows_lazy_records();
-        fill_batch(
-            (queue.into_iter()).map(|(_, entry, record)| {
-                (
-                    record,
-                    entry.urgency == Urgency::Lazy
-                        && !allows_lazy_records
-                        && entry.start_time.elapsed() < LAZY_BATCH_DELAY,
-                )
-            }),
-            capacity_bytes,
-        )
+        let due_count = (queue.iter())
+            .take_while(|(_, entry, _)| {
+                entry.urgency != Urgency::Lazy
+                    || allows_lazy_records
+                    || entry.start_time.elapsed() >= LAZY_BATCH_DELAY
+            })
+            .count()
+            .max(1)
+            .min(queue.len());
+        let mut records: Vec<_> = queue
+            .into_iter()
+            .map(|(.., record)| record.clone())
+            .collect();
+        let due_count = self.count_fitting_records(&records[..due_count], max_chunk_count);
+        let chunk_count = self.count_chunks(&records[..due_count]);
+        // Later advertisements only fill the last chunk.
+        let fillers = records.split_off(due_count);
+        records.extend(
+            fillers
+                .into_iter()
+                .filter(|record| !is_new_template(record)),
+        );
+        records.truncate(self.count_fitting_records(&records, chunk_count));
+        records
     }
 
     fn select_direct_records(&self) -> Vec<Arc<Record>> {
-        let records = self
-            .iter_withheld_records()
-            .filter(|(entry, _)| entry.is_direct);
-        fill_batch(records.map(|(_, record)| (record, false)), FULL_BATCH_BYTES)
+        let mut records: Vec<_> = (self.iter_withheld_records())
+            .filter_map(|(entry, record)| entry.is_direct.then_some(record).cloned())
+            .collect();
+        records.truncate(self.count_fitting_records(&records, BURST_CHUNK_COUNT));
+        records
     }
 }
 
@@ -208,13 +220,20 @@ impl Mesh {
                 is_reliable: is_repair
                     || is_isolated
                     || (records.iter()).any(|record| record.header.urgency == Urgency::Immediate),
-                records: (records.iter())
-                    .flat_map(|record| record.encoded.iter().copied())
-                    .collect(),
+                records: concatenate_records(records),
                 announcements: announcements.collect(),
             };
             (id, batch)
         };
-        (self.accept_batch(self.local_id(), id, &batch, batch.compress())).await;
+        let (dictionary_id, dictionary) = self.lock_state().select_dictionary(records);
+        let [plain, with_dictionary] = [(None, &[][..]), (Some(dictionary_id), &dictionary)].map(
+            |(dictionary_id, dictionary)| CompressedBatch {
+                dictionary_id,
+                bytes: batch.compress(dictionary),
+            },
+        );
+        let compressed =
+            std::cmp::min_by_key(plain, with_dictionary, CompressedBatch::count_chunks);
+        (self.accept_batch(self.local_id(), id, batch, compressed)).await;
     }
 }

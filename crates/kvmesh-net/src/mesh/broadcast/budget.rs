@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::batch::FULL_BATCH_CHUNK_COUNT;
+use super::batch::WINDOW_SIZE;
 
 pub const BUDGET_WINDOW: Duration = Duration::from_secs(300);
 /// Per box and window. A very large record may exceed it. Path MTU probes, losses and
@@ -17,7 +17,7 @@ const MAX_URGENT_PACKET_COUNT: usize = 2 * MAX_PACKET_COUNT;
 /// During a bulk publication. With its overhead, that is about 60 % of the rate that counts as flooding.
 const MAX_BULK_PACKET_COUNT: usize = 2 * MAX_PACKET_COUNT;
 /// Paced batches get this many packets per window, however many the others take.
-const FULL_BATCH_PACKET_COUNT: usize = FULL_BATCH_CHUNK_COUNT + 1;
+const MIN_PACED_PACKET_COUNT: usize = 5;
 
 /// The packets per box of recent broadcasts, oldest first.
 #[derive(Default)]
@@ -66,7 +66,14 @@ impl PacketBudget {
         } else {
             MAX_PACKET_COUNT
         };
-        (max_count.saturating_sub(self.unpaced_costs.sum_window())).max(FULL_BATCH_PACKET_COUNT)
+        (max_count.saturating_sub(self.unpaced_costs.sum_window())).max(MIN_PACED_PACKET_COUNT)
+    }
+
+    /// The chunks of the largest batch that fits in the window, with its acknowledgements.
+    pub fn count_free_chunks(&self, is_bulk: bool) -> usize {
+        let packet_count =
+            (self.compute_paced_limit(is_bulk)).saturating_sub(self.paced_costs.sum_window());
+        packet_count * WINDOW_SIZE / (WINDOW_SIZE + 1)
     }
 
     pub fn allows_lazy_records(&self) -> bool {
@@ -82,7 +89,7 @@ impl PacketBudget {
     pub fn compute_pacing_delay(&self, may_burst: bool, is_bulk: bool) -> Duration {
         let limit = self.compute_paced_limit(is_bulk);
         match self.paced_costs.0.back() {
-            _ if self.paced_costs.sum_window() + FULL_BATCH_PACKET_COUNT > limit => BUDGET_WINDOW,
+            _ if self.paced_costs.sum_window() + MIN_PACED_PACKET_COUNT > limit => BUDGET_WINDOW,
             Some((time, packet_count)) if !may_burst => (BUDGET_WINDOW
                 .mul_f64(*packet_count as f64 / limit as f64))
             .saturating_sub(time.elapsed()),

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_control::protocol::{
-    Announcement, BatchId, BroadcastRequest, Chunk, ChunkResponse, Epoch, MAX_ANNOUNCEMENT_COUNT,
-    Request, encode_message,
+    Announcement, BatchId, BroadcastRequest, Chunk, ChunkResponse, DictionaryId, Epoch,
+    MAX_ANNOUNCEMENT_COUNT, Request, encode_message,
 };
 use kvmesh_core::identity::NodeId;
-use kvmesh_platform::timing::add_jitter;
-use kvmesh_records::{Record, RecordId, Topic};
+use kvmesh_records::{Record, RecordId};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::batch::{Batch, CHUNK_BYTES};
+use super::batch::{Batch, CHUNK_BYTES, CompressedBatch, WINDOW_SIZE};
+use super::fallback::{FALLBACK_DELAY, compute_transit_time};
 use super::tree::RelayedBatch;
 use super::withheld::is_new_template;
 use crate::mesh::calls::RetryPolicy;
@@ -22,38 +23,41 @@ use crate::transport::Service;
 
 /// An unacknowledged batch is sent again after this time, unless a later one announced its records.
 pub const REPETITION_DELAY: Duration = Duration::from_secs(120);
-/// Longer than a batch takes to reach both ends of a nearby link.
-const URGENT_FALLBACK_DELAY: Duration = Duration::from_secs(4);
-/// Spreads the pushes on distant links, and lets several batches share one.
-const FALLBACK_DELAY: Duration = Duration::from_secs(30);
 /// Per box. Paced batches of templates follow each other closely, and share their pushes.
 const FALLBACK_PACKET_COUNT: usize = 4;
-/// Chunks per acknowledgement.
-const WINDOW_SIZE: usize = 8;
 /// How long a batch waits for the download of the earlier records that it announces.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Mesh {
-    pub(super) fn receive_chunk(&self, peer: NodeId, chunk: Chunk) -> Option<ChunkResponse> {
-        let broadcast = &mut self.lock_state().broadcast;
+    pub(super) fn receive_chunk(
+        &self,
+        peer: NodeId,
+        chunk: Chunk,
+        dictionary_id: Option<DictionaryId>,
+    ) -> Option<ChunkResponse> {
+        let mut state = self.lock_state();
+        let dictionary =
+            dictionary_id.map_or(Some(Bytes::new()), |id| state.find_dictionary(id))?;
+        let broadcast = &mut state.broadcast;
         let tree = (broadcast.tree.as_mut()).filter(|tree| tree.edges.contains_key(&peer))?;
         let (epoch, batch_id, sender_status) = (tree.epoch, chunk.batch_id, chunk.sender_status);
-        if let Some(compressed) = broadcast.reassembler.add_chunk(chunk)
-            && (broadcast.limiters.relay)
-                .try_spend((), compressed.len().div_ceil(CHUNK_BYTES) as f64)
-            && let Some(batch) = Batch::decompress(&compressed)
+        if let Some(compressed) = broadcast.reassembler.add_chunk(chunk, dictionary_id)
+            && (broadcast.limiters.relay).try_spend((), compressed.count_chunks() as f64)
+            && let Some(batch) = Batch::decompress(&compressed.bytes, &dictionary)
         {
             let (mesh, has_lost_edges) = (self.clone(), tree.update_edge(peer, sender_status));
             self.inner.platform.spawn(async move {
-                mesh.accept_batch(peer, batch_id, &batch, compressed).await;
+                let source = batch.source;
+                mesh.accept_batch(peer, batch_id, batch, compressed).await;
                 if has_lost_edges {
-                    mesh.report_broken_tree(batch.source, epoch).await;
+                    mesh.report_broken_tree(source, epoch).await;
                 }
             });
         }
         Some(ChunkResponse {
             status: tree.get_status(),
-            missing_indices: broadcast.reassembler.list_missing_indices(batch_id),
+            missing_indices: (broadcast.reassembler)
+                .list_missing_indices((batch_id, dictionary_id)),
         })
     }
 
@@ -62,23 +66,21 @@ impl Mesh {
         &self,
         sender: NodeId,
         id: BatchId,
-        batch: &Batch,
-        compressed: Bytes,
+        batch: Batch,
+        compressed: CompressedBatch,
     ) {
-        let record_ids = self.store_batch(sender, batch, compressed.len().div_ceil(CHUNK_BYTES));
+        let record_ids = self.store_batch(sender, &batch, compressed.count_chunks());
         self.push_to_legacy_peers(&record_ids);
-        self.schedule_fallback_pushes(sender, &record_ids, batch.is_paced);
-        self.download_missed_records(sender, &batch.announcements)
-            .await;
         let relayed_batch = Arc::new(RelayedBatch {
             id,
-            source: batch.source,
-            is_paced: batch.is_paced,
-            is_reliable: batch.is_reliable || compressed.len() > CHUNK_BYTES,
+            content: batch,
             compressed,
             record_ids,
             arrival_time: Instant::now(),
+            holders: Mutex::new([sender].into()),
         });
+        self.schedule_fallback_pushes(&relayed_batch);
+        (self.download_missed_records(sender, &relayed_batch.content.announcements)).await;
         if let Some(tree) = &mut self.lock_state().broadcast.tree {
             for &peer in tree.edges.keys().filter(|peer| **peer != sender) {
                 let relay = (self.clone()).relay_batch(peer, tree.epoch, relayed_batch.clone());
@@ -95,11 +97,11 @@ impl Mesh {
             .collect();
         let ids: Vec<_> = records.iter().map(|record| record.id).collect();
         let mut state = self.lock_state();
-        let mut publications = records.iter().filter(|record| is_new_template(record));
+        let publications = records.iter().filter(|record| is_new_template(record));
         // A repeated publication must not prolong the withholding of others.
-        if (publications.clone())
-            .any(|record| state.needs_record(&record.id) || state.broadcast.is_withheld(&record.id))
-        {
+        if (publications.clone()).any(|record| {
+            state.needs_record(&record.id) || state.broadcast.awaits_batch(&record.id)
+        }) {
             state.broadcast.withheld_records.reset_stall_timeouts();
         }
         state.broadcast.withheld_records.begin_relay(&ids);
@@ -114,10 +116,14 @@ impl Mesh {
         if batch.is_paced {
             broadcast.batcher = Some(batch.source);
             broadcast.batcher_failure_time = None;
-            broadcast.publication_batch_time = publications.next().map(|_| Instant::now());
+            broadcast.defers_publications = publications.count() == records.len();
             if chunk_count > WINDOW_SIZE && ids.len() > 1 {
                 broadcast.bulk_batch_time = Some(Instant::now());
             }
+            broadcast.transit = Some((
+                Instant::now() + compute_transit_time(chunk_count),
+                ids.clone(),
+            ));
             broadcast.budget.charge_paced(packet_count);
         } else {
             broadcast
@@ -135,112 +141,86 @@ impl Mesh {
         let mut missing_ids = ids.clone();
         missing_ids.retain(|id| {
             let state = self.lock_state();
-            state.needs_record(id) || state.broadcast.is_withheld(id)
+            state.needs_record(id) || state.broadcast.awaits_batch(id)
         });
         (self.lock_state().broadcast.withheld_records).begin_relay(&ids);
         self.receive_announcements(sender, announcements);
         let _ = timeout(DOWNLOAD_TIMEOUT, self.wait_for_downloads(&missing_ids)).await;
         self.lock_state().broadcast.withheld_records.end_relay(&ids);
         self.push_to_legacy_peers(&missing_ids);
-        self.schedule_fallback_pushes(sender, &missing_ids, true);
-    }
-
-    /// Queues delayed pushes, which a peer's acknowledgement or push cancels. A trending text then
-    /// bypasses a dead box over nearby links, and a template reaches every link as in a flood.
-    fn schedule_fallback_pushes(&self, sender: NodeId, ids: &[RecordId], is_paced: bool) {
-        let state = &mut *self.lock_state();
-        let peers: Vec<_> = state.link_table.links.keys().copied().collect();
-        // The batches of consecutive publications queue behind each other, so that pushes after
-        // `URGENT_FALLBACK_DELAY` would overtake them and start a flood.
-        let is_overlapping = (ids.iter().filter_map(|id| state.records.get_by_id(id)))
-            .all(|record| is_new_template(record))
-            && (state.broadcast.publication_times.get(1))
-                .is_some_and(|time| time.elapsed() < FALLBACK_DELAY);
-        for peer in peers.iter().filter(|peer| **peer != sender) {
-            if is_overlapping
-                && let Some(link) = state.link_table.links.get_mut(peer)
-                && link
-                    .pending_ids
-                    .iter()
-                    .filter_map(|id| state.records.get_by_id(id))
-                    .all(|record| is_new_template(record))
-                && !is_paced
-            {
-                link.push_deadline = link.push_deadline.map(|_| Instant::now() + FALLBACK_DELAY);
-            }
-            let is_urgent = !is_paced && !is_overlapping && state.link_table.is_nearby(peer);
-            let delay = add_jitter(
-                if is_urgent {
-                    URGENT_FALLBACK_DELAY
-                } else {
-                    FALLBACK_DELAY
-                },
-                &mut state.rng,
-            );
-            for id in ids {
-                if (state.records.get_by_id(id))
-                    .is_some_and(|record| is_urgent || record.header.key.topic == Topic::Template)
-                {
-                    state.link_table.queue_push(peer, *id, delay);
-                }
-            }
-        }
-        state.driver_wakeup.notify_one();
-    }
-
-    /// Boxes before 0.5.0 are not in the tree.
-    fn push_to_legacy_peers(&self, ids: &[RecordId]) {
-        for peer in self.list_legacy_links() {
-            let mut state = self.lock_state();
-            for id in ids {
-                state.link_table.queue_push(&peer, *id, Duration::ZERO);
-            }
-            state.driver_wakeup.notify_one();
-        }
-    }
-
-    pub(super) fn list_legacy_links(&self) -> Vec<NodeId> {
-        let mut peers: Vec<_> = self.lock_state().link_table.links.keys().copied().collect();
-        peers.retain(|peer| self.transport().is_legacy_peer(peer) == Some(true));
-        peers
+        (self.lock_state()).queue_template_pushes(&missing_ids, &[sender].into(), FALLBACK_DELAY);
     }
 
     pub(super) async fn relay_batch(self, peer: NodeId, epoch: Epoch, batch: Arc<RelayedBatch>) {
         let is_leaf = (self.lock_state().get_tree(epoch))
             .and_then(|tree| Some(tree.edges.get(&peer)?.is_leaf))
             .unwrap_or(true);
-        let needs_response = batch.is_reliable || !is_leaf;
-        let result = self.send_chunks(peer, epoch, &batch, needs_response).await;
+        let needs_response = batch.content.is_reliable
+            || batch.compressed.count_chunks() > 1
+            || batch.compressed.dictionary_id.is_some()
+            || !is_leaf;
+        let result = self.send_batch(peer, epoch, &batch, needs_response).await;
         if result.is_some() && needs_response {
+            batch.holders.lock().insert(peer);
             let mut state = self.lock_state();
             for id in &batch.record_ids {
                 state.link_table.cancel_push(&peer, id);
             }
         }
         if result.is_none() && !is_leaf && self.lock_state().get_tree(epoch).is_some() {
-            self.report_broken_tree(batch.source, epoch).await;
+            self.report_broken_tree(batch.content.source, epoch).await;
         }
         if !needs_response {
             sleep(REPETITION_DELAY).await;
             let latest_id = (self.lock_state().get_tree(epoch))
                 .and_then(|tree| Some(tree.latest_batch.as_ref()?.id));
             if latest_id == Some(batch.id) {
-                self.send_chunks(peer, epoch, &batch, true).await;
+                self.send_batch(peer, epoch, &batch, true).await;
             }
         }
     }
 
     /// Returns `None` if `peer` did not receive `batch`, or has lost the edges to pass it on.
-    async fn send_chunks(
+    async fn send_batch(
         &self,
         peer: NodeId,
         epoch: Epoch,
         batch: &RelayedBatch,
         needs_response: bool,
     ) -> Option<()> {
+        let status = *self.lock_state().get_tree(epoch)?.edges.get(&peer)?;
+        let mut compressed = batch.compressed.clone();
+        if compressed.dictionary_id.is_some() {
+            if status.accepts_dictionaries()
+                && self
+                    .send_chunks(peer, epoch, batch, &compressed, needs_response)
+                    .await?
+            {
+                return Some(());
+            }
+            compressed = CompressedBatch {
+                dictionary_id: None,
+                bytes: batch.content.compress(&[]),
+            };
+        }
+        (self
+            .send_chunks(peer, epoch, batch, &compressed, needs_response)
+            .await?)
+            .then_some(())
+    }
+
+    /// Returns `Some(false)` if `peer` lacks the edge or the dictionary, and `None` on other failures.
+    async fn send_chunks(
+        &self,
+        peer: NodeId,
+        epoch: Epoch,
+        batch: &RelayedBatch,
+        compressed: &CompressedBatch,
+        needs_response: bool,
+    ) -> Option<bool> {
         self.lock_state().may_serve_records(&peer).then_some(())?;
         let sender_status = self.lock_state().get_tree(epoch)?.get_status();
-        let chunks = batch.compressed.chunks(CHUNK_BYTES);
+        let chunks = compressed.bytes.chunks(CHUNK_BYTES);
         let chunk_count = chunks.len() as u8;
         let mut requests: Vec<(u8, Request)> = (chunks.zip(0..chunk_count))
             .map(|(data, index)| {
@@ -249,15 +229,19 @@ impl Mesh {
                     batch_id: batch.id,
                     index,
                     chunk_count,
-                    data: batch.compressed.slice_ref(data),
+                    data: compressed.bytes.slice_ref(data),
                 };
-                (index, BroadcastRequest::Chunk(chunk).into())
+                let request = match compressed.dictionary_id {
+                    Some(id) => BroadcastRequest::DictionaryChunk(id, chunk),
+                    None => BroadcastRequest::Chunk(chunk),
+                };
+                (index, request.into())
             })
             .collect();
         while let [leading @ .., (last_index, last)] = &requests[..requests.len().min(WINDOW_SIZE)]
         {
             for (_, request) in leading {
-                if batch.is_paced {
+                if batch.content.is_paced {
                     self.send_expedited(peer, request).await;
                 } else {
                     // The tree has no path around a busy box, so only the whole window waits for a permit.
@@ -268,7 +252,7 @@ impl Mesh {
                 self.send_expedited(peer, last).await;
                 break;
             }
-            let policy = RetryPolicy::EXPEDITED.with_urgency(!batch.is_paced);
+            let policy = RetryPolicy::EXPEDITED.with_urgency(!batch.content.is_paced);
             let Some(response) = self
                 .call_peer::<Option<ChunkResponse>>(peer, last, policy)
                 .await
@@ -277,7 +261,9 @@ impl Mesh {
                 return None;
             };
             self.lock_state().sync_if_recovered(&peer);
-            let response = response?;
+            let Some(response) = response else {
+                return Some(false);
+            };
             if (self.lock_state().get_tree(epoch)?).update_edge(peer, response.status) {
                 return None;
             }
@@ -290,7 +276,7 @@ impl Mesh {
                 return None;
             }
         }
-        Some(())
+        Some(true)
     }
 
     async fn report_broken_tree(&self, source: NodeId, epoch: Epoch) {

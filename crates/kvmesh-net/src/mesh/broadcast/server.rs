@@ -19,7 +19,13 @@ impl Mesh {
                 return encode_message(&self.add_child(peer, epoch, status));
             }
             BroadcastRequest::Chunk(chunk) => {
-                return encode_message(&self.receive_chunk(peer, chunk));
+                return encode_message(&self.receive_chunk(peer, chunk, None));
+            }
+            BroadcastRequest::DictionaryChunk(dictionary_id, chunk) => {
+                return encode_message(&self.receive_chunk(peer, chunk, Some(dictionary_id)));
+            }
+            BroadcastRequest::FindTemplate { slot } => {
+                return encode_message(&self.lock_state().announce_template(&peer, slot));
             }
             BroadcastRequest::ReportBrokenTree(epoch) => {
                 self.lock_state().broadcast.record_broken_tree(epoch);

@@ -29,7 +29,7 @@ const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Above the interval of the batches of a bulk publication.
 const BULK_BATCH_TIMEOUT: Duration = Duration::from_secs(180);
 /// New templates per window that bypass the pacing.
-const MAX_URGENT_PUBLICATION_COUNT: usize = 2;
+pub const MAX_URGENT_PUBLICATION_COUNT: usize = 2;
 const PUBLICATION_PRIORITY: u16 = 1;
 /// Per box: the announcements of a flooded record, and their acknowledgements.
 const FLOOD_PACKET_COUNT: usize = 6;
@@ -45,10 +45,14 @@ pub struct BroadcastState {
     pub(super) recent_records: VecDeque<(RecordId, Instant)>,
     /// When this box accepted the latest new templates, newest first.
     pub(super) publication_times: VecDeque<Instant>,
-    /// When the latest paced batch arrived, if it had a new template.
-    pub(super) publication_batch_time: Option<Instant>,
+    /// Whether the latest paced batch had only new templates.
+    pub(super) defers_publications: bool,
     /// When a paced batch with several records and windows of chunks last arrived.
     pub(super) bulk_batch_time: Option<Instant>,
+    /// When a paced batch with new templates last arrived.
+    pub(super) series_batch_time: Option<Instant>,
+    /// When the latest paced batch will have reached all boxes, and its records.
+    pub(super) transit: Option<(Instant, Vec<RecordId>)>,
     /// When this box last was the source of a batch.
     pub(super) own_batch_time: Option<Instant>,
     /// Whether that batch may have missed many boxes.
@@ -95,7 +99,14 @@ impl BroadcastState {
         })
     }
 
+    /// Whether a sync must not offer the record `id`, because it would overtake its batch.
     pub(in crate::mesh) fn is_withheld(&self, id: &RecordId) -> bool {
+        self.awaits_batch(id)
+            || (self.transit.as_ref())
+                .is_some_and(|(end_time, ids)| Instant::now() < *end_time && ids.contains(id))
+    }
+
+    pub(super) fn awaits_batch(&self, id: &RecordId) -> bool {
         self.withheld_records.entries.contains_key(id)
     }
 

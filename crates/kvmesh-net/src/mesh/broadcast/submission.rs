@@ -10,6 +10,7 @@ use kvmesh_records::{MemberTopic, RecordKey, Topic, Urgency};
 use tokio::time::{Instant, timeout_at};
 
 use super::batch::CHUNK_BYTES;
+use super::lookup::LOOKUP_TIMEOUT;
 use super::withheld::{Deadlines, is_batchable};
 use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
@@ -23,8 +24,11 @@ const BATCHER_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 impl State {
     /// Removes the entries of records that were replaced, refused or not delivered.
     pub(super) fn prune_withheld_records(&mut self) {
-        (self.broadcast.withheld_records.entries)
-            .retain(|id, _| self.records.get_by_id(id).is_some() || self.pull_queue.contains(id));
+        (self.broadcast.withheld_records.entries).retain(|id, entry| {
+            self.records.get_by_id(id).is_some() || self.pull_queue.contains(id)
+// A lookup downloads outside the queue.
+|| (entry.deadlines.is_some() && entry.start_time.elapsed() < LOOKUP_TIMEOUT)
+        });
     }
 
     /// Pushes the records whose deadlines satisfy `is_released` over all links.
@@ -93,7 +97,7 @@ impl State {
     }
 
     /// Returns the current batcher first, and the others in ID order.
-    fn list_batcher_candidates(&self) -> Vec<NodeId> {
+    pub(super) fn list_batcher_candidates(&self) -> Vec<NodeId> {
         let ids = self.records.members().keys().copied();
         let mut candidates: Vec<_> = ids.take(BATCHER_CANDIDATE_COUNT).collect();
         candidates.sort_by_key(|id| Some(*id) != self.broadcast.batcher);

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kvmesh_control::protocol::{BatchId, Epoch, TreeStatus};
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use kvmesh_records::RecordId;
+use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use super::batch::{Batch, CompressedBatch};
 
 /// By then a batch has crossed the mesh, or a failure has been reported.
 pub const BATCH_LIFETIME: Duration = Duration::from_secs(60);
@@ -29,12 +31,12 @@ const RELAY_LIMIT: BudgetLimit = BudgetLimit {
 
 pub struct RelayedBatch {
     pub id: BatchId,
-    pub source: NodeId,
-    pub is_reliable: bool,
-    pub is_paced: bool,
-    pub compressed: Bytes,
+    pub content: Batch,
+    pub compressed: CompressedBatch,
     pub record_ids: Vec<RecordId>,
     pub arrival_time: Instant,
+    /// The peers that sent or acknowledged it.
+    pub holders: Mutex<BTreeSet<NodeId>>,
 }
 
 impl RelayedBatch {
