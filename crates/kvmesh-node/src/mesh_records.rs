@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use derive_new::new;
+use kvmesh_core::template::TemplateVersion;
 use kvmesh_net::mesh::{MemberTopic, MeshChange};
 use tokio::sync::mpsc;
 
@@ -48,6 +49,19 @@ impl RecordFollower {
         }
     }
 
+    /// Call when an advertisement or a published text arrives, because either may be first.
+    fn apply_attestations(&self, version: TemplateVersion) {
+        // The publication of a marked text also moves it to another rendezvous box.
+        if let Some((_, advertisement)) = self.advertisements.get_advertisement(&version)
+            && self.trust.inherit_certificate(version).is_some()
+            && self.advertisements.is_flash_scarce()
+            && self.rendezvous.is_holder(&advertisement)
+        {
+            self.rendezvous.report_holding(version, true);
+        }
+        self.advertisements.apply_advertised_attestations(version);
+    }
+
     /// The trusted box and the verifier both have the text, so they compute it side by side.
     fn attest_publications(&self, names: &BTreeSet<String>) {
         for name in names {
@@ -58,6 +72,7 @@ impl RecordFollower {
             else {
                 continue;
             };
+            self.apply_attestations(text.get_version());
             let mut verifiers = self.trust.select_verifiers(text.get_anchor());
             verifiers.retain(|id| text.trusted_boxes.first() != Some(id));
             if text.trusted_boxes.contains(&self.env.local_id()) {
@@ -97,7 +112,7 @@ impl RecordFollower {
                     if let Some((version, trending_text)) =
                         self.advertisements.load_advertisement(&record)
                     {
-                        self.advertisements.apply_advertised_attestations(version);
+                        self.apply_attestations(version);
                         self.replicator.handle_advertisement(version, trending_text);
                     }
                 }

@@ -220,6 +220,7 @@ impl NodeState {
             templates.clone(),
             trust.clone(),
             cache.clone(),
+            budgets.clone(),
             work.clone(),
             advertisements.clone(),
             advertiser.clone(),
@@ -380,6 +381,7 @@ impl NodeState {
                 platform.spawn(pacer.charge_unpaced_packets());
             }
         }
+        platform.spawn(certifier.certify_queued_publications());
         platform.spawn(saver.clone().run_saver(write_requests));
         platform.spawn(scheduler.run_scheduler(EngineSequence::new(
             env.clone(),

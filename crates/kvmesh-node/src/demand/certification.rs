@@ -1,21 +1,25 @@
 //! How a holder gets the two signatures of its template.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
-use kvmesh_core::attestation::ASKED_VERIFIER_COUNT;
+use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation};
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::KeyHash;
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_platform::ReadPriority;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::advertisements::Advertisements;
 use super::advertiser::Advertiser;
 use super::rendezvous::client::RendezvousClient;
 use super::verifier::Verifier;
+use crate::budgets::BackgroundBudgets;
 use crate::cache::BlockCache;
 use crate::environment::Environment;
 use crate::jobs::Purpose;
@@ -32,6 +36,8 @@ const INITIAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(120);
 /// Per maintenance interval, so that a mesh without working verifiers stays quiet.
 const MAX_RETRIED_TEMPLATE_COUNT: usize = 4;
+/// Concurrent certifications of new publications. Some wait for verifiers while one computes.
+const PUBLICATION_WINDOW_SIZE: usize = 4;
 
 #[derive(new)]
 #[allow(clippy::too_many_arguments)]
@@ -40,6 +46,7 @@ pub struct Certifier {
     templates: Arc<TemplateRegistry>,
     trust: Arc<Trust>,
     cache: Arc<BlockCache>,
+    budgets: Arc<BackgroundBudgets>,
     work: Arc<WorkQueue>,
     advertisements: Arc<Advertisements>,
     advertiser: Arc<Advertiser>,
@@ -47,6 +54,11 @@ pub struct Certifier {
     rendezvous: Arc<RendezvousClient>,
     #[new(default)]
     certifications: TaskSet<TemplateVersion>,
+    /// Of the new published templates whose origin this box is, oldest first.
+    #[new(default)]
+    queued_anchors: Mutex<VecDeque<KeyHash>>,
+    #[new(default)]
+    anchor_queued: Notify,
     /// Of this box's own texts, as of the last pass. It saves tokenizing them in the next.
     #[new(default)]
     attested_versions: Mutex<BTreeMap<TemplateId, TemplateVersion>>,
@@ -111,20 +123,64 @@ impl Certifier {
         }
         let mut verifiers = self.trust.list_usable_verifiers(version.anchor);
         verifiers.retain(|id| *id != self.env.local_id());
+        let mut has_asked_origin = false;
         for verifier in verifiers.into_iter().take(ASKED_VERIFIER_COUNT) {
-            let (deadline, mut interval) = (Instant::now() + 2 * timeout, INITIAL_POLL_INTERVAL);
-            while !self.trust.is_attested(version) && Instant::now() < deadline {
-                let request = self.rendezvous.request_attestations(verifier, version, own);
-                let Some(reply) = request.await else { break };
-                (self.verifier).receive_attestations(version, verifier, &reply.attestations);
-                if !reply.is_pending {
-                    break;
+            if self.trust.is_attested(version) {
+                break;
+            }
+            if let Some(name) = template
+                .text
+                .base_name
+                .as_ref()
+                .filter(|_| template.is_published())
+            {
+                self.env
+                    .mesh
+                    .as_ref()?
+                    .send_queued_template(name, verifier)
+                    .await;
+            }
+            self.poll_signer(verifier, version, own, timeout).await;
+            // The origin computes a large library over days, and a used template out of turn.
+            if let Some(origin) = self
+                .trust
+                .find_missing_origin(version)
+                .filter(|_| !std::mem::replace(&mut has_asked_origin, true))
+            {
+                self.poll_signer(origin, version, own, timeout).await;
+                if let Some(attestation) = self
+                    .trust
+                    .get_signed_certificate(version)?
+                    .get_attestation(&origin)
+                {
+                    self.rendezvous
+                        .request_attestations(verifier, version, attestation)
+                        .await;
                 }
-                sleep(interval).await;
-                interval = (2 * interval).min(timeout / 4);
             }
         }
         Some(())
+    }
+
+    /// Exchanges attestations until `signer` has computed the template, which takes about `timeout`.
+    async fn poll_signer(
+        &self,
+        signer: NodeId,
+        version: TemplateVersion,
+        own: Attestation,
+        timeout: Duration,
+    ) {
+        let (deadline, mut interval) = (Instant::now() + 2 * timeout, INITIAL_POLL_INTERVAL);
+        while !self.trust.is_attested(version) && Instant::now() < deadline {
+            let request = self.rendezvous.request_attestations(signer, version, own);
+            let Some(reply) = request.await else { break };
+            (self.verifier).receive_attestations(version, signer, &reply.attestations);
+            if !reply.is_pending {
+                break;
+            }
+            sleep(interval).await;
+            interval = (2 * interval).min(timeout / 4);
+        }
     }
 
     /// Certifies the templates whose origin this box is: after a start, a publication or a failure,
@@ -163,9 +219,62 @@ impl Certifier {
         self.attested_versions.lock().clear();
     }
 
+    /// An edit goes at once, and a new template after the earlier ones.
     pub fn certify_published_text(self: &Arc<Self>, text: &PublishedText) {
-        if let Some(template) = self.templates.resolve_published(text.get_anchor()) {
+        let (anchor, mut queue) = (text.get_anchor(), self.queued_anchors.lock());
+        if text.version > 1 {
+            drop(queue);
+            self.certify_anchor(anchor);
+        } else if !queue.contains(&anchor) && !self.trust.is_attested(text.get_version()) {
+            queue.push_back(anchor);
+            self.anchor_queued.notify_one();
+        }
+    }
+
+    fn certify_anchor(self: &Arc<Self>, anchor: KeyHash) {
+        if let Some(template) = self.templates.resolve_published(anchor) {
             self.start_certification(template);
+        }
+    }
+
+    /// The text that was used most while it was only marked, or else the oldest.
+    fn take_queued_anchor(&self) -> Option<KeyHash> {
+        let anchors: BTreeSet<_> = self.queued_anchors.lock().iter().copied().collect();
+        let most_used = (self.advertisements)
+            .list_advertisements(|template| {
+                template.is_marked()
+                    && template
+                        .key_hashes
+                        .last()
+                        .is_some_and(|hash| anchors.contains(hash))
+            })
+            .into_iter()
+            .max_by(|left, right| left.use_count.total_cmp(&right.use_count));
+        let mut queue = self.queued_anchors.lock();
+        let index = most_used.and_then(|template| {
+            (queue.iter()).position(|anchor| Some(anchor) == template.key_hashes.last())
+        });
+        queue.remove(index.unwrap_or(0))
+    }
+
+    /// Leaves tasks and compute budget for edits and for used templates, however many are published.
+    pub async fn certify_queued_publications(self: Arc<Self>) {
+        let mut started_anchors = Vec::new();
+        loop {
+            let running = self.certifications.list_keys();
+            started_anchors
+                .retain(|anchor| running.iter().any(|version| version.anchor == *anchor));
+            let backlog_count = self.queued_anchors.lock().len();
+            if backlog_count == 0 {
+                self.anchor_queued.notified().await;
+            } else if started_anchors.len() >= PUBLICATION_WINDOW_SIZE
+                || (backlog_count > PUBLICATION_WINDOW_SIZE && !self.budgets.has_trending_budget())
+            {
+                sleep(INITIAL_POLL_INTERVAL).await;
+            } else if let Some(anchor) = self.take_queued_anchor() {
+                started_anchors.push(anchor);
+                self.certify_anchor(anchor);
+            }
         }
     }
 

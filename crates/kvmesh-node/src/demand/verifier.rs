@@ -115,16 +115,15 @@ impl Verifier {
             return true;
         }
         let requested_count = running.iter().filter(|(_, id)| *id == requester).count();
+        let is_verifier =
+            (self.trust.select_verifiers(version.anchor)).contains(&self.env.local_id());
         let is_refused = !self.env.policy.attests
             || requested_count >= MAX_REQUESTER_VERIFICATION_COUNT
             || self.trust.get_signed_certificate(version).is_some()
             || self.templates.library().is_withdrawn(&version.id)
             || !self.budgets.has_attestation_budget()
             || self.member_shares.is_member_share_spent(requester)
-            || !self
-                .trust
-                .select_verifiers(version.anchor)
-                .contains(&self.env.local_id());
+            || !(is_verifier || self.trust.is_trusted_for(version.anchor));
         if is_refused {
             return false;
         }
@@ -132,10 +131,12 @@ impl Verifier {
         self.verifications
             .spawn(&self.env.platform, (version, requester), async move {
                 let template = this.texts.obtain_template(requester, version).await;
-                // The operator is responsible for the cost of a published template. A marked one costs its
-                // base too, which this box may have to compute for each suffix.
+                // The operator is responsible for the cost of a published template, but one member must not
+                // spend the origin's budget on a whole library. A marked template costs its base too,
+                // which this box may have to compute for each suffix.
                 let token_count = template.as_ref().map_or(Some(0), |template| {
-                    (!template.is_published()).then(|| template.layout.tokens().len())
+                    (!template.is_published() || !is_verifier)
+                        .then(|| template.layout.tokens().len())
                 });
                 let is_admitted = requester == this.env.local_id()
                     || token_count

@@ -7,7 +7,7 @@ use kvmesh_core::Token;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash};
-use kvmesh_core::template::TemplateId;
+use kvmesh_core::template::{TemplateId, TemplateVersion};
 
 /// The text in effect, or the staged text, of one published template.
 pub struct PublishedText {
@@ -24,6 +24,13 @@ pub struct PublishedText {
 impl PublishedText {
     pub fn get_last_block(&self) -> &BlockId {
         &self.blocks[self.blocks.len() - 1]
+    }
+
+    pub fn get_version(&self) -> TemplateVersion {
+        TemplateVersion {
+            id: self.template_id,
+            anchor: self.get_anchor(),
+        }
     }
 
     pub fn get_anchor(&self) -> KeyHash {

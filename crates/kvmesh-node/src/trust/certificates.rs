@@ -1,8 +1,11 @@
 //! The certificates of this box's templates.
 
+use std::sync::Arc;
+
 use kvmesh_core::attestation::{Attestation, Certificate, DigestList};
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::template::TemplateVersion;
+use kvmesh_core::key::KeyHash;
+use kvmesh_core::template::{TemplateText, TemplateVersion};
 
 use super::Trust;
 use crate::templates::Template;
@@ -91,10 +94,47 @@ impl Trust {
         signers
     }
 
+    /// The box that published the template last, if no trusted box has signed this box's certificate.
+    pub fn find_missing_origin(&self, version: TemplateVersion) -> Option<NodeId> {
+        let certificate = self.templates.library().get_certificate(version)?;
+        let (_, origins) = self.find_trusted_origins(&certificate)?;
+        let is_missing = origins
+            .iter()
+            .all(|id| certificate.get_attestation(id).is_none());
+        origins.first().copied().filter(|_| is_missing)
+    }
+
+    /// Gives the published `version` the certificate that its text had as a marked template, so that
+    /// only the new signatures are missing. Returns `None` if nothing changed.
+    pub fn inherit_certificate(&self, version: TemplateVersion) -> Option<()> {
+        let library = self.templates.library();
+        (!library.has_certificate(version)).then_some(())?;
+        let text = (self
+            .templates
+            .get_published_index()
+            .find_by_anchor(version.anchor)
+            .iter())
+        .find(|text| text.template_id == version.id)
+        .cloned()?;
+        let (_, certificate) = (library.list_certificates(text.get_last_block()).into_iter())
+            .find(|(_, certificate)| certificate.digests().len() == text.blocks.len())?;
+        let text = Arc::new(TemplateText::from_name(text.name.clone()));
+        library.insert_text(version.id, &text, false, self.env.get_uptime_s());
+        self.store_certificate(version, certificate);
+        Some(())
+    }
+
     pub fn is_origin(&self, template: &Template) -> bool {
-        let published = self.templates.get_published_index();
-        let mut texts = published.find_by_anchor(template.version.anchor).iter();
-        !template.is_published()
-            || texts.any(|text| text.trusted_boxes.contains(&self.env.local_id()))
+        !template.is_published() || self.is_trusted_for(template.version.anchor)
+    }
+
+    /// Whether the operator published the text with `anchor` through this box.
+    pub fn is_trusted_for(&self, anchor: KeyHash) -> bool {
+        (self
+            .templates
+            .get_published_index()
+            .find_by_anchor(anchor)
+            .iter())
+        .any(|text| text.trusted_boxes.contains(&self.env.local_id()))
     }
 }

@@ -48,6 +48,49 @@ fn published_state_can_be_fetched_one_computation_after_its_publication() {
     });
 }
 
+/// Publishes more templates than a box pins, and than the origin computes in half an hour.
+async fn publish_library(mesh: &TestMesh) -> Vec<String> {
+    let texts: Vec<_> = (0..80)
+        .map(|index| create_text(&format!("p{index}x"), 1200))
+        .collect();
+    for (index, text) in texts.iter().enumerate() {
+        mesh.publish_template(&format!("name-{index}"), text).await;
+    }
+    texts
+}
+
+#[test]
+fn used_template_of_a_large_publication_is_attested_out_of_turn() {
+    run_simulation(async {
+        let mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+        let text = publish_library(&mesh).await.pop().unwrap();
+        let (_, others) = split_by_rank(&text);
+        sleep_seconds(300).await;
+        mesh.ask(others[1], create_request(&text, 0)).await;
+        sleep_seconds(120).await;
+        let answer = mesh.ask(others[2], create_request(&text, 0)).await;
+        assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
+    });
+}
+
+#[test]
+fn copy_of_a_marked_text_is_served_after_its_publication() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (_, mut others) = split_by_rank(&text);
+        others.retain(|index| *index != 0);
+        let mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+        mesh.ask(others[0], create_marked_request(&text)).await;
+        sleep_seconds(60).await;
+        mesh.publish_template("house", &text).await;
+        sleep_seconds(60).await;
+        // The origin has the only other saved copy.
+        mesh.network.kill_node(0);
+        let answer = mesh.ask(others[1], create_request(&text, 0)).await;
+        assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
+    });
+}
+
 #[test]
 fn dead_verifiers_cost_only_time_and_signatures_survive_a_power_cut() {
     for dead_count in 0..=3 {

@@ -139,7 +139,7 @@ impl RendezvousClient {
         });
     }
 
-    fn is_holder(&self, template: &Advertisement) -> bool {
+    pub fn is_holder(&self, template: &Advertisement) -> bool {
         let blocks: Vec<_> = template.iter_blocks().collect();
         let held_blocks = blocks
             .iter()
@@ -222,7 +222,7 @@ impl RendezvousClient {
         (template.key_hashes.last()).is_some_and(|key_hash| staged_hashes.contains(key_hash))
     }
 
-    fn report_holding(self: &Arc<Self>, version: TemplateVersion, is_holder: bool) {
+    pub fn report_holding(self: &Arc<Self>, version: TemplateVersion, is_holder: bool) {
         let client = self.clone();
         self.env.platform.spawn(async move {
             if let Some(rendezvous) = client.select_rendezvous_boxes(version.anchor).first() {
