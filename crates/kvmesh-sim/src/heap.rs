@@ -3,7 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
-use mimalloc::MiMalloc;
+use crate::free_lists::FreeListAllocator;
 
 /// Nodes with a higher index are not counted.
 const MAX_COUNTED_NODE_COUNT: usize = 1024;
@@ -16,9 +16,8 @@ thread_local! {
         const { [const { Cell::new(0) }; MAX_COUNTED_NODE_COUNT] };
 }
 
-/// mimalloc, with the owner's index stored after each allocation. A binary must install it as its
-/// `#[global_allocator]` for [`get_heap_bytes`] to count. Consecutive events touch different nodes'
-/// memory, so mimalloc's huge pages save many TLB misses.
+/// Stores the owner's index after each allocation. A binary must install it as its
+/// `#[global_allocator]` for [`get_heap_bytes`] to count.
 pub struct CountingAllocator;
 
 /// The bytes that the tasks of `node` have allocated on this thread, and that are not freed yet.
@@ -61,7 +60,7 @@ unsafe fn write_owner(pointer: *mut u8, size: usize, owner: u16) -> *mut u8 {
     pointer
 }
 
-// SAFETY: `MiMalloc` always receives the caller's layout extended by the trailer, and the caller's
+// SAFETY: `FreeListAllocator` always receives the caller's layout extended by the trailer, and the caller's
 // bytes are never accessed.
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -69,7 +68,13 @@ unsafe impl GlobalAlloc for CountingAllocator {
             return std::ptr::null_mut();
         };
         // SAFETY: `extended` is not empty, and includes the trailer.
-        unsafe { write_owner(MiMalloc.alloc(extended), layout.size(), CURRENT_OWNER.get()) }
+        unsafe {
+            write_owner(
+                FreeListAllocator.alloc(extended),
+                layout.size(),
+                CURRENT_OWNER.get(),
+            )
+        }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
@@ -79,7 +84,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
         // SAFETY: as in `alloc`.
         unsafe {
             write_owner(
-                MiMalloc.alloc_zeroed(extended),
+                FreeListAllocator.alloc_zeroed(extended),
                 layout.size(),
                 CURRENT_OWNER.get(),
             )
@@ -91,7 +96,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
         unsafe {
             let owner = pointer.add(layout.size()).cast::<u16>().read_unaligned();
             add_bytes(owner, -(layout.size() as isize));
-            MiMalloc.dealloc(
+            FreeListAllocator.dealloc(
                 pointer,
                 add_trailer(layout.size(), layout.align()).unwrap_unchecked(),
             );
@@ -107,7 +112,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
         unsafe {
             let owner = pointer.add(layout.size()).cast::<u16>().read_unaligned();
             let old_layout = add_trailer(layout.size(), layout.align()).unwrap_unchecked();
-            let new_pointer = MiMalloc.realloc(pointer, old_layout, new_layout.size());
+            let new_pointer = FreeListAllocator.realloc(pointer, old_layout, new_layout.size());
             if !new_pointer.is_null() {
                 add_bytes(owner, -(layout.size() as isize));
             }

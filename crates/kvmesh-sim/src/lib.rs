@@ -15,6 +15,7 @@
 
 mod address;
 mod disk;
+mod free_lists;
 mod heap;
 pub mod link;
 mod network;
