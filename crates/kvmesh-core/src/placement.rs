@@ -132,6 +132,20 @@ impl Neighborhood {
             .collect()
     }
 
+    /// An upper bound on the sum of value times stored tokens over [`Self::evaluate_local_blocks`]:
+    /// the cost without any local block. It needs one wait estimate instead of dozens.
+    pub fn compute_max_saving(&self, blocks: &[BlockSupply], demand: TemplateDemand) -> f64 {
+        // Where blocks have no holder, a slow one can lengthen the wait, so that cost is no bound.
+        if self.distant_tokens_per_s <= 0.0 {
+            return f64::INFINITY;
+        }
+        let get_rate =
+            |block: &BlockSupply| block.neighbor_tokens_per_s.max(self.distant_tokens_per_s);
+        let neighbor_count: f64 = self.groups.iter().map(|(size, _)| size).sum();
+        (demand.own_share + demand.neighbor_share * neighbor_count)
+            * compute_wait_cost(self.estimate_wait_s(blocks, get_rate))
+    }
+
     /// The expected cost if this box and each neighbor get one prompt.
     fn estimate_cost(&self, blocks: &[BlockSupply], demand: TemplateDemand) -> f64 {
         let estimate_cost_at = |local_tokens_per_s: f64| {
@@ -258,6 +272,28 @@ mod tests {
         assert!(values.is_sorted_by(|left, right| left.1 <= right.1));
         assert_eq!((values.len(), values[0].0), (6, 0));
         assert!(values[5].1 > 10.0 * values[0].1, "{values:?}");
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn values_of_local_blocks_sum_to_at_most_the_max_saving(
+            supplies in proptest::collection::vec((1..=256_usize, -200.0..400.0_f64), 1..12),
+            link_rates in proptest::collection::vec(1.0..400.0, 0..30),
+            distant_rate in 0.1..100.0,
+        ) {
+            let create_block = |&(token_count, rate): &(usize, f64)| BlockSupply {
+                token_count,
+                stored_token_count: 256,
+                is_local: true,
+                neighbor_tokens_per_s: rate.max(0.0),
+            };
+            let blocks: Vec<_> = supplies.iter().map(create_block).collect();
+            let neighborhood = Neighborhood::new(43.0, &link_rates, distant_rate);
+            let max_saving = neighborhood.compute_max_saving(&blocks, DEMAND);
+            let values = neighborhood.evaluate_local_blocks(blocks, DEMAND);
+            let saving: f64 = values.iter().map(|(_, value)| 256.0 * value).sum();
+            assert!(saving <= max_saving * (1.0 + 1e-9), "saving is {saving}, max_saving is {max_saving}");
+        }
     }
 
     #[test]

@@ -333,8 +333,9 @@ impl Planner {
                     && (staged_hashes.contains(key_hash)
                         || replicator.env.store.contains_hash(*key_hash))
             };
-            let copy = valuation.evaluate_copy(template, self.price, is_held);
-            (copy.gain > self.price * COPY_OVERHEAD_TOKENS
+            let min_gain = self.price * COPY_OVERHEAD_TOKENS;
+            let copy = valuation.evaluate_copy(template, self.price, min_gain, is_held);
+            (copy.gain > min_gain
                 && !replicator
                     .templates
                     .library()

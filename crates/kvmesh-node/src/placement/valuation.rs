@@ -88,10 +88,12 @@ impl<'a> Valuation<'a> {
     }
 
     /// The stored tokens and the value per token of each held block of `template`. Every box has the
-    /// pinned blocks, which are therefore left out.
+    /// pinned blocks, which are therefore left out. May be empty if all blocks together save less than
+    /// `min_saving`.
     fn evaluate_template(
         &self,
         template: &Advertisement,
+        min_saving: f64,
         is_held: impl Fn(&KeyHash) -> bool,
     ) -> Vec<(KeyHash, usize, f64)> {
         let blocks: Vec<_> = (template.iter_blocks())
@@ -123,6 +125,9 @@ impl<'a> Valuation<'a> {
                     .estimate_preference(last_key_hash),
             neighbor_share,
         };
+        if min_saving > 0.0 && self.neighborhood.compute_max_saving(&supply, demand) < min_saving {
+            return Vec::new();
+        }
         (self
             .neighborhood
             .evaluate_local_blocks(supply, demand)
@@ -131,11 +136,13 @@ impl<'a> Valuation<'a> {
         .collect()
     }
 
-    /// `price` is the value per token that a block needs to displace a stored one.
+    /// `price` is the value per token that a block needs to displace a stored one. A gain of at most
+    /// `min_gain` may be reported as 0.
     pub fn evaluate_copy(
         &self,
         template: &Advertisement,
         price: f64,
+        min_gain: f64,
         is_held: impl Fn(&KeyHash) -> bool,
     ) -> CopyGain {
         let missing_blocks: Vec<_> = (template.iter_blocks())
@@ -145,11 +152,21 @@ impl<'a> Valuation<'a> {
             return CopyGain::default();
         }
         let reserve_value = self.evaluate_reserve(template, false);
-        let gains = (self.evaluate_template(template, |_| true).into_iter())
-            .filter(|(key_hash, ..)| !is_held(key_hash))
-            .map(|(_, token_count, value)| {
-                token_count as f64 * (value + reserve_value - price).max(0.0)
-            });
+        // A copy with any gain pays for at least one block.
+        let min_token_count =
+            (missing_blocks.iter()).fold(BLOCK_TOKENS, |min, block| min.min(block.2));
+        let min_saving = if reserve_value > 0.0 {
+            0.0
+        } else {
+            min_gain + price * min_token_count as f64
+        };
+        let gains = (self
+            .evaluate_template(template, min_saving, |_| true)
+            .into_iter())
+        .filter(|(key_hash, ..)| missing_blocks.iter().any(|block| block.0 == *key_hash))
+        .map(|(_, token_count, value)| {
+            token_count as f64 * (value + reserve_value - price).max(0.0)
+        });
         CopyGain {
             gain: gains.sum(),
             token_count: missing_blocks
@@ -170,7 +187,7 @@ impl<'a> Valuation<'a> {
             let is_used = (template.key_hashes.last())
                 .is_some_and(|key_hash| self.valuator.cache.lock_usage().get(key_hash).is_some());
             let reserve_value = self.evaluate_reserve(&template, is_used);
-            for (key_hash, _, value) in self.evaluate_template(&template, is_valued) {
+            for (key_hash, _, value) in self.evaluate_template(&template, 0.0, is_valued) {
                 *values.entry(key_hash).or_default() += value + reserve_value;
             }
         }
