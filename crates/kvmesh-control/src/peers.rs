@@ -1,12 +1,12 @@
 //! What this box knows about the path to each peer. Every protocol reads and updates this one table,
 //! so that a timeout or a datagram of one service informs the others. See journal/control-plane.md.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -56,7 +56,7 @@ pub struct PeerTable(Arc<Mutex<Table>>);
 
 #[derive(Default)]
 struct Table {
-    statuses: BTreeMap<NodeId, PeerStatus>,
+    statuses: FxHashMap<NodeId, PeerStatus>,
     subscribers: Vec<mpsc::UnboundedSender<PeerChange>>,
 }
 
@@ -76,11 +76,13 @@ impl PeerTable {
             .unwrap_or_default()
     }
 
-    /// The peers whose last authenticated datagram arrived at or after `time`.
+    /// The peers whose last authenticated datagram arrived at or after `time`, in ID order.
     pub fn list_senders_since(&self, time: Instant) -> Vec<NodeId> {
-        (self.0.lock().statuses.iter())
+        let mut peers: Vec<_> = (self.0.lock().statuses.iter())
             .filter_map(|(peer, status)| (status.receive_time? >= time).then_some(*peer))
-            .collect()
+            .collect();
+        peers.sort_unstable();
+        peers
     }
 
     /// The peers that have a round-trip time, nearest first.

@@ -165,6 +165,14 @@ impl Layout {
         blocks
     }
 
+    /// One block per index, which together cover all tokens.
+    pub fn list_chain(&self) -> Vec<BlockId> {
+        let token_count = self.tokens.len();
+        (1..=token_count.div_ceil(BLOCK_TOKENS))
+            .map(|block_count| self.derive_block(token_count.min(block_count * BLOCK_TOKENS)))
+            .collect()
+    }
+
     pub fn list_shared_blocks(&self) -> Vec<BlockId> {
         self.list_blocks()
             .into_iter()

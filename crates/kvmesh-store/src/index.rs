@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_core::key::{BlockKey, KeyHash};
+use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
 
 use crate::{StoreChange, StoredBlock};
@@ -23,6 +24,8 @@ pub(crate) struct Index {
     entries: BTreeMap<BlockKey, Entry>,
     /// The parent, token count and key of each block.
     edges: BTreeSet<(BlockKey, u16, BlockKey)>,
+    /// Of `entries`. The planner looks up every advertised block.
+    key_hashes: FxHashSet<KeyHash>,
     stored_bytes: u64,
     /// Charged for saves in progress.
     pub reserved_bytes: u64,
@@ -38,6 +41,10 @@ impl Index {
     }
 
     pub fn contains_hash(&self, key_hash: KeyHash) -> bool {
+        self.key_hashes.contains(&key_hash)
+    }
+
+    fn has_entry_with_hash(&self, key_hash: KeyHash) -> bool {
         let mut lowest_key = BlockKey([0; 32]);
         lowest_key.0[..key_hash.0.len()].copy_from_slice(&key_hash.0);
         (self.entries.range(lowest_key..).next())
@@ -81,6 +88,7 @@ impl Index {
         self.stored_bytes += block.size_bytes;
         self.edges
             .insert((block.id.parent, block.id.token_count, block.id.key));
+        self.key_hashes.insert(block.id.key.to_key_hash());
         self.entries.insert(block.id.key, entry);
         entry
     }
@@ -112,6 +120,9 @@ impl Index {
         let Some(entry) = self.entries.remove(key) else {
             return;
         };
+        if !self.has_entry_with_hash(key.to_key_hash()) {
+            self.key_hashes.remove(&key.to_key_hash());
+        }
         self.stored_bytes -= entry.block.size_bytes;
         self.edges
             .remove(&(entry.block.id.parent, entry.block.id.token_count, *key));

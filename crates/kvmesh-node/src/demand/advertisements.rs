@@ -13,6 +13,7 @@ use kvmesh_core::template::{Advertisement, MAX_USE_COUNT, TemplateText, Template
 use kvmesh_core::trace::LookupId;
 use kvmesh_net::mesh::MemberRecord;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use crate::cache::BlockCache;
 use crate::environment::Environment;
@@ -51,11 +52,8 @@ impl AdvertisementIndex {
         let mut token_counts: Vec<_> = (self.by_template.values())
             .map(|(_, template)| template.token_count - template.published_token_count)
             .collect();
-        token_counts.sort_unstable();
-        token_counts
-            .get(token_counts.len() / 2)
-            .copied()
-            .map(f64::from)
+        let index = token_counts.len() / 2;
+        (!token_counts.is_empty()).then(|| f64::from(*token_counts.select_nth_unstable(index).1))
     }
 
     /// The templates that `member` advertises or sponsors.
@@ -69,21 +67,23 @@ impl AdvertisementIndex {
 
     /// For each of `texts`: its uses in any version, and the templates that extend it, plus one.
     pub fn sum_demands(&self, texts: &[Arc<PublishedText>]) -> Vec<f64> {
-        let (mut own_counts, mut extension_counts) = (BTreeMap::new(), BTreeMap::new());
-        for (_, template) in self.by_template.values().filter(|_| texts.len() > 1) {
-            if template.is_marked() {
-                *extension_counts.entry(template.base).or_insert(0.0) += template.use_count;
-            } else {
-                let count = own_counts.entry(template.version.id).or_insert(0.0);
-                *count = template.use_count.max(*count);
+        let (mut own_counts, mut extension_counts): (FxHashMap<_, f32>, FxHashMap<_, f32>) =
+            (texts.iter())
+                .map(|text| ((text.template_id, 0.0), (Some(text.get_anchor()), 0.0)))
+                .unzip();
+        for (_, template) in self.by_template.values().take_while(|_| texts.len() > 1) {
+            if !template.is_marked() {
+                if let Some(count) = own_counts.get_mut(&template.version.id) {
+                    *count = template.use_count.max(*count);
+                }
+            } else if let Some(count) = extension_counts.get_mut(&template.base) {
+                *count += template.use_count;
             }
         }
         let sum_demand = |text: &Arc<PublishedText>| {
-            let counts = [
-                own_counts.get(&text.template_id),
-                extension_counts.get(&Some(text.get_anchor())),
-            ];
-            1.0 + f64::from(counts.into_iter().flatten().sum::<f32>())
+            1.0 + f64::from(
+                own_counts[&text.template_id] + extension_counts[&Some(text.get_anchor())],
+            )
         };
         texts.iter().map(sum_demand).collect()
     }

@@ -45,7 +45,7 @@ impl Pacer {
     /// A request and a response for each neighbor.
     fn count_delta_packets(&self) -> f64 {
         2.0 * (self.env.peers.iter())
-            .map(|peers| peers.neighbors.get_neighbors().len())
+            .map(|peers| peers.neighbors.count_neighbors())
             .sum::<usize>() as f64
     }
 

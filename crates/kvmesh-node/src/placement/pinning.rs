@@ -7,7 +7,7 @@ use std::sync::Arc;
 use derive_new::new;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::key::{BlockId, KeyHash};
-use kvmesh_core::template::compute_rank;
+use kvmesh_core::template::{TemplateVersion, compute_rank};
 
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
@@ -40,9 +40,11 @@ impl Pinner {
         let text_count = texts.iter().filter(|text| !text.is_staged).count();
         let fits = self.templates.get_published_index().count_tokens() as f64 <= free_tokens;
         let mut demands = self.advertisements.get_index().sum_demands(&texts);
+        let published = self.templates.get_published_index();
         for (text, demand) in texts.iter().zip(&mut demands) {
-            *demand += self.templates.get_published_index().count_extensions(text) as f64;
+            *demand += published.count_extensions(text) as f64;
         }
+        drop(published);
         let total_demand: f64 = (texts.iter().zip(&demands))
             .filter_map(|(text, demand)| (!text.is_staged).then_some(demand))
             .sum();
@@ -74,6 +76,16 @@ impl Pinner {
         key_hashes
     }
 
+    /// Whether a template with `anchor` is in effect and has no certificate here.
+    fn lacks_certificate(&self, anchor: KeyHash) -> bool {
+        let id = (self.templates.get_published_index().find_in_effect(anchor))
+            .map(|text| text.template_id);
+        id.is_some_and(|id| {
+            let version = TemplateVersion { id, anchor };
+            self.templates.library().get_certificate(version).is_none()
+        })
+    }
+
     /// Queues the published templates that this box should hold but does not. With
     /// `includes_unsigned`, also those that it holds without a certificate.
     pub fn queue_published_jobs(&self, includes_unsigned: bool) {
@@ -90,24 +102,14 @@ impl Pinner {
                         .get_published_index()
                         .find_base(text.text.strip_suffix(|_| true).unwrap_or(""))
                         .is_none_or(|base| !base.blocks.iter().any(is_missing)));
-            let may_be_unsigned = includes_unsigned
+            let is_unsigned = includes_unsigned
                 && self.env.policy.attests
-                && self.cache.is_held(text.get_last_block());
-            if !is_missing && !may_be_unsigned {
-                continue;
-            }
-            let template = self.templates.resolve_published(text.get_anchor());
-            let is_unsigned = (template.as_ref()).is_some_and(|template| {
-                self.templates
-                    .library()
-                    .get_certificate(template.version)
-                    .is_none()
-            });
-            if let Some(layout) = self
-                .templates
-                .lay_out_text(&text.text)
-                .filter(|_| is_missing || is_unsigned)
+                && self.cache.is_held(text.get_last_block())
+                && self.lacks_certificate(text.get_anchor());
+            if (is_missing || is_unsigned)
+                && let Some(layout) = self.templates.lay_out_text(&text.text)
             {
+                let template = self.templates.resolve_published(text.get_anchor());
                 self.work.push_background_job(BackgroundJob {
                     purpose: Purpose::Published,
                     layout,

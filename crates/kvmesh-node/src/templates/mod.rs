@@ -154,18 +154,15 @@ impl TemplateRegistry {
                 },
                 text,
                 base,
-                chain: derive_shared_chain(&self.env.key_space.fingerprint, layout.tokens()),
+                chain: layout.list_chain(),
                 layout,
             })
         })
     }
 
-    /// The template in effect with `anchor`. Names with equal texts share the first of them.
+    /// The template in effect with `anchor`.
     pub fn resolve_published(&self, anchor: KeyHash) -> Option<Arc<Template>> {
-        let name = (self.published.lock().find_by_anchor(anchor).iter())
-            .filter(|text| !text.is_staged)
-            .map(|text| text.name.clone())
-            .min()?;
+        let name = self.published.lock().find_in_effect(anchor)?.name.clone();
         self.resolve_template(Arc::new(TemplateText::from_name(name)))
     }
 

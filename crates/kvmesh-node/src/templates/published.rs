@@ -8,6 +8,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateVersion};
+use rustc_hash::FxHashMap;
 
 /// The text in effect, or the staged text, of one published template.
 pub struct PublishedText {
@@ -44,9 +45,11 @@ pub type TextName = (bool, String);
 #[derive(Default)]
 pub struct PublishedTexts {
     texts: BTreeMap<TextName, Arc<PublishedText>>,
-    by_anchor: BTreeMap<KeyHash, Vec<Arc<PublishedText>>>,
+    by_anchor: FxHashMap<KeyHash, Vec<Arc<PublishedText>>>,
     /// The number of texts that have each block, by its parent, token count and key.
     reference_counts: BTreeMap<(KeyHash, u16, BlockKey), u32>,
+    /// The number of distinct blocks with each parent.
+    child_counts: FxHashMap<KeyHash, usize>,
     /// Of the distinct blocks.
     token_count: usize,
 }
@@ -78,12 +81,17 @@ impl PublishedTexts {
             last_block.parent
         }
         .to_key_hash();
-        let children = self
-            .reference_counts
-            .range((parent, 0, BlockKey([0; 32]))..);
-        children
-            .take_while(|((other, ..), _)| *other == parent && text.blocks[0].is_full())
-            .count()
+        let child_count = self.child_counts.get(&parent).copied();
+        child_count
+            .filter(|_| last_block.token_range().end >= BLOCK_TOKENS)
+            .unwrap_or(0)
+    }
+
+    /// The text in effect with `anchor`. Names with equal texts share the first of them.
+    pub fn find_in_effect(&self, anchor: KeyHash) -> Option<&Arc<PublishedText>> {
+        (self.find_by_anchor(anchor).iter())
+            .filter(|text| !text.is_staged)
+            .min_by_key(|text| &text.name)
     }
 
     /// Several names can have the same text.
@@ -98,6 +106,10 @@ impl PublishedTexts {
             let count = self.reference_counts.entry(to_edge(id)).or_default();
             *count += 1;
             if *count == 1 {
+                *self
+                    .child_counts
+                    .entry(id.parent.to_key_hash())
+                    .or_default() += 1;
                 self.token_count += usize::from(id.token_count);
             }
         }
@@ -114,6 +126,9 @@ impl PublishedTexts {
                 self.reference_counts.insert(edge, count - 1);
             } else {
                 self.token_count -= usize::from(edge.1);
+                if let Some(count @ 2..) = self.child_counts.remove(&edge.0) {
+                    self.child_counts.insert(edge.0, count - 1);
+                }
             }
         }
         let mut others = (self.by_anchor.remove(&text.get_anchor())).unwrap_or_default();
