@@ -1,5 +1,7 @@
 //! Chooses the blocks that stay within a flash budget, given their values.
 
+use std::collections::BTreeSet;
+
 use crate::key::BlockId;
 
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +42,27 @@ pub fn select_victims(mut blocks: Vec<ValuedBlock>, budget_bytes: u64) -> Vec<Va
         .filter(is_victim)
         .copied()
         .collect()
+}
+
+/// Like [`select_victims`], but an offered block for which `is_one_off` holds displaces none for which
+/// `is_popular` holds, unless its value is infinite. A long text would else outweigh any use count.
+pub fn select_victims_with_protection(
+    blocks: Vec<ValuedBlock>,
+    budget_bytes: u64,
+    is_one_off: impl Fn(&BlockId) -> bool,
+    is_popular: impl Fn(&BlockId) -> bool,
+) -> Vec<ValuedBlock> {
+    let (one_off_blocks, mut blocks): (Vec<_>, Vec<_>) =
+        (blocks.into_iter()).partition(|block| block.is_offered && is_one_off(&block.id));
+    let mut victims = select_victims(blocks.clone(), budget_bytes);
+    let victim_keys: BTreeSet<_> = victims.iter().map(|block| block.id.key).collect();
+    blocks.retain(|block| !victim_keys.contains(&block.id.key));
+    for block in blocks.iter_mut().filter(|block| is_popular(&block.id)) {
+        block.value = block.value.max(f64::MAX);
+    }
+    blocks.extend(one_off_blocks);
+    victims.extend(select_victims(blocks, budget_bytes));
+    victims
 }
 
 /// The value of the most valuable of `sorted_blocks` that must go to free `needed_bytes`, or 0.

@@ -82,6 +82,21 @@ impl UsageTable {
         })
     }
 
+    /// Whether exactly one of this box's prompts used the block.
+    pub fn is_one_off(&self, key_hash: &KeyHash) -> bool {
+        self.get(key_hash).is_some_and(|usage| !usage.is_reused)
+    }
+
+    /// Whether the block belongs to a template or preamble that this box's prompts repeat. That ends
+    /// after one half-life without a use, because an edit leaves useless blocks with high counts.
+    pub fn is_popular(&self, key_hash: &KeyHash) -> bool {
+        self.get(key_hash).is_some_and(|usage| {
+            usage.role != BlockRole::Conversation
+                && usage.is_reused
+                && self.prompt_count - usage.last_prompt_number < HALF_LIFE_PROMPTS as u64
+        })
+    }
+
     pub fn start_prompt(&mut self) {
         self.prompt_count += 1;
     }

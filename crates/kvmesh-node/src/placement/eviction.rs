@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use derive_new::new;
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_core::eviction::{ValuedBlock, select_victims, sort_by_value};
+use kvmesh_core::eviction::{
+    ValuedBlock, select_victims, select_victims_with_protection, sort_by_value,
+};
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use rustc_hash::FxHashMap;
 
@@ -42,12 +44,22 @@ impl Evictor {
             return plan;
         }
         let mut blocks = self.rank_blocks(offered_blocks);
-        if self.env.policy.evicts_by_value {
+        let budget_bytes = self.cache.budget_bytes();
+        let victims = if self.env.policy.evicts_by_value {
             for block in blocks.iter_mut().filter(|block| block.is_offered) {
                 block.value /= REPLACEMENT_FACTOR;
             }
-        }
-        for victim in select_victims(blocks, self.cache.budget_bytes()) {
+            let usage_table = self.cache.lock_usage();
+            select_victims_with_protection(
+                blocks,
+                budget_bytes,
+                |id| usage_table.is_one_off(&id.key.to_key_hash()),
+                |id| usage_table.is_popular(&id.key.to_key_hash()),
+            )
+        } else {
+            select_victims(blocks, budget_bytes)
+        };
+        for victim in victims {
             if !plan.admitted_keys.remove(&victim.id.key) {
                 plan.evicted_keys.push(victim.id.key);
             }

@@ -88,6 +88,40 @@ fn one_off_prompts_do_not_evict_repeated_ones() {
     });
 }
 
+/// Neighbors hold the template too, so its blocks save less time than those of a long private text.
+#[test]
+fn one_off_prompts_do_not_evict_an_advertised_template_that_the_household_repeats() {
+    for is_marked in [false, true] {
+        run_simulation(async move {
+            let settings = Settings {
+                cache_budget_bytes: 12_000_000,
+                ..Settings::default()
+            };
+            let mesh = TestMesh::start(4, settings).await;
+            let repeated_request = create_marked_request(&create_text("repeated", 2000));
+            for index in [0, 1, 2, 3, 0, 0] {
+                mesh.ask(index, repeated_request.clone()).await;
+                sleep_seconds(300).await;
+            }
+            let store = mesh.nodes[0].store();
+            let mut blocks = store.list_blocks();
+            blocks.retain(|block| block.id.scope == kvmesh_core::key::Scope::Shared);
+            assert_eq!(blocks.len(), 8);
+            for index in 0..10 {
+                let text = create_text(&format!("once{index}x"), 2500);
+                let shared_prefix_bytes = if is_marked { text.len() } else { 0 };
+                mesh.ask(0, create_request(&text, shared_prefix_bytes))
+                    .await;
+                sleep_seconds(600).await;
+                let evicted_count = (blocks.iter())
+                    .filter(|block| store.get(&block.id.key).is_none())
+                    .count();
+                assert_eq!(evicted_count, 0, "prompt {index}, is_marked {is_marked}");
+            }
+        });
+    }
+}
+
 #[test]
 fn full_queue_refuses_and_disconnect_frees_the_engine() {
     run_simulation(async {
