@@ -39,6 +39,11 @@ pub enum Event {
     PromptFinished { lookup_id: LookupId },
     /// The prompt left the engine to another one.
     PromptSuspended { lookup_id: LookupId },
+    /// Two signers of a suspended prompt's state were revoked or caught, so all its runs so far are void.
+    PromptRestarted {
+        lookup_id: LookupId,
+        discarded_time_s: f64,
+    },
     /// The engine spent `duration_s` on work that no prompt waited for.
     BackgroundCompute { duration_s: f64 },
     /// The transport began to drop messages to or from `peer`. A ping has no `service_code`.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
-use kvmesh_core::layout::{Layout, count_common_tokens};
+use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::EngineError;
 use parking_lot::Mutex;
@@ -21,7 +21,9 @@ use crate::jobs::{BackgroundJob, PromptJob, Purpose};
 use crate::prefill::{Goal, Prefill, Prefiller, PromptGoal};
 use crate::prompt_monitor::WaitCause;
 use crate::request::{CompletionEvent, FinishReason, TokenSources};
-use crate::sequence::{EngineSequence, SuspendedSequence, count_min_snapshot_tokens};
+use crate::sequence::{
+    EngineSequence, ReusablePrefix, SuspendedSequence, count_min_snapshot_tokens,
+};
 use crate::trust::Trust;
 use crate::work_queue::WorkQueue;
 
@@ -114,8 +116,16 @@ impl PromptRunner {
     ) -> Result<Option<LookupId>, EngineError> {
         let is_answering = job.state.generated_tokens > 0;
         // An answer that has begun cannot start again, and continues as an uninterrupted one would.
-        let mut suspended = (job.state.suspended.take())
-            .filter(|sequence| is_answering || self.trust.may_resume(&sequence.provenance));
+        let mut suspended = job.state.suspended.take();
+        let is_untrusted = |sequence: &mut SuspendedSequence| {
+            !is_answering && !self.trust.may_resume(&sequence.provenance)
+        };
+        if suspended.take_if(is_untrusted).is_some() {
+            self.env.record_event(Event::PromptRestarted {
+                lookup_id: job.lookup_id,
+                discarded_time_s: job.state.run_time.as_secs_f64(),
+            });
+        }
         if suspended.is_none() {
             job.state.sources = TokenSources::default();
             // Refuses an invalid schema before the prefill.
@@ -123,7 +133,7 @@ impl PromptRunner {
         }
         let disk_deferral = job.disk_deferral.take();
         let tokens = job.layout.tokens();
-        let position = count_common_tokens(sequence.get_reusable_tokens(), tokens);
+        let position = (sequence.get_reusable_prefix()).count_reusable_tokens(&job.layout);
         let (interrupt, step) = (
             job.cancellation.child_token(),
             Mutex::new((position..position, started_at)),
@@ -152,7 +162,10 @@ impl PromptRunner {
                     job.measure_progress(&self.cache, position, snapshot_range.clone(), started_at);
                 let snapshot_tokens = snapshot_range.as_ref().map_or(0, Range::len);
                 preemptor = self.work.find_preemptor(
-                    &tokens[..position],
+                    ReusablePrefix {
+                        tokens: &tokens[..position],
+                        shared_token_count: job.layout.boundaries().count_shared_tokens(),
+                    },
                     progress,
                     snapshot_tokens,
                     started_at,
@@ -211,7 +224,7 @@ impl PromptRunner {
                 let snapshot_tokens =
                     count_min_snapshot_tokens(&self.env.key_space) + job.state.generated_tokens;
                 let preemptor = self.work.find_preemptor(
-                    sequence.tokens(),
+                    sequence.get_reusable_prefix(),
                     progress,
                     snapshot_tokens,
                     started_at,

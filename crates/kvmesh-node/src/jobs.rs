@@ -4,8 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::Token;
-use kvmesh_core::layout::{KeySpace, Layout, count_common_tokens};
+use kvmesh_core::layout::{KeySpace, Layout};
 use kvmesh_core::trace::LookupId;
 use kvmesh_engine::{Prompt, Sampling};
 use kvmesh_platform::DiskDeferral;
@@ -17,7 +16,7 @@ use crate::cache::BlockCache;
 use crate::priority::Progress;
 use crate::prompt_monitor::PromptMonitor;
 use crate::request::{CompletionEvent, TokenSources};
-use crate::sequence::SuspendedSequence;
+use crate::sequence::{ReusablePrefix, SuspendedSequence};
 use crate::templates::Template;
 use crate::transfer::reorder_buffer::ReorderBuffer;
 use crate::trust::accepted_header::AcceptedHeader;
@@ -55,15 +54,14 @@ pub struct JobState {
 }
 
 impl PromptJob {
-    /// The progress of a waiting job, if it got an engine that holds `engine_tokens`.
+    /// The progress of a waiting job, if it got an engine that holds `engine_prefix`.
     pub fn predict_progress(
         &self,
         key_space: &KeySpace,
         cache: &BlockCache,
-        engine_tokens: &[Token],
+        engine_prefix: ReusablePrefix,
     ) -> Progress {
-        let position =
-            key_space.align_down(count_common_tokens(engine_tokens, self.layout.tokens()));
+        let position = key_space.align_down(engine_prefix.count_reusable_tokens(&self.layout));
         let snapshot_range = self
             .state
             .suspended

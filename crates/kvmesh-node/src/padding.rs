@@ -1,4 +1,5 @@
-//! Hides from other boxes that private text matched a template. See journal/pasted-templates.md.
+//! With `Policy::reuses_pasted_templates`, makes it harder for other boxes to notice that private text
+//! matched a template. See journal/pasted-templates.md.
 //!
 //! A prompt that imports a template's blocks for unmarked text ends sooner. A member that marked a
 //! guess could see that in the time of a use report, a delta or a job's result. So these wait until

@@ -38,6 +38,10 @@ pub struct Policy {
     pub preloads_prefix: bool,
     /// Keep the most likely blocks decoded, in the memory that snapshots leave free.
     pub keeps_decoded_blocks: bool,
+    /// Let unmarked text import the shared blocks that this box holds, which saves the prefill of its
+    /// first use. Off, because a member can then confirm a guess of that text by timing. Turn it on
+    /// if no other box exists or all members are trusted. See journal/pasted-templates.md.
+    pub reuses_pasted_templates: bool,
 }
 
 impl Default for Policy {
@@ -61,6 +65,7 @@ impl Policy {
         prepares_next_turn: true,
         preloads_prefix: true,
         keeps_decoded_blocks: true,
+        reuses_pasted_templates: false,
     };
     pub const LOCAL_PRECOMPUTE: Self = Self {
         precomputes_published: true,
@@ -87,6 +92,7 @@ impl Policy {
         prepares_next_turn: true,
         preloads_prefix: true,
         keeps_decoded_blocks: true,
+        reuses_pasted_templates: false,
     };
     pub const NO_REPLICATION: Self = Self {
         precomputes_published: false,

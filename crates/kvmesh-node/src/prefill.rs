@@ -95,7 +95,8 @@ impl<'a> Prefill<'a> {
         goal: Goal<'a>,
         interrupt: &'a CancellationToken,
     ) -> Self {
-        let marked_layout = goal.as_prompt().map(|_| {
+        let may_reuse = prefiller.env.policy.reuses_pasted_templates && goal.as_prompt().is_some();
+        let marked_layout = may_reuse.then(|| {
             let boundaries = Boundaries {
                 marked: layout.tokens().len(),
                 ..layout.boundaries()

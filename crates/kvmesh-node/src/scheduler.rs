@@ -46,7 +46,7 @@ impl Scheduler {
                 self.copy_likely_blocks(&mut sequence).await;
             }
             let work = self.work.pop_work(
-                sequence.get_reusable_tokens(),
+                sequence.get_reusable_prefix(),
                 preemptor.take(),
                 |max_tokens| self.household.find_urgent_preparation(max_tokens),
                 || self.household.find_preparation(),
@@ -165,7 +165,10 @@ impl Scheduler {
         let mut interrupt = std::pin::pin!(async {
             let prompt = self.work.wait_for_prompt();
             let _ = tokio::time::timeout(DEFERRED_BLOCK_TIMEOUT, prompt).await;
-            sleep(DEFERRED_BLOCK_GRACE_PERIOD).await;
+            // A suspended prompt would wait once for each of its preemptors.
+            if !self.work.has_suspended_prefill() {
+                sleep(DEFERRED_BLOCK_GRACE_PERIOD).await;
+            }
         });
         while sequence.has_deferred_blocks() {
             tokio::select! {

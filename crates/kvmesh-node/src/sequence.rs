@@ -52,6 +52,26 @@ pub struct EngineSequence {
     decoded_tier: DecodedTier,
 }
 
+/// The tokens that the engine holds for the next prompt.
+#[derive(Clone, Copy)]
+pub struct ReusablePrefix<'a> {
+    pub tokens: &'a [Token],
+    /// Of the job that computed `tokens`.
+    pub shared_token_count: usize,
+}
+
+impl ReusablePrefix<'_> {
+    /// Excludes tokens that are shared in one sequence and private in the other: another member may
+    /// have written the shared text, so a shorter prefill or fetch would confirm its guess.
+    pub fn count_reusable_tokens(self, layout: &Layout) -> usize {
+        let common_count = count_common_tokens(self.tokens, layout.tokens());
+        match layout.boundaries().count_shared_tokens() {
+            shared_count if shared_count == self.shared_token_count => common_count,
+            shared_count => common_count.min(shared_count).min(self.shared_token_count),
+        }
+    }
+}
+
 /// A prompt's sequence, except for a prefix that can be read from flash or computed again.
 pub struct SuspendedSequence {
     snapshot: Snapshot,
@@ -104,14 +124,17 @@ impl EngineSequence {
         self.is_background
     }
 
-    /// The tokens that a prompt may reuse. See [`EngineSequence::keep_prefix`].
-    pub fn get_reusable_tokens(&self) -> &[Token] {
+    pub fn get_reusable_prefix(&self) -> ReusablePrefix<'_> {
+        let shared_token_count = self.boundaries.count_shared_tokens();
         let limit = if self.is_background {
-            self.boundaries.count_shared_tokens()
+            shared_token_count
         } else {
             usize::MAX
         };
-        &self.tokens[..limit.min(self.tokens.len())]
+        ReusablePrefix {
+            tokens: &self.tokens[..limit.min(self.tokens.len())],
+            shared_token_count,
+        }
     }
 
     /// Whether the engine has the only copy of a block or more of a prompt.
@@ -201,12 +224,9 @@ impl EngineSequence {
         if !self.trust.is_trusted(&provenance) || (is_background && !provenance.is_local()) {
             self.erase_state().await?;
         }
-        let shared_token_count = layout.boundaries().count_shared_tokens();
-        let mut token_count = count_common_tokens(&self.tokens, layout.tokens());
-        if is_background || self.is_background {
-            token_count = token_count
-                .min(self.boundaries.count_shared_tokens())
-                .min(shared_token_count);
+        let mut token_count = self.get_reusable_prefix().count_reusable_tokens(layout);
+        if is_background {
+            token_count = token_count.min(layout.boundaries().count_shared_tokens());
         }
         (self.boundaries, self.is_background) = (layout.boundaries(), is_background);
         self.fetched_headers.clear();

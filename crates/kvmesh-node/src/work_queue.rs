@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use derive_new::new;
-use kvmesh_core::Token;
 use kvmesh_core::trace::LookupId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -16,7 +15,7 @@ use crate::environment::Environment;
 use crate::jobs::{BackgroundJob, PromptJob, Purpose};
 use crate::priority::{MAX_PREEMPTING_TOKENS, Progress, select_next};
 use crate::request::SubmitError;
-use crate::sequence::count_min_snapshot_tokens;
+use crate::sequence::{ReusablePrefix, count_min_snapshot_tokens};
 use crate::templates::Template;
 
 /// The least urgent job is dropped beyond this.
@@ -79,6 +78,11 @@ impl WorkQueue {
 
     pub fn count_prompts(&self) -> usize {
         self.state.lock().prompts.len()
+    }
+
+    pub fn has_suspended_prefill(&self) -> bool {
+        (self.state.lock().prompts.iter())
+            .any(|job| job.state.suspended.is_some() && job.state.generated_tokens == 0)
     }
 
     /// Whether a new prompt would wait for nothing but the interruption of a background job.
@@ -159,7 +163,7 @@ impl WorkQueue {
     /// `started_at` and needs a snapshot of at least `snapshot_tokens`.
     pub fn find_preemptor(
         &self,
-        engine_tokens: &[Token],
+        engine_prefix: ReusablePrefix,
         running: Progress,
         snapshot_tokens: usize,
         started_at: Instant,
@@ -172,7 +176,7 @@ impl WorkQueue {
         let is_eligible = |job: &PromptJob, progress: &Progress| {
             !job.cancellation.is_cancelled() && progress.may_preempt(&running, started_at.elapsed())
         };
-        let index = self.select_prompt(&state, engine_tokens, is_eligible)?;
+        let index = self.select_prompt(&state, engine_prefix, is_eligible)?;
         Some(state.prompts[index].lookup_id)
     }
 
@@ -197,7 +201,7 @@ impl WorkQueue {
 
     pub fn pop_work<Preparation>(
         &self,
-        engine_tokens: &[Token],
+        engine_prefix: ReusablePrefix,
         preemptor: Option<LookupId>,
         find_urgent_preparation: impl FnOnce(usize) -> Option<Preparation>,
         find_preparation: impl FnOnce() -> Option<Preparation>,
@@ -206,7 +210,7 @@ impl WorkQueue {
         (state.running_job, state.preparation) = (None, None);
         let interrupt = CancellationToken::new();
         if preemptor.is_none()
-            && let Some(token_count) = self.count_deferrable_tokens(&state, engine_tokens)
+            && let Some(token_count) = self.count_deferrable_tokens(&state, engine_prefix)
             && let Some(preparation) = find_urgent_preparation(token_count)
         {
             state.preparation = Some(interrupt.clone());
@@ -218,7 +222,7 @@ impl WorkQueue {
             .position(|job| Some(job.lookup_id) == preemptor)
         {
             None if self.env.policy.preempts && state.prompts.len() > 1 => {
-                self.select_prompt(&state, engine_tokens, |_, _| true)
+                self.select_prompt(&state, engine_prefix, |_, _| true)
             }
             index => index,
         };
@@ -256,10 +260,10 @@ impl WorkQueue {
     fn count_deferrable_tokens(
         &self,
         state: &QueueState,
-        engine_tokens: &[Token],
+        engine_prefix: ReusablePrefix,
     ) -> Option<usize> {
         let count_private_tokens = |job: &PromptJob| {
-            let progress = job.predict_progress(&self.env.key_space, &self.cache, engine_tokens);
+            let progress = job.predict_progress(&self.env.key_space, &self.cache, engine_prefix);
             if progress.is_unread() {
                 return usize::MAX;
             }
@@ -275,11 +279,11 @@ impl WorkQueue {
     fn select_prompt(
         &self,
         state: &QueueState,
-        engine_tokens: &[Token],
+        engine_prefix: ReusablePrefix,
         is_eligible: impl Fn(&PromptJob, &Progress) -> bool,
     ) -> Option<usize> {
         let candidates = state.prompts.iter().enumerate().filter_map(|(index, job)| {
-            let progress = job.predict_progress(&self.env.key_space, &self.cache, engine_tokens);
+            let progress = job.predict_progress(&self.env.key_space, &self.cache, engine_prefix);
             is_eligible(job, &progress).then_some((index, progress))
         });
         select_next(candidates.collect(), self.env.get_prefill_tokens_per_s())

@@ -50,6 +50,8 @@ pub struct ModelConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct CacheConfig {
     pub budget_bytes: u64,
+    /// See [`Policy::reuses_pasted_templates`]. A box that is not enrolled always does this.
+    pub reuse_pasted_templates: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -138,6 +140,7 @@ impl Default for CacheConfig {
     fn default() -> Self {
         Self {
             budget_bytes: 1_000_000_000,
+            reuse_pasted_templates: false,
         }
     }
 }

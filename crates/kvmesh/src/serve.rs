@@ -222,6 +222,8 @@ async fn start_node(
         },
         locator: None,
     };
+    node_config.policy.reuses_pasted_templates |=
+        config.cache.reuse_pasted_templates || mesh.is_none();
     if let Some(configure_node) = customization.configure_node {
         configure_node(&mut node_config, &platform, mesh.as_ref());
     }

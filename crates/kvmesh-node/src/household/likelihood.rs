@@ -2,16 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use kvmesh_core::Token;
 use kvmesh_core::key::{BlockId, BlockKey};
-use kvmesh_core::layout::{Layout, count_common_tokens};
+use kvmesh_core::layout::Layout;
 use kvmesh_engine::EngineError;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::{Conversation, Household, State};
 use crate::prefill::{Goal, Prefill};
-use crate::sequence::EngineSequence;
+use crate::sequence::{EngineSequence, ReusablePrefix};
 
 impl State {
     fn iter_open_conversations(&self) -> impl Iterator<Item = &Conversation> + Clone {
@@ -58,7 +57,7 @@ impl Household {
         if !self.env.policy.preloads_prefix || sequence.has_uncached_state() {
             return Ok(None);
         }
-        let (layout, expiry) = self.select_prefix(sequence.get_reusable_tokens());
+        let (layout, expiry) = self.select_prefix(sequence.get_reusable_prefix());
         if let Some(layout) = layout {
             Prefill::new(&self.prefiller, sequence, &layout, Goal::Prefix, interrupt)
                 .restore_prefix()
@@ -67,20 +66,21 @@ impl Household {
         Ok(expiry)
     }
 
-    /// Returns the best cached prefix, unless `engine_tokens` are as good, and when that choice expires.
-    fn select_prefix(&self, engine_tokens: &[Token]) -> (Option<Layout>, Option<Instant>) {
+    /// Returns the best cached prefix, unless `engine_prefix` are as good, and when that choice expires.
+    fn select_prefix(&self, engine_prefix: ReusablePrefix) -> (Option<Layout>, Option<Instant>) {
         let state = self.state.lock();
         let candidates = state.list_candidates(true);
-        let estimate_saving = |tokens: &[Token]| -> f64 {
+        let estimate_saving = |prefix: ReusablePrefix| -> f64 {
             (candidates.iter())
-                .map(|(layout, weight)| {
-                    weight * count_common_tokens(layout.tokens(), tokens) as f64
-                })
+                .map(|(layout, weight)| weight * prefix.count_reusable_tokens(layout) as f64)
                 .sum()
         };
-        let mut best = (estimate_saving(engine_tokens), None);
+        let mut best = (estimate_saving(engine_prefix), None);
         for (layout, _) in &candidates {
-            let saving = estimate_saving(&layout.tokens()[..self.cache.find_cached_end(layout, 0)]);
+            let saving = estimate_saving(ReusablePrefix {
+                tokens: &layout.tokens()[..self.cache.find_cached_end(layout, 0)],
+                shared_token_count: layout.boundaries().count_shared_tokens(),
+            });
             if saving > best.0 {
                 best = (saving, Some(*layout));
             }

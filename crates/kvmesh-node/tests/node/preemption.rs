@@ -290,3 +290,32 @@ fn blocks_of_a_resumed_prompt_name_the_signers_of_its_fetched_state() {
         }
     });
 }
+
+/// The first prompt fills the write queue, so each later one ends with blocks that wait for flash.
+#[test]
+fn suspended_prompt_does_not_wait_for_the_saves_of_its_preemptors() {
+    let measure_ttft_s = |latency_s| {
+        run_simulation(async move {
+            let mesh = TestMesh::start(1, Settings::default()).await;
+            mesh.network.get_disk(0).set_faults(kvmesh_sim::DiskFaults {
+                latency: std::time::Duration::from_secs(latency_s),
+                ..Default::default()
+            });
+            let send_prompt = |name: &str, token_count| {
+                mesh.ask(0, create_request(&create_text(name, token_count), 0))
+            };
+            send_prompt("first", 7000).await;
+            let send_short_prompts = async {
+                for index in 0..4 {
+                    sleep_seconds(8).await;
+                    assert!(send_prompt(&format!("short{index}x"), 40).await.ttft_s < 3.0);
+                }
+            };
+            futures::join!(send_prompt("long", 3000), send_short_prompts)
+                .0
+                .ttft_s
+        })
+    };
+    let delay_s = measure_ttft_s(60) - measure_ttft_s(0);
+    assert!(delay_s < 0.5, "delay_s is {delay_s}");
+}

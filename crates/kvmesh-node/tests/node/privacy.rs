@@ -1,11 +1,14 @@
 //! A member that guesses private text.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::key::{BlockKey, Scope};
 use kvmesh_core::trace::Event;
 use kvmesh_node::Policy;
-use kvmesh_sim::run_simulation;
+use kvmesh_sim::{DiskFaults, run_simulation};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::harness::*;
 
@@ -70,6 +73,128 @@ fn background_job_takes_no_less_time_after_a_matching_private_prompt() {
     });
 }
 
+const POLICY_WITH_PASTED_TEMPLATES: Policy = Policy {
+    reuses_pasted_templates: true,
+    ..Policy::DEFAULT
+};
+
+/// What happens around the unmarked prompt of box 1.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Probe {
+    /// Box 2 fetches a template of which box 1 is the only holder.
+    Upload,
+    /// Box 1 names a template, and box 0 publishes one, which needs the flash of box 1.
+    RecordWrite,
+    /// The block files of box 1 are damaged.
+    CorruptBlocks,
+    /// The client sends a marked prompt as soon as it has the answer.
+    FollowUp,
+    /// The previous prompt selected the guess, which is still in the engine.
+    GuessSelectedBefore,
+    /// The next prompt selects a guess that no box holds.
+    GuessSelectedAfter,
+}
+
+/// Box 1 has slow flash, holds the template "guess", and gets a prompt with the unmarked text `name`.
+/// Returns the exact time of each packet in the mesh, and of the end of `probe`.
+fn record_observable_times(name: &'static str, probe: Probe, policy: Policy) -> Vec<Duration> {
+    run_simulation(async move {
+        let settings = Settings {
+            policy,
+            ..Settings::with_realistic_engine()
+        };
+        let mesh = TestMesh::start(3, settings).await;
+        let create_marked = |name| create_marked_request(&create_text(name, 900));
+        if probe != Probe::GuessSelectedAfter {
+            mesh.ask(0, create_marked("guess")).await;
+        }
+        for name in ["upload", "last"] {
+            mesh.ask(0, create_marked(name)).await;
+            sleep_seconds(3600).await;
+        }
+        let disk = mesh.network.get_disk(1);
+        match probe {
+            Probe::Upload => {
+                for store in [0, 2].map(|index| mesh.nodes[index].store()) {
+                    for block in store.list_blocks() {
+                        store.remove(&block.id.key).await;
+                    }
+                }
+            }
+            Probe::CorruptBlocks => {
+                for (path, content) in disk.copy_files("blocks/") {
+                    disk.set_file(&path, content.slice(1..));
+                }
+            }
+            Probe::GuessSelectedBefore => drop(mesh.ask(1, create_marked("guess")).await),
+            _ => {}
+        }
+        disk.set_faults(DiskFaults {
+            latency: Duration::from_millis(150),
+            ..DiskFaults::default()
+        });
+        let (times, start_time) = (Arc::new(Mutex::new(Vec::new())), Instant::now());
+        let packet_times = times.clone();
+        mesh.network.set_packet_filter(move |_| {
+            packet_times.lock().push(start_time.elapsed());
+            true
+        });
+        let send_prompts = async {
+            let request = create_request(&create_text(name, 900), 0);
+            mesh.ask(1, request).await;
+            match probe {
+                Probe::FollowUp | Probe::GuessSelectedBefore => {
+                    mesh.ask(1, create_marked("new")).await;
+                }
+                Probe::GuessSelectedAfter => drop(mesh.ask(1, create_marked("guess")).await),
+                _ => {}
+            }
+        };
+        let run_probe = async {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            match probe {
+                Probe::Upload => {
+                    let answer = mesh.ask(2, create_marked("upload")).await;
+                    assert!(answer.sources.fetched_tokens > 0, "{answer:?}");
+                }
+                Probe::RecordWrite => {
+                    let naming = mesh.get_mesh(1).name_template("title", "a named text");
+                    let publication = mesh.publish_template("house", "a published text");
+                    futures::join!(naming, publication).0.unwrap();
+                }
+                _ => {}
+            }
+            times.lock().push(start_time.elapsed());
+        };
+        futures::join!(send_prompts, run_probe, sleep_seconds(300));
+        times.lock().clone()
+    })
+}
+
+#[test]
+fn packet_times_do_not_depend_on_whether_private_text_matches_a_template() {
+    let list_leaking_probes = |policy, probes: &[Probe]| {
+        Vec::from_iter(probes.iter().copied().filter(|probe| {
+            record_observable_times("guess", *probe, policy)
+                != record_observable_times("other", *probe, policy)
+        }))
+    };
+    let probes = [
+        Probe::Upload,
+        Probe::RecordWrite,
+        Probe::CorruptBlocks,
+        Probe::FollowUp,
+        Probe::GuessSelectedBefore,
+        Probe::GuessSelectedAfter,
+    ];
+    assert_eq!(list_leaking_probes(Policy::DEFAULT, &probes), []);
+    // The probes of flash and of the client's timing do detect an import.
+    assert_eq!(
+        list_leaking_probes(POLICY_WITH_PASTED_TEMPLATES, &probes[..4]),
+        probes[..4]
+    );
+}
+
 /// What other boxes can see of box 1 after a prompt. Times are in tenths of a second.
 #[derive(Debug)]
 struct PasteObservation {
@@ -93,6 +218,7 @@ fn observe_paste(
     run_simulation(async move {
         let settings = Settings {
             cache_budget_bytes,
+            policy: POLICY_WITH_PASTED_TEMPLATES,
             ..Settings::with_realistic_engine()
         };
         let mesh = TestMesh::start(3, settings).await;
@@ -155,7 +281,7 @@ fn observe_paste(
 /// Other boxes see when a prompt ends: from the report of a use, a delta, or the job that follows.
 /// In the small cache, the prompt's private blocks compete with shared ones.
 #[test]
-fn pasted_text_uses_held_blocks_and_other_boxes_observe_no_difference() {
+fn reuse_of_pasted_templates_pads_the_saved_time() {
     for (cache_budget_bytes, is_trending) in [
         (100_000_000, false),
         (7_000_000, false),
