@@ -24,6 +24,8 @@ pub struct PromptDelay {
     pub has_abandoned_fetch: bool,
     pub prompt_tokens: usize,
     pub delay_s: f64,
+    /// The part of `delay_s` that was spent on state whose two signers were then revoked or caught.
+    pub discarded_time_s: f64,
 }
 
 pub(super) fn find_wrong_answers(run: &Run) -> Vec<String> {
@@ -209,6 +211,20 @@ fn find_lookup_ids(trace: &[Timed<Event>], prompt: &PromptEvidence) -> Vec<Looku
         .collect()
 }
 
+fn find_discarded_time_s(trace: &[Timed<Event>], prompt: &PromptEvidence) -> f64 {
+    (trace.iter())
+        .filter_map(|event| match event.value {
+            Event::PromptRestarted {
+                lookup_id,
+                discarded_time_s,
+            } if find_lookup_ids(trace, prompt).contains(&lookup_id) => {
+                Some(discarded_time_s.min(event.time_s - prompt.sent_s))
+            }
+            _ => None,
+        })
+        .fold(0.0, f64::max)
+}
+
 fn compute_local_ttft_s(run: &Run, sources: &TokenSources) -> f64 {
     let missing_tokens = sources.fetched_tokens + sources.computed_tokens;
     let profile = &run.engine_profile;
@@ -252,6 +268,7 @@ pub(super) fn measure_prompt_delays(run: &Run) -> Vec<PromptDelay> {
                 has_abandoned_fetch: abandon_times_s.iter().any(|time_s| period.contains(time_s)),
                 prompt_tokens: sources.count_prompt_tokens(),
                 delay_s: own_time_s - compute_local_ttft_s(run, sources),
+                discarded_time_s: find_discarded_time_s(&run.evidence.traces[node], prompt),
                 period,
             });
         }

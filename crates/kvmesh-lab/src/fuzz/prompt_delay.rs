@@ -9,13 +9,24 @@ use crate::evidence::Evidence;
 
 /// A prompt without a fetch would also wait for slow flash: to read each block, and to remove each
 /// damaged one.
+///
+/// A dishonest node finds honest signers wrong, and cannot tell that from their collusion. So it must
+/// restart a suspended prompt that rests on two of them, and only the discarded runs are excused.
 pub fn check_prompt_delays(
     case: &Case,
     evidence: &Evidence,
     delays: &[PromptDelay],
     findings: &Findings,
 ) {
+    let dishonesty_start_times_s = case.list_dishonest_nodes();
     for delay in delays {
+        let is_dishonest = (dishonesty_start_times_s.get(&delay.node))
+            .is_some_and(|start_s| *start_s <= delay.period.end);
+        let excused_s = if is_dishonest {
+            delay.discarded_time_s
+        } else {
+            0.0
+        };
         let mut latency_ms = 0;
         for injection in &case.injections {
             match injection.action {
@@ -46,7 +57,7 @@ pub fn check_prompt_delays(
         let flash_s = operation_count as f64 * latency_ms as f64 / 1e3;
         findings.check_delay(
             check_name,
-            delay.delay_s - flash_s,
+            delay.delay_s - flash_s - excused_s,
             MAX_FETCH_DELAY_S,
             || {
                 format!(
