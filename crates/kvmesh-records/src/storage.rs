@@ -27,6 +27,8 @@ struct Segment {
 pub struct Storage {
     segments: BTreeMap<u64, Segment>,
     next_segment_index: u64,
+    /// Replaced segments whose removal failed. The next save repeats it.
+    undeleted_indexes: Vec<u64>,
     /// The segments whose read failed at the start.
     pub unread_indexes: Vec<u64>,
     pub seed_members: SeedMembers,
@@ -145,10 +147,14 @@ impl Storage {
                 next_check_removed_bytes: 0,
             },
         );
-        for index in replaced_indices {
+        let undeleted_indexes = std::mem::take(&mut self.undeleted_indexes);
+        for index in undeleted_indexes.iter().chain(replaced_indices) {
             self.segments.remove(index);
             // A segment that survives is loaded again, and loses to the newer versions.
-            let _ = disk.remove(&format_segment_path(*index)).await;
+            let result = disk.remove(&format_segment_path(*index)).await;
+            if result.is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+                self.undeleted_indexes.push(*index);
+            }
         }
         Ok(())
     }

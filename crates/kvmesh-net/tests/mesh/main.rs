@@ -147,6 +147,32 @@ fn failing_saves_leave_at_most_one_file() {
 }
 
 #[test]
+fn failed_removal_of_a_replaced_segment_is_repeated() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        for (write_error_share, revisions) in [(0.3, 0..60), (0.0, 60..80)] {
+            cluster.network.get_disk(3).set_faults(DiskFaults {
+                write_error_share,
+                ..DiskFaults::default()
+            });
+            for revision in revisions {
+                let text = format!("rule{revision} ").repeat(500);
+                cluster.publish_template(0, &text).await.unwrap();
+                sleep_seconds(120).await;
+            }
+        }
+        let [expected_bytes, actual_bytes] = [0, 3].map(|index| {
+            let files = cluster.network.get_disk(index).copy_files("records/");
+            files.iter().map(|(_, file)| file.len()).sum::<usize>()
+        });
+        assert!(
+            2 * actual_bytes <= 3 * expected_bytes,
+            "{actual_bytes} bytes; expected about {expected_bytes}"
+        );
+    });
+}
+
+#[test]
 fn single_box_confirms_alone_unless_it_has_yet_to_join() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(2), 1).await;

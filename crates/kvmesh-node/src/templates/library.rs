@@ -227,7 +227,10 @@ impl Library {
             let path = format!("{TEMPLATE_DIRECTORY}/{id}");
             let entry = self.state.lock().entries.get(&id).cloned();
             let Some(entry) = entry else {
-                let _ = disk.remove(&path).await;
+                let result = disk.remove(&path).await;
+                if result.is_err_and(|error| error.kind() != std::io::ErrorKind::NotFound) {
+                    self.state.lock().unsaved_ids.insert(id);
+                }
                 continue;
             };
             if let Err(error) = open_file(&path).save(disk, &entry).await {
@@ -246,4 +249,32 @@ fn open_file(path: &str) -> StateFile<'_> {
         header_order: HeaderOrder::ChecksumFirst,
         max_read_count: 3,
     }
+}
+
+#[test]
+fn failed_removal_of_an_expired_text_is_repeated() {
+    use kvmesh_sim::{DiskFaults, SimDisk, run_simulation};
+
+    run_simulation(async {
+        let (library, disk) = (Library::default(), SimDisk::new(0));
+        library.loaded.cancel();
+        let text = Arc::new(TemplateText {
+            base_name: None,
+            suffix: "text".into(),
+        });
+        library.insert_text(kvmesh_core::digest::Digest([1; 32]), &text, true, 0.0);
+        assert!(library.save_changes(&disk).await);
+        library.remove_expired(UNUSED_LIFETIME_S, |_| false);
+        for (write_error_share, expected_file_count) in [(1.0, 1), (0.0, 0)] {
+            disk.set_faults(DiskFaults {
+                write_error_share,
+                ..DiskFaults::default()
+            });
+            library.save_changes(&disk).await;
+            assert_eq!(
+                disk.list_paths(TEMPLATE_DIRECTORY).len(),
+                expected_file_count
+            );
+        }
+    });
 }

@@ -216,3 +216,34 @@ fn text_that_ends_with_the_current_minute_is_advertised_once() {
         );
     });
 }
+
+/// Each edit moves the template to another rendezvous box, which must not count that as a use.
+#[test]
+fn unused_template_loses_its_advertisement_despite_daily_edits_of_its_base() {
+    use kvmesh_core::codec::decode;
+    use kvmesh_core::template::Advertisement;
+    use kvmesh_net::mesh::MemberTopic;
+
+    run_simulation(async {
+        let mesh = TestMesh::start(8, Settings::default()).await;
+        let house = create_text("house", 100);
+        mesh.publish_template("house", &house).await;
+        sleep_seconds(60).await;
+        let request = create_marked_request(&(house + &create_text("extension", 900)));
+        for index in 0..8 {
+            mesh.ask(index, request.clone()).await;
+        }
+        for edit_count in 1..=5 {
+            let house = create_text(&format!("edit{edit_count}x"), 100);
+            mesh.publish_template("house", &house).await;
+            sleep_seconds(20 * 3600).await;
+            let records = mesh
+                .get_mesh(0)
+                .get_records(MemberTopic::TemplateAdvertisement);
+            let is_advertised = (records.iter())
+                .filter_map(|record| decode::<Advertisement>(&record.body).ok())
+                .any(|advertisement| advertisement.key_hashes.len() > 1);
+            assert_eq!(is_advertised, edit_count <= 3, "edit_count is {edit_count}");
+        }
+    });
+}

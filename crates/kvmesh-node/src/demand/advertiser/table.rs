@@ -92,25 +92,34 @@ impl RendezvousTable {
             .map_or(0.0, |entry| entry.uses.get_count(now_s))
     }
 
-    /// Takes the `use_count` that `sponsor` claims, unless this box advertises its own count.
+    /// Returns 0 for an unknown template.
+    pub fn get_idle_time_s(&self, template_id: &TemplateId, now_s: f64) -> f64 {
+        (self.0.get(template_id)).map_or(0.0, |entry| entry.uses.get_idle_time_s(now_s))
+    }
+
+    /// Takes the `use_count` and `idle_time_s` that `sponsor` claims, unless this box advertises its own count.
     pub fn adopt_template(
         &mut self,
         template_id: TemplateId,
         sponsor: NodeId,
         use_count: f64,
+        idle_time_s: f64,
         now_s: f64,
     ) {
+        let idle_time_s = idle_time_s.min(MAX_ADVERTISED_IDLE_TIME_S);
         if !self.contains(&template_id) {
-            self.record_use(template_id, sponsor, 0, 1.0, now_s);
+            self.record_use(template_id, sponsor, 0, 1.0, now_s - idle_time_s);
         }
         if let Some(entry) = self
             .0
             .get_mut(&template_id)
             .filter(|entry| entry.slot.is_none())
         {
-            entry
-                .uses
-                .raise_count(use_count.clamp(0.0, MAX_USE_COUNT.into()), now_s);
+            entry.uses.raise_count(
+                use_count.clamp(0.0, MAX_USE_COUNT.into()),
+                idle_time_s,
+                now_s,
+            );
         }
     }
 

@@ -59,8 +59,12 @@ impl UseCounter {
         (now_s - self.updated_at_s).max(0.0)
     }
 
-    pub fn raise_count(&mut self, use_count: f64, now_s: f64) {
-        (self.use_count, self.updated_at_s) = (self.get_count(now_s).max(use_count), now_s);
+    /// Raises the count at `now_s` to `use_count`, and lowers the idle time to `idle_time_s`.
+    pub fn raise_count(&mut self, use_count: f64, idle_time_s: f64, now_s: f64) {
+        let idle_time_s = idle_time_s.min(self.get_idle_time_s(now_s));
+        self.use_count = self.get_count(now_s).max(use_count)
+            / compute_decay_factor(idle_time_s, DEMAND_HALF_LIFE_S);
+        self.updated_at_s = now_s - idle_time_s;
     }
 
     pub fn is_recurring(&self, duration_s: f64) -> bool {

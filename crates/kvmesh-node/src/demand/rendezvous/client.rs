@@ -302,15 +302,18 @@ impl RendezvousClient {
             self.env.platform.spawn(async move {
                 tokio::time::sleep(HANDOVER_DELAY).await;
 
-                let use_count = client
-                    .advertiser
-                    .lock_table()
-                    .get_use_count(&version.id, client.env.get_uptime_s())
-                    as f32;
+                let (use_count, idle_time_s) = {
+                    let (table, now_s) =
+                        (client.advertiser.lock_table(), client.env.get_uptime_s());
+                    (
+                        table.get_use_count(&version.id, now_s) as f32,
+                        table.get_idle_time_s(&version.id, now_s) as u64,
+                    )
+                };
                 for verifier in verifiers {
                     let kind = RequestKind::Handover { use_count };
                     if client
-                        .call_rendezvous(verifier, version, 0, kind)
+                        .call_rendezvous(verifier, version, idle_time_s, kind)
                         .await
                         .is_none()
                     {

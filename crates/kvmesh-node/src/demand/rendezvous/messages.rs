@@ -32,6 +32,7 @@ pub enum RequestKind {
     /// The requester computed the template, and needs the receiver's attestation.
     Attest(Box<Attestation>),
     /// The requester was the rendezvous box before an edit of the base or a change of the members.
+    /// It has no lookup, so `lookup_id` holds the seconds since the last use. 0.5.0 sends 0 and ignores it.
     Handover { use_count: f32 },
     /// The requester's resident stopped sharing the text.
     Withdraw,

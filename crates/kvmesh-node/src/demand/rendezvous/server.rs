@@ -97,19 +97,23 @@ impl RendezvousServer {
                 !is_backup
             }
             RequestKind::Attest(attestation) => {
-                self.advertiser
-                    .lock_table()
-                    .adopt_template(template_id, requester, 1.0, now_s);
+                // An edit of the base causes such requests without any use.
+                let mut table = self.advertiser.lock_table();
+                let idle_time_s = table.get_idle_time_s(&template_id, now_s);
+                table.adopt_template(template_id, requester, 1.0, idle_time_s, now_s);
+                drop(table);
                 reply.attestations =
                     self.verifier
                         .exchange_attestations(version, requester, *attestation);
                 true
             }
             RequestKind::Handover { use_count } => {
+                let idle_time_s = lookup_id as f64;
                 self.advertiser.lock_table().adopt_template(
                     template_id,
                     requester,
                     use_count.into(),
+                    idle_time_s,
                     now_s,
                 );
                 true
