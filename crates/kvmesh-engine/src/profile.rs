@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::stand_in::{
-    CALIBRATED_PREFILL_TOKENS_PER_S, PREFILL_STEP_TOKENS, STATE_BYTES_PER_TOKEN,
+    CALIBRATED_PREFILL_TOKENS_PER_S, MAX_SNAPSHOT_TOKENS, PREFILL_STEP_TOKENS,
+    STATE_BYTES_PER_TOKEN,
 };
 
 /// `kvmesh-lab calibrate` measures a profile. The default is the stand-in's calibration.
@@ -20,10 +21,17 @@ pub struct EngineProfile {
     /// To copy state out of the engine or into it, in its own format. `None`: as for an export.
     #[serde(default)]
     pub snapshot_s_per_token: Option<f64>,
+    /// See [`crate::ModelInfo::max_snapshot_tokens`]. A real model has its own limit.
+    #[serde(default = "get_default_snapshot_tokens")]
+    pub max_snapshot_tokens: usize,
     /// `None` makes reads free.
     pub flash_read_bytes_per_s: Option<f64>,
     /// Whether the next turn of a conversation can reuse the state of the last answer.
     pub reuses_generated_state: bool,
+}
+
+fn get_default_snapshot_tokens() -> usize {
+    MAX_SNAPSHOT_TOKENS
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +51,7 @@ impl Default for EngineProfile {
             import_s_per_token: 0.0,
             export_s_per_token: 0.0,
             snapshot_s_per_token: None,
+            max_snapshot_tokens: MAX_SNAPSHOT_TOKENS,
             flash_read_bytes_per_s: None,
             reuses_generated_state: true,
         }

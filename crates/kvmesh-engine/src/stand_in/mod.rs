@@ -37,8 +37,8 @@ pub const ANSWER_TOKENS: usize = 512;
 
 const SEED_BYTES: usize = 8;
 pub(crate) const PREFILL_STEP_TOKENS: usize = 8;
-/// As for SmolLM2-135M.
-const MAX_SNAPSHOT_TOKENS: usize = 4096;
+/// As for SmolLM2-135M with a context of [`CONTEXT_TOKENS`].
+pub(crate) const MAX_SNAPSHOT_TOKENS: usize = 4096;
 const WORD_LETTERS: usize = 5;
 /// The rate reported without a compute delay. It is finite, so that planners can divide by it.
 const UNDELAYED_TOKENS_PER_S: f64 = 1e6;
@@ -145,7 +145,7 @@ pub fn load_model(config: StandInConfig) -> Model {
             uncoded_state_reason: None,
             padding_bytes_per_token: state_bytes_per_token - config.get_exported_bytes_per_token(),
             prefill_step_tokens: profile.prefill_step_tokens,
-            max_snapshot_tokens: MAX_SNAPSHOT_TOKENS,
+            max_snapshot_tokens: profile.max_snapshot_tokens,
             prefill_tokens_per_s: (config.prefill_tokens_per_s).unwrap_or(UNDELAYED_TOKENS_PER_S),
             import_s_per_token: profile.import_s_per_token,
         },

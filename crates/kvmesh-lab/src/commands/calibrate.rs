@@ -1,4 +1,4 @@
-//! `calibrate`: measures a real model with the box's default settings, and writes its profile.
+//! `calibrate`: measures a real model with a 512 MB box's default settings, and writes its profile.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use kvmesh::config::{Config, StateFormat};
+use kvmesh::config::{Config, MIN_DEFAULT_CONTEXT_TOKENS, StateFormat};
 use kvmesh_core::Token;
 use kvmesh_core::block::{VerifiedBlock, count_slices, get_slice_range};
 use kvmesh_core::identity::KeyPair;
@@ -59,6 +59,7 @@ pub fn load_profile(path: &Path) -> Result<EngineProfile> {
 pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
     let mut config = Config::default();
     config.model.path = Some(options.model);
+    config.model.context_tokens = Some(MIN_DEFAULT_CONTEXT_TOKENS);
     config.model.thread_count = options.thread_count;
     let state_format = options.state_format.unwrap_or_default();
     config.model.state_format = Some(state_format);
@@ -107,6 +108,7 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
         import_s_per_token: scale_share(import_share),
         export_s_per_token: scale_share(export_share),
         snapshot_s_per_token: Some(scale_share(snapshot_share)),
+        max_snapshot_tokens: info.max_snapshot_tokens,
         flash_read_bytes_per_s: Some(FLASH_READ_BYTES_PER_S),
         reuses_generated_state: info.state_reuse == StateReuse::AnyPosition,
     };

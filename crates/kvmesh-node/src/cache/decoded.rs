@@ -5,9 +5,9 @@ use kvmesh_core::attestation::Provenance;
 use kvmesh_core::key::BlockKey;
 use kvmesh_engine::StateCopy;
 
-/// Snapshots are brief, but these blocks stay. A third of the snapshots' memory keeps an idle box with
-/// SmolLM2-135M under 400 MB.
-pub const SNAPSHOT_TOKENS_PER_DECODED_TOKEN: usize = 3;
+/// Snapshots are brief, but these blocks stay. Half of the snapshots' memory keeps an idle 512 MB box
+/// with SmolLM2-135M under 400 MB.
+pub const SNAPSHOT_TOKENS_PER_DECODED_TOKEN: usize = 2;
 
 #[derive(Clone)]
 pub struct DecodedBlock {

@@ -130,15 +130,21 @@ fn next_turn_is_prepared_before_the_long_requests_that_follow_a_streamed_answer(
 
 #[test]
 fn recurring_prefix_is_not_decoded_again_after_another_prompt() {
-    for keeps_decoded_blocks in [true, false] {
+    // A box with 512 MB and SmolLM2-135M has 2,730 snapshot tokens.
+    for (keeps_decoded_blocks, max_snapshot_tokens, is_fast) in [
+        (true, 2730, true),
+        (true, 1024, false),
+        (false, 2730, false),
+    ] {
         run_simulation(async move {
-            let settings = Settings {
+            let mut settings = Settings {
                 policy: Policy {
                     keeps_decoded_blocks,
                     ..Policy::DEFAULT
                 },
                 ..Settings::with_realistic_engine()
             };
+            settings.engine.profile.max_snapshot_tokens = max_snapshot_tokens;
             let mesh = TestMesh::start(1, settings).await;
             // Its import takes 1.2 s.
             let request = create_request(&create_text("device", 1200), 0);
@@ -148,7 +154,7 @@ fn recurring_prefix_is_not_decoded_again_after_another_prompt() {
             mesh.ask(0, create_request(&create_text("other", 600), 0))
                 .await;
             let answer = mesh.ask(0, request).await;
-            assert_eq!(answer.ttft_s < 0.5, keeps_decoded_blocks, "{answer:?}");
+            assert_eq!(answer.ttft_s < 0.5, is_fast, "{answer:?}");
         });
     }
 }
