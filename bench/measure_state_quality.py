@@ -5,7 +5,7 @@ First run: cargo build --release --example compare_state_formats
 
 KL and top-1 agreement cover the tokens of the expected answers. A fact is recalled if greedy
 decoding gives exactly its tokens. The change of recall is paired, and has a 95 % confidence interval.
-Choose settings with --tuning-set, and report the held-out set.
+Choose settings with --text-set tuning, and report the other sets.
 """
 
 import argparse
@@ -20,7 +20,7 @@ from statistics import mean
 from typing import Any
 
 from harness.lab_mesh import BINARY_DIRECTORY, MODEL_PATH
-from harness.quality_cases import Case, create_cases
+from harness.quality_cases import TEXT_SETS, Case, create_cases
 
 HEADINGS = ["Texts", "Prefix tokens", "Bytes per token", "KL", "Highest KL", "Top-1 (%)", "Facts", "Recall, f16 (%)"]
 HEADINGS += ["Change (points)"]
@@ -70,7 +70,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--model", type=Path, default=MODEL_PATH)
     parser.add_argument("--state-format", default="coded")
-    parser.add_argument("--tuning-set", action="store_true")
+    parser.add_argument("--text-set", choices=TEXT_SETS, default="held-out")
     parser.add_argument("--recall-cases", type=int, default=10, help="of facts and of tools, per prefix length")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--binary", type=Path, default=BINARY_DIRECTORY / "examples/compare_state_formats")
@@ -80,7 +80,7 @@ def main() -> None:
         request = {"model_path": str(arguments.model), "state_format": arguments.state_format, **asdict(case)}
         return dict(json.loads(subprocess.check_output([arguments.binary], input=json.dumps(request).encode())))
 
-    cases = create_cases(not arguments.tuning_set, arguments.recall_cases)
+    cases = create_cases(arguments.text_set, arguments.recall_cases)
     with ThreadPoolExecutor(arguments.jobs) as executor:
         results = list(zip(cases, executor.map(run_case, cases), strict=True))
     print(format_table(results, "name"), format_table(results, "category"), sep="\n\n")

@@ -17,7 +17,7 @@ def main() -> None:
     parser.add_argument(
         "--divergence",
         type=float,
-        default=0.0024,
+        default=0.0016,
         help="the estimated KL that rounding may add; half of it costs about 20 %% more bytes (default: %(default)s)",
     )
     # Off by default, because state is larger at lower quality. It suits a model whose matrices would

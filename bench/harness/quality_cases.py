@@ -35,6 +35,22 @@ HELD_OUT_TEXTS = [
     ("non-Latin", 0.8, f"{GNUPG}.ja.txt"),
     *(("non-Latin", 0.8, f"{TUTOR}.{language}.utf-8") for language in ("ko", "zh_tw")),
 ]
+# The calibration tool's defaults were changed after the results on HELD_OUT_TEXTS, but before any on these.
+CONFIRMATION_TEXTS = [
+    ("English", 4.2, f"{LICENSES}/GPL-3"),
+    ("English", 3.3, f"{VIM}/doc/usr_30.txt"),
+    ("English", 4.2, f"{LICENSES}/LGPL-2.1"),
+    ("English", 3.3, "/usr/share/perl/5.36.0/Test/Tutorial.pod"),
+    ("other Latin", 2.0, f"{TUTOR}.hr.utf-8"),
+    ("non-Latin", 1.5, f"{TUTOR}.ru.utf-8"),
+    ("non-Latin", 0.8, f"{TUTOR}.ja.utf-8"),
+]
+# The texts, and the seed of the facts and tools.
+TEXT_SETS = {
+    "tuning": (TUNING_TEXTS, "held out: False"),
+    "held-out": (HELD_OUT_TEXTS, "held out: True"),
+    "confirmation": (CONFIRMATION_TEXTS, "confirmation"),
+}
 RECALL_PREFIX_TOKEN_COUNTS = [1200, 4000]
 TEXT_PREFIX_TOKEN_COUNTS = range(1200, 4801, 600)
 ANSWER_TOKENS = 160
@@ -133,10 +149,10 @@ def create_tool_case(rng: random.Random, token_count: int) -> Case:
     return Case("tools", f"tools, {token_count} tokens", [Section(prefix, questions)], tests_recall=True)
 
 
-def create_cases(is_held_out: bool, recall_case_count: int) -> list[Case]:
+def create_cases(text_set: str, recall_case_count: int) -> list[Case]:
     """`recall_case_count` applies to facts and to tools, at each prefix length."""
-    rng = random.Random(f"held out: {is_held_out}")
-    texts = HELD_OUT_TEXTS if is_held_out else TUNING_TEXTS
+    texts, seed = TEXT_SETS[text_set]
+    rng = random.Random(seed)
     filler_text = "".join(read_text(path) for *_, path in texts[:2])
     cases = [create_text_case(*text) for text in texts]
     for _ in range(recall_case_count):

@@ -1,8 +1,9 @@
-"""Records a model's state on text that it generates, and the output's sensitivity to that state."""
+"""Records a model's state on lists and on text that it generates, and the output's sensitivity to that state."""
 
 import random
 from dataclasses import dataclass
 from pathlib import Path
+from string import Template
 from typing import Any
 
 import torch
@@ -45,6 +46,21 @@ TEXT_STARTS = [
     "#include <stdio.h>\n\nstatic int",
     "Terms and conditions\n\n1.",
 ]
+# To tell similar entries apart, attention uses directions of the keys that prose hardly needs.
+ENTRY_FORMATS = [
+    '{"type": "function", "function": {"name": "${verb}_$noun", "description": "Use it to $verb $noun $number.", '
+    '"parameters": {"type": "object", "properties": {"$adjective": {"type": "boolean"}}}}}',
+    '{"name": "${verb}_${adjective}_$noun", "description": "The code to $verb the $adjective $noun is $number."}',
+    "- name: $adjective $noun\n  action: $verb\n  value: $number",
+    "| $adjective $noun | $verb | $number |",
+    "To $verb the $adjective $noun, call extension $number.",
+    "def ${verb}_$noun(is_$adjective: bool, limit: int = $number) -> None: ...",
+]
+ENTRY_WORDS = {
+    "verb": ["cancel", "create", "find", "print", "send", "update"],
+    "adjective": ["annual", "foreign", "new", "open", "private", "urgent"],
+    "noun": ["booking", "contract", "invoice", "message", "order", "report", "ticket"],
+}
 
 
 @dataclass
@@ -85,6 +101,15 @@ def generate_sequences(model: Any, tokenizer: Any) -> list[Tensor]:
     return [row[start : start + SEQUENCE_TOKENS] for row, start in zip(sequences, padding_lengths, strict=True)]
 
 
+def create_list_sequence(tokenizer: Any, entry_format: str) -> Tensor:
+    tokens: list[int] = []
+    while len(tokens) < SEQUENCE_TOKENS:
+        words = {name: random.choice(choices) for name, choices in ENTRY_WORDS.items()}
+        entry = Template(entry_format).substitute(words, number=random.randrange(100_000))
+        tokens += tokenizer.encode(entry + "\n", add_special_tokens=not tokens)
+    return torch.tensor(tokens[:SEQUENCE_TOKENS])
+
+
 def draw_positions(token_count: int, max_position: int) -> Tensor:
     """Return positions with random gaps. RoPE makes a key's sensitivity depend on the query's distance."""
     steps = torch.ones(token_count, dtype=torch.long)
@@ -104,6 +129,7 @@ def join_channels(projections: list[Tensor], head_size: int) -> Tensor:
 def collect_statistics(model_path: Path) -> Statistics:
     model, tokenizer = load_model(model_path)
     sequences = generate_sequences(model, tokenizer)
+    sequences += [create_list_sequence(tokenizer, entry_format) for entry_format in ENTRY_FORMATS]
     projections: list[Tensor] = []
     for layer in model.model.layers:
         for module in (layer.self_attn.k_proj, layer.self_attn.v_proj):
