@@ -59,6 +59,36 @@ The margin is small, and one pinned run exceeds 8 %. Within one process, where t
 5.6 % of the CPU samples of the rest of a prefill (three runs per model). The committed profile is a run with
 4 threads before the smaller tables: 6.2 % and 3.75 %.
 
+## The encoder's roofline
+
+For SmolLM2-135M with one thread, per token, by CPU samples of a run whose `f16` prefill took 5.3 ms:
+
+| Step | Roofline (µs) | Measured (µs) |
+| --- | --- | --- |
+| Inner loops of the predictor and the analysis | 104 | 141 |
+| Synthesis | 27 | 32 |
+| Entropy encoding | 13, a guess | 61, nearly half of it at a 64-bit division |
+| Conversions and element-wise steps | | 42 |
+
+That is 5.2 % of the prefill, against a roofline of 2.7 %. The products run at three quarters of their limit. We changed nothing:
+
+| Option, not built | Expected result |
+| --- | --- |
+| Our own ANS encoder, with reciprocals | 0.6 points less, but constriction would remain only in a test |
+| Winograd's inner product | Half the multiplications, but as many vector instructions |
+| Keeping the encoder's buffers between batches | About 0.25 points less in page faults, for 3 MB |
+
+The same code, measured again on four reserved vCPUs of a machine at a load average of 22 to 44:
+
+| Relative to an `f16` prefill, each run | Added prefill time (%) | Import (%) |
+| --- | --- | --- |
+| 135M, 1 thread, pinned. The first run had 3 rounds, the others 11; the second shared its core for a while | 2.2, 7.3, 7.8, 5.9 | 3.73, 4.12, 4.11, 3.72 |
+| 135M, 4 threads | 9.5, 6.8 | 3.62, 3.43 |
+| 360M, 4 threads | 7.1 | 3.66 |
+
+**The median of all runs is about 7 %, but single runs still exceed 8 % for a prefill and 4 % for an import.** SmolLM2-360M has the finer calibration here.
+We did not find out why wall time shows about 2 points more than the codec's own samples.
+
 ## A new box
 
 `bench/machines_new_box.py` on three machines: three holders, and a new box whose link is capped at 8 Mbps with 4 ms of delay.

@@ -62,3 +62,10 @@ All 600 boxes with a third of the memory, on seeds that were not tuned on, p50 /
 
 What is left of `voice` is the import of 4,000 to 5,000 tokens, of which the tier holds 1,280. In the small runs, the slowest
 `chat` prompts were still unprepared: a prompt that missed a template was waiting, or the turn came too soon.
+
+## A box with 512 MB
+
+The snapshots of such a box later [shrank to 60 MiB](memory.md), and its tier with them, to 910 tokens. That is less than a house text, while
+simulations with the profile still had 1,365. A profile now records `max_snapshot_tokens` of a 512 MB box, and the tier has half of that: the 30 MiB chosen above.
+The test of a recurring 1,200-token prefix fails with a third. Snapshots still replace decoded blocks, so the worst case has the same bound; we did not
+measure it again. The highest RSS of 100 real boxes in a peak was 400 MB. The stand-in's context remains 8,192 tokens, because workloads have prompts over 4,096.

@@ -22,7 +22,7 @@ fingerprint does not depend on the context length, so both kinds share state, an
 
 A snapshot replaces decoded blocks, so the last stage should add nothing. It added 59 MB, because glibc raises its `mmap`
 threshold to the largest freed allocation, and then kept the freed copies in its heap. The stages do not fill the tables of a large mesh, or the fetches of
-several waiting prompts. The stand-in keeps 4,096 snapshot tokens, as a box with 1 GB does; one with 512 MB now has 2,730.
+several waiting prompts. A box with 1 GB has 4,096 snapshot tokens, as the plain stand-in does. One with 512 MB has 2,730, as the profiles do.
 
 Where the memory goes with 8,192 tokens, from the process's mappings and the buffers' limits:
 

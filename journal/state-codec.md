@@ -82,7 +82,7 @@ SmolLM2-360M, calibrated with `--divergence 0.0024`:
 Every category meets the aims, and the intervals of all facts and all tools exclude a loss of 2 points. **With SmolLM2-360M, one English text (a
 license) and the long tool lists have a KL of 0.0111.**
 We then made that calibration's step 16 % finer by rescaling its file, which approximates `--divergence 0.0017`. English took 5,290 to 5,446 bytes, and the license's KL
-fell to 0.0084. Ten long tool lists went from 0.0107 to 0.0100, within their noise. The default stays, because the tool itself was not run with that value.
+fell to 0.0084. Ten long tool lists went from 0.0107 to 0.0100, within their noise. [The tool has since changed](#a-finer-calibration-for-other-models).
 
 **The first measurement was too small to decide.** It had 320 answer tokens per text, and found a KL of 0.0115 for Dutch with SmolLM2-135M, and a loss of 3
 of 48 tool IDs with SmolLM2-360M. With seven answers instead of two, Dutch has 0.0094, the highest of 12 tuning texts; `q8_0` state has 0.0044 on it. About
@@ -96,6 +96,26 @@ We left the format and the built-in calibration unchanged, because a change give
 | A finer step, up to 3,000 bytes | By the rule that half the distortion costs 20 % more bytes, 14 % less distortion, and 7 % less KL |
 | A step per token and layer, from a linear function of the row | 38 % less second-order distortion at the same mean log step, or about 13 % fewer bytes. Fitted on 36 calibration sequences and evaluated on 12, not in llama.cpp. It needs 46 KB of weights and no new matrices, so it is the best candidate for a next format |
 | A calibration with more languages | A second file of 14 MB in the binary. Not tried |
+
+## A finer calibration for other models
+
+A finer step alone had fixed the license but hardly the tool lists, so we suspected the calibration text, which had no list of nearly equal
+entries. The tool now adds six such lists to its 48 generated sequences, and `--divergence` is 0.0016. That is the finest step whose size,
+predicted from the metric's determinant, was under 5,350 bytes. Both were fixed before any quality run, and their gains were not measured separately.
+The built-in calibration stays that of 0.5.0's tool, with 0.0024.
+
+SmolLM2-360M on `--text-set confirmation`, which had never been run. These are all cases that had finished when we stopped the run, in an order fixed beforehand:
+
+| Texts | Prefix tokens | Bytes per token | KL | Highest KL | Top-1 (%) | Facts | Recall, f16 (%) | Change (points) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| tools | up to 3,438 | 4,357 | 0.0080 |  | 95.6 | 280 | 35.0 | +1.4 ± 2.1 |
+| English | up to 4,509 | 5,287 | 0.0059 | 0.0072 | 96.4 |  |  |  |
+| other Latin | up to 4,113 | 5,551 | 0.0072 | 0.0072 | 95.5 |  |  |  |
+| non-Latin | up to 4,969 | 5,404 | 0.0049 | 0.0055 | 97.7 |  |  |  |
+
+The license that had 0.0111 now has 0.0085, at 5,421 bytes. Single long tool lists range from 0.0058 to 0.0099.
+The tool lists have a new seed but the old generator, and one of the six calibration lists has their JSON schema, with other words. They are thus
+less independent than the texts. The sample is too small to bound recall within 2 points; that bound is from the coarser calibration.
 
 ## Speed
 
@@ -152,7 +172,20 @@ With `kvmesh-lab run --model`, the lab's checker judges every promise. Shortly b
 | Simulation with the profile | 2.02 / 29.1 | 214,396 / 26,282 / 48,971 | 0 |
 | Processes, at raised priority and a load average of 45 to 113 on 32 vCPUs | 2.67 / 35.6 | 212,724 / 29,408 / 50,339 | 0 |
 
-**The processes are 32 and 22 % slower, which misses the aim of 15 %.** They computed only 3 % more tokens, and need about 20 cores, so we suspect
-a lack of CPU time; there was no run on a quiet machine. An earlier attempt ended without a result when the disk was full.
+**The processes are 32 and 22 % slower, which misses the aim of 15 %.** They computed only 3 % more tokens, and need about 20 cores, so we suspected
+a lack of CPU time. An earlier attempt ended without a result when the disk was full.
+
+We then ran the same workload once on a VM with 32 vCPUs that ran nothing else:
+
+| 100 boxes, 221 prompts | TTFT p50 / p95 / p99 (s) | Local / fetched / computed tokens | Violations |
+| --- | --- | --- | --- |
+| Simulation with the profile | 2.02 / 29.11 / 43.65 | 212,840 / 27,615 / 49,194 | 0 |
+| Processes, at a load average of 18 to 33 | 2.08 / 29.34 / 44.57 | 217,632 / 24,629 / 50,210 | 0 |
+
+**They agree within 3 % at p50 and 1 % at p95.** Before this run we corrected [the size of the decoded tier](decoded-blocks.md#a-box-with-512-mb), and expected that
+to explain most of the gap. It does not: with the processes' earlier 910 tokens, the simulation has 2.01 / 29.48. That leaves CPU time as the cause.
+
+Three differences remain. The real chat template and tokenizer add 13 tokens to a prompt, some of them cached. The stand-in charges 0.1 s for the first token,
+which a real model samples from the prefill's logits, so the two partly cancel. And a real model's generation is not slowed down.
 
 [The default context](memory.md) and [ARM's dot-product kernels](arm-kernels.md) have their own entries.
