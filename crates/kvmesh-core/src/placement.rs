@@ -9,8 +9,9 @@ pub const WAIT_COST_EXPONENT: i32 = 5;
 const ELECTION_SIZE: f64 = 20.0;
 /// A holder among this many nearest neighbors is about as fast as the nearest.
 const MIN_ELECTION_SIZE: usize = 6;
-/// Neighbors are modeled in groups of this many, by link rate.
-const GROUP_SIZE: usize = 8;
+/// A box plans for this many nearest neighbors. The others mostly have nearer holders that it cannot
+/// see. See journal/local-valuation.md.
+const NEAR_NEIGHBOR_COUNT: usize = 8;
 
 /// Convex, so that one long wait outweighs several short ones, and without a scale of its own.
 pub fn compute_wait_cost(wait_s: f64) -> f64 {
@@ -32,11 +33,13 @@ pub fn is_elected(
         .all(|id| own_rank < compute_rank(template_id, &id))
 }
 
-/// The shares of this box's prompts, and of each neighbor's, that use a template.
+/// The shares of prompts that use a template.
 #[derive(Clone, Copy, Debug)]
 pub struct TemplateDemand {
-    pub own_share: f64,
-    pub neighbor_share: f64,
+    /// Of any box's prompts.
+    pub mesh_share: f64,
+    /// Of this box's prompts, beyond `mesh_share`.
+    pub preference_share: f64,
 }
 
 /// Where one block of a template is available.
@@ -55,8 +58,9 @@ pub struct BlockSupply {
 #[derive(Clone, Debug)]
 pub struct Neighborhood {
     prefill_tokens_per_s: f64,
-    /// The size and the mean fetch rate of each group of neighbors.
-    groups: Vec<(f64, f64)>,
+    /// The number and the mean fetch rate of the near neighbors.
+    near_count: f64,
+    near_tokens_per_s: f64,
     /// The fetch rate from a typical member, which a rendezvous box can name.
     distant_tokens_per_s: f64,
 }
@@ -68,17 +72,12 @@ impl Neighborhood {
         link_tokens_per_s: &[f64],
         distant_tokens_per_s: f64,
     ) -> Self {
-        let groups = (link_tokens_per_s.chunks(GROUP_SIZE))
-            .map(|rates| {
-                (
-                    rates.len() as f64,
-                    rates.iter().sum::<f64>() / rates.len() as f64,
-                )
-            })
-            .collect();
+        let near_rates = link_tokens_per_s.iter().take(NEAR_NEIGHBOR_COUNT);
+        let near_count = near_rates.len() as f64;
         Self {
             prefill_tokens_per_s,
-            groups,
+            near_count,
+            near_tokens_per_s: near_rates.sum::<f64>() / near_count.max(1.0),
             distant_tokens_per_s,
         }
     }
@@ -141,12 +140,19 @@ impl Neighborhood {
         }
         let get_rate =
             |block: &BlockSupply| block.neighbor_tokens_per_s.max(self.distant_tokens_per_s);
-        let neighbor_count: f64 = self.groups.iter().map(|(size, _)| size).sum();
-        (demand.own_share + demand.neighbor_share * neighbor_count)
-            * compute_wait_cost(self.estimate_wait_s(blocks, get_rate))
+        let (own_weight, near_weight) = self.compute_weights(demand);
+        (own_weight + near_weight) * compute_wait_cost(self.estimate_wait_s(blocks, get_rate))
     }
 
-    /// The expected cost if this box and each neighbor get one prompt.
+    /// The weights of this box's wait and of a near neighbor's. Only the first wait is known, and the
+    /// second is a guess from the same holders, so this box counts as much as all those neighbors.
+    fn compute_weights(&self, demand: TemplateDemand) -> (f64, f64) {
+        (
+            demand.mesh_share * self.near_count.max(1.0) + demand.preference_share,
+            demand.mesh_share * self.near_count,
+        )
+    }
+
     fn estimate_cost(&self, blocks: &[BlockSupply], demand: TemplateDemand) -> f64 {
         let estimate_cost_at = |local_tokens_per_s: f64| {
             let get_rate = |block: &BlockSupply| {
@@ -159,12 +165,9 @@ impl Neighborhood {
             };
             compute_wait_cost(self.estimate_wait_s(blocks, get_rate))
         };
-        let neighbor_costs = self
-            .groups
-            .iter()
-            .map(|(size, rate)| size * estimate_cost_at(*rate));
-        demand.own_share * estimate_cost_at(f64::INFINITY)
-            + demand.neighbor_share * neighbor_costs.sum::<f64>()
+        let (own_weight, near_weight) = self.compute_weights(demand);
+        own_weight * estimate_cost_at(f64::INFINITY)
+            + near_weight * estimate_cost_at(self.near_tokens_per_s)
     }
 
     /// The time until computing from the front meets fetching from the back, plus the time for the
@@ -206,8 +209,8 @@ mod tests {
     use crate::identity::PublicKey;
 
     const DEMAND: TemplateDemand = TemplateDemand {
-        own_share: 1.0,
-        neighbor_share: 1.0,
+        mesh_share: 1.0,
+        preference_share: 0.0,
     };
 
     fn create_blocks(rates: &[f64]) -> Vec<BlockSupply> {
@@ -294,6 +297,16 @@ mod tests {
             let saving: f64 = values.iter().map(|(_, value)| 256.0 * value).sum();
             assert!(saving <= max_saving * (1.0 + 1e-9), "saving is {saving}, max_saving is {max_saving}");
         }
+    }
+
+    #[test]
+    fn distant_neighbors_do_not_change_the_cost() {
+        let blocks = create_blocks(&[0.0, 80.0, 80.0]);
+        let estimate_cost =
+            |rates: &[f64]| Neighborhood::new(43.0, rates, 15.0).estimate_cost(&blocks, DEMAND);
+        let rates = [[150.0; 8], [60.0; 8]].concat();
+        assert_eq!(estimate_cost(&rates), estimate_cost(&rates[..8]));
+        assert!(estimate_cost(&rates[..8]) > estimate_cost(&rates[..4]));
     }
 
     #[test]

@@ -115,15 +115,13 @@ impl<'a> Valuation<'a> {
         };
         let supply: Vec<_> = blocks.iter().map(create_supply).collect();
         let use_count = f64::from(template.use_count) + PRIOR_USE_COUNT;
-        let neighbor_share = use_count / self.total_use_count;
         let demand = TemplateDemand {
-            own_share: neighbor_share
-                + self
-                    .valuator
-                    .cache
-                    .lock_usage()
-                    .estimate_preference(last_key_hash),
-            neighbor_share,
+            mesh_share: use_count / self.total_use_count,
+            preference_share: self
+                .valuator
+                .cache
+                .lock_usage()
+                .estimate_preference(last_key_hash),
         };
         if min_saving > 0.0 && self.neighborhood.compute_max_saving(&supply, demand) < min_saving {
             return Vec::new();
