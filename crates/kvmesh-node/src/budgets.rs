@@ -34,6 +34,16 @@ pub struct Spending {
     writes: DailyTotal,
 }
 
+impl Spending {
+    /// 0 until half of the engine time or of the flash writes for copies is spent, and 1 once all is.
+    fn compute_scarcity(&self, now_s: f64) -> f64 {
+        let compute_share =
+            self.compute.get_debt(REPLICA_COMPUTE_LIMIT, now_s) / REPLICA_COMPUTE_LIMIT.burst;
+        let write_share = self.writes.sum_amounts(now_s) / MAX_DAILY_REPLICA_BYTES;
+        (2.0 * compute_share.max(write_share) - 1.0).clamp(0.0, 1.0)
+    }
+}
+
 #[derive(new)]
 pub struct BackgroundBudgets {
     env: Arc<Environment>,
@@ -52,8 +62,13 @@ impl BackgroundBudgets {
     }
 
     pub fn has_replica_budget(&self) -> bool {
-        let written_bytes = (self.spending.lock().writes).sum_amounts(self.env.get_uptime_s());
-        self.has_compute_budget(REPLICA_COMPUTE_LIMIT) && written_bytes < MAX_DAILY_REPLICA_BYTES
+        self.get_scarcity() < 1.0
+    }
+
+    pub fn get_scarcity(&self) -> f64 {
+        self.spending
+            .lock()
+            .compute_scarcity(self.env.get_uptime_s())
     }
 
     pub fn has_trending_budget(&self) -> bool {
@@ -71,4 +86,20 @@ impl BackgroundBudgets {
     pub fn get_spending(&self) -> Spending {
         self.spending.lock().clone()
     }
+}
+
+#[test]
+fn scarcity_follows_the_scarcer_budget_and_ends_with_time() {
+    let mut spending = Spending::default();
+    spending
+        .writes
+        .add_amount(0.4 * MAX_DAILY_REPLICA_BYTES, 0.0);
+    assert_eq!(spending.compute_scarcity(0.0), 0.0);
+    spending
+        .compute
+        .spend(COMPUTE_LIMIT, 0.75 * REPLICA_COMPUTE_LIMIT.burst, 0.0);
+    assert_eq!(spending.compute_scarcity(0.0), 0.5);
+    spending.writes.add_amount(MAX_DAILY_REPLICA_BYTES, 0.0);
+    assert_eq!(spending.compute_scarcity(0.0), 1.0);
+    assert_eq!(spending.compute_scarcity(86_400.0), 0.0);
 }

@@ -104,7 +104,7 @@ struct Planner {
     price: f64,
     review_time: Instant,
     /// What the last review depended on.
-    reviewed_state: Option<(u64, u64, usize, bool)>,
+    reviewed_state: Option<(u64, u64, usize, u8)>,
 }
 
 impl Replicator {
@@ -259,7 +259,7 @@ impl Planner {
                 .map(|peers| peers.summaries.get_change_count())
                 .sum(),
             replicator.env.list_neighbor_rates().len(),
-            replicator.budgets.has_replica_budget(),
+            (replicator.budgets.get_scarcity() * 16.0) as u8,
         );
         if self.reviewed_state.replace(state) == Some(state)
             || !replicator.budgets.has_replica_budget()
@@ -302,13 +302,17 @@ impl Planner {
             (2 * BLOCK_TOKENS * replicator.env.model_info.state_bytes_per_token) as u64;
         let needed_bytes = (replicator.env.store.get_used_bytes() + staged_bytes + copy_bytes)
             .saturating_sub(replicator.cache.budget_bytes());
+        // As the budgets run out, a copy must be more valuable than a growing share of the stored
+        // blocks. That leaves budget for new templates. See journal/local-valuation.md.
+        let surplus_bytes =
+            replicator.budgets.get_scarcity() * replicator.env.store.get_used_bytes() as f64;
         self.price = match needed_bytes {
             0 => 0.0,
             _ => {
                 COPY_FACTOR
                     * compute_price(
                         &replicator.evictor.rank_blocks(&staged_blocks),
-                        needed_bytes,
+                        needed_bytes + surplus_bytes as u64,
                     )
             }
         };
