@@ -21,8 +21,6 @@ use crate::policy::FetchMode;
 
 /// A template is known only once it was used, and its count is advertised in steps.
 const PRIOR_USE_COUNT: f64 = 1.0;
-/// The uses that depend on the advertiser's copy. A template with more uses has more nearby copies.
-const ADVERTISER_RESERVE_USE_COUNT: f64 = 0.5;
 /// The share of a rare template's later uses that depend on its only user's copy.
 const RESERVE_FACTOR: f64 = 0.2;
 /// Blocks that were used only once keep their value up to this share of the budget, newest first.
@@ -210,18 +208,18 @@ impl<'a> Valuation<'a> {
             .get(&template.version);
         let is_advertiser =
             current.is_some_and(|(signer, _)| signer == self.valuator.env.local_id());
-        let use_count = f64::from(template.use_count) + PRIOR_USE_COUNT;
-        let dependent_use_count = match (is_advertiser, is_used) {
-            (true, _) => ADVERTISER_RESERVE_USE_COUNT,
-            // The other users' copies serve most of a higher demand.
-            (false, true) => RESERVE_FACTOR / use_count,
+        let factor = match (is_advertiser, is_used) {
+            (true, _) => 1.0,
+            (false, true) => RESERVE_FACTOR,
             (false, false) => return 0.0,
         };
         let front_tokens = 2.0 * BLOCK_TOKENS as f64;
         let saving = compute_wait_cost(front_tokens / self.valuator.env.get_prefill_tokens_per_s())
             / front_tokens;
-        self.valuator.env.count_members() as f64 * dependent_use_count / self.total_use_count
-            * saving
+        // The demand grows with the count, but the other users' copies serve most of it.
+        let use_count = f64::from(template.use_count) + PRIOR_USE_COUNT;
+        let share = self.valuator.env.count_members() as f64 / self.total_use_count / use_count;
+        factor * share * saving
     }
 
     /// The value per token of blocks that no other box can supply.
