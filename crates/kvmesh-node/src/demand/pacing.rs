@@ -8,7 +8,7 @@ use kvmesh_core::budget::{Budget, BudgetLimit};
 use kvmesh_net::transport::Service;
 use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::environment::Environment;
 
@@ -118,28 +118,11 @@ impl Pacer {
         let max_jitter = interval.mul_f64(MAX_JITTER_INTERVALS).min(idle_time);
         let jitter = max_jitter.mul_f64(self.env.lock_rng().random());
         let deadline = Instant::now() + interval.mul_f64(MAX_WAIT_INTERVALS);
-        let _ = timeout(jitter, self.wait_for_delta_gap()).await;
+        sleep(jitter).await;
         // The debt may grow meanwhile.
         loop {
             sleep(self.get_packet_debt()).await;
             if self.get_packet_debt().as_millis() == 0 || Instant::now() >= deadline {
-                return;
-            }
-        }
-    }
-
-    /// Returns once the neighbors have sent no delta for longer than they would if all had one to send.
-    async fn wait_for_delta_gap(&self) {
-        let Some(peers) = &self.env.peers else {
-            return;
-        };
-        let box_count = 1.0 + peers.neighbors.get_neighbors().len() as f64;
-        let mean_gap = (self.get_delta_interval()).mul_f64(MAX_JITTER_INTERVALS / box_count);
-        loop {
-            let change_count = peers.summaries.get_change_count();
-            let gap = mean_gap.mul_f64(self.env.lock_rng().random_range(1.0..3.0));
-            sleep(gap).await;
-            if peers.summaries.get_change_count() == change_count {
                 return;
             }
         }
