@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::peers::PeerTable;
+use crate::push::MIN_GOSSIP_MEMBER_COUNT;
 
 /// Besides the successor. The members with the shortest round trips replace missing nearby peers.
 pub const NEARBY_LINK_COUNT: usize = 3;
@@ -34,6 +35,8 @@ const MAX_GOSSIPED_ID_COUNT: usize = 16;
 const BURST_RECORD_COUNT: usize = 3;
 /// Distant links also fail because a relay is congested, and their retries then keep it so.
 const DISTANT_RETRY_FACTOR: u32 = 3;
+/// After a power cut, the first syncs with all successors then cost the relays 10 requests a second.
+const SUCCESSOR_SYNC_PERIOD_PER_MEMBER: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum SelectionReason {
@@ -253,7 +256,15 @@ impl LinkTable {
         for (peer, reason) in selection {
             let link = self.links.entry(peer).or_insert_with(Link::new);
             if link.selection_reason.replace(reason).is_none() {
-                advance_deadline(&mut link.sync_deadline, Instant::now());
+                let mut delay = Duration::ZERO;
+                if reason == SelectionReason::Successor
+                    && nearby_count == NEARBY_LINK_COUNT
+                    && members.len() >= MIN_GOSSIP_MEMBER_COUNT
+                {
+                    delay = (SUCCESSOR_SYNC_PERIOD_PER_MEMBER * members.len() as u32)
+                        .mul_f64(rng.random());
+                }
+                advance_deadline(&mut link.sync_deadline, Instant::now() + delay);
             }
         }
         deselected

@@ -24,7 +24,7 @@ const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
 const MEMBERSHIP_PUSH_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
 /// That delay doubles up to this value, because a small mesh can afford to wait for larger batches.
 const MAX_DOUBLED_PUSH_DELAY: Duration = Duration::from_secs(2);
-/// Membership records wait this much longer on a distant link, where they cost several hops.
+/// Membership records wait this much longer on the slower links of a box without neighbors.
 const DISTANT_DELAY_FACTOR: u32 = 4;
 /// A member's new fingerprint waits this much longer, so that the boxes of one upgrade share pushes.
 const UPDATE_DELAY_FACTOR: u32 = 2;
@@ -38,7 +38,8 @@ const DISTANT_PUSH_PERIOD_PER_MEMBER: Duration = Duration::from_millis(30);
 const MIN_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(4);
 const MAX_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(20);
 /// Within this time of a reliable push, the period on a distant link is longer, so that a stream of
-/// immediate records costs the relays 10 pushes a second in a mesh of any size.
+/// immediate records costs the relays 10 pushes a second in a mesh of any size. Membership records
+/// always have this period.
 const REPEATED_PUSH_WINDOW: Duration = Duration::from_secs(120);
 const REPEATED_PUSH_PERIOD_PER_MEMBER: Duration = Duration::from_millis(200);
 const BURST_WINDOW: Duration = Duration::from_secs(15);
@@ -110,6 +111,11 @@ impl LinkTable {
                 Urgency::Immediate => {
                     self.draw_distant_push_delay(&peer, record, member_count as u32, rng)
                 }
+                Urgency::Normal
+                    if record.header.key.topic == Topic::Membership && self.is_distant(&peer) =>
+                {
+                    draw_repeated_push_delay(&self.links[&peer], member_count as u32, rng)
+                }
                 Urgency::Normal if record.header.key.topic == Topic::Membership => {
                     let factor = if self.is_nearby(&peer) {
                         1
@@ -144,11 +150,7 @@ impl LinkTable {
         if !is_repeated || record.header.key.topic.is_revocation_topic() {
             return period.mul_f64(rng.random());
         }
-        // With a new draw for each record, the earliest would win, and the rate would grow again.
-        match link.push_deadline.map(|deadline| deadline - Instant::now()) {
-            Some(delay) if delay < REPEATED_PUSH_WINDOW => delay,
-            _ => (REPEATED_PUSH_PERIOD_PER_MEMBER * member_count).mul_f64(rng.random()),
-        }
+        draw_repeated_push_delay(link, member_count, rng)
     }
 
     pub fn queue_push(&mut self, peer: &NodeId, id: RecordId, delay: Duration) {
@@ -172,6 +174,14 @@ impl LinkTable {
         let stable_period = STABLE_LIST_DELAY_FACTOR * compute_membership_push_delay(member_count);
         self.last_growth_time
             .is_some_and(|time| time.elapsed() < stable_period)
+    }
+}
+
+fn draw_repeated_push_delay(link: &Link, member_count: u32, rng: &mut StdRng) -> Duration {
+    // With a new draw for each record, the earliest would win, and the rate would grow again.
+    match link.push_deadline.map(|deadline| deadline - Instant::now()) {
+        Some(delay) if delay < REPEATED_PUSH_WINDOW => delay,
+        _ => (REPEATED_PUSH_PERIOD_PER_MEMBER * member_count).mul_f64(rng.random()),
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod admission;
 mod buckets;
+mod closure;
 mod content;
 mod credentials;
 mod error;
@@ -24,6 +25,7 @@ mod view;
 
 pub use admission::{Admission, MAX_BOXES_PER_OPEN_INVITATION, is_invitation_full};
 pub use buckets::{BUCKET_COUNT, compare_buckets, is_in_buckets};
+pub use closure::ClosureCandidates;
 pub use content::{
     Content, Member, MemberRecord, MembershipBody, PublishedTemplate, TemplateRevision,
 };

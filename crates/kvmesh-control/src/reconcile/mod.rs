@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
@@ -28,6 +29,9 @@ pub use search::PeerSearch;
 
 /// Between two comparisons that the messages of one peer cause.
 const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(4);
+/// A box that restarts or searches contacts dozens of peers. About this many of them compare the
+/// revocations that they loaded from flash, which have long reached all connected boxes.
+const COMPARING_PEER_COUNT: f64 = 6.0;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Message {
@@ -59,6 +63,8 @@ pub struct Reconciler {
     dissemination: Dissemination,
     /// The peers that had the same revocations as this box at some time after the last one.
     acknowledged_peers: BTreeSet<NodeId>,
+    /// Whether this process has received a revocation.
+    has_new_revocation: bool,
     /// Of the recent comparisons that contacts caused.
     comparison_times: BTreeMap<NodeId, Instant>,
     transmits: VecDeque<Transmit>,
@@ -77,6 +83,7 @@ impl Reconciler {
             search: PeerSearch::new(now, member_count, rng),
             dissemination: Dissemination::default(),
             acknowledged_peers: BTreeSet::new(),
+            has_new_revocation: false,
             comparison_times: BTreeMap::new(),
             transmits: VecDeque::new(),
         }
@@ -104,6 +111,7 @@ impl Reconciler {
             }
             Message::Synced(peer) => self.search.record_sync(peer),
             Message::NewRevocation => {
+                self.has_new_revocation = true;
                 self.acknowledged_peers.clear();
                 self.dissemination.schedule(context);
             }
@@ -118,12 +126,18 @@ impl Reconciler {
         }
     }
 
-    fn handle_contact(&mut self, peer: NodeId, context: &Context) {
-        let is_needed = (context.records.has_revocations() && !self.has_acknowledged(&peer))
-            || (!self.gate.is_open_to(&peer, context.records) && !self.search.is_respondent(&peer));
+    fn handle_contact(&mut self, peer: NodeId, context: &mut Context) {
+        let may_lack_revocation =
+            context.records.has_revocations() && !self.has_acknowledged(&peer);
+        let needs_respondent =
+            !self.gate.is_open_to(&peer, context.records) && !self.search.is_respondent(&peer);
         (self.comparison_times).retain(|_, time| context.now < *time + MIN_COMPARISON_INTERVAL);
-        if is_needed && !self.comparison_times.contains_key(&peer) {
-            self.comparison_times.insert(peer, context.now);
+        if !(may_lack_revocation || needs_respondent) || self.comparison_times.contains_key(&peer) {
+            return;
+        }
+        self.comparison_times.insert(peer, context.now);
+        let probability = (COMPARING_PEER_COUNT / context.neighbors.len() as f64).min(1.0);
+        if needs_respondent || self.has_new_revocation || context.rng.random_bool(probability) {
             self.transmits.push_back(Transmit::CompareRevocations(peer));
         }
     }

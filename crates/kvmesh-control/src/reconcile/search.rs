@@ -26,6 +26,8 @@ const MAX_START_JITTER: Duration = Duration::from_millis(1500);
 const LINK_LOSS_DELAY: Duration = Duration::from_secs(3);
 /// When a joining box asks the box at its join address. A join that succeeds at once needs none.
 const JOIN_PEER_PERIOD: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(60);
+/// The requests of all joining boxes share the relays to the join address.
+const ROUNDS_PER_JOIN_PEER_REQUEST: u32 = 4;
 const SENDERS_PER_ROUND: usize = 2;
 /// Per peer. Across a one-way partition, the busiest senders do not hear this box.
 const SENDER_LIMIT: BudgetLimit = BudgetLimit {
@@ -232,6 +234,7 @@ impl PeerSearch {
     ) -> BTreeSet<NodeId> {
         let sampling = &mut run.sampling;
         let mut peers: BTreeSet<_> = (self.join_peer.iter())
+            .filter(|_| run.round_count.is_multiple_of(ROUNDS_PER_JOIN_PEER_REQUEST))
             .filter(|(_, time)| {
                 !self.has_respondent() && JOIN_PEER_PERIOD.contains(&(context.now - *time))
             })

@@ -21,6 +21,7 @@ fn get_id(index: u8) -> NodeId {
 struct TestBox {
     reconciler: Reconciler,
     records: RecordSet,
+    neighbors: Vec<NodeId>,
     rng: StdRng,
     now: Instant,
 }
@@ -60,6 +61,7 @@ impl TestBox {
         Self {
             reconciler,
             records,
+            neighbors: Vec::new(),
             rng,
             now,
         }
@@ -75,7 +77,7 @@ impl TestBox {
             local_id: get_id(0),
             records: &self.records,
             peers: &PeerTable::default(),
-            neighbors: &[],
+            neighbors: &self.neighbors,
             rng: &mut self.rng,
             is_congested: false,
             is_catching_up: false,
@@ -150,4 +152,21 @@ fn unanswered_dissemination_asks_every_member_and_ends() {
         (1..MEMBER_COUNT)
             .all(|index| transmits.contains(&Transmit::CompareRevocations(get_id(index))))
     );
+}
+
+#[test]
+fn recoveries_cause_sampled_comparisons_until_a_new_revocation_arrives() {
+    let mut test_box = TestBox::new();
+    test_box.open_gate();
+    test_box.neighbors = (1..MEMBER_COUNT).map(get_id).collect();
+    let count_comparisons = |test_box: &mut TestBox| -> usize {
+        let recover_peer = |_| {
+            test_box.now += MIN_COMPARISON_INTERVAL;
+            test_box.run_step(Some(Message::Recovered(get_id(5)))).len()
+        };
+        (0..100).map(recover_peer).sum()
+    };
+    assert!((15..50).contains(&count_comparisons(&mut test_box)));
+    test_box.run_step(Some(Message::NewRevocation));
+    assert_eq!(count_comparisons(&mut test_box), 100);
 }

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use kvmesh_control::protocol::{Announcement, MAX_CHUNK_BYTES, Request};
 use kvmesh_control::pull::PullGroup;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::MAX_RECORD_BYTES;
+use kvmesh_records::{ClosureCandidates, MAX_RECORD_BYTES};
 use tokio::time::Instant;
 
 use super::calls::RetryPolicy;
@@ -120,6 +120,17 @@ impl Mesh {
             };
             calls.push(async move { self.call_peer::<Bytes>(peer, &request, policy).await });
         }
+        let mut encoded = Vec::new();
+        let candidates = (calls.len() > 1)
+            .then(|| ClosureCandidates::find(&self.lock_state().records, group.size_bytes));
+        if let Some(candidates) = candidates.flatten() {
+            encoded.extend_from_slice(&calls.remove(0).await?);
+            let operator = self.operator_key();
+            if let Some(closure) = candidates.complete_record(&operator, group.ids[0], &encoded) {
+                self.lock_state().receive_records(peer, &closure.encoded);
+                return Some(());
+            }
+        }
         let window_size = if self.transport().is_congested() {
             1
         } else if is_nearby {
@@ -128,7 +139,6 @@ impl Mesh {
             DISTANT_WINDOW_SIZE
         };
         let mut responses = stream::iter(calls).buffered(window_size);
-        let mut encoded = Vec::new();
         while let Some(chunk) = responses.next().await {
             encoded.extend_from_slice(&chunk?);
             let state = self.lock_state();

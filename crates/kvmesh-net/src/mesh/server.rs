@@ -143,7 +143,7 @@ impl Mesh {
                     Message::Contact(peer)
                 });
                 drop(state);
-                self.offer_tree(peer);
+                self.offer_tree_if_nearby(peer);
                 encode_message(&CompareResponse {
                     observed_address,
                     bucket_digests,

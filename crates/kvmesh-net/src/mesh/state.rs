@@ -257,8 +257,15 @@ impl State {
             Content::Template(_) => self.notify_subscribers(MeshChange::PublishedTemplates),
             Content::TemplateHistory(_) | Content::NamedTemplate(_) => {}
             Content::Revocation(_) | Content::InvitationClosure(_) => {
-                self.link_table.record_revocation(&mut self.rng);
-                self.reconcile(Message::NewRevocation);
+                // A closure that expels no member has no deadline, and spreads like an edit.
+                let is_membership =
+                    |removed: &Arc<Record>| removed.header.key.topic == Topic::Membership;
+                if record.header.key.topic == Topic::Revocation
+                    || removed_records.iter().any(is_membership)
+                {
+                    self.link_table.record_revocation(&mut self.rng);
+                    self.reconcile(Message::NewRevocation);
+                }
                 for (peer, invitation) in self.unlisted_peers.clone() {
                     if !self.records.is_admitted(&peer, &invitation) {
                         self.remove_peer(peer);

@@ -31,26 +31,24 @@ impl Mesh {
     }
 
     async fn exchange_records(&self, peer: NodeId, policy: RetryPolicy) -> Option<()> {
-        let mut digests = self.compare_digests(peer, policy).await?;
+        let digests = self.compare_digests(peer, policy).await?;
         if digests.is_empty() {
             return Some(());
         }
-        self.offer_tree(peer);
+        self.offer_tree_if_nearby(peer);
         // One listing at a time: the first peer usually has all that the others would list.
-        let _guard = match self.inner.sync_lock.try_lock() {
-            Ok(guard) => Some(guard),
-            Err(_) => {
-                let guard = timeout(SYNC_LOCK_TIMEOUT, self.inner.sync_lock.lock())
-                    .await
-                    .ok();
-                digests = self.compare_digests(peer, RetryPolicy::NORMAL).await?;
-                guard
-            }
-        };
+        let _guard = timeout(SYNC_LOCK_TIMEOUT, self.inner.sync_lock.lock()).await;
         self.exchange_latest_records(peer, &digests).await?;
         match digests.get(BUCKET_COUNT) {
             Some(digest) => self.exchange_superseded_records(peer, *digest).await,
             None => Some(()),
+        }
+    }
+
+    /// A distant peer attaches to one of its own neighbors.
+    pub(super) fn offer_tree_if_nearby(&self, peer: NodeId) {
+        if !self.lock_state().link_table.is_distant(&peer) {
+            self.offer_tree(peer);
         }
     }
 

@@ -24,6 +24,9 @@ struct Discovery {
     attempted_minority_peers: BTreeSet<NodeId>,
     /// Peers that were measured again after a refusal.
     verified_peers: BTreeSet<NodeId>,
+    /// Whether a search has ended since the distant neighbors were last unlinked. The few peers
+    /// of a rare fingerprint are all distant, and stay.
+    has_new_measurements: bool,
 }
 
 pub async fn run_discovery(shared: Arc<Shared>) {
@@ -34,6 +37,7 @@ pub async fn run_discovery(shared: Arc<Shared>) {
         attempted_neighbors: BTreeSet::new(),
         attempted_minority_peers: BTreeSet::new(),
         verified_peers: BTreeSet::new(),
+        has_new_measurements: false,
     };
     loop {
         discovery.shared.state.lock().is_settled = false;
@@ -51,6 +55,7 @@ impl Discovery {
         let is_automatic = self.shared.config.uses_discovery();
         if is_automatic && self.search_schedule.is_search_due() {
             self.search_schedule.run_search(&mut self.prober).await;
+            self.has_new_measurements = self.search_schedule.list_minority_peers().is_none();
         } else if is_automatic && let Some(peer) = self.choose_unmeasured_minority_peer() {
             self.attempted_minority_peers.insert(peer);
             self.prober.measure_peer(peer, ANY_SAMPLE).await;
@@ -63,6 +68,8 @@ impl Discovery {
                 self.shared.propose_link(peer, is_isolated).await;
                 self.verify_refusal(peer).await;
             }
+        } else if std::mem::take(&mut self.has_new_measurements) {
+            self.shared.unlink_distant_neighbors();
         } else if let Some(neighbor) = self.choose_unmeasured_neighbor() {
             self.attempted_neighbors.insert(neighbor);
             let has_answered = self.prober.measure_goodput(neighbor).await;
@@ -97,7 +104,7 @@ impl Discovery {
         })
     }
 
-    /// One end of each pair measures, and tells the other.
+    /// One end of each pair measures, and tells the other. No block comes from another fingerprint.
     fn choose_unmeasured_neighbor(&self) -> Option<NodeId> {
         let local_id = self.shared.mesh.local_id();
         let config = &self.shared.config;
@@ -110,6 +117,7 @@ impl Discovery {
         let table = &self.shared.state.lock().saved.table;
         table.neighbors.iter().copied().find(|id| {
             table.peers[id].measurement.train_us.is_none()
+                && table.peers[id].has_same_fingerprint
                 && is_responsible(id)
                 && !self.attempted_neighbors.contains(id)
         })
@@ -122,7 +130,10 @@ impl Discovery {
         let Some(previous) = self.shared.get_measurement(&peer) else {
             return;
         };
-        if is_neighbor || !self.verified_peers.insert(peer) {
+        if is_neighbor
+            || !self.shared.has_same_fingerprint(&peer)
+            || !self.verified_peers.insert(peer)
+        {
             return;
         }
         self.prober.measure_peer(peer, ANY_SAMPLE).await;

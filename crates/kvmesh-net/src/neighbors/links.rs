@@ -100,6 +100,18 @@ impl Shared {
         true
     }
 
+    /// A path of many hops may lose too many packets to keep a catalog current. A peer that has no
+    /// nearer box proposes again.
+    pub(super) fn unlink_distant_neighbors(self: &Arc<Self>) {
+        let (local_id, neighbor_count) = (self.mesh.local_id(), self.config.neighbor_count);
+        let find_peer =
+            || (self.state.lock().saved.table).find_distant_neighbor(&local_id, neighbor_count);
+        while let Some(peer) = find_peer() {
+            self.remove_neighbor(&peer);
+            self.send_unlink(peer);
+        }
+    }
+
     /// Until the peer learns of it, its catalog of this box goes stale unnoticed. If every call
     /// fails, `confirm_neighbor` repeats it when the peer next sends something.
     fn send_unlink(self: &Arc<Self>, peer: NodeId) {

@@ -22,6 +22,8 @@ const OTHER_FINGERPRINT_FACTOR: f64 = 4.0;
 const REPLACEMENT_COST_RATIO: f64 = 0.88;
 /// A free slot is not worth a peer above this multiple of the cost of the last preferred one.
 const MAX_COST_RATIO: f64 = 1.6;
+/// After a search, a neighbor above this multiple is unlinked. The margin covers noise.
+const UNLINK_COST_RATIO: f64 = 2.0 * MAX_COST_RATIO;
 
 /// The shortest times observed, because contention only adds delay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -237,6 +239,24 @@ impl PeerTable {
         }
     }
 
+    /// Returns a neighbor that is far more distant than the preferred peers, if this box has enough
+    /// others. A link from before the search is otherwise replaced only once all slots are full.
+    pub fn find_distant_neighbor(
+        &self,
+        local_id: &NodeId,
+        neighbor_count: usize,
+    ) -> Option<NodeId> {
+        let ranked = self.rank_peers(local_id);
+        let (_, last_preferred) = ranked.get(neighbor_count.checked_sub(1)?)?;
+        let max_probe_us = last_preferred.compute_cost() * UNLINK_COST_RATIO;
+        let has_enough_neighbors = self.neighbors.len()
+            > compute_min_neighbor_count(neighbor_count)
+            && self.count_matching_neighbors() > compute_reserve_count(neighbor_count);
+        (self.neighbors.iter().copied())
+            .find(|id| f64::from(self.peers[id].measurement.probe_us) > max_probe_us)
+            .filter(|_| has_enough_neighbors)
+    }
+
     /// Returns the next peer to propose to, and whether to ask it for a reserve slot.
     pub fn choose_proposal(
         &self,
@@ -253,6 +273,10 @@ impl PeerTable {
         let mut is_refused = [false; 2];
         let regular = candidates.clone().find(|(id, peer)| {
             let is_refused = &mut is_refused[usize::from(peer.has_same_fingerprint)];
+            // Boxes with another fingerprint rank this box last, so all that are full refuse it.
+            *is_refused |= !peer.has_same_fingerprint
+                && peer.refusal_count > 0
+                && ranked.len() > neighbor_count;
             if *is_refused || peer.refusal_count > 0 || peer.compute_cost() > max_cost {
                 return false;
             }
@@ -289,4 +313,21 @@ fn isolated_peer_takes_a_free_reserve_slot_before_it_replaces_a_neighbor() {
     );
     table.neighbors.insert(create_id(1));
     assert_eq!(table.decide_admission(&create_id(2), 1, true), replacement);
+}
+
+#[test]
+fn fallback_neighbor_is_unlinked_only_once_nearer_neighbors_suffice() {
+    let create_id = |index: u8| kvmesh_core::identity::PublicKey([index; 32]);
+    let (mut table, local_id, fallback_id) = (PeerTable::default(), create_id(100), create_id(101));
+    table.record_measurement(fallback_id, Measurement::PLACEHOLDER, true);
+    for index in 0..24 {
+        table.record_measurement(create_id(index), Measurement::from_probe_us(9000), true);
+    }
+    table.neighbors = (0..7).map(create_id).chain([fallback_id]).collect();
+    assert_eq!(table.find_distant_neighbor(&local_id, 24), None);
+    table.neighbors.insert(create_id(7));
+    assert_eq!(
+        table.find_distant_neighbor(&local_id, 24),
+        Some(fallback_id)
+    );
 }

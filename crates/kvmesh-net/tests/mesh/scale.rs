@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
+use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency, ViewScope};
 use kvmesh_sim::{LinkConfig, run_simulation};
 
 use crate::cluster::{Cluster, has_template_text, sleep_seconds};
@@ -173,4 +173,36 @@ fn flat_mesh_of_600_boxes_meets_traffic_budgets() {
 #[ignore = "a benchmark"]
 fn building_of_1000_boxes_meets_traffic_budgets() {
     run_simulation(measure_mesh(LinkConfig::building(1000), 1000));
+}
+
+/// Returns the packets per box that closing the invitation of all boxes takes.
+async fn measure_closure(box_count: usize, has_neighbors: bool) -> usize {
+    let cluster = Cluster::start(LinkConfig::building(box_count), box_count).await;
+    if has_neighbors {
+        set_nearest_peers(&cluster);
+        sleep_seconds(300).await;
+    }
+    cluster.network.take_counters();
+    cluster.close_invitation().await;
+    sleep_seconds(120).await;
+    let packet_count = cluster.network.take_counters().count_packets() as usize;
+    println!("{box_count} boxes, has_neighbors is {has_neighbors}: {packet_count} packets");
+    let count_view_bytes = |mesh: &Mesh| mesh.export_view(&ViewScope::Members).len();
+    let expected_bytes = count_view_bytes(&cluster.meshes[0]);
+    assert!((cluster.meshes.iter()).all(|mesh| count_view_bytes(mesh) == expected_bytes));
+    packet_count / box_count
+}
+
+#[test]
+fn closure_needs_no_download_of_known_ids_and_no_peer_sampling() {
+    let packets_per_box = run_simulation(measure_closure(100, true));
+    assert!(packets_per_box < 25, "packets_per_box is {packets_per_box}");
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn closure_is_confirmed_in_large_meshes() {
+    for (box_count, has_neighbors) in [(600, true), (600, false), (1000, false)] {
+        run_simulation(measure_closure(box_count, has_neighbors));
+    }
 }

@@ -2,7 +2,7 @@
 
 mod exchange;
 mod messages;
-mod replica;
+mod state;
 mod task;
 
 use std::sync::Arc;
@@ -18,23 +18,23 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use tokio_util::sync::CancellationToken;
 
-use self::replica::Replica;
+use self::state::SyncState;
 
 #[derive(Clone)]
 pub struct Summaries {
-    replica: Arc<Mutex<Replica>>,
+    state: Arc<Mutex<SyncState>>,
     stop_token: CancellationToken,
 }
 
 impl Summaries {
     /// Advertises the shared blocks of `store`.
     pub fn start(platform: &Platform, mesh: &Mesh, neighbors: &Neighbors, store: &Store) -> Self {
-        let replica = Arc::new(Mutex::new(Replica::new(
+        let state = Arc::new(Mutex::new(SyncState::new(
             platform.fork_rng().random(),
             neighbors.get_max_neighbor_count(),
             platform.observer.clone(),
         )));
-        let task = task::SyncTask::new(platform, mesh, neighbors, replica.clone());
+        let task = task::SyncTask::new(platform, mesh, neighbors, state.clone());
         let stop_token = CancellationToken::new();
         let run = stop_token
             .clone()
@@ -42,10 +42,7 @@ impl Summaries {
         platform.spawn(async move {
             run.await;
         });
-        Self {
-            replica,
-            stop_token,
-        }
+        Self { state, stop_token }
     }
 
     /// Ends all exchanges, for a lab baseline that finds holders without summaries.
@@ -55,16 +52,16 @@ impl Summaries {
 
     /// The neighbors whose summaries contain `key_hash`, reachable or not. Sends nothing.
     pub fn find_holders(&self, key_hash: KeyHash) -> Vec<NodeId> {
-        self.replica.lock().catalog.find_holders(key_hash)
+        self.state.lock().catalog.find_holders(key_hash)
     }
 
     /// The summaries of `neighbor_rates`, in that order.
     pub fn rank_summaries(&self, neighbor_rates: &[(NodeId, f64)]) -> RankedSummaries {
-        self.replica.lock().catalog.rank_summaries(neighbor_rates)
+        self.state.lock().catalog.rank_summaries(neighbor_rates)
     }
 
     /// Increases whenever a neighbor's summary changes.
     pub fn get_change_count(&self) -> u64 {
-        self.replica.lock().catalog.change_count()
+        self.state.lock().catalog.change_count()
     }
 }

@@ -26,7 +26,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::exchange::Requester;
 use super::messages::{Request, RequestId, Response, decode};
-use super::replica::Replica;
+use super::state::SyncState;
 
 /// Lets a template's blocks, and the evictions that they cause, share one delta.
 const ADDITION_DEBOUNCE: Duration = Duration::from_millis(1500);
@@ -94,7 +94,7 @@ pub struct SyncTask {
     platform: Platform,
     mesh: Mesh,
     neighbors: Neighbors,
-    replica: Arc<Mutex<Replica>>,
+    state: Arc<Mutex<SyncState>>,
     rng: StdRng,
     start_time: Instant,
     schedules: BTreeMap<NodeId, Schedule>,
@@ -115,14 +115,14 @@ impl SyncTask {
         platform: &Platform,
         mesh: &Mesh,
         neighbors: &Neighbors,
-        replica: Arc<Mutex<Replica>>,
+        state: Arc<Mutex<SyncState>>,
     ) -> Self {
         let (completion_sender, completions) = mpsc::unbounded_channel();
         Self {
             platform: platform.clone(),
             mesh: mesh.clone(),
             neighbors: neighbors.clone(),
-            replica,
+            state,
             rng: platform.fork_rng(),
             start_time: Instant::now(),
             schedules: BTreeMap::new(),
@@ -149,7 +149,7 @@ impl SyncTask {
             self.handle_store_change(change);
         }
         self.publication_time = None;
-        self.replica.lock().local.publish();
+        self.state.lock().local.publish();
         // Until then, the transport would drop every summary.
         self.mesh.wait_for_synced_peer().await;
         let mut resumptions = self.mesh.transport().subscribe_to_resumptions();
@@ -191,13 +191,13 @@ impl SyncTask {
     fn handle_neighbor_change(&mut self, change: NeighborChange) {
         match change {
             NeighborChange::Added(id) => {
-                self.replica.lock().add_neighbor(id);
+                self.state.lock().add_neighbor(id);
                 let remaining_time = START_DEADLINE.checked_sub(self.start_time.elapsed());
                 let jitter = self.compute_first_exchange_jitter();
                 self.schedule_exchange(id, jitter.min(remaining_time.unwrap_or(jitter)));
             }
             NeighborChange::Removed(id) => {
-                self.replica.lock().remove_neighbor(&id);
+                self.state.lock().remove_neighbor(&id);
                 self.schedules.remove(&id);
             }
             NeighborChange::Recovered(id) => self.schedule_exchange(id, PUBLICATION_JITTER),
@@ -222,7 +222,7 @@ impl SyncTask {
     /// exchange per pair suffices, so a request of the neighbor cancels this box's.
     fn handle_resumption(&mut self) {
         let jitter = self.compute_first_exchange_jitter();
-        let ids = self.replica.lock().list_neighbors();
+        let ids = self.state.lock().list_neighbors();
         for id in ids {
             let delay = jitter.mul_f64(self.rng.random());
             self.schedule_follow_up(id, delay);
@@ -235,7 +235,7 @@ impl SyncTask {
     }
 
     fn handle_store_change(&mut self, change: StoreChange) {
-        let local = &mut self.replica.lock().local;
+        let local = &mut self.state.lock().local;
         let (has_changed, debounce) = match change {
             StoreChange::Added(id) => (local.insert(&id), ADDITION_DEBOUNCE),
             StoreChange::Removed(id) => (local.remove(&id.key), REMOVAL_DEBOUNCE),
@@ -248,9 +248,9 @@ impl SyncTask {
 
     fn handle_deadline(&mut self) {
         let now = Instant::now();
-        if take_expired(&mut self.publication_time, now) && self.replica.lock().local.publish() {
+        if take_expired(&mut self.publication_time, now) && self.state.lock().local.publish() {
             self.earliest_publication_time = now + PUBLICATION_INTERVAL;
-            let ids = self.replica.lock().list_neighbors();
+            let ids = self.state.lock().list_neighbors();
             for id in ids {
                 let schedule = self.schedules.entry(id).or_default();
                 (schedule.exchange_count, schedule.earliest_time) = (0, None);
@@ -263,7 +263,7 @@ impl SyncTask {
         let mut required_ids = self.take_due_ids(|schedule| &mut schedule.follow_up_time);
         required_ids.extend(self.take_due_ids(|schedule| &mut schedule.confirmation_time));
         for id in required_ids {
-            self.replica.lock().require_exchange(&id);
+            self.state.lock().require_exchange(&id);
             self.schedule_exchange(id, Duration::ZERO);
         }
         for id in self.take_due_ids(|schedule| &mut schedule.due_time) {
@@ -287,7 +287,7 @@ impl SyncTask {
     /// Does nothing during an exchange with `id`, because its success calls this again.
     fn schedule_exchange(&mut self, id: NodeId, jitter: Duration) {
         let schedule = self.schedules.entry(id).or_default();
-        if schedule.exchange.is_none() && self.replica.lock().needs_exchange(&id) {
+        if schedule.exchange.is_none() && self.state.lock().needs_exchange(&id) {
             let time = Instant::now() + jitter.mul_f64(self.rng.random());
             let time = schedule
                 .earliest_time
@@ -301,7 +301,7 @@ impl SyncTask {
         let Some(id) = self.due_ids.remove(index.unwrap_or(0)) else {
             return;
         };
-        let Some(parts) = self.replica.lock().create_request(&id) else {
+        let Some(parts) = self.state.lock().create_request(&id) else {
             return;
         };
         let schedule = self.schedules.entry(id).or_default();
@@ -343,9 +343,9 @@ impl SyncTask {
         let may_be_obsolete = (response.update.as_ref()).is_some_and(|update| {
             schedule.has_other_recent_incarnation(update.version.incarnation)
         });
-        self.replica.lock().handle_response(id, response);
+        self.state.lock().handle_response(id, response);
         if may_be_obsolete {
-            self.replica.lock().require_exchange(&id);
+            self.state.lock().require_exchange(&id);
         }
         self.schedule_exchange(id, Duration::ZERO);
     }
@@ -367,7 +367,7 @@ impl SyncTask {
         }) {
             return;
         }
-        let incarnation = self.replica.lock().local.version().incarnation;
+        let incarnation = self.state.lock().local.version().incarnation;
         let is_for_previous_process = self.start_time.elapsed() < MAX_DATAGRAM_DELAY
             && (request.held_version).is_some_and(|version| version.incarnation != incarnation);
         let may_be_obsolete = is_for_previous_process
@@ -377,15 +377,15 @@ impl SyncTask {
         if !request.has_update() {
             self.neighbors.report_possible_heal();
         }
-        if self.replica.lock().is_restart(&id, &request) {
+        if self.state.lock().is_restart(&id, &request) {
             self.mesh.report_peer_recovered(id);
         }
-        let Some(response) = self.replica.lock().handle_request(id, &request) else {
+        let Some(response) = self.state.lock().handle_request(id, &request) else {
             return;
         };
         responder.respond(&response);
         if may_be_obsolete {
-            self.replica.lock().require_exchange(&id);
+            self.state.lock().require_exchange(&id);
         }
         if request.is_last {
             self.schedule_exchange(id, PUBLICATION_JITTER);

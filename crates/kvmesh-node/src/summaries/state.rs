@@ -50,7 +50,7 @@ impl NeighborState {
     }
 }
 
-pub struct Replica {
+pub struct SyncState {
     pub local: LocalSummary,
     pub catalog: Catalog,
     neighbors: BTreeMap<NodeId, NeighborState>,
@@ -58,7 +58,7 @@ pub struct Replica {
     observer: Arc<dyn Observer>,
 }
 
-impl Replica {
+impl SyncState {
     pub fn new(
         incarnation: Incarnation,
         summary_count: usize,
