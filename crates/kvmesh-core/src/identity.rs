@@ -91,7 +91,7 @@ impl PublicKey {
         &self,
         message: [u8; 32],
         signature: &Signature,
-        is_valid: impl FnOnce() -> bool,
+        is_valid: impl Fn() -> bool,
     ) -> bool {
         let arguments = [self.0, message, *signature.r_bytes(), *signature.s_bytes()];
         memoize_output("Ed25519", &arguments, || is_valid().then_some([])).is_some()

@@ -18,6 +18,7 @@ mod disk;
 mod free_lists;
 mod heap;
 pub mod link;
+mod memo;
 mod network;
 mod part_pool;
 mod process;

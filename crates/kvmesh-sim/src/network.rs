@@ -145,7 +145,7 @@ impl SimNetwork {
 
     /// Every node's address has `port`. Destination ports are ignored.
     pub fn with_port(config: LinkConfig, port: u16) -> Self {
-        kvmesh_core::memo::enable_memoization(config.node_count * MEMO_SLOTS_PER_NODE);
+        crate::memo::enable_memoization(config.node_count * MEMO_SLOTS_PER_NODE);
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed.rotate_left(32));
         let hosts = (0..config.node_count).map(|_| Host {
             disk: SimDisk::new(rng.random()),

@@ -48,7 +48,7 @@ impl RankingCache {
         }
         let input = [&self.digest.0[..], &anchor.0].concat();
         let bytes = memoize_bytes("verifiers", &input, || {
-            let ranking = rank_verifiers(anchor, compatible_ids);
+            let ranking = rank_verifiers(anchor, compatible_ids.clone());
             ranking.into_iter().flat_map(|id| id.0).collect()
         });
         let ranking: Vec<_> = bytes.as_chunks().0.iter().copied().map(PublicKey).collect();
