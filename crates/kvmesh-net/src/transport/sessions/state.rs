@@ -1,6 +1,6 @@
 //! What a box keeps about its sessions, handshakes and paths.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::rate_limiter::NestedRateLimiter;
 use rand::rngs::StdRng;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use snow::{HandshakeState, StatelessTransportState};
 use tokio::sync::mpsc;
@@ -95,9 +96,9 @@ pub struct SessionTable {
     pub(super) rng: StdRng,
     pub(super) start_time: Instant,
     /// Only members, and peers that this box addressed, have an entry.
-    pub(super) peers: BTreeMap<NodeId, Box<Peer>>,
+    pub(super) peers: FxHashMap<NodeId, Box<Peer>>,
     /// Covers sessions and outgoing handshakes.
-    pub(super) session_owners: BTreeMap<SessionId, NodeId>,
+    pub(super) session_owners: FxHashMap<SessionId, NodeId>,
     pub(super) sent_messages: VecDeque<SentMessage>,
     pub(super) fragments: FragmentQueue,
     /// For initiations from the listed address of their ID, which other senders cannot exhaust

@@ -1,6 +1,6 @@
 //! Encrypts and decrypts messages under the sessions with each peer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::MAX_UDP_PAYLOAD_BYTES;
 use rand::RngExt;
 use rand::rngs::StdRng;
+use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -55,8 +56,8 @@ impl SessionTable {
             probe_sender,
             rng,
             start_time: Instant::now(),
-            peers: BTreeMap::new(),
-            session_owners: BTreeMap::new(),
+            peers: FxHashMap::default(),
+            session_owners: FxHashMap::default(),
             sent_messages: VecDeque::new(),
             fragments: FragmentQueue::new(),
             listed_limiter: create_packet_limiter(),
