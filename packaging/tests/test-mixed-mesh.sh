@@ -71,7 +71,7 @@ check_edits() {
     check_text "$name rolls back" "second text, by $name"
 }
 
-# Usage: check_published_answer RELEASE BOX OTHER_RELEASE OTHER_BOX. BOX vouches for the state.
+# Usage: check_published_answer RELEASE BOX OTHER_RELEASE OTHER_BOX. BOX attests the state.
 check_published_answer() {
     local ask=(ask --json --max-tokens 8 --template "$2" "Which one is open?") expected
     print_text "$2" "$sentence_count" >"$2.txt"

@@ -15,7 +15,7 @@ use kvmesh_platform::{Disk, ReadPriority, TEMPORARY_SUFFIX, commit_file};
 
 use crate::cipher::ENCRYPTED_MAGIC;
 use crate::format::{BLOCK_DIRECTORY, decode_block_file, encode_block_file};
-use crate::store::{ReadError, Shared};
+use crate::store::{ReadError, StoreState};
 
 /// Of the encrypted copy of a file that is being overwritten.
 pub(crate) const COPY_SUFFIX: &str = ".encrypted";
@@ -27,7 +27,7 @@ pub(crate) fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
     }
 }
 
-impl Shared {
+impl StoreState {
     /// Returns the private block `id`, whose file has the unencrypted `content`, and encrypts it.
     pub async fn migrate_block(
         self: &Arc<Self>,

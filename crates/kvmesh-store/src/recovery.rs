@@ -12,13 +12,13 @@ use tokio::time::sleep;
 use crate::StoredBlock;
 use crate::format::{BLOCK_DIRECTORY, FileName};
 use crate::migration::COPY_SUFFIX;
-use crate::store::Shared;
+use crate::store::StoreState;
 
 /// Leaves a failing disk time to recover.
 const SWEEP_DELAY: Duration = Duration::from_secs(600);
 
 /// Fills the index, and spawns the task that deletes and verifies files.
-pub(crate) async fn start_recovery(store: &Arc<Shared>) {
+pub(crate) async fn start_recovery(store: &Arc<StoreState>) {
     let files = list_files(store).await;
     // Without a listing, the index lacks saved blocks, which a sweep would delete.
     if files.is_some() {
@@ -58,7 +58,7 @@ pub(crate) async fn start_recovery(store: &Arc<Shared>) {
 }
 
 /// A lowered budget can leave thousands of `stale_paths`, for which verification must not wait.
-async fn finish_recovery(store: Arc<Shared>, stale_paths: Vec<String>) {
+async fn finish_recovery(store: Arc<StoreState>, stale_paths: Vec<String>) {
     join(
         remove_stale_files(&store, stale_paths),
         store.verifier.verify_blocks(&store),
@@ -67,7 +67,7 @@ async fn finish_recovery(store: Arc<Shared>, stale_paths: Vec<String>) {
     store.recovery_finished.cancel();
 }
 
-async fn list_files(store: &Shared) -> Option<Vec<FileEntry>> {
+async fn list_files(store: &StoreState) -> Option<Vec<FileEntry>> {
     let disk = &store.platform.disk;
     let files = disk
         .list(BLOCK_DIRECTORY)
@@ -86,7 +86,7 @@ async fn list_files(store: &Shared) -> Option<Vec<FileEntry>> {
 }
 
 /// Deletes the files that failed operations left behind, which no budget accounts for.
-async fn sweep_on_request(store: Arc<Shared>) {
+async fn sweep_on_request(store: Arc<StoreState>) {
     loop {
         store.sweep_request.notified().await;
         sleep(SWEEP_DELAY).await;
@@ -102,7 +102,7 @@ async fn sweep_on_request(store: Arc<Shared>) {
 
 /// Returns the blocks of the store's fingerprint, and the paths of incomplete writes and of other
 /// fingerprints' blocks. Files that the store did not write are left alone.
-fn classify_files(store: &Shared, files: Vec<FileEntry>) -> (Vec<StoredBlock>, Vec<String>) {
+fn classify_files(store: &StoreState, files: Vec<FileEntry>) -> (Vec<StoredBlock>, Vec<String>) {
     let (mut blocks, mut stale_paths) = (Vec::new(), Vec::new());
     for file in files {
         match FileName::parse(&file.name) {
@@ -120,7 +120,7 @@ fn classify_files(store: &Shared, files: Vec<FileEntry>) -> (Vec<StoredBlock>, V
     (blocks, stale_paths)
 }
 
-async fn remove_stale_files(store: &Arc<Shared>, paths: Vec<String>) {
+async fn remove_stale_files(store: &Arc<StoreState>, paths: Vec<String>) {
     for path in paths {
         remove_stale_file(store.clone(), path).await;
     }
@@ -133,7 +133,7 @@ fn parse_block_id(path: &str) -> Option<BlockId> {
 }
 
 /// Removes `path` unless an indexed block needs it, as it does after a new save.
-pub(crate) async fn remove_stale_file(store: Arc<Shared>, path: String) {
+pub(crate) async fn remove_stale_file(store: Arc<StoreState>, path: String) {
     let id = parse_block_id(&path);
     let key = id.map_or_else(BlockKey::default, |id| id.key);
     let _guard = store.lock_file(&key).await;

@@ -47,9 +47,9 @@ impl ReadError {
 }
 
 #[derive(Clone)]
-pub struct Store(Arc<Shared>);
+pub struct Store(Arc<StoreState>);
 
-pub(crate) struct Shared {
+pub(crate) struct StoreState {
     pub platform: Platform,
     pub config: StoreConfig,
     pub index: Mutex<Index>,
@@ -73,7 +73,7 @@ impl Store {
     /// Builds the index from file names and starts verifying the files in the background.
     /// Blocks can be read at once. Works, as an empty store, on an unusable disk.
     pub async fn open(platform: &Platform, config: StoreConfig) -> Self {
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(StoreState {
             platform: platform.clone(),
             config,
             index: Mutex::default(),
@@ -245,7 +245,7 @@ impl Store {
     }
 }
 
-impl Shared {
+impl StoreState {
     pub async fn get_cipher(&self) -> io::Result<&Cipher> {
         let load_or_create = async || {
             if let Some(cipher) = Cipher::load(&*self.platform.disk).await? {

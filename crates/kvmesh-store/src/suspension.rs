@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use crate::index::Entry;
-use crate::store::Shared;
+use crate::store::StoreState;
 
 /// Doubles after each failed retry.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -48,7 +48,7 @@ impl RetryQueue {
 }
 
 /// Reads one block at a time, so that the retries of a whole cache cannot fill the disk's queue.
-pub(crate) async fn retry_suspended_blocks(store: Arc<Shared>) {
+pub(crate) async fn retry_suspended_blocks(store: Arc<StoreState>) {
     loop {
         let (entry, retry_count) = store.retry_queue.wait_for_retry().await;
         if !store.index.lock().is_current(&entry) {

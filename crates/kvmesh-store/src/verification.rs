@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::index::Entry;
-use crate::store::Shared;
+use crate::store::StoreState;
 
 /// The first batch precedes a box's first summary, which waits 3 s for it.
 const FIRST_BATCH_DELAY: Duration = Duration::from_millis(2500);
@@ -65,7 +65,7 @@ impl Verifier {
     }
 
     /// Returns once every queued block is announced, suspended or removed.
-    pub async fn verify_blocks(&self, store: &Arc<Shared>) {
+    pub async fn verify_blocks(&self, store: &Arc<StoreState>) {
         tokio::select! {
             biased;
             () = self.read_queued_blocks(store) => self.announce_batch(store),
@@ -73,7 +73,7 @@ impl Verifier {
         }
     }
 
-    async fn read_queued_blocks(&self, store: &Arc<Shared>) {
+    async fn read_queued_blocks(&self, store: &Arc<StoreState>) {
         let mut foreground_read_count = self.foreground_read_count.subscribe();
         let mut deferral_count = self.deferral_count.subscribe();
         let mut read_time = Duration::ZERO;
@@ -91,7 +91,7 @@ impl Verifier {
         self.queue.lock().shrink_to_fit();
     }
 
-    async fn read_next_block(&self, store: &Arc<Shared>) -> Option<()> {
+    async fn read_next_block(&self, store: &Arc<StoreState>) -> Option<()> {
         let (scope, key) = self.queue.lock().pop_front()?;
         if scope == Scope::Private {
             // The last shared blocks need not wait for the private ones.
@@ -105,7 +105,7 @@ impl Verifier {
 
     /// Each batch costs every neighbor a snapshot of the summary. Batches that double its size keep
     /// the total at about twice the last snapshot.
-    async fn announce_periodically(&self, store: &Shared) -> Infallible {
+    async fn announce_periodically(&self, store: &StoreState) -> Infallible {
         let start_time = Instant::now();
         sleep(FIRST_BATCH_DELAY).await;
         self.announce_batch(store);
@@ -116,7 +116,7 @@ impl Verifier {
         }
     }
 
-    fn announce_batch(&self, store: &Shared) {
+    fn announce_batch(&self, store: &StoreState) {
         let batch = std::mem::take(&mut *self.batch.lock());
         let mut index = store.index.lock();
         batch.iter().for_each(|entry| index.mark_verified(entry));

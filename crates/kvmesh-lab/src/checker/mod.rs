@@ -1,6 +1,6 @@
 //! Checks a run's evidence against the promises.
 //!
-//! A node is judged by what others saw: the client's answers, the emulator's packet counts, the
+//! A node is checked against what others saw: the client's answers, the emulator's packet counts, the
 //! requests that holders received, the neighbors' copies of its summary, and its files. Its own
 //! trace only says what it claimed, such as that a block is saved.
 //!
@@ -53,7 +53,7 @@ pub fn count_promise_cases(case_counts: &CaseCounts, kind: ViolationKind) -> usi
     counts.map(|(_, count)| count).sum()
 }
 
-pub struct Verdict {
+pub struct CheckResult {
     /// In the order of their kinds.
     pub violations: Vec<Violation>,
     pub case_counts: CaseCounts,
@@ -86,7 +86,7 @@ impl Run<'_> {
     }
 }
 
-pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> Verdict {
+pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> CheckResult {
     let timeline = Timeline::new(&settings.scenario, evidence);
     let run = &Run {
         evidence,
@@ -116,7 +116,7 @@ pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> Verdic
         .chain(summary_bits::find_unexplained_bits(run))
         .collect();
     violations.sort_by_key(|violation| violation.kind);
-    Verdict {
+    CheckResult {
         violations,
         prompt_delays: answers::measure_prompt_delays(run),
         case_counts: run.case_counts.take(),

@@ -1,4 +1,4 @@
-//! Each test plants one violation in the evidence of a correct run, or a fault that excuses one.
+//! Each test injects one violation into the evidence of a correct run, or a fault that excuses one.
 
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::filter::CountingFilter;

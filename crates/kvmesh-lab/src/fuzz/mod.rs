@@ -119,21 +119,21 @@ pub(crate) fn run_observed_case(
         let mut evidence = replay.finish().await?;
         cluster.complete_evidence(&mut evidence);
         cluster.check_revocation(&evidence);
-        let verdict = check_promises(settings, &evidence);
+        let check_result = check_promises(settings, &evidence);
         if settings.node_policy.fetch_mode != FetchMode::Sequential {
             prompt_delay::check_prompt_delays(
                 case,
                 &evidence,
-                &verdict.prompt_delays,
+                &check_result.prompt_delays,
                 &cluster.findings,
             );
         }
-        let failures = (verdict.violations.iter()).map(ToString::to_string);
+        let failures = (check_result.violations.iter()).map(ToString::to_string);
         let mut outcome = FuzzOutcome {
             evidence,
             failures: failures.collect(),
-            case_counts: verdict.case_counts,
-            worst_delays: verdict.worst_delays,
+            case_counts: check_result.case_counts,
+            worst_delays: check_result.worst_delays,
         };
         outcome.add_findings(cluster.findings);
         Ok(outcome)

@@ -34,7 +34,7 @@ struct State {
     overflow_count: u32,
 }
 
-struct Shared {
+struct RelayState {
     state: Mutex<State>,
     socket: RelaySocket,
     node_port: u16,
@@ -44,7 +44,7 @@ struct Shared {
 
 /// Stops when dropped.
 pub struct Relay {
-    shared: Arc<Shared>,
+    shared: Arc<RelayState>,
     port: u16,
     thread: Option<JoinHandle<()>>,
 }
@@ -58,7 +58,7 @@ impl Relay {
         if let Some(config) = settings.routing.get_hwmp_config() {
             model.enable_path_discovery(config);
         }
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(RelayState {
             state: Mutex::new(State {
                 model,
                 lag: LagStatistics::default(),
@@ -134,7 +134,7 @@ impl Drop for Relay {
     }
 }
 
-impl Shared {
+impl RelayState {
     fn lock_current_state(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
         state.model.advance_to(self.epoch.elapsed());

@@ -84,8 +84,8 @@ impl Report {
         settings: &ClusterSettings,
         evidence: &Evidence,
     ) -> Result<Self> {
-        let verdict = check_promises(settings, evidence);
-        let violations = &verdict.violations;
+        let check_result = check_promises(settings, evidence);
+        let violations = &check_result.violations;
         let [first, .., last] = &evidence.traffic_samples[..] else {
             anyhow::bail!("the evidence has fewer than 2 traffic samples");
         };
@@ -94,7 +94,7 @@ impl Report {
                 .iter()
                 .filter(move |violation| violation.kind == kind)
         };
-        let fetch_delays_s = (verdict.prompt_delays.iter())
+        let fetch_delays_s = (check_result.prompt_delays.iter())
             .filter(|delay| delay.has_abandoned_fetch)
             .map(|delay| delay.delay_s);
         let history = compute_history_shares(workload, evidence);
@@ -113,7 +113,7 @@ impl Report {
             violation_examples: (ViolationKind::ALL.into_iter())
                 .flat_map(|kind| select_kind(kind).take(MAX_EXAMPLES_PER_KIND).cloned())
                 .collect(),
-            checked_cases: verdict.case_counts.clone(),
+            checked_cases: check_result.case_counts.clone(),
             abandoning_prompt_count: fetch_delays_s.clone().count(),
             max_abandoned_fetch_delay_s: fetch_delays_s.reduce(f64::max),
             invalid_reason: history.check_budgets().err().map(|error| error.to_string()),

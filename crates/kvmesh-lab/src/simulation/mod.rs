@@ -135,7 +135,7 @@ impl SimulatedCluster {
         }
     }
 
-    /// Every disk starts with the closure of the invitation. Spreading it among 600 nodes would take
+    /// Every disk starts with the closure of the invitation. Disseminating it among 600 nodes would take
     /// as many packets as all their joins.
     async fn enrol_nodes(&self, unconfirmed_node: Option<usize>) -> Result<()> {
         let closure = self.settings.sign_invitation_closure()?.encoded;

@@ -95,7 +95,7 @@ fn box_with_an_old_disk_gives_a_revoked_box_nothing() {
 }
 
 #[test]
-fn boxes_that_missed_one_revocation_do_not_vouch_for_each_other_while_others_respond() {
+fn boxes_that_missed_one_revocation_do_not_count_each_other_as_synced_while_others_respond() {
     run_simulation(async {
         let stale_indices = [4, 5, RESTORED];
         let mut cluster = create_stale_boxes(&stale_indices).await;

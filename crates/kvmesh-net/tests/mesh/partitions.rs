@@ -52,7 +52,7 @@ fn revocation_reaches_every_box_of_a_scattered_or_lopsided_side() {
 }
 
 #[test]
-fn box_that_loses_its_links_gets_a_revocation_that_has_finished_spreading() {
+fn box_that_loses_its_links_gets_a_revocation_after_its_dissemination() {
     run_simulation(async {
         let cluster = start_settled_cluster().await;
         let group: Vec<_> = (0..GROUP_SIZE).collect();

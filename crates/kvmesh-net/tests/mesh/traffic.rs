@@ -1,4 +1,4 @@
-//! What spreading and confirming a record costs.
+//! What disseminating and confirming a record costs.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -15,7 +15,7 @@ fn first_attempt_of_a_datagram_of_any_size_arrives_once() {
             run_simulation(async {
                 let (network, client, server) = start_pair(LinkConfig::flat(2));
                 network.set_path_mtu(mtu_bytes);
-                // A datagram that fits the path must not vouch for a larger one.
+                // A datagram that fits the path must not confirm it for a larger one.
                 for payload in [vec![9; length], vec![8; MAX_DATAGRAM_BYTES]] {
                     assert_eq!(client.call_echo(1, &payload).await.unwrap(), payload);
                     client.transport.send(get_id(1), Service::Status, &payload);

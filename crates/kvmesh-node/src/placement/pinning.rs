@@ -7,7 +7,7 @@ use std::sync::Arc;
 use derive_new::new;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::key::{BlockId, KeyHash};
-use kvmesh_core::template::{TemplateVersion, compute_rank};
+use kvmesh_core::template::compute_rank;
 
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
@@ -78,12 +78,9 @@ impl Pinner {
 
     /// Whether a template with `anchor` is in effect and has no certificate here.
     fn lacks_certificate(&self, anchor: KeyHash) -> bool {
-        let id = (self.templates.get_published_index().find_in_effect(anchor))
-            .map(|text| text.template_id);
-        id.is_some_and(|id| {
-            let version = TemplateVersion { id, anchor };
-            self.templates.library().get_certificate(version).is_none()
-        })
+        let version = (self.templates.get_published_index().find_in_effect(anchor))
+            .map(|text| text.get_version());
+        version.is_some_and(|version| self.templates.library().get_certificate(version).is_none())
     }
 
     /// Queues the published templates that this box should hold but does not. With

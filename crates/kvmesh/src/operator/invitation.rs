@@ -15,7 +15,7 @@ use super::journal::{Journal, warn_if_unsaved};
 use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
 use super::requests::fetch_view;
 use super::secret_file::{INVITATION_HEADER, read_secret_file, write_secret_file};
-use super::session::{ChangeOptions, Session};
+use super::session::{ChangeOptions, OperatorSession};
 use crate::config::{DEFAULT_HTTP_PORT, parse_join_address};
 use crate::label::create_sort_key;
 use crate::status::local::LocalStatus;
@@ -163,7 +163,7 @@ fn list_invitations(options: &ViewerOptions, output: Output) -> anyhow::Result<(
     output.print_result(entries, &format_table(&table))
 }
 
-fn find_invitation(file_or_id: &str, session: &Session) -> anyhow::Result<PublicKey> {
+fn find_invitation(file_or_id: &str, session: &OperatorSession) -> anyhow::Result<PublicKey> {
     if let Ok(id) = file_or_id.parse() {
         return Ok(id);
     }
@@ -187,7 +187,7 @@ fn close_invitation(
     options: &InviteOptions,
     output: Output,
 ) -> anyhow::Result<()> {
-    let session = Session::open(&options.change_options, true)?;
+    let session = OperatorSession::open(&options.change_options, true)?;
     let view = &session.members_view;
     let id = find_invitation(file_or_id, &session)?;
     let mut members = view.get_members().to_vec();

@@ -9,7 +9,7 @@ use kvmesh_net::mesh::{Member, MeshView, ViewScope};
 use serde_json::json;
 
 use super::requests::fetch_view;
-use super::session::{ChangeOptions, Session, remember_members};
+use super::session::{ChangeOptions, OperatorSession, record_members};
 use crate::label::{create_sort_key, find_duplicates};
 use crate::terminal::{Output, format_table};
 use crate::viewer::ViewerOptions;
@@ -44,7 +44,7 @@ pub fn list_members(options: &ViewerOptions, output: Output) -> anyhow::Result<(
     if (options.key_options.load_operator())
         .is_ok_and(|operator| operator.public_key() == view.operator)
     {
-        remember_members(&options.key_options.open_journal()?, &view);
+        record_members(&options.key_options.open_journal()?, &view);
     }
     let mut members = view.get_members().to_vec();
     members.sort_by_cached_key(|member| create_sort_key(&member.label));
@@ -110,7 +110,7 @@ pub fn find_member(view: &MeshView, target: &str) -> anyhow::Result<Arc<Member>>
 
 pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> {
     // Catching up could need the very box that is gone, and a revocation rolls nothing back.
-    let session = Session::open(&options.change_options, false)?;
+    let session = OperatorSession::open(&options.change_options, false)?;
     let (view, target) = (&session.members_view, &options.target);
     // An unconfirmed revocation can be repeated by ID.
     let revoked_id =

@@ -38,7 +38,7 @@ pub struct ChangeOptions {
     pub viewer_options: ViewerOptions,
 }
 
-pub struct Session {
+pub struct OperatorSession {
     pub operator: Operator,
     pub client: Client,
     pub journal: Journal,
@@ -48,7 +48,7 @@ pub struct Session {
     viewer_options: ViewerOptions,
 }
 
-impl Session {
+impl OperatorSession {
     /// Fails if the box belongs to another operator, or would confirm changes with too few others.
     pub fn open(options: &ChangeOptions, requires_catch_up: bool) -> anyhow::Result<Self> {
         let viewer_options = options.viewer_options.clone();
@@ -79,7 +79,7 @@ impl Session {
             }
         };
         known_members.check_quorum(&view).map_err(add_advice)?;
-        remember_members(&journal, &view);
+        record_members(&journal, &view);
         Ok(Self {
             operator,
             client,
@@ -147,7 +147,7 @@ fn is_possibly_blank(members_view: &MeshView) -> bool {
 }
 
 /// Adds the boxes of `members_view` to those that a box must list before it confirms a change.
-pub fn remember_members(journal: &Journal, members_view: &MeshView) {
+pub fn record_members(journal: &Journal, members_view: &MeshView) {
     if is_possibly_blank(members_view) && journal.load_known_members().is_none() {
         return;
     }

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use super::journal::{UnconfirmedEdit, warn_if_unsaved};
 use super::messages::Preview;
 use super::requests::fetch_view;
-use super::session::{ChangeOptions, Session};
+use super::session::{ChangeOptions, OperatorSession};
 use super::template_plan::Action;
 use super::template_preview::{format_diff, preview_adoption, preview_cost};
 use super::template_view::TemplateView;
@@ -51,7 +51,7 @@ pub fn edit_template(
     options: &EditOptions,
     output: Output,
 ) -> anyhow::Result<()> {
-    let session = Session::open(&options.change_options, true)?;
+    let session = OperatorSession::open(&options.change_options, true)?;
     let result = apply_action(&session, name, &action, options)?;
     output.print_result(&result, &result.message)
 }
@@ -61,7 +61,7 @@ pub fn remove_named_template(
     options: &EditOptions,
     output: Output,
 ) -> anyhow::Result<()> {
-    let session = Session::open(&options.change_options, true)?;
+    let session = OperatorSession::open(&options.change_options, true)?;
     // An unconfirmed removal can be repeated.
     ensure!(
         (naming::fetch_templates(&session.client)?.iter()).any(|template| template.name == name)
@@ -84,7 +84,7 @@ pub fn remove_named_template(
 }
 
 pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Result<()> {
-    let session = Session::open(&options.change_options, true)?;
+    let session = OperatorSession::open(&options.change_options, true)?;
     let templates = fetch_view(&session.client, ViewScope::Templates)?.get_templates();
     ensure!(
         !templates.is_empty(),
@@ -92,7 +92,7 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
     );
     if !options.dry_run {
         let question = format!(
-            "Let the box at {} vouch for the state of every template?",
+            "Let the box at {} attest the state of every template?",
             session.client.url
         );
         options
@@ -120,12 +120,12 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
 }
 
 fn apply_action(
-    session: &Session,
+    session: &OperatorSession,
     name: &str,
     action: &Action,
     options: &EditOptions,
 ) -> anyhow::Result<EditResult> {
-    let Session {
+    let OperatorSession {
         client, journal, ..
     } = session;
     let view = if action.copies_text() {
@@ -228,7 +228,7 @@ fn apply_action(
 
 /// Prints the effects of `edit`. Returns its cost and, if it activates a text, that text's adoption.
 fn preview_edit(
-    session: &Session,
+    session: &OperatorSession,
     view: &TemplateView,
     edit: &TemplateEdit,
     options: &EditOptions,
@@ -273,7 +273,7 @@ fn preview_edit(
 
 /// Writes the journal first, because `change` can take effect even if this command fails.
 fn submit_edit(
-    session: &Session,
+    session: &OperatorSession,
     view: &TemplateView,
     action: &Action,
     edit: TemplateEdit,
@@ -303,7 +303,7 @@ fn submit_edit(
 
 /// Submits the box's current record, because the edit that created it may be unconfirmed.
 fn confirm_current_version(
-    session: &Session,
+    session: &OperatorSession,
     view: TemplateView,
     change: &SignedChange,
     options: &EditOptions,
@@ -333,7 +333,7 @@ fn confirm_current_version(
 }
 
 /// A file name often differs from the template's name by mistake.
-fn check_new_name(session: &Session, name: &str) -> anyhow::Result<()> {
+fn check_new_name(session: &OperatorSession, name: &str) -> anyhow::Result<()> {
     let models: Value = session.client.get_json("/v1/models")?;
     for model in models["data"].as_array().into_iter().flatten().skip(1) {
         let other_name = model["id"].as_str().unwrap_or_default();

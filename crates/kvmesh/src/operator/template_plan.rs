@@ -14,7 +14,7 @@ pub enum Action {
     Activate,
     Rollback(Option<RevisionId>),
     Remove,
-    /// Keeps both texts, and makes the box of the command vouch for their state.
+    /// Keeps both texts, and makes the box of the command attest their state.
     Republish,
 }
 
@@ -37,7 +37,7 @@ impl Action {
         !matches!(self, Self::Publish(_) | Self::Remove)
     }
 
-    /// Whether the edit would change neither the texts nor the boxes that vouch for them, and would
+    /// Whether the edit would change neither the texts nor the boxes that attest them, and would
     /// resolve no conflict.
     pub fn is_redundant(&self, view: &TemplateView) -> bool {
         match (self, view.get_template()) {

@@ -93,7 +93,7 @@ impl LocalStatus {
         let outcome = probe.and_then(|probe| probe.get_best_outcome());
         if outcome == Some(ProbeOutcome::AwaitsSyncedPeer) {
             let summary = "This box or its neighbor has restarted and has reached no third box, so they share nothing yet";
-            problems.push(Problem::new(ProblemKind::NoWitness, summary));
+            problems.push(Problem::new(ProblemKind::NoSyncedPeer, summary));
         }
         let is_refused = outcome == Some(ProbeOutcome::Refused);
         problems.extend(find_membership_problem(

@@ -19,7 +19,8 @@ pub enum ProblemKind {
     NotEnrolled,
     NotAdmitted,
     NotJoined,
-    NoWitness,
+    #[serde(rename = "no_witness")]
+    NoSyncedPeer,
     WrongState,
     Unreachable,
     Incompatible,
@@ -48,7 +49,7 @@ impl ProblemKind {
                 "Ask the operator for a new invitation, and run `kvmesh join --replace`."),
             Self::NotJoined => ("Not joined",
                 "That is normal for the first box. Otherwise check that a box runs there and the network, or add another to mesh.join_addresses."),
-            Self::NoWitness => ("Waiting for a third box",
+            Self::NoSyncedPeer => ("Waiting for a third box",
                 "Start another box of the building, or have the operator revoke those that are gone for good."),
             Self::WrongState => ("Sent wrong state",
                 "One report can be false; if several boxes agree, run `kvmesh revoke`."),

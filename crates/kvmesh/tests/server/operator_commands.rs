@@ -129,7 +129,7 @@ fn repeated_unconfirmed_publication_waits_for_the_quorum() {
         String::from_utf8_lossy(&content).contains("new text")
     }));
 
-    // The second box does not vouch for version 2, so the same text is a change there.
+    // The second box does not attest version 2, so the same text is a change there.
     let result = second_box.publish_text("new text", &[&key_option]);
     assert_eq!(result["version"], 3);
 }
