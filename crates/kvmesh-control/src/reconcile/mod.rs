@@ -48,6 +48,8 @@ pub enum Message {
     /// This box holds all records of the peer.
     Synced(NodeId),
     NewRevocation,
+    /// A closure that expels no known box has no deadline, and starts no peer sampling.
+    NewClosure,
     NewAddress(NodeId),
     /// The peer is at a join address.
     Identified(NodeId),
@@ -115,6 +117,7 @@ impl Reconciler {
                 self.acknowledged_peers.clear();
                 self.dissemination.schedule(context);
             }
+            Message::NewClosure => self.acknowledged_peers.clear(),
             Message::NewAddress(peer) => self.search.record_new_address(peer),
             Message::Identified(peer) => self.search.record_join_peer(peer, now),
             Message::Joined(peer) => {

@@ -170,3 +170,18 @@ fn recoveries_cause_sampled_comparisons_until_a_new_revocation_arrives() {
     test_box.run_step(Some(Message::NewRevocation));
     assert_eq!(count_comparisons(&mut test_box), 100);
 }
+
+#[test]
+fn closure_invalidates_acknowledgments_without_peer_sampling() {
+    let mut test_box = TestBox::new();
+    test_box.open_gate();
+    let peer = get_id(5);
+    test_box.run_step(Some(Message::Acknowledged(peer)));
+    assert_eq!(test_box.run_step(Some(Message::Contact(peer))), []);
+    test_box.run_step(Some(Message::NewClosure));
+    assert_eq!(test_box.reconciler.poll_timeout(), None);
+    assert_eq!(
+        test_box.run_step(Some(Message::Contact(peer))),
+        [Transmit::CompareRevocations(peer)]
+    );
+}

@@ -257,20 +257,21 @@ impl State {
             Content::Template(_) => self.notify_subscribers(MeshChange::PublishedTemplates),
             Content::TemplateHistory(_) | Content::NamedTemplate(_) => {}
             Content::Revocation(_) | Content::InvitationClosure(_) => {
-                // A closure that expels no member has no deadline, and spreads like an edit.
-                let is_membership =
-                    |removed: &Arc<Record>| removed.header.key.topic == Topic::Membership;
-                if record.header.key.topic == Topic::Revocation
-                    || removed_records.iter().any(is_membership)
-                {
-                    self.link_table.record_revocation(&mut self.rng);
-                    self.reconcile(Message::NewRevocation);
-                }
+                let mut expels_box = record.header.key.topic == Topic::Revocation
+                    || (removed_records.iter())
+                        .any(|removed| removed.header.key.topic == Topic::Membership);
                 for (peer, invitation) in self.unlisted_peers.clone() {
                     if !self.records.is_admitted(&peer, &invitation) {
                         self.remove_peer(peer);
+                        expels_box = true;
                     }
                 }
+                self.link_table.record_revocation(&mut self.rng);
+                self.reconcile(if expels_box {
+                    Message::NewRevocation
+                } else {
+                    Message::NewClosure
+                });
             }
         }
         Ok(())
