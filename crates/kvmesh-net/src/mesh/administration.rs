@@ -101,7 +101,9 @@ impl Mesh {
             result = self.reach_quorum(|peer| self.wait_until_saved(peer, &records)) => {
                 self.check_current(&records).and(result)
             }
-        }
+        }?;
+        self.wait_until_submitted(&records).await;
+        Ok(())
     }
 
     fn check_current(&self, records: &[Arc<Record>]) -> Result<(), MeshError> {

@@ -1,12 +1,13 @@
 //! Gets a published template to a box that needs it before its batch.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_control::protocol::{Announcement, BroadcastRequest};
 use kvmesh_control::push::MIN_GOSSIP_MEMBER_COUNT;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{Topic, derive_slot};
-use tokio::time::timeout;
+use kvmesh_records::{Record, Topic, derive_slot};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::state::MAX_URGENT_PUBLICATION_COUNT;
 use super::withheld::PUBLICATION_STALL_TIMEOUT;
@@ -17,6 +18,7 @@ use crate::mesh::state::State;
 /// Per candidate for the batcher.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
+const SUBMISSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl State {
     pub(super) fn announce_template(&self, peer: &NodeId, slot: u128) -> Option<Announcement> {
@@ -64,6 +66,25 @@ impl Mesh {
             && self.transport().is_legacy_peer(&peer) == Some(false)
         {
             self.wait_until_saved(peer, &[record]).await;
+        }
+    }
+
+    /// Resolves once the batcher knows those of `records` that wait for a batch, or after
+    /// [`LOOKUP_TIMEOUT`]. Until then, a lookup would report their templates as unknown.
+    pub(in crate::mesh) async fn wait_until_submitted(&self, records: &[Arc<Record>]) {
+        let deadline = Instant::now() + LOOKUP_TIMEOUT;
+        let is_pending = |record: &Arc<Record>| {
+            (self
+                .lock_state()
+                .broadcast
+                .withheld_records
+                .entries
+                .get(&record.id))
+            .and_then(|entry| entry.deadlines.as_ref())
+            .is_some_and(|deadlines| !deadlines.is_submitted)
+        };
+        while records.iter().any(is_pending) && Instant::now() < deadline {
+            sleep(SUBMISSION_POLL_INTERVAL).await;
         }
     }
 

@@ -196,6 +196,7 @@ impl BroadcastState {
                 submission_time: Instant::now() + delay,
                 release_time: Instant::now() + WITHHOLDING_TIMEOUT + backlog_duration,
                 stall_time: None,
+                is_submitted: false,
             });
         }
     }

@@ -165,7 +165,14 @@ impl Mesh {
                     .await)
                     .is_some()
             {
-                self.lock_state().broadcast.batcher = Some(candidate);
+                let broadcast = &mut self.lock_state().broadcast;
+                broadcast.batcher = Some(candidate);
+                for (announcement, ..) in &submission.announcements {
+                    let entry = broadcast.withheld_records.entries.get_mut(&announcement.id);
+                    if let Some(deadlines) = entry.and_then(|entry| entry.deadlines.as_mut()) {
+                        deadlines.is_submitted = true;
+                    }
+                }
                 return;
             }
         }

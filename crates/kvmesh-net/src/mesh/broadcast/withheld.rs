@@ -34,6 +34,8 @@ pub struct Deadlines {
     pub release_time: Instant,
     /// The same for a publication, unless a batch carries another one before.
     pub stall_time: Option<Instant>,
+    /// Whether a batcher has acknowledged a submission.
+    pub is_submitted: bool,
 }
 
 impl Deadlines {
