@@ -21,7 +21,12 @@ The first chunk holds the header and the signature. The rest is the sorted IDs o
 them and verifies the signature. If its list differs, it downloads the other chunks as before. The second record is always rebuilt from the first.
 
 A closure that expels no listed member has no deadline, so it starts no peer sampling. Pushes and syncs carry it, as they do an edit.
-A box whose links are all down therefore gets it only when one recovers or is replaced. A closure that expels a member is sampled like a revocation.
+A box whose links are all down therefore gets it only when one recovers or is replaced. A closure that expels a listed member, or a peer that was
+authorized by its certificate, is sampled like a revocation. A late closure cannot change an answer: until it arrives, the signatures of the invitation's
+boxes do not count, and the box computes. It does still admit new boxes of that invitation, which all boxes with the closure refuse.
+
+The first version also kept the peers' acknowledgments of the earlier revocations. A failed link was then retried every 90 s instead of every 10 s, and a
+contact caused no comparison. Every closure now invalidates them. The table below was measured before that change.
 
 ## Results
 
