@@ -28,7 +28,10 @@ pub fn decode_record_file(
         .sum::<usize>()
         < encoded.len()
     {
-        tracing::warn!(path, "skipping damaged records");
+        tracing::warn!(
+            path,
+            "skipping records that are damaged or belong to another operator"
+        );
     }
     Some((records, encoded.len()))
 }
