@@ -89,7 +89,7 @@ pub enum Command {
         #[command(flatten)]
         options: EditOptions,
     },
-    /// Publish every template again, unchanged, so that this box attests their state
+    /// Publish every template again, unchanged, so that this box signs their state
     Republish(EditOptions),
     /// Let this box share a text of your own with the building; needs no operator key
     Share(share::ShareOptions),

@@ -92,7 +92,7 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
     );
     if !options.dry_run {
         let question = format!(
-            "Let the box at {} attest the state of every template?",
+            "Let the box at {} sign the state of every template?",
             session.client.url
         );
         options

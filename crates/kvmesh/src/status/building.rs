@@ -509,7 +509,7 @@ fn list_warnings(mesh: &Mesh, members: &[Arc<Member>]) -> Vec<String> {
             names.push(format!("{hidden_count} more"));
         }
         format!(
-            "{box_count} boxes cannot fetch the state of {}, and compute it themselves: no box with their model attests it. \
+            "{box_count} boxes cannot fetch the state of {}, and compute it themselves: no box with their model signs it. \
              Run `kvmesh template republish` through one that you trust.",
             names.join(", ")
         )
