@@ -1,6 +1,17 @@
 //! The crash-safe block store: one file per block, within a byte budget.
 //!
 //! The store decides nothing about value. Its owner removes blocks to make room.
+//!
+//! Blocks can be recomputed, so any doubt about a file makes it a cache miss.
+//!
+//! | Event | Result |
+//! | --- | --- |
+//! | Power cut during a save | The block is absent or intact |
+//! | Failed write or fsync | The file is deleted |
+//! | Damaged or missing file | The block is removed when it is next read |
+//! | Any other read error | The block is a miss until a background task has read and saved it again |
+//! | Another model or tokenizer | The old blocks are deleted |
+//! | Unusable disk | The box computes every prompt |
 
 mod cipher;
 pub mod format;

@@ -9,6 +9,15 @@
 //! - A request that is lost before it arrives does not count as a contact.
 //! - A text counts as public if any node marked it, or the operator published it, at any time.
 //! - `flood` keeps no catalogs after the history, so `catalog_delay` is not checked for it.
+//!
+//! Focused tests cover what random faults rarely reach. Run each with `cargo test --workspace NAME`:
+//! - Wrong or damaged state: `wrong_state`, `every_flipped_byte`, `state_of_other_weights`,
+//!   `revoking_one_of_two`
+//! - Failing flash: `read_errors::`, `a_hung_read`, `large_cache::`
+//! - Privacy: `correct_guess`, `takes_no_less_time`, `packet_times_do_not_depend`,
+//!   `logs_metrics_and_files`, `reset_erases_use`
+//! - Operator changes: `template_races::`, `old_disk_catches_up`, `catch_up::`, `lossy_join::`
+//! - Dishonest members: `dishonest_member`, `exhaustion`, `quota`, `altered_messages`
 
 mod answers;
 mod catalog;
