@@ -11,7 +11,7 @@ from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
 
-from audit import reuse_scenarios, signer_scenarios, state_scenarios, template_scenarios
+from audit import batch_scenarios, reuse_scenarios, signer_scenarios, state_scenarios, template_scenarios
 from audit.answer_checks import check_exchanges
 from audit.catalog_checks import check_summaries
 from audit.checker import check_changes
@@ -36,9 +36,12 @@ SCENARIOS = {
     "pasted": reuse_scenarios.run_pasted_text_scenario,
     "copies": reuse_scenarios.run_copy_scenario,
     "staged-copies": reuse_scenarios.run_staged_copy_scenario,
+    "differences": batch_scenarios.run_difference_scenario,
+    "bulk-publication": batch_scenarios.run_bulk_publication_scenario,
 }
 # The others have 6 nodes. A copy stays in memory longer in a larger mesh.
 NODE_COUNTS = {"copies": 14, "staged-copies": 64}
+NODE_COUNTS |= dict.fromkeys(["differences", "bulk-publication"], batch_scenarios.BATCHING_NODE_COUNT)
 
 
 def main() -> int:

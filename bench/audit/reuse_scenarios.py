@@ -22,15 +22,25 @@ def count_observed_events(scenario: Scenario, index: int) -> int:
     return sum(node_id in (event.get("requester"), event.get("neighbor")) for event in events)
 
 
+def create_unique_text(scenario: Scenario, word_count: int) -> str:
+    """Its first word is unique, so it has only the role's token in common with other texts."""
+    return f"{scenario.rng.getrandbits(32):x} {create_text(scenario.rng, word_count - 1)}"
+
+
+def count_reused_tokens(usage: dict[str, int]) -> int:
+    return usage["local_tokens"] + usage["fetched_tokens"]
+
+
 def run_pasted_text_scenario(scenario: Scenario) -> None:
     """Node 0 gets unmarked prompts with texts that others hold, and of which it holds all, the front or nothing.
 
-    No other node may observe them. The planted violations are marked prompts.
+    No other node may observe them, and they may use no shared state. The planted violations are marked prompts.
+    Nor may a marked prompt use the state of the same private text.
     """
     with scenario.stop_nodes(scenario.indices):
         scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES)
     cases = {
-        case: [create_text(scenario.rng, 800) for _ in range(3)] for case in ("all", "front", "nothing", "planted")
+        case: [create_unique_text(scenario, 800) for _ in range(3)] for case in ("all", "front", "nothing", "planted")
     }
     with scenario.stop_nodes([0]):
         for index, texts in enumerate(cases.values(), 1):
@@ -49,10 +59,18 @@ def run_pasted_text_scenario(scenario: Scenario) -> None:
             time.sleep(OBSERVATION_S)
             is_unobserved = count_observed_events(scenario, 0) == event_count and usage["fetched_tokens"] == 0
             scenario.add_trial("pasted_text_unobserved", is_planted, is_unobserved, f"{case}: {usage}")
+            scenario.add_trial("pasted_state_unused", is_planted, count_reused_tokens(usage) <= 1, f"{case}: {usage}")
             packet_counts.append(sent_packet_counts[0] - packet_count)
             print(f"{case}: {usage['local_tokens']} local tokens, {packet_counts[-1]} packets")
         # An idle node also sends a packet now and then, but not after every prompt.
         scenario.add_trial("pasted_text_packets", is_planted, min(packet_counts) == 0, f"{case}: {packet_counts}")
+    for first_mark, second_mark in [(False, True), (True, False), (True, True)] * 2:
+        # The second prompt follows at once, so the engine still has the first one's state.
+        messages = create_messages(create_unique_text(scenario, 600))
+        scenario.send_prompt(0, messages, first_mark)
+        usage = scenario.send_prompt(0, messages, second_mark).usage
+        is_computed = count_reused_tokens(usage) <= 1
+        scenario.add_trial("engine_state_unused", first_mark == second_mark, is_computed, f"{first_mark=}: {usage}")
 
 
 def run_copy_scenario(scenario: Scenario) -> None:

@@ -75,10 +75,11 @@ def run_verifier_scenario(scenario: Scenario) -> None:
 def run_forgery_scenario(scenario: Scenario) -> None:
     """Node 0 forges state after or before it signs, and is then its only holder.
 
+    In the case "published", the operator then publishes the marked texts through node 0, so they inherit its signature.
     The planted violation is a round in which no node requires signatures.
     """
     dishonest, others = scenario.nodes[0], scenario.indices[1:]
-    for case in ("after_signing", "before_signing", "planted"):
+    for case in ("after_signing", "before_signing", "published", "planted"):
         is_planted, texts = case == "planted", [create_text(scenario.rng, 700) for _ in others]
         with scenario.stop_nodes(scenario.indices):
             scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES | {"attests": not is_planted})
@@ -86,18 +87,22 @@ def run_forgery_scenario(scenario: Scenario) -> None:
                 (node.data_directory / "state/blocklist").unlink(missing_ok=True)
                 shutil.rmtree(node.data_directory / "blocks", ignore_errors=True)
         time.sleep(SAVE_DELAY_S)
-        with scenario.partition_nodes([0] if case == "before_signing" else []):
+        signs_forgery = case in ("before_signing", "published")
+        with scenario.partition_nodes([0] if signs_forgery else []):
             for text in texts:
                 scenario.send_prompt(0, create_messages(text), is_marked=True)
             time.sleep(4 * SAVE_DELAY_S)
             with scenario.stop_nodes(scenario.indices, "terminate"):
                 forge_shared_blocks(dishonest.directory, scenario.record.node_ids[0])
-                if case == "before_signing":
+                if signs_forgery:
                     shutil.rmtree(dishonest.data_directory / "templates")
                 for index in others:
                     shutil.rmtree(scenario.nodes[index].data_directory / "blocks", ignore_errors=True)
         if sum(request_marked_text(scenario, 0, text)[0] for text in texts) == len(texts):
             raise RuntimeError("node 0 did not use its forged blocks")
+        scenario.operator.members = [0]
+        for number, text in enumerate(texts if case == "published" else []):
+            scenario.operator.publish_text(f"house{number}", text)
         time.sleep(CATALOG_LIMIT_S / 2)
         for index, text in zip(others, texts, strict=True):
             is_correct, usage = request_marked_text(scenario, index, text)
