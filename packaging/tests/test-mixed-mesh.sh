@@ -183,10 +183,12 @@ start_box old new2
 assert_json "new2 answers after a downgrade" "$(ask_box new2 "$(<Shed.txt)")" ".answer == $expected_answer"
 stop_box old2
 start_box new old2
-# The new release recomputes the old block files, while idle or for this prompt.
 expected_answer=$expected_hall_answer
-assert_json "old2 answers after an upgrade" "$(ask_box old2 "$(<Hall.txt)")" ".answer == $expected_answer"
-assert_json "old2 has recomputed its blocks" "$(old2 status --json)" \
-    '.node | .audited_block_count > 0 and .failed_audit_count == 0'
+if is_old_before_0_5; then
+    # The new release recomputes those block files, while idle or for this prompt. It uses those of 0.5.0 at once.
+    assert_json "old2 answers after an upgrade" "$(ask_box old2 "$(<Hall.txt)")" ".answer == $expected_answer"
+    assert_json "old2 has recomputed its blocks" "$(old2 status --json)" \
+        '.node | .audited_block_count > 0 and .failed_audit_count == 0'
+fi
 check_cache_hit old2 Hall
 check_edits new old2
