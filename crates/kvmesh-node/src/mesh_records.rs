@@ -16,6 +16,7 @@ use crate::environment::Environment;
 use crate::household::Household;
 use crate::placement::pinning::Pinner;
 use crate::placement::planner::Replicator;
+use crate::placement::saver::Saver;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
 use crate::work_queue::WorkQueue;
@@ -33,6 +34,7 @@ pub struct RecordFollower {
     rendezvous: Arc<RendezvousClient>,
     certifier: Arc<Certifier>,
     pinner: Arc<Pinner>,
+    saver: Arc<Saver>,
     replicator: Arc<Replicator>,
 }
 
@@ -96,6 +98,7 @@ impl RecordFollower {
                     let names = self.templates.load_published_texts();
                     if !names.is_empty() {
                         self.pinner.queue_published_jobs(false);
+                        self.saver.unstage_superseded_copies();
                         self.certifier.clear_attested_versions();
                         self.attest_publications(&names);
                         self.household.invalidate_prefixes(&names);

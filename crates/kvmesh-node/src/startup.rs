@@ -337,6 +337,7 @@ impl NodeState {
             rendezvous.clone(),
             certifier.clone(),
             pinner.clone(),
+            saver.clone(),
             replicator.clone(),
         ));
         let maintenance = Arc::new(Maintenance::new(

@@ -167,7 +167,7 @@ pub struct Advertisements {
 
 impl Advertisements {
     /// Whether this box has the same text of the template's base.
-    fn is_current(&self, template: &Advertisement) -> bool {
+    pub fn is_current(&self, template: &Advertisement) -> bool {
         template.base.is_none_or(|base| {
             !self
                 .templates
@@ -189,6 +189,15 @@ impl Advertisements {
                 && (text.blocks.iter().map(|id| id.key.to_key_hash()))
                     .eq(template.key_hashes.iter().copied())
         })
+    }
+
+    /// The blocks of the advertised templates whose base was edited. Call this before rebasing them.
+    pub fn list_superseded_blocks(&self) -> BTreeSet<KeyHash> {
+        let entries: Vec<_> = self.index.lock().by_template.values().cloned().collect();
+        (entries.iter())
+            .filter(|(_, template)| !self.is_current(template))
+            .flat_map(|(_, template)| template.key_hashes.iter().copied())
+            .collect()
     }
 
     /// After an edit, moves the advertisements of the texts that this box has to the new base. It can

@@ -106,6 +106,18 @@ impl Saver {
         })
     }
 
+    /// After an edit, frees the group for the new text, which would otherwise need a delta at once.
+    pub fn unstage_superseded_copies(&self) {
+        let key_hashes =
+            &self.advertisements.list_superseded_blocks() - &self.cache.get_pinned_blocks();
+        let mut blocks = self.cache.lock_memory_tier().list_staged();
+        blocks.retain(|block| key_hashes.contains(&block.id().key.to_key_hash()));
+        if !blocks.is_empty() {
+            self.cache.lock_memory_tier().unstage_blocks(&blocks);
+            self.group_saved.notify_one();
+        }
+    }
+
     pub async fn save_staged_blocks(&self) {
         let blocks = self.cache.lock_memory_tier().list_staged();
         self.save_blocks(blocks.clone(), true).await;

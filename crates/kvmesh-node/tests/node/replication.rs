@@ -198,6 +198,39 @@ fn copies_share_summary_deltas() {
 }
 
 #[test]
+fn edit_drops_the_unsaved_copies_of_its_old_text() {
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(50, settings).await;
+        let old_text = create_text("old", 512);
+        mesh.publish_template("house", &old_text).await;
+        sleep_seconds(600).await;
+        let request = create_marked_request(&(old_text + &create_text("suffix", 256)));
+        mesh.ask(0, request).await;
+        sleep_seconds(30).await;
+        // The house text takes 12 s and has 3 blocks. Its extension adds 6 s and 2 blocks.
+        let staging_nodes: Vec<_> = (mesh.nodes.iter())
+            .filter(|node| node.get_status().background_compute_s > 17.0)
+            .filter(|node| node.get_status().shared_block_count == 3)
+            .collect();
+        assert!(staging_nodes.len() >= 10, "{}", staging_nodes.len());
+        mesh.publish_template("house", &create_text("new", 512))
+            .await;
+        sleep_seconds(600).await;
+        let block_counts: Vec<_> = (staging_nodes.iter())
+            .map(|node| node.get_status().shared_block_count)
+            .collect();
+        assert!(
+            block_counts.iter().all(|count| *count == 3 + 5),
+            "block_counts is {block_counts:?}"
+        );
+    });
+}
+
+#[test]
 fn text_that_ends_with_the_current_minute_is_advertised_once() {
     run_simulation(async {
         let mesh = TestMesh::start(6, Settings::default()).await;

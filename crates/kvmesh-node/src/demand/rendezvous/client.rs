@@ -211,7 +211,7 @@ impl RendezvousClient {
         for (version, template) in templates {
             if self.is_staged(&template) {
                 self.reported_copies.lock().insert(version, template);
-            } else if !self.is_holder(&template) {
+            } else if !self.is_holder(&template) && self.advertisements.is_current(&template) {
                 self.report_holding(version, false);
             }
         }
