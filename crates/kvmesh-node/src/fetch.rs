@@ -21,7 +21,6 @@ use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::environment::{Environment, Peers};
-use crate::link_monitor::LinkMonitor;
 use crate::locator::HolderLocator;
 use crate::policy::FetchMode;
 use crate::prefill::Prefiller;
@@ -42,7 +41,6 @@ pub type PrefetchLock = tokio::sync::Mutex<Vec<Token>>;
 
 /// What the fetches of all prompts share.
 #[derive(new)]
-#[allow(clippy::too_many_arguments)]
 pub struct Fetcher {
     env: Arc<Environment>,
     trust: Arc<Trust>,
@@ -50,7 +48,6 @@ pub struct Fetcher {
     prefiller: Arc<Prefiller>,
     advertisements: Arc<Advertisements>,
     rendezvous: Arc<RendezvousClient>,
-    link_monitor: Arc<LinkMonitor>,
     locator: Option<Arc<dyn HolderLocator>>,
     #[new(default)]
     prefetch_lock: PrefetchLock,
@@ -394,7 +391,6 @@ impl FetchSession<'_> {
         let failure_count = plan.record_failure(transfer, failure);
         // Such a holder did respond, so the transfer does not count as abandoned.
         if matches!(failure, Failure::Slow | Failure::Degraded) {
-            fetcher.link_monitor.report_slow_transfer();
             return plan.is_overlapped;
         }
         if failure != Failure::Invalid && (failure_count > 1 || !plan.is_overlapped) {

@@ -10,7 +10,6 @@ mod fetch;
 mod household;
 mod jobs;
 mod legacy_recovery;
-mod link_monitor;
 mod locator;
 mod maintenance;
 mod mesh_records;

@@ -30,7 +30,6 @@ use crate::environment::{Environment, Peers};
 use crate::fetch::Fetcher;
 use crate::household::Household;
 use crate::legacy_recovery::LegacyRecovery;
-use crate::link_monitor::LinkMonitor;
 use crate::locator::HolderLocator;
 use crate::maintenance::{Maintenance, load_node_state};
 use crate::mesh_records::RecordFollower;
@@ -235,12 +234,10 @@ impl NodeState {
             work.clone(),
             advertisements.clone(),
         ));
-        let link_monitor = Arc::new(LinkMonitor::new(env.clone(), advertisements.clone()));
         let valuator = Arc::new(Valuator::new(
             env.clone(),
             cache.clone(),
             advertisements.clone(),
-            link_monitor.clone(),
         ));
         let evictor = Arc::new(Evictor::new(
             env.clone(),
@@ -273,7 +270,6 @@ impl NodeState {
             valuator.clone(),
             evictor.clone(),
             saver.clone(),
-            link_monitor.clone(),
         ));
         let fetcher = Arc::new(Fetcher::new(
             env.clone(),
@@ -282,7 +278,6 @@ impl NodeState {
             prefiller.clone(),
             advertisements.clone(),
             rendezvous.clone(),
-            link_monitor.clone(),
             locator,
         ));
         let uploader = Arc::new(Uploader::new(
@@ -385,7 +380,6 @@ impl NodeState {
             if policy.replicates {
                 platform.spawn(replicator.run_planner());
                 platform.spawn(pacer.charge_unpaced_packets());
-                platform.spawn(link_monitor.run_monitor());
             }
         }
         platform.spawn(certifier.certify_queued_publications());

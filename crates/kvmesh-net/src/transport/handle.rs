@@ -23,7 +23,6 @@ use super::packet::PacketSocket;
 use super::packet::{ServiceTraffic, Traffic, TrafficClass};
 use super::packet_kind::PacketKind;
 use super::repetition::RepetitionTable;
-use super::replay::MessageCounts;
 use super::service::{PeerDirectory, Service, ServiceQueues, TransportError};
 use super::sessions::{SAFE_DATAGRAM_BYTES, compute_handshake_capacity};
 use super::stream::Stream;
@@ -215,10 +214,6 @@ impl Transport {
     /// Whether `peer` runs a release before 0.5.0. `None` without a session.
     pub fn is_legacy_peer(&self, peer: &NodeId) -> Option<bool> {
         self.datagrams.sessions.lock().is_legacy_peer(peer)
-    }
-
-    pub fn get_message_counts(&self, peer: &NodeId) -> MessageCounts {
-        self.datagrams.sessions.lock().get_message_counts(peer)
     }
 
     /// The largest request that crosses any path in the next packet to `peer`, which may be a handshake.

@@ -35,7 +35,6 @@ pub use identify::{Identification, IdentifySchedule, PathLoad};
 pub use kvmesh_platform::MAX_DATAGRAM_BYTES;
 pub use packet::{ServiceTraffic, Traffic, TrafficClass, TrafficCounters, classify_packet};
 pub use repeated_path::RepetitionGuard;
-pub use replay::MessageCounts;
 pub use retry::{CallProgress, CallResponse, RetryStep};
 pub use service::{MAX_CREDENTIAL_BYTES, PeerDirectory, Service, TransportError};
 pub use sessions::SAFE_DATAGRAM_BYTES;

@@ -12,20 +12,11 @@ struct Window {
     bits: u128,
 }
 
-/// Totals of the messages from one peer.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct MessageCounts {
-    pub received_count: u64,
-    /// The sequence numbers that a later message skipped.
-    pub lost_count: u64,
-}
-
 /// The sequence numbers received from one peer. A peer numbers its messages within an epoch,
 /// which it draws at random when it starts.
 #[derive(Default)]
 pub(super) struct ReplayFilter {
     windows: VecDeque<Window>,
-    pub counts: MessageCounts,
 }
 
 impl ReplayFilter {
@@ -42,8 +33,6 @@ impl ReplayFilter {
             return true;
         };
         if sequence > window.highest_sequence {
-            self.counts.received_count += 1;
-            self.counts.lost_count += u64::from(sequence - window.highest_sequence - 1);
             window.bits = window
                 .bits
                 .checked_shl(sequence - window.highest_sequence)

@@ -32,7 +32,6 @@ use crate::demand::rendezvous::client::RendezvousClient;
 use crate::demand::texts::TextExchange;
 use crate::environment::Environment;
 use crate::jobs::{BackgroundJob, Purpose};
-use crate::link_monitor::LinkMonitor;
 use crate::templates::TemplateRegistry;
 use crate::work_queue::WorkQueue;
 
@@ -89,7 +88,6 @@ pub struct Replicator {
     valuator: Arc<Valuator>,
     evictor: Arc<Evictor>,
     saver: Arc<Saver>,
-    link_monitor: Arc<LinkMonitor>,
     /// Advertised since the last review.
     #[new(default)]
     changed_versions: Mutex<BTreeSet<TemplateVersion>>,
@@ -237,22 +235,13 @@ impl Replicator {
                     .values()
                     .map(|candidate| candidate.get_start_time(credit_time));
                 let deadline = due_times.fold(planner.review_time, Instant::min);
-                tokio::select! {
-                    biased;
-                    () = self.link_monitor.wait_for_change() => planner.discard_plan(),
-                    _ = timeout_at(deadline, self.advertisement_arrived.notified()) => {}
-                }
+                let _ = timeout_at(deadline, self.advertisement_arrived.notified()).await;
             }
         }
     }
 }
 
 impl Planner {
-    fn discard_plan(&mut self) {
-        self.candidates.clear();
-        (self.review_time, self.reviewed_state) = (Instant::now(), None);
-    }
-
     fn review_all_templates(&mut self) {
         let replicator = self.replicator.clone();
         let interval = replicator
@@ -367,15 +356,7 @@ impl Planner {
             let Some(CopyGain { gain, token_count }) = copy else {
                 continue;
             };
-            // No neighbor's copy would be of use to a degraded box, so it waits for none.
-            let is_degraded = replicator.link_monitor.is_degraded();
-            let is_elected = is_degraded || replicator.is_elected(template);
-            // Neighbors have the same list, and should start at different ends of it.
-            let order_factor = if is_degraded {
-                1.0
-            } else {
-                replicator.env.lock_rng().random()
-            };
+            let is_elected = replicator.is_elected(template);
             let draw_due_time = || {
                 let attempt_count = self
                     .attempt_counts
@@ -391,7 +372,8 @@ impl Planner {
             };
             let candidate = Candidate {
                 due_time: previous.map_or_else(draw_due_time, |previous| previous.due_time),
-                priority: gain / token_count as f64 * order_factor,
+                // Neighbors have the same list, and should start at different ends of it.
+                priority: gain / token_count as f64 * replicator.env.lock_rng().random::<f64>(),
                 is_elected,
             };
             self.candidates.insert(template.version, candidate);
@@ -469,9 +451,7 @@ impl Planner {
             .await;
         let is_needed_soon = replicator.advertisements.is_flash_scarce()
             && !replicator.has_neighbor_copy(&advertisement);
-        if (is_needed_soon || replicator.is_elected(&advertisement))
-            && !replicator.link_monitor.is_degraded()
-        {
+        if is_needed_soon || replicator.is_elected(&advertisement) {
             replicator
                 .rendezvous
                 .report_staged_copy(advertisement.clone());

@@ -17,7 +17,6 @@ use crate::cache::BlockCache;
 use crate::cache::usage::BlockRole;
 use crate::demand::advertisements::Advertisements;
 use crate::environment::Environment;
-use crate::link_monitor::LinkMonitor;
 use crate::policy::FetchMode;
 
 /// A template is known only once it was used, and its count is advertised in steps.
@@ -35,7 +34,6 @@ pub struct Valuator {
     env: Arc<Environment>,
     cache: Arc<BlockCache>,
     advertisements: Arc<Advertisements>,
-    link_monitor: Arc<LinkMonitor>,
 }
 
 /// A snapshot of what the value of a block depends on.
@@ -62,8 +60,7 @@ pub struct CopyGain {
 impl<'a> Valuation<'a> {
     pub fn new(valuator: &'a Valuator) -> Self {
         let peers = (valuator.env.peers.as_ref())
-            .filter(|_| valuator.env.policy.fetch_mode != FetchMode::Disabled)
-            .filter(|_| !valuator.link_monitor.is_degraded());
+            .filter(|_| valuator.env.policy.fetch_mode != FetchMode::Disabled);
         let neighbor_rates = peers.map_or_else(Vec::new, |_| valuator.env.list_neighbor_rates());
         let distant_bytes_per_s = peers.and_then(|peers| {
             peers

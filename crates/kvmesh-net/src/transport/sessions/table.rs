@@ -23,7 +23,6 @@ use crate::transport::limits::create_packet_limiter;
 use crate::transport::noise::{NoiseIdentity, SessionId};
 use crate::transport::packet::{PacketSocket, take_array};
 use crate::transport::packet_kind::PacketKind;
-use crate::transport::replay::MessageCounts;
 use crate::transport::service::{PeerDirectory, Service};
 
 /// A message waits for a handshake in progress that is younger than this.
@@ -98,10 +97,6 @@ impl SessionTable {
     pub fn is_legacy_peer(&self, peer: &NodeId) -> Option<bool> {
         let session = self.peers.get(peer)?.sessions.last()?;
         Some(!accepts_fragments(session.remote_epoch))
-    }
-
-    pub fn get_message_counts(&self, peer: &NodeId) -> MessageCounts {
-        (self.peers.get(peer)).map_or_else(Default::default, |entry| entry.replay_filter.counts)
     }
 
     pub fn remove_peer(&mut self, peer: &NodeId) {
