@@ -35,3 +35,10 @@ has 650 tokens.
 With 0.3.0 the upgrade stage failed: the test had purged a box without revoking it, so the restarted box had no third one as
 its [witness](revocation.md), and fetched nothing. That rule is intended, but `doctor` took the missing status report for a
 refusal, and would have advised a new key. It now tells the two apart with an empty push, and the test revokes its purged boxes.
+
+## The arm64 package of 0.6.0
+
+At `7399723`, `scripts/build-deb.sh arm64` on Debian 12 gave a package that needs `libc6 (>= 2.36)`, as Raspberry Pi OS 12 has. It passed
+`packaging/tests/test-package.sh PACKAGE qemu-aarch64 -cpu cortex-a53 -L /usr/aarch64-linux-gnu` once, in 27 minutes, with
+`KVMESH_TEST_SENTENCE_COUNT=12` and `KVMESH_TEST_TIMEOUT_S=1500`. With the real model, the answer was identical when computed, when 66 of
+its 115 prompt tokens were fetched, from the verifier's copy, and after a restart. It has not run on ARM hardware.
