@@ -102,7 +102,7 @@ impl Mesh {
                 self.check_current(&records).and(result)
             }
         }?;
-        self.wait_until_submitted(&records).await;
+        self.wait_until_findable(&records).await;
         Ok(())
     }
 

@@ -419,6 +419,23 @@ fn queued_template_reaches_the_boxes_that_need_it_without_a_flood() {
 }
 
 #[test]
+fn queued_template_is_found_after_the_batcher_and_the_publisher_fail() {
+    run_simulation(async {
+        let cluster = start_cluster_with_paced_publications().await;
+        saturate_batcher(&cluster).await;
+        cluster.publish_template(0, "first").await.unwrap();
+        let batcher_index = (0..BOX_COUNT).min_by_key(|index| cluster.meshes[*index].local_id());
+        for index in [0, batcher_index.unwrap()] {
+            cluster.network.kill_node(index);
+        }
+        for mesh in cluster.meshes[1..].iter().step_by(20) {
+            mesh.download_queued_template("house").await;
+            assert!(has_template_text(mesh, "first"));
+        }
+    });
+}
+
+#[test]
 fn series_of_publications_is_not_overtaken_by_floods() {
     run_simulation(async {
         let cluster = start_cluster_with_paced_publications().await;

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kvmesh_control::protocol::{Announcement, BroadcastRequest};
 use kvmesh_control::push::MIN_GOSSIP_MEMBER_COUNT;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, Topic, derive_slot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::state::MAX_URGENT_PUBLICATION_COUNT;
 use super::withheld::PUBLICATION_STALL_TIMEOUT;
@@ -26,18 +28,19 @@ impl State {
         self.may_serve_records(peer).then(|| record.as_ref().into())
     }
 
-    /// Templates wait only behind others, and only while batches keep carrying some.
+    /// Templates wait only behind others. If the batches stall, they wait for the stall timeout,
+    /// and then for their flood.
     fn may_have_publication_backlog(&self) -> bool {
         let times = &self.broadcast.publication_times;
         self.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT
             && times.len() == MAX_URGENT_PUBLICATION_COUNT
-            && times[0].elapsed() < PUBLICATION_STALL_TIMEOUT
+            && times[0].elapsed() < 2 * PUBLICATION_STALL_TIMEOUT
     }
 }
 
 impl Mesh {
-    /// During a burst of publications, asks the batcher for the template `name` if this box has no
-    /// record of it. At other times it sends nothing.
+    /// During a burst of publications, asks the batcher and its substitutes for the template `name`
+    /// if this box has no record of it. At other times it sends nothing.
     pub async fn download_queued_template(&self, name: &str) {
         let slot = derive_slot(name);
         let is_needed = {
@@ -52,27 +55,42 @@ impl Mesh {
 
     /// Sends the published template `name` to `peer`, if it still waits for its batch.
     pub async fn send_queued_template(&self, name: &str, peer: NodeId) {
-        let record = {
-            let state = self.lock_state();
-            (state
-                .records
-                .get_operator_record(Topic::Template, derive_slot(name))
-                .cloned())
-            .filter(|record| state.broadcast.awaits_batch(&record.id))
-        };
-        // Only a session shows the release of `peer`, and one before 0.5.0 would flood the record.
-        if let Some(record) = record
-            && (self.transport().has_session(&peer) || self.ping_peer(peer).await)
-            && self.transport().is_legacy_peer(&peer) == Some(false)
-        {
-            self.wait_until_saved(peer, &[record]).await;
-        }
+        let slot = derive_slot(name);
+        let record = (self.lock_state().records)
+            .get_operator_record(Topic::Template, slot)
+            .cloned();
+        self.send_queued_records(record.as_slice(), peer).await;
     }
 
-    /// Resolves once the batcher knows those of `records` that wait for a batch, or after
-    /// [`LOOKUP_TIMEOUT`]. Until then, a lookup would report their templates as unknown.
-    pub(in crate::mesh) async fn wait_until_submitted(&self, records: &[Arc<Record>]) {
-        let deadline = Instant::now() + LOOKUP_TIMEOUT;
+    /// Returns whether `peer` has saved those of `records` that wait for a batch.
+    async fn send_queued_records(&self, records: &[Arc<Record>], peer: NodeId) -> bool {
+        let mut records = records.to_vec();
+        records.retain(|record| self.lock_state().broadcast.awaits_batch(&record.id));
+        if records.is_empty() {
+            return true;
+        }
+        // Only a session shows the release of `peer`, and one before 0.5.0 would flood the record.
+        (self.transport().has_session(&peer) || self.ping_peer(peer).await)
+            && self.transport().is_legacy_peer(&peer) == Some(false)
+            && self.wait_until_saved(peer, &records).await.is_some()
+    }
+
+    /// Resolves once the batcher and one of its substitutes know those of `records` that wait for a
+    /// batch, or after [`LOOKUP_TIMEOUT`]. Until then, one failure could hide them from lookups.
+    pub(in crate::mesh) async fn wait_until_findable(&self, records: &[Arc<Record>]) {
+        let distribute_records = async {
+            self.wait_until_submitted(records).await;
+            let candidates = self.lock_state().list_batcher_candidates();
+            let transfers: FuturesUnordered<_> = (candidates.into_iter().skip(1))
+                .filter(|substitute| *substitute != self.local_id())
+                .map(|substitute| self.send_queued_records(records, substitute))
+                .collect();
+            transfers.any(std::future::ready).await
+        };
+        let _ = timeout(LOOKUP_TIMEOUT, distribute_records).await;
+    }
+
+    async fn wait_until_submitted(&self, records: &[Arc<Record>]) {
         let is_pending = |record: &Arc<Record>| {
             (self
                 .lock_state()
@@ -83,7 +101,7 @@ impl Mesh {
             .and_then(|entry| entry.deadlines.as_ref())
             .is_some_and(|deadlines| !deadlines.is_submitted)
         };
-        while records.iter().any(is_pending) && Instant::now() < deadline {
+        while records.iter().any(is_pending) {
             sleep(SUBMISSION_POLL_INTERVAL).await;
         }
     }
@@ -97,8 +115,8 @@ impl Mesh {
                 &request,
                 RetryPolicy::NORMAL.with_urgency(true),
             );
-            if let Ok(Some(response)) = timeout(QUERY_TIMEOUT, query).await {
-                let announcement = response?;
+            // A candidate without the record may have lost its disk.
+            if let Ok(Some(Some(announcement))) = timeout(QUERY_TIMEOUT, query).await {
                 {
                     let state = &mut *self.lock_state();
                     (state.broadcast).withhold_replica(announcement.id, false, &state.records);

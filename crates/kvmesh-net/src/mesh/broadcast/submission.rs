@@ -26,8 +26,8 @@ impl State {
     pub(super) fn prune_withheld_records(&mut self) {
         (self.broadcast.withheld_records.entries).retain(|id, entry| {
             self.records.get_by_id(id).is_some() || self.pull_queue.contains(id)
-// A lookup downloads outside the queue.
-|| (entry.deadlines.is_some() && entry.start_time.elapsed() < LOOKUP_TIMEOUT)
+                // A lookup downloads outside the queue.
+                || (entry.deadlines.is_some() && entry.start_time.elapsed() < LOOKUP_TIMEOUT)
         });
     }
 
