@@ -61,3 +61,12 @@ About half of the prompts with an excess above 15 s come within 100 s of their t
 | Advertisements of long templates first | 16.1 |
 | That, and evenly paced batches | 15.8 |
 | Templates from 1,024 tokens advertised before their signature | 15.9 |
+
+## When the batcher fails
+
+The audit confirmed 30 publications on 204 real processes, and killed the batcher. All 20 requests for them got a 404, and some did for ten minutes:
+only the batcher had been told, and a lookup ended at the first candidate without the record.
+
+A publication is now confirmed once one of the other three candidates has saved it too, or after 15 s. A lookup asks all four, and is made for
+twice the stall timeout after the last batch, which covers the flood that ends a stall. My first version counted the publisher as that second candidate,
+and failed its test, which kills the publisher too. If the batcher and the substitutes that have the record are all down, the 404 remains until that flood.

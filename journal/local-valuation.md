@@ -58,6 +58,8 @@ beat a share of the stored blocks that grows to all of them. A cache with free s
 A first version multiplied the price instead. On 150 boxes with the same library, it left the p99 at 11.6 to 11.7, and lowered the p99.8 from 17.7 to 15.4. One
 worthless stored block makes the price 0, which no factor raises.
 
+On seed 1 of `long-tail` itself, this and the valuation above together took the p99 from 10.4 to 10.7, the band from 11.0 to 10.2, and the p99.8 from 23.3 to 15.7.
+
 ## Why `idle` misses 5 packets/s
 
 `idle` measures from one to six minutes after the last prompt. Before that, each new use count causes about 25 saves, since a copy evicts blocks that
