@@ -96,7 +96,7 @@ def main() -> int:
     )
     parser.add_argument("--model", type=Path, help="a GGUF file (default: the stand-in engine)")
     parser.add_argument("--dishonest", action="store_true", help="one member signs and serves wrong state")
-    parser.add_argument("--nodes", type=int, choices=range(5, 101), metavar="5..100", default=12)
+    parser.add_argument("--nodes", type=int, choices=range(5, 251), metavar="5..250", default=12)
     parser.add_argument("--neighbor-count", type=int, default=DEFAULT_NEIGHBOR_COUNT, help="of each node")
     parser.add_argument("--clients", type=int, help="concurrent conversations (default: one per node)")
     parser.add_argument("--duration-s", type=float, default=120)

@@ -265,6 +265,39 @@ Not covered:
 - A member with changed code, a forging member with the real model, and timing channels. `pasted` counts packets, not their times.
 - Whether a given answer came from the decoded tier. The box reports no such count, so `copies` and `collusion` only create the conditions for it.
 
+## The audit of 0.6.0
+
+A third model that wrote none of the product ran it, on real processes on a shared 32 vCPU VM at load averages of 18 to 50.
+It compared the design's and the manual's promises with the checks above. These had none:
+
+| Promise | Check | Planted violation |
+| --- | --- | --- |
+| An edit that is sent as a difference gives every box the exact text within a minute | `differences`: 204 boxes, since a smaller mesh has no batches. A fifth miss an edit by a kill, an old disk or an empty one, and both halves of a partition edit. Every box is then asked | A box in a partition |
+| A confirmed template can be used at once while it waits for its batch, and reaches every box | `bulk-publication`: 204 boxes and three bursts of 30 templates, with an edit, a revocation, restarts, a dead batcher and a wiped publisher | A box in a partition |
+| A marked text's certificate does not let one box forge its state after a publication | `forgery`: the operator publishes the forged texts through the forging box | No box requires signatures |
+| Private text and templates never use each other's state, from flash or in the engine | `pasted`: at most the role's token is reused, in both orders | Both prompts are marked |
+
+### First pass of 0.6.0
+
+It ran once on `7399723`: every scenario, four runs with random faults, the disk and pause audits, both mixed meshes, and six soaks of 40 nodes and 7 days.
+No answer was wrong, and no soak had a violation. The longest catalog delay was 21.4 s, at a load average of 50; in the other runs it was at most 7.7 s.
+
+**Confirmed templates were refused for over ten minutes after the batcher died.** It was killed 15 s after a burst of 30 publications. All 20 requests for them got a 404,
+because only that box had their submissions, and a lookup ends at the first candidate that knows nothing. The publisher was then wiped. After six minutes, 195 of 203
+boxes had none of the 30. After 600 s and the batcher's restart, 31 of 100 requests for any of the 90 templates still got a 404. A minute later the records were on every box.
+The first version of the scenario had passed, because its single burst had spread before the batcher died. It now prints how many boxes lacked their template.
+
+**A slow box stayed nearly isolated** in one of three formations of 204 boxes. It was a join address and ran under strace. After 300 s it had 2 neighbors, where the
+product's own minimum is 8, and it had lost its only neighbor three times. No promise covers that, and the cause was not found.
+
+Three results changed a test instead of the product:
+
+| Result | Change |
+| --- | --- |
+| That formation timed out | No box runs under strace in a mesh of over 100. Such runs therefore lack `socket_calls`, and no longer have a slow box |
+| The new check of `pasted` reported 2 reused tokens | Two private prompts in a row began with the same of 17 words. Each text now has a unique first word, and the limit stays |
+| `test-mixed-mesh.sh` failed with 0.5.0 | Since `fffa6b2` it required a recomputation after the upgrade, which only 0.4.0's blocks get. With 0.5.0 it now requires a hit at the first prompt |
+
 ## Assumptions, checked against the source
 
 | Assumption | Source | Holds |
@@ -454,6 +487,26 @@ A script listed every Rust test whose body differs from `6e30256`, and the audit
 | | Two new tests of the control plane got their limits after a measurement: 20 late joins of 100 instead of 10, and 125 packets and 7 h instead of 100 and 6 h | **Accepted** as guards against regressions. They do not show that the first limits are met |
 | `39eeba4` | The real model's identity test sends its cold prompts one at a time | **Accepted:** every assertion is kept, and the other rounds are still concurrent. It no longer has busy verifiers, which the audit has |
 | `1259500` | A test of limits sets the former default context, and two planted bugs follow the code | **Unchanged** |
+
+### Changes of tests for 0.6.0
+
+The auditor of 0.6.0 read every change to a test or a checker since `1259500`, and the previous auditor's changes of its own checks. It planted no bugs in the product.
+
+| Commit | Change | Decision |
+| --- | --- | --- |
+| `8aa2d0c` | `prompt_delay` excuses the runs that a dishonest node discards | **Weaker; accepted.** It turned three of four failing seeds into passes; `183ce61` changed the product for the fourth. Promise 2 has stated that restart since 0.5.0, and an honest node gets no excuse, so a needless restart still fails there. But the checker takes the node's own word for the restart and its duration, bounded only by the prompt's age. It does not verify that two signers were blocked, and no unit test lies on either side of the exemption |
+| `183ce61` | The test of pasted text runs with `reuses_pasted_templates`, under a new name. A new test compares the exact time of every packet under six probes | **Stricter** for the default: four of its probes must detect the leak with the setting on. With that setting, promise 6 does not hold, as the threat model says |
+| `d4fa8c0` | Three new tests of expired advertisements and failed removals | **Stricter.** It changes no limit of the soak; the product changed to meet them |
+| `79f5fb9`, `0e5880c`, `47c5799`, `db150cb`, `53f539a` | New tests. One test takes its texts from a helper with the same seeds, and a fixture's demand has new fields | **Stricter or unchanged** |
+| `66a8002` | A planted bug follows a renamed field | **Unchanged** |
+| `5dfc134` | The decoded tier's test has 2,730 snapshot tokens instead of 4,096, and a case that must be slow | **Stricter** |
+| `5613178` | The simulator's allocator caches freed blocks | **Unchanged:** a node's heap is counted above that cache |
+| `d7d11a6` | The codec's quality benchmark has a third set of texts | **Unchanged** for the other two |
+| `a3d6fb2`, `9b6d05e` | `private_state` allows the user's role token after a rebuilt prefix, and a next turn on an answer that was cut short | **Wider; accepted.** Both add only states of the same box's own prompts, to the set for its private blocks. The set for shared blocks, which is what promise 6 rests on, did not grow |
+| `d1dff19` | `mutual_neighbors` requires a third of `neighbor_count` instead of half | **Weaker; accepted.** It is the product's own minimum (`compute_min_neighbor_count`), and the manual promises no number. A box with fewer neighbors also has fewer catalog deadlines checked |
+| `1e6f25c` | The real model's audit has a context of 4,096 tokens, after a peak of 512.7 MB with 8,192 | **Weaker; accepted.** That is a 512 MB box's default. The audit no longer covers the longer context, and its load fills no buffer, so its `memory` check is far from the worst case |
+| `3e3f5bf` | The `upgrade` scenario's forgery, and a box with old records | **Stricter:** the run fails unless the old releases answer wrongly |
+| `67b2dc2`, `cf981cc`, `e48f49e`, `1848115` | New tests of closures and sampled comparisons; moved and renamed tests | **Stricter or unchanged** |
 
 ## Can the checker fail?
 
