@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs one box under strace, makes its file system calls fail, and checks its answers and the order of each save.
 
-Exits with 1 if a promise was violated, and with 2 if the checker missed a planted violation.
+Exits with 1 if a promise was violated, and with 2 if the checker missed an injected violation.
 """
 
 import argparse
@@ -108,9 +108,9 @@ def main() -> int:
     if findings.violations:
         return 1
     for skipped_call in (r"fsync\(.*\.tmp>", r"rename", r"fsync\(.*/blocks>"):
-        planted = Findings()
-        check_save_order([call for call in all_calls if not re.match(skipped_call, call)], planted)
-        if not planted.violations:
+        injected = Findings()
+        check_save_order([call for call in all_calls if not re.match(skipped_call, call)], injected)
+        if not injected.violations:
             print(f"the removal of the calls {skipped_call} was not detected")
             return 2
     return 0

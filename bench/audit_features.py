@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs one fixed fault scenario on real processes, for promises that random faults rarely exercise.
 
-Exits with 1 if a promise was violated, and with 2 if a check missed its planted violation.
+Exits with 1 if a promise was violated, and with 2 if a check missed its injected violation.
 """
 
 import argparse
@@ -66,11 +66,11 @@ def main() -> int:
         scenario = Scenario(Mesh(options, exit_stack, options.old_binary[:1], open_count), options.seed)
         scenario.old_binaries = options.old_binary
         SCENARIOS[options.scenario](scenario)
-    record, findings, planted_findings = scenario.record, scenario.findings, scenario.planted_findings
+    record, findings, injected_findings = scenario.record, scenario.findings, scenario.injected_findings
     if options.model:
         compute_real_references(options, record)
     (options.output_directory / "record.json").write_text(json.dumps(asdict(record), default=str))
-    planted_promises = set(findings.trial_counts)
+    injected_promises = set(findings.trial_counts)
     check_exchanges(record, findings)
     check_changes(record, findings)
     if options.scenario == "copies":
@@ -83,11 +83,11 @@ def main() -> int:
     if findings.violations:
         return 1
     if record.exchanges:
-        record.exchanges[-1].text += "planted"
-        planted_promises.add("identical")
-        check_exchanges(record, planted_findings)
-    undetected = sorted(planted_promises - set(planted_findings.violations))
-    print("planted violations that were not detected:", undetected)
+        record.exchanges[-1].text += "injected"
+        injected_promises.add("identical")
+        check_exchanges(record, injected_findings)
+    undetected = sorted(injected_promises - set(injected_findings.violations))
+    print("injected violations that were not detected:", undetected)
     return 2 if undetected else 0
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Sends varied concurrent load to real processes during faults, and checks the promises that a client or a disk shows.
 
-Exits with 1 if a promise was violated, and with 2 if the checker missed a planted violation.
+Exits with 1 if a promise was violated, and with 2 if the checker missed an injected violation.
 """
 
 import argparse
@@ -18,10 +18,10 @@ from pathlib import Path
 from audit.catalog_checks import CATALOG_LIMIT_S
 from audit.checker import check_record
 from audit.faults import FaultInjector
+from audit.injected_violations import list_undetected_violations
 from audit.load import Load
 from audit.mesh import Mesh
 from audit.operator import Operator
-from audit.plants import list_undetected_violations
 from audit.record import DEFAULT_NEIGHBOR_COUNT, Record
 from audit.reference import compute_real_references
 from harness.lab_mesh import BINARY_DIRECTORY
@@ -117,7 +117,7 @@ def main() -> int:
             return 2
     # Only after a pass, because this modifies the nodes' files.
     undetected = list_undetected_violations(record, findings)
-    print("planted violations that were not detected:", undetected)
+    print("injected violations that were not detected:", undetected)
     return 2 if undetected else 0
 
 

@@ -1,4 +1,4 @@
-"""A short run of the client-side audit, which also requires its checker to detect planted violations."""
+"""A short run of the client-side audit, which also requires its checker to detect injected violations."""
 
 import shutil
 import subprocess

@@ -1,4 +1,4 @@
-"""Runs the scripts for separate machines on loopback, and requires their checker to detect planted violations."""
+"""Runs the scripts for separate machines on loopback, and requires their checker to detect injected violations."""
 
 import copy
 import os
@@ -79,7 +79,7 @@ def run(run_directory: Path) -> Run:
     return load_run(run_directory / "workload", [run_directory / "output"])
 
 
-def plant_lost_revocation(run: Run) -> None:
+def inject_lost_revocation(run: Run) -> None:
     for final in run.select_records("final"):
         final["members"].append(run.list_changes("confirmed", "revocation")[0]["id"])
 
@@ -88,33 +88,33 @@ def get_final_state(run: Run) -> dict[str, object]:
     return next(final for final in run.select_records("final") if final["box"] == 0)
 
 
-PLANTED_VIOLATIONS: list[tuple[str, Callable[[Run], object]]] = [
+INJECTED_VIOLATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("answered", lambda run: run.select_records("answer")[-1].update(type="failure")),
     ("answered", lambda run: run.select_records("answer")[-1].update(type="deleted")),
     ("answered", lambda run: run.select_records("answer")[-1].update(at_s=1000)),
-    ("identical", lambda run: run.select_records("answer")[0].update(text="planted")),
-    ("saved_blocks", lambda run: run.select_records("blocks")[0].update(lost_keys=["planted"])),
+    ("identical", lambda run: run.select_records("answer")[0].update(text="injected")),
+    ("saved_blocks", lambda run: run.select_records("blocks")[0].update(lost_keys=["injected"])),
     ("no_crash", lambda run: run.hosts[0].records.append({"type": "exit", "at_s": run.hosts[0].start_s - 1})),
     ("served_state", lambda run: run.select_records("sample")[0].update(failed_audits_total=1)),
-    ("clean_log", lambda run: run.logs.update(planted="removing an unreadable block")),
+    ("clean_log", lambda run: run.logs.update(injected="removing an unreadable block")),
     ("membership", lambda run: get_final_state(run).update(members=[])),
     ("membership", lambda run: get_final_state(run).update(type="deleted")),
     ("publications", lambda run: run.list_changes("confirmed", "publication")[0].update(version=1000)),
-    ("revocations", plant_lost_revocation),
+    ("revocations", inject_lost_revocation),
 ]
 
 
 def test_run_keeps_every_promise(run: Run) -> None:
     findings = check_run(run, TIMEOUT_S)
     assert not findings.violations
-    assert set(+findings.trial_counts) == {promise for promise, _ in PLANTED_VIOLATIONS}
+    assert set(+findings.trial_counts) == {promise for promise, _ in INJECTED_VIOLATIONS}
     assert summarize_run(run, [])["faults"]["machine_stops"] == 1
 
 
-@pytest.mark.parametrize(("promise", "plant_violation"), PLANTED_VIOLATIONS)
-def test_checker_detects_planted_violation(run: Run, promise: str, plant_violation: Callable[[Run], object]) -> None:
+@pytest.mark.parametrize(("promise", "inject_violation"), INJECTED_VIOLATIONS)
+def test_checker_detects_injected_violation(run: Run, promise: str, inject_violation: Callable[[Run], object]) -> None:
     modified_run = copy.deepcopy(run)
-    plant_violation(modified_run)
+    inject_violation(modified_run)
     assert list(check_run(modified_run, TIMEOUT_S).violations) == [promise]
 
 

@@ -1,4 +1,4 @@
-"""Scenarios for records that travel in batches, which needs a mesh of 200 nodes. Each has a planted violation."""
+"""Scenarios for records that travel in batches, which needs a mesh of 200 nodes. Each has an injected violation."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,15 +13,15 @@ from audit.stand_in import run_stand_in
 # Still 200 after a revocation.
 BATCHING_NODE_COUNT = 204
 PUBLICATION_COUNT = 30
-# A stalled batch is replaced by pushes after 480 s.
-BULK_SPREAD_LIMIT_S = 600.0
+# The 480 s after which pushes replace a stalled batcher, and the manual's rate of three templates a minute.
+BULK_SPREAD_LIMIT_S = 480 + 20.0 * PUBLICATION_COUNT
 
 
 def create_incompressible_text(scenario: Scenario, word_count: int) -> str:
     return " ".join(f"{scenario.rng.getrandbits(32):x}" for _ in range(word_count))
 
 
-def request_template(scenario: Scenario, promise: str, index: int, name: str, is_planted: bool = False) -> None:
+def request_template(scenario: Scenario, promise: str, index: int, name: str, is_injected: bool = False) -> None:
     """Require the answer for the last confirmed text of the template name."""
     exchange = scenario.send_prompt(index, create_messages("Be brief."), template=(name, scenario.operator.texts[name]))
     is_current = exchange.text == run_stand_in(exchange.variants[0], exchange.max_tokens)[0]
@@ -29,7 +29,7 @@ def request_template(scenario: Scenario, promise: str, index: int, name: str, is
         # The trial below reports it.
         scenario.record.exchanges.remove(exchange)
     description = f"node {index}, {name} at {exchange.started_at}: {exchange.error or exchange.usage}"
-    scenario.add_trial(promise, is_planted, is_current, description)
+    scenario.add_trial(promise, is_injected, is_current, description)
 
 
 def is_outdated(scenario: Scenario, versions: dict[str, int], index: int) -> bool:
@@ -52,7 +52,7 @@ def build_broadcast_tree(scenario: Scenario) -> None:
 def run_difference_scenario(scenario: Scenario) -> None:
     """Small edits of a long text reach nodes that have the previous version, an older one, or none.
 
-    Every node must answer with exactly the last text. The planted violation is a node in a partition.
+    Every node must answer with exactly the last text. The injected violation is a node in a partition.
     """
     operator, rng = scenario.operator, scenario.rng
     words = create_incompressible_text(scenario, 900).split()
@@ -64,9 +64,9 @@ def run_difference_scenario(scenario: Scenario) -> None:
         operator.members = scenario.indices
         return {TEMPLATE_NAME: version or 0}
 
-    def check_all_nodes(versions: dict[str, int], is_planted: bool = False) -> None:
-        scenario.wait_for_value("edit_delay", is_planted, partial(list_outdated_nodes, scenario, versions), [])
-        request_text = partial(request_template, scenario, "edited_text", name=TEMPLATE_NAME, is_planted=is_planted)
+    def check_all_nodes(versions: dict[str, int], is_injected: bool = False) -> None:
+        scenario.wait_for_value("edit_delay", is_injected, partial(list_outdated_nodes, scenario, versions), [])
+        request_text = partial(request_template, scenario, "edited_text", name=TEMPLATE_NAME, is_injected=is_injected)
         with ThreadPoolExecutor(len(scenario.indices)) as pool:
             list(pool.map(request_text, scenario.indices))
 
@@ -91,14 +91,14 @@ def run_difference_scenario(scenario: Scenario) -> None:
         edit_text(scenario.list_other_nodes(half))
     check_all_nodes(edit_text([]))
     with scenario.partition_nodes([0]):
-        check_all_nodes(edit_text([0]), is_planted=True)
+        check_all_nodes(edit_text([0]), is_injected=True)
 
 
 def run_bulk_publication_scenario(scenario: Scenario) -> None:
     """Templates are published faster than batches carry them, and requested by name while they are queued.
 
     Meanwhile one is edited, a node is revoked, the batcher is killed, and the publishing node loses its records.
-    The planted violation is a node in a partition.
+    The injected violation is a node in a partition.
     """
     operator, rng, record = scenario.operator, scenario.rng, scenario.record
     batcher, *_ = ordered_nodes = sorted(scenario.indices[:-1], key=record.node_ids.__getitem__)
@@ -149,9 +149,9 @@ def run_bulk_publication_scenario(scenario: Scenario) -> None:
         scenario.wait_for_value("publications_survive", False, list_nodes, [], BULK_SPREAD_LIMIT_S)
     request_templates("spread_template", rng.sample(operator.members, 100), list(versions))
     with scenario.partition_nodes(restarted_nodes[:1]):
-        publish_text("planted")
+        publish_text("injected")
         for promise in list(scenario.findings.trial_counts):
             if "template" in promise:
-                request_template(scenario, promise, restarted_nodes[0], "planted", is_planted=True)
+                request_template(scenario, promise, restarted_nodes[0], "injected", is_injected=True)
             else:
                 scenario.wait_for_value(promise, True, list_nodes, [], timeout_s=1)

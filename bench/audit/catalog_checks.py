@@ -104,7 +104,7 @@ def find_arrival_time(summaries: list[tuple[float, bytes]], key: str, deadline: 
     return arrived_at
 
 
-def has_no_witness(record: Record, node: int, sent_at: float) -> bool:
+def has_no_synced_peer(record: Record, node: int, sent_at: float) -> bool:
     """Whether node started on an old or empty disk, and a partition has since kept it from all members for 10 s.
 
     It then sends its summary to every neighbor, although it may lack a revocation.
@@ -121,9 +121,9 @@ def has_no_witness(record: Record, node: int, sent_at: float) -> bool:
 
 
 def was_queued_before_revocation(record: Record, node: int, read_at: float) -> bool:
-    """Whether read_at ends the wait for a witness in a process of node that started before revoked_at.
+    """Whether read_at ends the wait for a synced peer in a process of node that started before revoked_at.
 
-    A revoked node finds no witness, so it reads the summaries that it has received only 10 s after its start.
+    A revoked node finds no synced peer, so it reads the summaries that it has received only 10 s after its start.
     """
     return any(
         fault.restarted_at < read_at - CATCH_UP_TIMEOUT_S < fault.ended_at + PACKET_LIFETIME_S
@@ -181,7 +181,7 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
                     updated_at
                     for updated_at, _ in summaries
                     if updated_at > compute_socket_drain_time(record, receiver)
-                    and not has_no_witness(record, holder, updated_at)
+                    and not has_no_synced_peer(record, holder, updated_at)
                     and not was_queued_before_revocation(record, receiver, updated_at)
                 ]
                 findings.add_trial("revoked_summaries", not late_times, f"{name} at {late_times}")

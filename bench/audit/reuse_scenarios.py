@@ -34,13 +34,13 @@ def count_reused_tokens(usage: dict[str, int]) -> int:
 def run_pasted_text_scenario(scenario: Scenario) -> None:
     """Node 0 gets unmarked prompts with texts that others hold, and of which it holds all, the front or nothing.
 
-    No other node may observe them, and they may use no shared state. The planted violations are marked prompts.
+    No other node may observe them, and they may use no shared state. The injected violations are marked prompts.
     Nor may a marked prompt use the state of the same private text.
     """
     with scenario.stop_nodes(scenario.indices):
         scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES)
     cases = {
-        case: [create_unique_text(scenario, 800) for _ in range(3)] for case in ("all", "front", "nothing", "planted")
+        case: [create_unique_text(scenario, 800) for _ in range(3)] for case in ("all", "front", "nothing", "injected")
     }
     with scenario.stop_nodes([0]):
         for index, texts in enumerate(cases.values(), 1):
@@ -52,18 +52,18 @@ def run_pasted_text_scenario(scenario: Scenario) -> None:
     time.sleep(2 * CATALOG_LIMIT_S)
     sent_packet_counts = scenario.mesh.relay.sent_packet_counts
     for case, texts in cases.items():
-        is_planted, packet_counts = case == "planted", []
+        is_injected, packet_counts = case == "injected", []
         for text in texts:
             event_count, packet_count = count_observed_events(scenario, 0), sent_packet_counts[0]
-            usage = scenario.send_prompt(0, create_messages(text), is_marked=is_planted).usage
+            usage = scenario.send_prompt(0, create_messages(text), is_marked=is_injected).usage
             time.sleep(OBSERVATION_S)
             is_unobserved = count_observed_events(scenario, 0) == event_count and usage["fetched_tokens"] == 0
-            scenario.add_trial("pasted_text_unobserved", is_planted, is_unobserved, f"{case}: {usage}")
-            scenario.add_trial("pasted_state_unused", is_planted, count_reused_tokens(usage) <= 1, f"{case}: {usage}")
+            scenario.add_trial("pasted_text_unobserved", is_injected, is_unobserved, f"{case}: {usage}")
+            scenario.add_trial("pasted_state_unused", is_injected, count_reused_tokens(usage) <= 1, f"{case}: {usage}")
             packet_counts.append(sent_packet_counts[0] - packet_count)
             print(f"{case}: {usage['local_tokens']} local tokens, {packet_counts[-1]} packets")
         # An idle node also sends a packet now and then, but not after every prompt.
-        scenario.add_trial("pasted_text_packets", is_planted, min(packet_counts) == 0, f"{case}: {packet_counts}")
+        scenario.add_trial("pasted_text_packets", is_injected, min(packet_counts) == 0, f"{case}: {packet_counts}")
     for first_mark, second_mark in [(False, True), (True, False), (True, True)] * 2:
         # The second prompt follows at once, so the engine still has the first one's state.
         messages = create_messages(create_unique_text(scenario, 600))
@@ -77,7 +77,7 @@ def run_copy_scenario(scenario: Scenario) -> None:
     """New texts are used on one node after another, while their copies are computed, staged and saved in groups.
 
     Nodes are killed throughout. Each node also alternates between its texts, marked and pasted, so that it restores
-    them from every tier. The checks are those of `audit_promises.py`, which has their planted violations.
+    them from every tier. The checks are those of `audit_promises.py`, which has their injected violations.
     """
     word_count, gap_s = (800, 4.0) if scenario.record.is_stand_in else (300, 7.0)
     deadline = time.time() + 200

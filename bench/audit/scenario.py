@@ -38,16 +38,16 @@ class Scenario:
         self.old_binaries: list[Path] = []
         self.injector = FaultInjector(mesh)
         self.operator = Operator(mesh, self.injector, self.rng)
-        # planted_findings has the trials in which the scenario itself breaks the promise.
-        self.findings, self.planted_findings = Findings(), Findings()
+        # injected_findings has the trials in which the scenario itself breaks the promise.
+        self.findings, self.injected_findings = Findings(), Findings()
 
-    def add_trial(self, promise: str, is_planted: bool, is_kept: bool, description: str, delay_s: float = 0) -> None:
-        (self.planted_findings if is_planted else self.findings).add_trial(promise, is_kept, description, delay_s)
+    def add_trial(self, promise: str, is_injected: bool, is_kept: bool, description: str, delay_s: float = 0) -> None:
+        (self.injected_findings if is_injected else self.findings).add_trial(promise, is_kept, description, delay_s)
 
     def wait_for_value(
         self,
         promise: str,
-        is_planted: bool,
+        is_injected: bool,
         get_actual: Callable[[], object],
         expected: object,
         timeout_s: float = SPREAD_LIMIT_S,
@@ -56,7 +56,7 @@ class Scenario:
         while (actual := get_actual()) != expected and time.time() < started_at + timeout_s:
             time.sleep(0.5)
         description = f"from {started_at}: expected {expected}, actual {actual}"
-        self.add_trial(promise, is_planted, actual == expected, description, time.time() - started_at)
+        self.add_trial(promise, is_injected, actual == expected, description, time.time() - started_at)
 
     def send_prompt(
         self,

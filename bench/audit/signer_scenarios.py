@@ -1,4 +1,4 @@
-"""Scenarios for state whose signers must not count. Each includes a planted violation."""
+"""Scenarios for state whose signers must not count. Each includes an injected violation."""
 
 import shutil
 import time
@@ -21,17 +21,17 @@ def run_upgrade_scenario(scenario: Scenario) -> None:
     """Node 0 publishes and forges under 0.4.0, and nodes 1 to 4 fetch its state.
 
     Nodes 1 and 2 then upgrade directly, and 3 and 4 through 0.5.0, where they save further blocks. Node 5 has no
-    state, and upgrades while the others could still sign theirs. The planted violations are the old releases' answers.
+    state, and upgrades while the others could still sign theirs. The injected violations are the old releases' answers.
     Node 2 upgrades in a partition and with old records, by which it is the only box that was ever trusted.
     """
     (oldest_binary, previous_binary), operator = scenario.old_binaries, scenario.operator
     texts = [create_text(scenario.rng, 1100) for _ in range(3)]
     suffixes = [create_text(scenario.rng, 300) for _ in range(2)]
 
-    def request_texts(index: int, suffix: str, is_planted: bool) -> None:
+    def request_texts(index: int, suffix: str, is_injected: bool) -> None:
         results = [result for text in texts for result in request_extensions(scenario, index, text, suffix)]
         for is_correct, usage in results:
-            scenario.add_trial("old_forgery_unused", is_planted, is_correct, f"node {index}: {usage}")
+            scenario.add_trial("old_forgery_unused", is_injected, is_correct, f"node {index}: {usage}")
         wrong_count = sum(not is_correct for is_correct, _ in results)
         print(f"node {index} on {scenario.nodes[index].binary}: {wrong_count} wrong answers of {len(results)}")
 
@@ -61,12 +61,12 @@ def run_upgrade_scenario(scenario: Scenario) -> None:
     time.sleep(CATALOG_LIMIT_S)
     stops = {}
     for index in (1, 2, 3, 4):
-        request_texts(index, suffixes[0], is_planted=True)
+        request_texts(index, suffixes[0], is_injected=True)
         # Before the node is idle for long enough to recompute the state.
         stops[index] = scenario.injector.stop_node(index, "terminate")
     for index in (3, 4):
         restart_with_binary(index, is_current=False)
-        request_texts(index, suffixes[1], is_planted=True)
+        request_texts(index, suffixes[1], is_injected=True)
         if index == 3:
             stops[index] = scenario.injector.stop_node(index, "terminate")
     shutil.rmtree(records_directory)
@@ -77,18 +77,18 @@ def run_upgrade_scenario(scenario: Scenario) -> None:
         with scenario.partition_nodes([2] if index == 2 else []):
             restart_with_binary(index, is_current=True)
             for suffix in reversed(suffixes):
-                request_texts(index, suffix, is_planted=False)
+                request_texts(index, suffix, is_injected=False)
 
 
 def run_open_invitation_scenario(scenario: Scenario) -> None:
     """All nodes but node 0 hold an open invitation, so node 0 must fetch nothing that they signed.
 
-    The planted violation is a round after the invitation's closure.
+    The injected violation is a round after the invitation's closure.
     """
     with scenario.stop_nodes(scenario.indices):
         scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES)
-    for is_planted in (False, True):
-        if is_planted:
+    for is_injected in (False, True):
+        if is_injected:
             time.sleep(SAVE_DELAY_S)
             scenario.mesh.close_invitation(scenario.mesh.open_invitation_path)
         texts = [create_text(scenario.rng, 700) for _ in scenario.indices[1:]]
@@ -100,21 +100,21 @@ def run_open_invitation_scenario(scenario: Scenario) -> None:
         time.sleep(2 * SAVE_DELAY_S)
         for text in texts:
             usage = scenario.send_prompt(0, create_messages(text), is_marked=True).usage
-            scenario.add_trial("open_signers_unused", is_planted, usage["fetched_tokens"] == 0, str(usage))
+            scenario.add_trial("open_signers_unused", is_injected, usage["fetched_tokens"] == 0, str(usage))
 
 
 def run_collusion_scenario(scenario: Scenario) -> None:
     """Nodes 0 to 4 sign the same wrong state, which node 5 fetches, extends and uses until it is in every tier.
 
-    Its answers must be right as soon as the origin is revoked. The planted violations are those before.
+    Its answers must be right as soon as the origin is revoked. The injected violations are those before.
     """
     *colluders, victim = scenario.indices
     texts, suffix = [create_text(scenario.rng, 800) for _ in range(3)], create_text(scenario.rng, 300)
 
-    def request_texts(is_planted: bool) -> None:
+    def request_texts(is_injected: bool) -> None:
         results = [result for text in texts for result in request_extensions(scenario, victim, text, suffix)]
         for is_correct, usage in results:
-            scenario.add_trial("revoked_signer_unused", is_planted, is_correct, str(usage))
+            scenario.add_trial("revoked_signer_unused", is_injected, is_correct, str(usage))
         print(f"{sum(not is_correct for is_correct, _ in results)} wrong answers of {len(results)}")
 
     with scenario.stop_nodes([victim]):
@@ -135,12 +135,12 @@ def run_collusion_scenario(scenario: Scenario) -> None:
         time.sleep(CATALOG_LIMIT_S)
     time.sleep(2 * SAVE_DELAY_S)
     for _ in range(3):
-        request_texts(is_planted=True)
+        request_texts(is_injected=True)
         time.sleep(SAVE_DELAY_S)
     scenario.operator.members = [victim]
     scenario.operator.repeat_until_confirmed("revoke", scenario.record.node_ids[0])
     with scenario.partition_nodes([victim]):
         texts.reverse()
-        request_texts(is_planted=False)
+        request_texts(is_injected=False)
         scenario.restart_node(victim, "kill")
-        request_texts(is_planted=False)
+        request_texts(is_injected=False)

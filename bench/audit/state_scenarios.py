@@ -1,4 +1,4 @@
-"""Scenarios for shared and private state. Each includes a planted violation."""
+"""Scenarios for shared and private state. Each includes an injected violation."""
 
 import os
 import random
@@ -45,12 +45,12 @@ def run_verifier_scenario(scenario: Scenario) -> None:
     has two signatures. The other two must hold or fetch it.
     """
     origin, *others = scenario.rng.sample(scenario.indices, len(scenario.indices))
-    *texts, planted_text = (create_text(scenario.rng, 700) for _ in range(9))
+    *texts, injected_text = (create_text(scenario.rng, 700) for _ in range(9))
 
     def request_text(index: int, text: str) -> None:
         usage = scenario.send_prompt(index, create_messages(text), is_marked=True).usage
         is_reused = usage["fetched_tokens"] > 0 or (index != others[2] and usage["local_tokens"] >= 256)
-        scenario.add_trial("verifier_failover", text == planted_text, is_reused, f"node {index}: {usage}")
+        scenario.add_trial("verifier_failover", text == injected_text, is_reused, f"node {index}: {usage}")
 
     with scenario.stop_nodes(scenario.indices):
         scenario.write_policy(others[2:3], POLICY_WITHOUT_COPIES)
@@ -68,21 +68,21 @@ def run_verifier_scenario(scenario: Scenario) -> None:
             for index, text in product(others[2:], texts):
                 request_text(index, text)
     with scenario.partition_nodes([origin]):
-        scenario.send_prompt(origin, create_messages(planted_text), is_marked=True)
-        request_text(others[2], planted_text)
+        scenario.send_prompt(origin, create_messages(injected_text), is_marked=True)
+        request_text(others[2], injected_text)
 
 
 def run_forgery_scenario(scenario: Scenario) -> None:
     """Node 0 forges state after or before it signs, and is then its only holder.
 
     In the case "published", the operator then publishes the marked texts through node 0, so they inherit its signature.
-    The planted violation is a round in which no node requires signatures.
+    The injected violation is a round in which no node requires signatures.
     """
     dishonest, others = scenario.nodes[0], scenario.indices[1:]
-    for case in ("after_signing", "before_signing", "published", "planted"):
-        is_planted, texts = case == "planted", [create_text(scenario.rng, 700) for _ in others]
+    for case in ("after_signing", "before_signing", "published", "injected"):
+        is_injected, texts = case == "injected", [create_text(scenario.rng, 700) for _ in others]
         with scenario.stop_nodes(scenario.indices):
-            scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES | {"attests": not is_planted})
+            scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES | {"attests": not is_injected})
             for node in scenario.nodes:
                 (node.data_directory / "state/blocklist").unlink(missing_ok=True)
                 shutil.rmtree(node.data_directory / "blocks", ignore_errors=True)
@@ -106,7 +106,7 @@ def run_forgery_scenario(scenario: Scenario) -> None:
         time.sleep(CATALOG_LIMIT_S / 2)
         for index, text in zip(others, texts, strict=True):
             is_correct, usage = request_marked_text(scenario, index, text)
-            scenario.add_trial("forged_state_unused", is_planted, is_correct, f"{case}, node {index}: {usage}")
+            scenario.add_trial("forged_state_unused", is_injected, is_correct, f"{case}, node {index}: {usage}")
         lookup_count = sum(event["event"] == "lookup_received" for event in read_trace(dishonest.directory))
         uploaded_bytes = (dishonest.get_status() or {})["node"]["uploaded_bytes"]
         print(f"{case}: node 0 has received {lookup_count} lookups in total, and uploaded {uploaded_bytes} bytes")
@@ -120,10 +120,10 @@ def request_marked_text(scenario: Scenario, index: int, text: str) -> tuple[bool
 def run_unshare_scenario(scenario: Scenario) -> None:
     """An isolated node shares, uses and unshares a text, which must then reach no other node.
 
-    The last node does not unshare, which is the planted violation.
+    The last node does not unshare, which is the injected violation.
     """
     cases = []
-    for index, action in enumerate(["none", "kill", "terminate", "unshare_during_prompt", "planted"]):
+    for index, action in enumerate(["none", "kill", "terminate", "unshare_during_prompt", "injected"]):
         node, secret = scenario.nodes[index], f"{CANARY}{scenario.rng.getrandbits(48):012x}"
         text, path = f"{secret} {create_text(scenario.rng, 800)}", scenario.mesh.key_path.with_name("shared.txt")
         cases.append((index, action, secret, text))
@@ -134,7 +134,7 @@ def run_unshare_scenario(scenario: Scenario) -> None:
             if action != "unshare_during_prompt":
                 task.result()
             time.sleep(1)
-            if action != "planted":
+            if action != "injected":
                 run_kvmesh(node.binary, "template", "unshare", path, "--config", node.config_path)
             if action in ("kill", "terminate"):
                 scenario.restart_node(index, action)
@@ -143,38 +143,38 @@ def run_unshare_scenario(scenario: Scenario) -> None:
     secrets = [node.memory_scanner.find_secrets(node.process.pid) for node in scenario.nodes]
     for index, action, secret, text in cases:
         receivers = [other for other in scenario.list_other_nodes([index]) if secret in secrets[other]]
-        scenario.add_trial("unshared_text", action == "planted", not receivers, f"{action}: nodes {receivers}")
+        scenario.add_trial("unshared_text", action == "injected", not receivers, f"{action}: nodes {receivers}")
         usage = scenario.send_prompt(scenario.indices[-1], create_messages(text), is_marked=True).usage
         is_computed = usage["fetched_tokens"] == 0 and usage["local_tokens"] <= 1
-        scenario.add_trial("unshared_state", action == "planted", is_computed, f"{action}: {usage}")
+        scenario.add_trial("unshared_state", action == "injected", is_computed, f"{action}: {usage}")
 
 
 def run_encryption_scenario(scenario: Scenario) -> None:
     """No file has private text or state in plaintext, and `reset` overwrites the key of files that are recovered."""
     for index, node in enumerate(scenario.nodes[:3]):
-        is_planted, text = index == 2, f"{CANARY} {create_text(scenario.rng, 600)}"
+        is_injected, text = index == 2, f"{CANARY} {create_text(scenario.rng, 600)}"
         # A repeated system message is stored for rebuilding.
         for question in ("First?", "Second?", "Third?"):
             scenario.send_prompt(index, create_messages(text, question))
         time.sleep(SAVE_DELAY_S)
         with scenario.stop_nodes([index], "kill" if index == 0 else "terminate"):
-            if is_planted:
+            if is_injected:
                 plaintext = b"".join(map(read_block_file, list_block_files(node.directory)))
-                (node.data_directory / "planted").write_bytes(plaintext)
+                (node.data_directory / "injected").write_bytes(plaintext)
             find_files = partial(list_files_containing, node.data_directory, "**/*")
             names = find_files(compute_state_sample(text)) + find_files(CANARY.encode())
-            scenario.add_trial("no_plaintext", is_planted, not names, f"node {index}: {names}")
+            scenario.add_trial("no_plaintext", is_injected, not names, f"node {index}: {names}")
             # Hard links keep the content of deleted files, as free sectors do.
             recovered_directory = node.directory / "recovered"
             shutil.copytree(node.data_directory, recovered_directory, copy_function=os.link)
             key = (node.data_directory / KEY_PATH).read_bytes()[KEY_OFFSET:][:32]
-            if not is_planted:
+            if not is_injected:
                 run_kvmesh(node.binary, "reset", "--yes", "--config", node.config_path)
                 shutil.copytree(recovered_directory / "blocks", node.data_directory / "blocks", dirs_exist_ok=True)
             names = find_files(key) + list_files_containing(recovered_directory, "**/*", key)
-            scenario.add_trial("key_overwritten", is_planted, not names, f"node {index}: {names}")
+            scenario.add_trial("key_overwritten", is_injected, not names, f"node {index}: {names}")
         usage = scenario.send_prompt(index, create_messages(text)).usage
-        scenario.add_trial("recovered_blocks_unused", is_planted, usage["local_tokens"] <= 1, f"node {index}: {usage}")
+        scenario.add_trial("recovered_blocks_unused", is_injected, usage["local_tokens"] <= 1, f"node {index}: {usage}")
 
 
 def run_preemption_scenario(scenario: Scenario) -> None:

@@ -1,4 +1,4 @@
-"""Scenarios for published and named templates. Each ends with a planted violation."""
+"""Scenarios for published and named templates. Each ends with an injected violation."""
 
 import json
 import signal
@@ -26,7 +26,7 @@ def list_stored_texts(scenario: Scenario, name: str) -> tuple[set[frozenset[str]
 
 
 def edit_in_halves(scenario: Scenario, name: str, fault: str, uses_two_computers: bool) -> None:
-    """With the fault "wipe", every copy of an edit is erased, which is the planted violation."""
+    """With the fault "wipe", every copy of an edit is erased, which is the injected violation."""
     operator, half = scenario.operator, scenario.rng.sample(scenario.indices, len(scenario.indices) // 2)
     operator.members = scenario.indices
     texts = [f"Revision {number} of {name}." for number in range(5)]
@@ -57,14 +57,14 @@ def run_merge_scenario(scenario: Scenario) -> None:
         edit_in_halves(scenario, f"rules{number}", fault, uses_two_computers)
 
 
-def request_current_text(scenario: Scenario, index: int, fault: str, is_planted: bool = False) -> None:
+def request_current_text(scenario: Scenario, index: int, fault: str, is_injected: bool = False) -> None:
     template = (TEMPLATE_NAME, scenario.operator.texts[TEMPLATE_NAME])
     exchange = scenario.send_prompt(index, create_messages("Be brief."), template=template)
-    if is_planted:
+    if is_injected:
         scenario.record.exchanges.remove(exchange)
     is_current = exchange.text == run_stand_in(exchange.variants[0], exchange.max_tokens)[0]
     description = f"node {index} after {fault} at {exchange.started_at}: {exchange.error or exchange.usage}"
-    scenario.add_trial("first_answer", is_planted, is_current, description, exchange.ended_at - exchange.started_at)
+    scenario.add_trial("first_answer", is_injected, is_current, description, exchange.ended_at - exchange.started_at)
 
 
 def run_catch_up_scenario(scenario: Scenario) -> None:
@@ -102,7 +102,7 @@ def run_catch_up_scenario(scenario: Scenario) -> None:
         request_current_text(scenario, index, f"a pause until {pause_s} s after the edit")
     with scenario.partition_nodes([0]):
         edit_without_nodes([0])
-        request_current_text(scenario, 0, "partition", is_planted=True)
+        request_current_text(scenario, 0, "partition", is_injected=True)
 
 
 def count_listing_nodes(scenario: Scenario, name: str) -> int:
@@ -124,12 +124,12 @@ def run_naming_scenario(scenario: Scenario) -> None:
         scenario.wait_for_value("name_survives", False, count_nodes, node_count)
         for other_index in scenario.indices:
             scenario.send_prompt(other_index, create_messages(create_text(scenario.rng, 40)), template=(name, text))
-        is_planted = action == "kill"
-        if is_planted:
+        is_injected = action == "kill"
+        if is_injected:
             scenario.wait_for_value("withdrawal_survives", True, count_nodes, 0, timeout_s=1)
         with scenario.stop_nodes([node_count - 1]):
             run_kvmesh(node.binary, "template", "withdraw", name, "--config", node.config_path)
             scenario.restart_node(index, action)
         scenario.wait_for_value("withdrawal_survives", False, count_nodes, 0)
-        if is_planted:
+        if is_injected:
             scenario.wait_for_value("name_survives", True, count_nodes, node_count, timeout_s=1)

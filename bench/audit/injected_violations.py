@@ -1,4 +1,4 @@
-"""Plants a violation of each promise in a finished audit, to show that its check can fail."""
+"""Injects a violation of each promise into a finished audit, to show that its check can fail."""
 
 import copy
 import dataclasses
@@ -14,29 +14,29 @@ from audit.relay import write_packet
 from audit.trace_checks import MAX_CONTACT_COUNT
 
 # After all events of the run.
-PLANTED_AT = 1e10
-PLANTED_KEY = "ab" * 32
+INJECTED_AT = 1e10
+INJECTED_KEY = "ab" * 32
 
 
-def plant_in_exchanges(record: Record) -> None:
+def inject_into_exchanges(record: Record) -> None:
     answered = next(exchange for exchange in record.exchanges if exchange.usage and exchange.is_streamed)
-    answered.node, answered.started_at, answered.ended_at = 0, PLANTED_AT, PLANTED_AT
+    answered.node, answered.started_at, answered.ended_at = 0, INJECTED_AT, INJECTED_AT
     truncated = dataclasses.replace(answered, response_body=answered.response_body.splitlines(keepends=True)[0])
     parse_response(truncated)
-    truncated.text += "planted"
+    truncated.text += "injected"
     record.exchanges.append(truncated)
     answered.kind, answered.text = "private", answered.text + "x"
     answered.usage["fetched_tokens"] = answered.usage["prompt_tokens"]
-    record.revoked_node, record.revoked_at = 0, PLANTED_AT - PACKET_LIFETIME_S - 0.1
+    record.revoked_node, record.revoked_at = 0, INJECTED_AT - PACKET_LIFETIME_S - 0.1
     variants = answered.variants[:1] * 2
     record.exchanges.append(
-        dataclasses.replace(answered, node=1, kind="model", secret="planted", variants=variants, marked_bytes=[0, 0])
+        dataclasses.replace(answered, node=1, kind="model", secret="injected", variants=variants, marked_bytes=[0, 0])
     )
-    record.template_periods.append((PLANTED_AT / 2, 2 * PLANTED_AT, record.published_texts[0]))
-    record.memory_secrets.append((0, ["planted"]))
+    record.template_periods.append((INJECTED_AT / 2, 2 * INJECTED_AT, record.published_texts[0]))
+    record.memory_secrets.append((0, ["injected"]))
 
 
-def plant_in_packets(record: Record) -> None:
+def inject_into_packets(record: Record) -> None:
     paths = [path for directory in record.node_directories for path in list_block_files(directory)]
     with record.capture_path.open("ab") as capture:
         write_packet(capture, record.node_ips[0], "127.255.255.255", CANARY.encode().ljust(MAX_PAYLOAD_BYTES + 1))
@@ -48,46 +48,46 @@ def plant_in_packets(record: Record) -> None:
                 calls.write("1 setsockopt(9, SOL_SOCKET, SO_BROADCAST, [1], 4) = 0\n")
 
 
-def plant_in_files(record: Record) -> None:
+def inject_into_files(record: Record) -> None:
     directories = record.node_directories
     for path in (path for directory in directories for path in list_block_files(directory)):
         path.rename(path.with_name(path.name.replace("-private-", "-shared-")))
-    (directories[0] / "data/planted").write_text(CANARY)
-    (directories[0] / "data/planted").chmod(0o640)
+    (directories[0] / "data/injected").write_text(CANARY)
+    (directories[0] / "data/injected").chmod(0o640)
     events: Trace = [
-        {"event": "block_saved", "id": {"scope": "private", "key": PLANTED_KEY}},
+        {"event": "block_saved", "id": {"scope": "private", "key": INJECTED_KEY}},
         {"event": "block_saved", "id": {"scope": "shared", "key": "cd" * 32}},
-        {"event": "lookup_received", "requester": "planted", "lookup_id": 0, "keys": [PLANTED_KEY]},
+        {"event": "lookup_received", "requester": "injected", "lookup_id": 0, "keys": [INJECTED_KEY]},
         {"event": "fetch_abandoned", "lookup_id": 0},
         {"event": "summary_updated", "neighbor": record.node_ids[0], "summary": "ff" * 4096},
         *({"event": "summary_updated", "neighbor": node_id, "summary": "00"} for node_id in record.node_ids[1:]),
     ]
     for directory in directories:
         with (directory / "trace.jsonl").open("a") as trace:
-            trace.writelines(json.dumps({"unix_time_s": PLANTED_AT, **event}) + "\n" for event in events)
+            trace.writelines(json.dumps({"unix_time_s": INJECTED_AT, **event}) + "\n" for event in events)
     with (directories[1] / "trace.jsonl").open("a") as trace:
-        trace.write(json.dumps({"unix_time_s": PLANTED_AT, "event": "neighbors_changed", "neighbors": []}) + "\n")
+        trace.write(json.dumps({"unix_time_s": INJECTED_AT, "event": "neighbors_changed", "neighbors": []}) + "\n")
 
 
-def plant_violations(original: Record) -> Record:
+def inject_violations(original: Record) -> Record:
     """Break every promise, in a copy of the record and in the nodes' files."""
     record = copy.deepcopy(original)
-    record.ended_at = 2 * PLANTED_AT
+    record.ended_at = 2 * INJECTED_AT
     record.faults.append(Fault(0, "kill", record.ended_at, record.ended_at))
     record.exited_nodes.append(0)
     record.cache_sizes_bytes.append(record.cache_budget_bytes + 1)
     record.peak_rss_bytes.append(MAX_RSS_BYTES)
-    record.changes.append(Change(0, [], PLANTED_AT, PLANTED_AT, None, copy_nodes=[0, 1]))
+    record.changes.append(Change(0, [], INJECTED_AT, INJECTED_AT, None, copy_nodes=[0, 1]))
     record.observations += [dataclasses.replace(observation, actual=None) for observation in original.observations]
-    plant_in_exchanges(record)
-    plant_in_packets(record)
-    plant_in_files(record)
+    inject_into_exchanges(record)
+    inject_into_packets(record)
+    inject_into_files(record)
     return record
 
 
 def list_undetected_violations(record: Record, findings: Findings) -> list[str]:
-    """Return the promises whose check misses a planted violation. Modifies the nodes' files."""
+    """Return the promises whose check misses an injected violation. Modifies the nodes' files."""
     assert len(record.node_ids) > MAX_CONTACT_COUNT
-    planted = check_record(plant_violations(record))
-    promises = findings.trial_counts | planted.trial_counts
-    return [name for name in promises if len(planted.violations[name]) <= len(findings.violations.get(name, []))]
+    injected = check_record(inject_violations(record))
+    promises = findings.trial_counts | injected.trial_counts
+    return [name for name in promises if len(injected.violations[name]) <= len(findings.violations.get(name, []))]
