@@ -28,6 +28,8 @@ const FIRST_REIDENTIFICATION_DELAY: Duration = Duration::from_secs(3);
 const JOIN_CALL_COUNT: usize = 3;
 /// On a path that needs this many copies, most attempts fail nevertheless.
 const MIN_PERSISTENT_COPY_COUNT: u8 = 12;
+/// The copy count rests on 16 packets, and can be far too low. Otherwise a join ends within this time.
+const MEASURED_COPY_TIMEOUT: Duration = Duration::from_secs(6);
 const SAMPLE_ROUND_COUNT: usize = 2;
 const PEERS_PER_SAMPLE_ROUND: usize = 7;
 /// From the first response of a round. It covers one retry.
@@ -75,7 +77,9 @@ impl Mesh {
             // After the loss of its state, a box knows three members, which may all be down.
             let is_unconnected = !has_joined && {
                 let state = self.lock_state();
-                (!state.has_synced && !state.link_table.has_nearby_peers())
+                // A box that restarts during its join may have a neighbor that is as unconnected.
+                let has_few_members = state.records.members().len() <= MAX_SMALL_MESH_MEMBER_COUNT;
+                (!state.has_synced && (has_few_members || !state.link_table.has_nearby_peers()))
                     || (state.reconciler.gate.is_join_pending && !state.reconciler.gate.is_open())
             };
             let is_overdue = is_unconnected
@@ -171,16 +175,7 @@ impl Mesh {
         } = identification;
         self.lock_state().has_lossy_join_path |= copy_count > 1;
         if copy_count > 1 {
-            // The copies end before any download. Those of one closure would use up the peer's limit.
-            let _repetition = self.transport().repeat_packets(address, copy_count);
-            let policy = if copy_count >= MIN_PERSISTENT_COPY_COUNT {
-                RetryPolicy::PERSISTENT
-            } else {
-                RetryPolicy::REPEATED
-            };
-            // After a failure, the path is measured again, because the copies may have congested it.
-            self.fetch_small_revocations(peer, policy).await?;
-            self.request_join(peer, RetryPolicy::REPEATED).await?;
+            self.join_with_copies(address, peer, copy_count).await?;
         } else {
             if path_load != PathLoad::Overloaded {
                 self.lock_state().reconcile(Message::Identified(peer));
@@ -196,6 +191,33 @@ impl Mesh {
         self.lock_state().reconcile(Message::Joined(peer));
         self.sample_members(peer, path_load).await;
         Some(())
+    }
+
+    /// The copies end before any download. Those of one closure would use up the peer's limit.
+    /// After a failure, the path is measured again, because the copies may have congested it.
+    async fn join_with_copies(&self, address: SocketAddr, peer: NodeId, count: u8) -> Option<()> {
+        let repetition = self.transport().repeat_packets(address, count);
+        let fetch_revocations = |policy| self.fetch_small_revocations(peer, policy);
+        if count >= MIN_PERSISTENT_COPY_COUNT {
+            fetch_revocations(RetryPolicy::PERSISTENT).await
+        } else {
+            match timeout(
+                MEASURED_COPY_TIMEOUT,
+                fetch_revocations(RetryPolicy::REPEATED),
+            )
+            .await
+            {
+                Ok(result) => result,
+                Err(_) if self.transport().is_congested() => {
+                    fetch_revocations(RetryPolicy::REPEATED).await
+                }
+                Err(_) => {
+                    repetition.maximize_copy_count();
+                    fetch_revocations(RetryPolicy::PERSISTENT).await
+                }
+            }
+        }?;
+        self.request_join(peer, RetryPolicy::REPEATED).await
     }
 
     /// Resolves if a join makes no progress, and its ID was damaged or its path is lossy.
@@ -214,7 +236,10 @@ impl Mesh {
             if next.copy_count > 1 || ![current.id, self.local_id()].contains(&next.id) {
                 return next;
             }
-            delay *= 2;
+            // A response without copies says nothing about loss, and on a lossy path the next is rare.
+            if next.path_load != PathLoad::Normal {
+                delay *= 2;
+            }
             sleep(delay).await;
         }
         std::future::pending().await

@@ -28,6 +28,8 @@ const DECAY_START: Duration = Duration::from_secs(45);
 /// a revocation's deadline. If one packet in forty arrives, one is then answered after 10 s on average.
 const SILENT_PROBE_COUNT: u32 = 72;
 const SILENT_PERIOD: Range<Duration> = RAMP_UP_PERIOD..Duration::from_secs(50);
+/// From then on it sends twice as many, because the boxes on better paths have left the channel.
+const LATE_SILENCE: Duration = Duration::from_secs(20);
 /// For these periods after such a [`PathLoad`], a round has one plain request and one probe.
 const CONGESTION_PERIOD: Duration = Duration::from_secs(6);
 const OVERLOAD_PERIOD: Duration = Duration::from_secs(120);
@@ -55,7 +57,7 @@ impl JoinSchedule {
             .min(DECAY_START.div_duration_f64(elapsed))
             .min(1.0);
         let probe_count = if !self.has_seen_congestion && SILENT_PERIOD.contains(&elapsed) {
-            SILENT_PROBE_COUNT
+            SILENT_PROBE_COUNT * if elapsed < LATE_SILENCE { 1 } else { 2 }
         } else {
             (PROBE_COUNT * rate_share).ceil() as u32
         };

@@ -52,6 +52,8 @@ const NORMAL_LOAD_LIMIT: BudgetLimit = BudgetLimit {
     burst: 150.0,
     refill_per_s: 6.0,
 };
+/// Relative to a plain request. A few dozen boxes on lossy paths must not look like hundreds.
+const PROBE_LOAD_WEIGHT: f64 = 0.25;
 const OVERLOAD_PERIOD: Duration = Duration::from_secs(10);
 
 type Nonce = [u8; 8];
@@ -135,7 +137,7 @@ impl ResponseLimiter {
         if !self.requests.try_spend(source, 1.0) {
             return None;
         }
-        if !self.normal_load.try_spend((), 1.0) {
+        if !(self.normal_load).try_spend((), if is_probe { PROBE_LOAD_WEIGHT } else { 1.0 }) {
             self.overload_time = Some(Instant::now());
         }
         let is_overloaded =
@@ -195,9 +197,13 @@ impl Identifier {
             never = send_requests(&REQUEST_PADDING, 0..schedule.request_count) => never,
             never = send_requests(&PROBE_PADDING, 1..schedule.probe_count + 1) => never,
         }?;
+        // On a very lossy path, the first copy to arrive may be the last that was sent.
+        let copy_delay = COPY_INTERVAL * (MAX_COPY_COUNT - 1).into();
+        let max_round_trip_time = MAX_UNCONGESTED_ROUND_TRIP_TIME
+            + copy_delay * (first.kind == ResponseKind::Copy).into();
         let path_load = if first.kind == ResponseKind::Overloaded {
             PathLoad::Overloaded
-        } else if first.request.send_time.elapsed() > MAX_UNCONGESTED_ROUND_TRIP_TIME {
+        } else if first.request.send_time.elapsed() > max_round_trip_time {
             PathLoad::Congested
         } else {
             PathLoad::Normal

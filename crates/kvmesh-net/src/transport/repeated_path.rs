@@ -9,15 +9,21 @@ use tokio::time::Instant;
 use super::handle::Transport;
 use super::packet::PacketSocket;
 use super::packet_kind::{PacketKind, is_repeatable};
-use super::repetition::{MAX_COPY_COUNT, ReplyRepetition};
+use super::repetition::{MAX_COPY_COUNT, MAX_REPLY_COPY_COUNT, ReplyRepetition};
 
-/// The packets to a member within this time of its request count as the reply.
+/// The first message to a member within this time of its request counts as the reply.
 const REPLY_PERIOD: Duration = Duration::from_millis(50);
 
 /// Ends the repetition when it is dropped.
 pub struct RepetitionGuard {
     socket: Arc<PacketSocket>,
     address: SocketAddr,
+}
+
+impl RepetitionGuard {
+    pub fn maximize_copy_count(&self) {
+        (self.socket.repetitions.lock().requests).insert(self.address, MAX_COPY_COUNT);
+    }
 }
 
 impl Drop for RepetitionGuard {
@@ -40,7 +46,7 @@ impl Transport {
         let kind = PacketKind::parse(payload).filter(|kind| is_repeatable(*kind))?;
         let now = Instant::now();
         let reply = ReplyRepetition {
-            copy_count: copy_count.min(MAX_COPY_COUNT),
+            copy_count: copy_count.min(MAX_REPLY_COPY_COUNT),
             end_time: now + REPLY_PERIOD,
         };
         // The entry must precede the authentication, which may send a handshake response at once.

@@ -15,6 +15,9 @@ use tokio::time::Instant;
 use super::packet_kind::{PacketKind, is_repeatable};
 
 pub(super) const MAX_COPY_COUNT: u8 = 16;
+/// For a request with [`MAX_COPY_COUNT`] copies. A reply is sent only after the rare arrival of its
+/// request, so its copies cost less than further attempts. Boxes before 0.6.0 send at most 16.
+pub(super) const MAX_REPLY_COPY_COUNT: u8 = 32;
 /// Longer than most bursts of loss.
 pub(super) const COPY_INTERVAL: Duration = Duration::from_millis(20);
 /// In bytes of copies of replies. The burst covers a join, but not the download of the member list.
@@ -52,13 +55,20 @@ impl RepetitionTable {
 
     /// Returns how often to send `payload`, and adds the header that asks for copies of the reply.
     pub fn prepare_copies(&mut self, destination: SocketAddr, payload: &mut Vec<u8>) -> u8 {
-        if !PacketKind::parse(payload).is_some_and(is_repeatable) {
+        let Some(kind) = PacketKind::parse(payload).filter(|kind| is_repeatable(*kind)) else {
             return 1;
-        }
+        };
         let request_count = self.requests.get(&destination).copied();
         let reply =
             (self.replies.get(&destination)).filter(|reply| Instant::now() < reply.end_time);
         let copy_count = (request_count.or(reply.map(|reply| reply.copy_count))).unwrap_or(1);
+        // Copies of the requests that follow a reply would overflow this box's queue.
+        if !matches!(
+            kind,
+            PacketKind::HandshakeResponse | PacketKind::FirstFragment
+        ) {
+            self.replies.remove(&destination);
+        }
         let copy_bytes = payload.len() * usize::from(copy_count);
         // The attempts of a join bound this box's own requests.
         if copy_count <= 1
@@ -66,7 +76,11 @@ impl RepetitionTable {
         {
             return 1;
         }
-        let header = [PacketKind::Repeated as u8, copy_count];
+        let reply_copy_count = match copy_count {
+            MAX_COPY_COUNT => MAX_REPLY_COPY_COUNT,
+            _ => copy_count,
+        };
+        let header = [PacketKind::Repeated as u8, reply_copy_count];
         if request_count.is_some() && header.len() + payload.len() <= MAX_UDP_PAYLOAD_BYTES {
             payload.splice(..0, header);
         }
