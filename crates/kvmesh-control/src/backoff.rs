@@ -14,6 +14,8 @@ pub struct Backoff {
 impl Backoff {
     /// A request for records, if the round-trip time is unknown or predicts little.
     pub const RECORD_REQUEST: Self = Self::from_millis(1000, 4000, 2.0);
+    /// A push or a sync over a redundant link. Its response may wait 15 s in a relay's queue.
+    pub const REDUNDANT_REQUEST: Self = Self::from_millis(6000, 12_000, 2.0);
     /// A download of a revocation from a running peer, on a box that may reach no other.
     pub const REVOCATION_REQUEST: Self = Self::from_millis(500, 500, 2.0);
     /// A join with repeated packets, whose round trip takes up to 0.6 s.

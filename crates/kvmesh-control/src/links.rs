@@ -154,6 +154,15 @@ impl LinkTable {
         self.has_nearby_peers() && !self.nearby_peers.contains(peer)
     }
 
+    /// Whether `peer` is distant, and working links to nearby peers carry the same records.
+    pub fn is_redundant(&self, peer: &NodeId) -> bool {
+        // A new link counts as up before its peer has responded.
+        let nearby_links = (self.links.iter())
+            .filter(|(id, link)| link.is_up() && self.nearby_peers.contains(id))
+            .filter(|(id, _)| self.peers.get_status(id).receive_time.is_some());
+        self.is_distant(peer) && nearby_links.count() >= NEARBY_LINK_COUNT
+    }
+
     pub fn has_nearby_peers(&self) -> bool {
         !self.nearby_peers.is_empty()
     }

@@ -41,6 +41,11 @@ impl RetryPolicy {
         is_expedited: true,
         ..Self::NORMAL
     };
+    /// For a distant link beside working nearby ones. Early retries would fill the relays' queues.
+    pub const REDUNDANT: Self = Self {
+        backoff: Backoff::REDUNDANT_REQUEST,
+        ..Self::NORMAL
+    };
     /// For a peer that is probably down.
     pub const PROBE: Self = Self {
         attempt_count: 1,

@@ -23,7 +23,7 @@ const REPAIR_INTERVAL: Duration = Duration::from_secs(1800);
 enum Action {
     Push(NodeId, Push),
     Unlink(NodeId),
-    Sync(NodeId, RetryPolicy),
+    Sync { peer: NodeId, is_up: bool },
     Reconcile(Transmit),
     Disconnect(NodeId),
     Save,
@@ -103,7 +103,7 @@ impl Mesh {
                 (push.requests.iter()).for_each(|request| self.send_request(peer, request));
             }
             Action::Unlink(peer) => self.send_request(peer, &Request::Unlink),
-            Action::Sync(peer, policy) => platform.spawn(mesh.sync_link(peer, policy)),
+            Action::Sync { peer, is_up } => platform.spawn(mesh.sync_link(peer, is_up)),
             Action::Reconcile(transmit) => platform.spawn(async move {
                 match transmit {
                     Transmit::CompareRevocations(peer) => mesh.compare_revocations(peer).await,
@@ -121,7 +121,11 @@ impl Mesh {
     async fn push_reliably(self, peer: NodeId, push: Push) {
         // The dissemination also carries a revocation over distant links, with fewer packets.
         let is_urgent = push.has_revocation && !self.lock_state().link_table.is_distant(&peer);
-        let policy = RetryPolicy::NORMAL.with_urgency(is_urgent);
+        let policy = if !push.has_revocation && self.lock_state().link_table.is_redundant(&peer) {
+            RetryPolicy::REDUNDANT
+        } else {
+            RetryPolicy::NORMAL.with_urgency(is_urgent)
+        };
         for request in push.requests {
             let response = self.call_peer::<()>(peer, &request, policy);
             if response.await.is_none() {
@@ -131,7 +135,12 @@ impl Mesh {
         self.lock_state().sync_if_recovered(&peer);
     }
 
-    async fn sync_link(self, peer: NodeId, policy: RetryPolicy) {
+    async fn sync_link(self, peer: NodeId, is_up: bool) {
+        let policy = match (is_up, self.lock_state().link_table.is_redundant(&peer)) {
+            (false, _) => RetryPolicy::PROBE,
+            (true, true) => RetryPolicy::REDUNDANT,
+            (true, false) => RetryPolicy::NORMAL,
+        };
         let result = self.sync_with_peer(peer, policy).await;
         let mut state = self.lock_state();
         if let Some(link) = state.link_table.links.get_mut(&peer) {
@@ -190,14 +199,8 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
         }
         if !link.is_syncing && take_expired(&mut link.sync_deadline, now) {
             link.is_syncing = true;
-            actions.push(Action::Sync(
-                peer,
-                if link.is_up() {
-                    RetryPolicy::NORMAL
-                } else {
-                    RetryPolicy::PROBE
-                },
-            ));
+            let is_up = link.is_up();
+            actions.push(Action::Sync { peer, is_up });
         }
         if may_serve_records && take_expired(&mut link.push_deadline, now) {
             let pushes = create_pushes(

@@ -19,6 +19,10 @@ use crate::mesh::state::State;
 const NEARBY_OFFER_DELAY: Duration = Duration::from_millis(100);
 /// A distant link becomes an edge only where the nearby links are disconnected.
 const DISTANT_OFFER_DELAY: Duration = Duration::from_secs(12);
+/// The same in congestion and for a minute after a start, when the nearby offers spread slowly.
+/// Every batch would otherwise cross the relays of the distant edges.
+const CONGESTED_OFFER_DELAY: Duration = Duration::from_secs(48);
+const START_PERIOD: Duration = Duration::from_secs(60);
 /// Per box: about three offers, an attachment and its response.
 const CONSTRUCTION_PACKET_COUNT: usize = 5;
 impl State {
@@ -66,10 +70,14 @@ impl Mesh {
     }
 
     fn schedule_tree_offers(&self, epoch: Epoch) {
+        let transport = self.transport();
+        let is_congested = transport.is_congested() || transport.get_running_time() < START_PERIOD;
         let state = &mut *self.lock_state();
         for &peer in state.link_table.links.keys() {
             let delay = if state.link_table.is_nearby(&peer) {
                 NEARBY_OFFER_DELAY
+            } else if is_congested {
+                CONGESTED_OFFER_DELAY
             } else {
                 DISTANT_OFFER_DELAY
             };
