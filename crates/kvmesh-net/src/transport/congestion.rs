@@ -35,6 +35,13 @@ const BACKGROUND_GAP: Backoff = Backoff {
     target_delay: Duration::from_millis(50),
     ..Backoff::new(100.0, Duration::from_secs(20))
 };
+/// The least gap after a large datagram while the relay delay exceeds `MIN_RECENT_RELAY_DELAY`.
+/// `BACKGROUND_GAP` keeps a slow channel saturated. The target is one full-size frame on such links.
+const RELAY_DRAIN_GAP: Backoff = Backoff {
+    target_delay: Duration::from_millis(25),
+    ..Backoff::new(200.0, Duration::from_secs(4))
+};
+const MIN_RECENT_RELAY_DELAY: Duration = Duration::from_millis(40);
 /// After a full-size datagram of [`Priority::DistantExpedited`].
 const DISTANT_EXPEDITED_GAP: Backoff = Backoff::new(86.0, Duration::from_secs(20));
 /// After a full-size datagram of [`Priority::DistantBackground`]. A starved relay forwards 10 frames
@@ -142,7 +149,15 @@ impl Priority {
             Self::Revocation if delay <= TARGET_DELAY => Duration::ZERO,
             Self::Revocation => MAX_REVOCATION_GAP.min(deadline_gap),
             Self::Expedited => EXPEDITED_GAP.compute_wait(lasting_delay, compute_weight(200)),
-            Self::Background => BACKGROUND_GAP.compute_wait(lasting_delay, compute_weight(200)),
+            Self::Background => {
+                let gap = BACKGROUND_GAP.compute_wait(lasting_delay, compute_weight(200));
+                if size_bytes < MAX_DATAGRAM_BYTES / 2
+                    || delays.get_relay_delay() <= MIN_RECENT_RELAY_DELAY
+                {
+                    return gap;
+                }
+                gap.max(RELAY_DRAIN_GAP.compute_wait(lasting_delay, compute_weight(200)))
+            }
             Self::DistantExpedited => {
                 DISTANT_EXPEDITED_GAP.compute_wait(delays.get_relay_delay(), compute_weight(1200))
             }
