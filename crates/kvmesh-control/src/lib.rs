@@ -1,5 +1,6 @@
-//! Decides what a box sends to replicate records, to whom and when. Nothing here performs I/O,
-//! spawns a task or sleeps: `kvmesh-net` drives it. See journal/control-plane.md.
+//! Decides what a box sends to replicate records, to whom and when, and estimates the delay and loss
+//! that pace it. Nothing here performs I/O, spawns a task or sleeps: `kvmesh-net` drives it.
+//! See journal/control-plane.md.
 
 pub mod backoff;
 pub mod freshness;
@@ -8,4 +9,6 @@ pub mod peers;
 pub mod protocol;
 pub mod pull;
 pub mod push;
+pub mod queueing_delay;
 pub mod reconcile;
+pub mod retry_factor;

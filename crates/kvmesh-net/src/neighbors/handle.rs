@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kvmesh_control::retry_factor;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{PathEstimate, Position};
 use kvmesh_platform::Platform;
@@ -15,7 +16,7 @@ use super::state::State;
 use super::storage::Files;
 use super::table::Measurement;
 use super::types::{Neighbor, NeighborChange, NeighborConfig};
-use super::{discovery, fallback, landmarks, links, recovery, retry, table};
+use super::{discovery, fallback, landmarks, links, recovery, table};
 use crate::mesh::Mesh;
 use crate::transport::Service;
 
@@ -157,7 +158,7 @@ impl Neighbors {
     /// evidence that the path is lossy. `is_running` is the strongest evidence.
     pub fn get_retry_factor(&self, peer: &NodeId, is_running: bool) -> f64 {
         if is_running {
-            retry::compute_max_factor(self.0.get_prior_factor(peer))
+            retry_factor::compute_max_factor(self.0.get_prior_factor(peer))
         } else {
             self.0.get_retry_factor(peer)
         }

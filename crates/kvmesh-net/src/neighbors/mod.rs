@@ -24,7 +24,6 @@ mod messages;
 mod pacing;
 mod probe;
 mod recovery;
-mod retry;
 mod search;
 mod search_schedule;
 mod server;

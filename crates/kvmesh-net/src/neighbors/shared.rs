@@ -1,18 +1,19 @@
 //! What the tasks of this module share, and the queries that several of them need.
 
 use kvmesh_control::peers::PeerStatus;
+use kvmesh_control::retry_factor;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::Platform;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::messages;
 use super::messages::Message;
 use super::state::State;
 use super::storage::Files;
 use super::table::Measurement;
 use super::types::{Neighbor, NeighborConfig};
-use super::{messages, retry};
 use crate::mesh::Mesh;
 use crate::transport::Service;
 
@@ -60,7 +61,7 @@ impl Shared {
 
     pub fn get_prior_factor(&self, id: &NodeId) -> f64 {
         let probe_us = self.get_measurement(id).map_or(0, |path| path.probe_us);
-        retry::compute_prior_factor(self.mesh.get_members().len(), probe_us)
+        retry_factor::compute_prior_factor(self.mesh.get_members().len(), probe_us)
     }
 
     pub fn get_retry_factor(&self, id: &NodeId) -> f64 {

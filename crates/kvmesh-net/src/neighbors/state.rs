@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kvmesh_control::retry_factor::SharedLoss;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::PathEstimate;
@@ -13,7 +14,6 @@ use tokio::time::Instant;
 
 use super::goodput::GoodputHistory;
 use super::messages::Distances;
-use super::retry::SharedLoss;
 use super::table::PeerTable;
 use super::types::NeighborChange;
 

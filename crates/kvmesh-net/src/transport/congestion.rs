@@ -8,12 +8,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_control::queueing_delay::DelayEstimator;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::MAX_DATAGRAM_BYTES;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use super::queueing_delay::DelayEstimator;
 
 /// A few full-size frames on the slowest links.
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(80);

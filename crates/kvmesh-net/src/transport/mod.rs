@@ -13,7 +13,6 @@ mod packet;
 mod packet_kind;
 mod permits;
 mod pool;
-mod queueing_delay;
 mod quic_config;
 mod quic_runtime;
 mod receiver;

@@ -60,7 +60,7 @@ impl Sample {
 }
 
 #[derive(Default)]
-pub(super) struct DelayEstimator {
+pub struct DelayEstimator {
     /// The IDs and times of unanswered requests that were sent once, oldest first.
     requests: VecDeque<([u8; 4], Instant)>,
     base_time: Option<Sample>,

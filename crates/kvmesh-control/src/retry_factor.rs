@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
-use kvmesh_control::peers::PeerStatus;
 use kvmesh_platform::timing::compute_decay_since;
 use tokio::time::Instant;
+
+use crate::peers::PeerStatus;
 
 const MAX_RETRY_FACTOR: f64 = 16.0;
 /// In a large mesh, faster retries to one neighbor can fill the queue of a congested link.
