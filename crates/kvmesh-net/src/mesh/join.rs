@@ -175,7 +175,11 @@ impl Mesh {
         } = identification;
         self.lock_state().has_lossy_join_path |= copy_count > 1;
         if copy_count > 1 {
-            self.join_with_copies(address, peer, copy_count).await?;
+            // After a failure, the path is measured again, because the copies may have congested it.
+            (self.fetch_revocations_with_copies(address, peer, copy_count)).await?;
+            // The copies end before any download. Those of one closure would use up the peer's limit.
+            let _repetition = self.transport().repeat_packets(address, copy_count);
+            self.request_join(peer, RetryPolicy::REPEATED).await?;
         } else {
             if path_load != PathLoad::Overloaded {
                 self.lock_state().reconcile(Message::Identified(peer));
@@ -193,31 +197,25 @@ impl Mesh {
         Some(())
     }
 
-    /// The copies end before any download. Those of one closure would use up the peer's limit.
-    /// After a failure, the path is measured again, because the copies may have congested it.
-    async fn join_with_copies(&self, address: SocketAddr, peer: NodeId, count: u8) -> Option<()> {
-        let repetition = self.transport().repeat_packets(address, count);
-        let fetch_revocations = |policy| self.fetch_small_revocations(peer, policy);
-        if count >= MIN_PERSISTENT_COPY_COUNT {
-            fetch_revocations(RetryPolicy::PERSISTENT).await
-        } else {
-            match timeout(
-                MEASURED_COPY_TIMEOUT,
-                fetch_revocations(RetryPolicy::REPEATED),
-            )
-            .await
-            {
-                Ok(result) => result,
-                Err(_) if self.transport().is_congested() => {
-                    fetch_revocations(RetryPolicy::REPEATED).await
-                }
-                Err(_) => {
-                    repetition.maximize_copy_count();
-                    fetch_revocations(RetryPolicy::PERSISTENT).await
-                }
+    /// Starts with the measured `copy_count`, and continues with the most copies if that is too low.
+    async fn fetch_revocations_with_copies(
+        &self,
+        address: SocketAddr,
+        peer: NodeId,
+        copy_count: u8,
+    ) -> Option<()> {
+        let repetition = self.transport().repeat_packets(address, copy_count);
+        let fetch = |policy| self.fetch_small_revocations(peer, policy);
+        if copy_count < MIN_PERSISTENT_COPY_COUNT {
+            if let Ok(result) = timeout(MEASURED_COPY_TIMEOUT, fetch(RetryPolicy::REPEATED)).await {
+                return result;
             }
-        }?;
-        self.request_join(peer, RetryPolicy::REPEATED).await
+            if self.transport().is_congested() {
+                return fetch(RetryPolicy::REPEATED).await;
+            }
+        }
+        repetition.maximize_copy_counts();
+        fetch(RetryPolicy::PERSISTENT).await
     }
 
     /// Resolves if a join makes no progress, and its ID was damaged or its path is lossy.

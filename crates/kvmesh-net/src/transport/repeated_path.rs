@@ -21,8 +21,10 @@ pub struct RepetitionGuard {
 }
 
 impl RepetitionGuard {
-    pub fn maximize_copy_count(&self) {
-        (self.socket.repetitions.lock().requests).insert(self.address, MAX_COPY_COUNT);
+    /// For small messages with a deadline.
+    pub fn maximize_copy_counts(&self) {
+        (self.socket.repetitions.lock().requests)
+            .insert(self.address, (MAX_COPY_COUNT, MAX_REPLY_COPY_COUNT));
     }
 }
 
@@ -37,7 +39,7 @@ impl Transport {
     /// 0.4.0 drop such datagrams, so `copy_count` must be that of an [`super::Identification`].
     pub fn repeat_packets(&self, address: SocketAddr, copy_count: u8) -> RepetitionGuard {
         let socket = self.socket.clone();
-        (socket.repetitions.lock().requests).insert(address, copy_count);
+        (socket.repetitions.lock().requests).insert(address, (copy_count, copy_count));
         RepetitionGuard { socket, address }
     }
 

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 use super::packet_kind::{PacketKind, is_repeatable};
 
 pub(super) const MAX_COPY_COUNT: u8 = 16;
-/// For a request with [`MAX_COPY_COUNT`] copies. A reply is sent only after the rare arrival of its
-/// request, so its copies cost less than further attempts. Boxes before 0.6.0 send at most 16.
+/// A reply is sent only after the rare arrival of its request, so its copies cost less than further
+/// attempts. Boxes before 0.6.0 send at most 16.
 pub(super) const MAX_REPLY_COPY_COUNT: u8 = 32;
 /// Longer than most bursts of loss.
 pub(super) const COPY_INTERVAL: Duration = Duration::from_millis(20);
@@ -38,8 +38,8 @@ pub(super) struct ReplyRepetition {
 
 /// The addresses that get copies.
 pub(super) struct RepetitionTable {
-    /// The copy count of each [`super::RepetitionGuard`].
-    pub requests: BTreeMap<SocketAddr, u8>,
+    /// The copy counts of the requests and of their replies, for each [`super::RepetitionGuard`].
+    pub requests: BTreeMap<SocketAddr, (u8, u8)>,
     pub replies: BTreeMap<SocketAddr, ReplyRepetition>,
     limiter: NestedRateLimiter<SocketAddr>,
 }
@@ -58,7 +58,7 @@ impl RepetitionTable {
         let Some(kind) = PacketKind::parse(payload).filter(|kind| is_repeatable(*kind)) else {
             return 1;
         };
-        let request_count = self.requests.get(&destination).copied();
+        let (request_count, reply_count) = self.requests.get(&destination).copied().unzip();
         let reply =
             (self.replies.get(&destination)).filter(|reply| Instant::now() < reply.end_time);
         let copy_count = (request_count.or(reply.map(|reply| reply.copy_count))).unwrap_or(1);
@@ -76,12 +76,9 @@ impl RepetitionTable {
         {
             return 1;
         }
-        let reply_copy_count = match copy_count {
-            MAX_COPY_COUNT => MAX_REPLY_COPY_COUNT,
-            _ => copy_count,
-        };
-        let header = [PacketKind::Repeated as u8, reply_copy_count];
-        if request_count.is_some() && header.len() + payload.len() <= MAX_UDP_PAYLOAD_BYTES {
+        if let Some(header) = reply_count.map(|count| [PacketKind::Repeated as u8, count])
+            && header.len() + payload.len() <= MAX_UDP_PAYLOAD_BYTES
+        {
             payload.splice(..0, header);
         }
         copy_count

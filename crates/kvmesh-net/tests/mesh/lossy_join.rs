@@ -60,7 +60,7 @@ fn most_joining_boxes_get_a_revocation_in_time_over_a_path_that_delivers_one_pac
         .filter(|delay| **delay >= PROMISED_DELAY)
         .count();
     assert!(
-        late_count <= 20,
+        late_count <= 5,
         "late_count is {late_count} of {SEED_COUNT}"
     );
 }

@@ -156,3 +156,15 @@ fn box_that_hundreds_join_through_reports_overload_and_sends_no_copies() {
         assert_eq!(count_sent_packets(&server), 200 + 1 + 16);
     });
 }
+
+#[test]
+fn maximized_repetition_gets_twice_as_many_copies_of_the_reply() {
+    run_simulation(async {
+        let (_network, client, server) = start_pair(LinkConfig::flat(2));
+        let repetition = client.transport.repeat_packets(get_node_address(1), 4);
+        repetition.maximize_copy_counts();
+        client.call_echo(1, b"").await.unwrap();
+        sleep(SECOND).await;
+        assert_eq!([&client, &server].map(count_sent_packets), [16, 32]);
+    });
+}
