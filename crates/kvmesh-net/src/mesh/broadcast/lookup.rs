@@ -81,11 +81,20 @@ impl Mesh {
         let distribute_records = async {
             self.wait_until_submitted(records).await;
             let candidates = self.lock_state().list_batcher_candidates();
-            let transfers: FuturesUnordered<_> = (candidates.into_iter().skip(1))
+            if !(records.iter()).any(|record| self.lock_state().broadcast.awaits_batch(&record.id))
+            {
+                return;
+            }
+            // The first to respond gets the records. Each further copy would cross the relays.
+            let mut pings: FuturesUnordered<_> = (candidates.into_iter().skip(1))
                 .filter(|substitute| *substitute != self.local_id())
-                .map(|substitute| self.send_queued_records(records, substitute))
+                .map(async |substitute| (substitute, self.ping_peer(substitute).await))
                 .collect();
-            transfers.any(std::future::ready).await
+            while let Some((substitute, is_running)) = pings.next().await {
+                if is_running && self.send_queued_records(records, substitute).await {
+                    return;
+                }
+            }
         };
         let _ = timeout(LOOKUP_TIMEOUT, distribute_records).await;
     }

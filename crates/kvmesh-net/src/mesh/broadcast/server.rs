@@ -42,6 +42,17 @@ impl Mesh {
                         is_in_flight,
                         &state.records,
                     );
+                    // No batch brings the record soon, and a distant background download can take a minute.
+                    if !is_in_flight
+                        && state.link_table.is_distant(&peer)
+                        && state.needs_record(&announcement.id)
+                        && !state.pull_queue.contains(&announcement.id)
+                    {
+                        let mesh = self.clone();
+                        (self.inner.platform).spawn(async move {
+                            _ = mesh.download_urgently(peer, announcement).await
+                        });
+                    }
                 }
                 return encode_message(&self.confirm_record(peer, announcement));
             }
