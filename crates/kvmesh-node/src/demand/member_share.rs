@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use derive_new::new;
 use kvmesh_core::budget::BudgetLimit;
@@ -10,6 +11,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::Advertisement;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::advertisements::Advertisements;
 use crate::cache::BlockCache;
@@ -26,6 +28,8 @@ const MIN_JOB_DURATION_S: f64 = 10.0;
 const FULL_CHARGE_MEMBER_COUNT: usize = 16;
 /// A member's first template may be larger.
 const FLASH_SHARE: f64 = 0.5;
+/// A copy counts for this long even without an advertisement, which its member can withdraw.
+const COPY_CHARGE_PERIOD: Duration = Duration::from_secs(86_400);
 
 #[derive(new)]
 pub struct MemberShares {
@@ -34,6 +38,9 @@ pub struct MemberShares {
     advertisements: Arc<Advertisements>,
     #[new(value = "Mutex::new(RateLimiter::new(COMPUTE_LIMIT))")]
     limiter: Mutex<RateLimiter<NodeId>>,
+    /// The copies of the last `COPY_CHARGE_PERIOD`, with the members that paid for them.
+    #[new(default)]
+    recent_copies: Mutex<Vec<(Instant, NodeId, Arc<Advertisement>)>>,
 }
 
 impl MemberShares {
@@ -65,13 +72,32 @@ impl MemberShares {
             .collect()
     }
 
+    pub fn record_copy(&self, member: NodeId, template: Arc<Advertisement>) {
+        let mut copies = self.recent_copies.lock();
+        copies.retain(|(time, payer, other)| {
+            time.elapsed() < COPY_CHARGE_PERIOD
+                && (*payer, other.version.id) != (member, template.version.id)
+        });
+        copies.push((Instant::now(), member, template));
+    }
+
     /// Whether a copy of `template` fits the shares of `member`, beside its other templates.
     pub fn fits_member_share(&self, member: &NodeId, template: &Advertisement) -> bool {
         let share_tokens =
             FLASH_SHARE * self.env.convert_to_tokens(self.cache.budget_bytes() as f64);
         let staged_hashes = self.cache.lock_memory_tier().list_staged_hashes();
 
-        let templates = self.advertisements.get_index().list_by_member(member);
+        let mut templates = self.advertisements.get_index().list_by_member(member);
+        // A version that an edit has superseded does not count beside its successor.
+        let advertised_ids: BTreeSet<_> = templates.iter().map(|other| other.version.id).collect();
+        for (time, payer, copy) in self.recent_copies.lock().iter() {
+            if payer == member
+                && time.elapsed() < COPY_CHARGE_PERIOD
+                && !advertised_ids.contains(&copy.version.id)
+            {
+                templates.push(copy.clone());
+            }
+        }
         let blocks: BTreeMap<_, _> = (templates.iter().flat_map(|other| other.iter_blocks()))
             .filter(|(key_hash, ..)| {
                 self.env.store.contains_hash(*key_hash) || staged_hashes.contains(key_hash)

@@ -440,6 +440,7 @@ impl Planner {
             replicator
                 .member_shares
                 .admit_member_job(member, token_count);
+            (replicator.member_shares).record_copy(member, advertisement.clone());
         }
         let template = template.filter(|template| {
             Advertisement::new(version, template.base, &template.layout).key_hashes
