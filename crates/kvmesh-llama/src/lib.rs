@@ -1,6 +1,6 @@
 //! The llama.cpp engine: GGUF models on the CPU, with state that is reusable bit for bit.
 //!
-//! All `unsafe` code is in [`ffi`]. A [`session::Session`] is the synchronous engine, and
+//! All `unsafe` code is in [`ffi`]. A [`session::LlamaSession`] is the synchronous engine, and
 //! [`worker`] runs it on its own thread.
 
 mod calibration;
@@ -35,7 +35,7 @@ pub use crate::context_length::MIN_DEFAULT_CONTEXT_TOKENS;
 use crate::context_length::{read_memory_limit_bytes, select_context_tokens};
 use crate::ffi::Weights;
 pub use crate::scorer::Scorer;
-use crate::session::Session;
+use crate::session::LlamaSession;
 use crate::tokenizer::LlamaTokenizer;
 
 /// Changes whenever this crate would compute other tokens or state for the same file.
@@ -126,7 +126,9 @@ pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
     })
 }
 
-fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Session), LoadError> {
+fn load_session(
+    config: &LlamaConfig,
+) -> Result<(ModelInfo, LlamaTokenizer, LlamaSession), LoadError> {
     if let Some(feature) = ffi::find_missing_cpu_feature() {
         return Err(LoadError::UnsupportedCpu(feature));
     }
@@ -158,7 +160,7 @@ fn load_session(config: &LlamaConfig) -> Result<(ModelInfo, LlamaTokenizer, Sess
     let tokenizer = LlamaTokenizer::new(weights.clone(), context_tokens).map_err(reject_model)?;
     let capacity_tokens = context_tokens.max(probe::REQUIRED_CONTEXT_TOKENS);
     let create_session = |state_format, codec| {
-        let mut session = Session::new(
+        let mut session = LlamaSession::new(
             weights.clone(),
             state_format,
             codec,

@@ -11,7 +11,7 @@ use kvmesh_core::block::SLICE_TOKENS;
 use kvmesh_engine::{EngineError, StateReuse};
 use tokio_util::sync::CancellationToken;
 
-use crate::session::{ALIGNED_BATCH_TOKENS, MAX_BATCH_TOKENS, Session};
+use crate::session::{ALIGNED_BATCH_TOKENS, LlamaSession, MAX_BATCH_TOKENS};
 use crate::state_layout::relocate_slice;
 
 const HEAD_TOKENS: usize = MAX_BATCH_TOKENS;
@@ -55,7 +55,7 @@ pub struct ProbeReport {
 }
 
 /// Configures `session` for the result, and leaves it empty.
-pub fn probe_session(session: &mut Session) -> Result<ProbeReport, EngineError> {
+pub fn probe_session(session: &mut LlamaSession) -> Result<ProbeReport, EngineError> {
     let started_at = Instant::now();
     prefill_range(session, 0..HEAD_TOKENS)?;
     let prefill_tokens_per_s = HEAD_TOKENS as f64 / started_at.elapsed().as_secs_f64();
@@ -84,7 +84,7 @@ pub fn probe_session(session: &mut Session) -> Result<ProbeReport, EngineError> 
 }
 
 /// Returns the seconds per token. `session` holds at least the head.
-fn measure_import(session: &mut Session) -> Result<f64, EngineError> {
+fn measure_import(session: &mut LlamaSession) -> Result<f64, EngineError> {
     session.truncate(HEAD_TOKENS)?;
     let slices = session.export_slices()?;
     session.truncate(0)?;
@@ -94,7 +94,9 @@ fn measure_import(session: &mut Session) -> Result<f64, EngineError> {
 }
 
 /// `session` holds the head of the reference run.
-fn compare_schedules(session: &mut Session) -> Result<(StateReuse, blake3::Hash), EngineError> {
+fn compare_schedules(
+    session: &mut LlamaSession,
+) -> Result<(StateReuse, blake3::Hash), EngineError> {
     let digest = run_tail(session, &REFERENCE)?;
     if run_schedule(session, &RAGGED)? == digest {
         let state_reuse = if session.pads_batches() {
@@ -124,13 +126,16 @@ fn compare_schedules(session: &mut Session) -> Result<(StateReuse, blake3::Hash)
     Ok((state_reuse, digest))
 }
 
-fn run_schedule(session: &mut Session, schedule: &Schedule) -> Result<blake3::Hash, EngineError> {
+fn run_schedule(
+    session: &mut LlamaSession,
+    schedule: &Schedule,
+) -> Result<blake3::Hash, EngineError> {
     session.truncate(0)?;
     run_prefills(session, schedule.head, schedule.reimports_state)?;
     run_tail(session, schedule)
 }
 
-fn run_tail(session: &mut Session, schedule: &Schedule) -> Result<blake3::Hash, EngineError> {
+fn run_tail(session: &mut LlamaSession, schedule: &Schedule) -> Result<blake3::Hash, EngineError> {
     let mut hasher = blake3::Hasher::new();
     hasher.update(hash_logits(session)?.as_bytes());
     hasher.update(&session.export(0..HEAD_TOKENS)?);
@@ -148,7 +153,7 @@ fn run_tail(session: &mut Session, schedule: &Schedule) -> Result<blake3::Hash, 
 }
 
 fn run_prefills(
-    session: &mut Session,
+    session: &mut LlamaSession,
     lengths: &[usize],
     reimports_state: bool,
 ) -> Result<(), EngineError> {
@@ -164,7 +169,7 @@ fn run_prefills(
     Ok(())
 }
 
-fn prefill_range(session: &mut Session, positions: Range<usize>) -> Result<(), EngineError> {
+fn prefill_range(session: &mut LlamaSession, positions: Range<usize>) -> Result<(), EngineError> {
     let vocabulary_size = session.weights().vocabulary_size();
     let tokens: Vec<_> = positions
         .map(|position| ((position * 7919 + 300) % vocabulary_size) as Token)
@@ -172,7 +177,7 @@ fn prefill_range(session: &mut Session, positions: Range<usize>) -> Result<(), E
     session.prefill(&tokens, &CancellationToken::new())
 }
 
-pub fn hash_logits(session: &mut Session) -> Result<blake3::Hash, EngineError> {
+pub fn hash_logits(session: &mut LlamaSession) -> Result<blake3::Hash, EngineError> {
     let bytes: Vec<u8> = session
         .get_logits()?
         .iter()

@@ -4,11 +4,11 @@ use kvmesh_core::Token;
 use kvmesh_engine::{EngineError, Tokenizer};
 use tokio_util::sync::CancellationToken;
 
-use crate::session::Session;
+use crate::session::LlamaSession;
 use crate::{LlamaConfig, LoadError, load_session};
 
 pub struct Scorer {
-    session: Session,
+    session: LlamaSession,
     prefix_token_count: usize,
 }
 

@@ -33,7 +33,7 @@ pub const ALIGNED_BATCH_TOKENS: usize = 32;
 /// or under 4 or 8 on ARM. Padding keeps every prefill on one kernel.
 const MIN_F16_BATCH_TOKENS: usize = 8;
 
-pub struct Session {
+pub struct LlamaSession {
     context: Context,
     weights: Arc<Weights>,
     state_format: StateFormat,
@@ -53,7 +53,7 @@ pub struct Session {
     pending_token: Option<Token>,
 }
 
-impl Session {
+impl LlamaSession {
     /// `codec` is present exactly if `state_format` is [`StateFormat::Coded`].
     pub fn new(
         weights: Arc<Weights>,

@@ -1,4 +1,4 @@
-//! Runs a [`Session`] on its own thread, so that computing never blocks the async runtime.
+//! Runs a [`LlamaSession`] on its own thread, so that computing never blocks the async runtime.
 
 use std::io;
 use std::ops::Range;
@@ -14,10 +14,10 @@ use kvmesh_engine::{Engine, EngineError, GeneratedToken, Sampling, Snapshot, Sta
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use crate::session::Session;
+use crate::session::LlamaSession;
 use crate::state_layout::Slice;
 
-type Job = Box<dyn FnOnce(&mut Session) + Send>;
+type Job = Box<dyn FnOnce(&mut LlamaSession) + Send>;
 
 pub struct LlamaEngine {
     /// Dropping it ends the thread.
@@ -38,7 +38,7 @@ impl Drop for JoinOnDrop {
 }
 
 impl LlamaEngine {
-    pub fn spawn(mut session: Session) -> io::Result<Self> {
+    pub fn spawn(mut session: LlamaSession) -> io::Result<Self> {
         let (jobs, job_receiver) = mpsc::channel::<Job>();
         let thread = std::thread::Builder::new()
             .name("kvmesh-llama".into())
@@ -54,7 +54,7 @@ impl LlamaEngine {
 
     pub(crate) async fn run_job<T: Send + 'static>(
         &mut self,
-        operation: impl FnOnce(&mut Session) -> Result<T, EngineError> + Send + 'static,
+        operation: impl FnOnce(&mut LlamaSession) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {
         let (sender, receiver) = oneshot::channel();
         // If the thread has exited, `sender` is dropped with the job and `receiver` reports it.
@@ -84,7 +84,7 @@ impl Engine for LlamaEngine {
     }
 
     async fn erase_state(&mut self) -> Result<(), EngineError> {
-        self.run_job(Session::erase_state).await
+        self.run_job(LlamaSession::erase_state).await
     }
 
     async fn prefill(
@@ -149,6 +149,6 @@ impl Engine for LlamaEngine {
     }
 
     async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
-        self.run_job(Session::generate_token).await
+        self.run_job(LlamaSession::generate_token).await
     }
 }

@@ -9,7 +9,7 @@ use kvmesh_platform::timing::add_jitter;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use super::sampling::{Context, Sampling, Transmit};
+use super::sampling::{ReconcilerInput, Sampling, Transmit};
 
 /// Lets the pushes deliver a revocation to most boxes first, and spreads the boxes' requests.
 const DELAY_PER_MEMBER: Duration = Duration::from_millis(17);
@@ -40,7 +40,7 @@ pub struct Dissemination {
 }
 
 impl Dissemination {
-    pub fn schedule(&mut self, context: &mut Context) {
+    pub fn schedule(&mut self, context: &mut ReconcilerInput) {
         let delay = DELAY_PER_MEMBER * context.records.members().len() as u32;
         let delay = add_jitter(delay.clamp(MIN_DELAY, MAX_DELAY), context.rng);
         self.start_time.get_or_insert(context.now + delay);
@@ -56,7 +56,11 @@ impl Dissemination {
 
     /// Besides the window, each box asks its successors in ID order until one responds. That
     /// reaches a box that is cut off from its neighbors while theirs all respond.
-    pub fn handle_timeout(&mut self, is_downloading: bool, context: &mut Context) -> Vec<Transmit> {
+    pub fn handle_timeout(
+        &mut self,
+        is_downloading: bool,
+        context: &mut ReconcilerInput,
+    ) -> Vec<Transmit> {
         let now = context.now;
         if self.start_time.take_if(|time| *time <= now).is_some() {
             (self.sampling, self.successor_count) =

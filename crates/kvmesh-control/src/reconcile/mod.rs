@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use dissemination::Dissemination;
 pub use gate::RevocationSyncGate;
-pub use sampling::{Context, SAMPLING_DURATION, Transmit};
+pub use sampling::{ReconcilerInput, SAMPLING_DURATION, Transmit};
 pub use search::MAX_SMALL_MESH_MEMBER_COUNT;
 pub use search::PeerSearch;
 
@@ -95,7 +95,7 @@ impl Reconciler {
         self.acknowledged_peers.contains(peer)
     }
 
-    pub fn handle_message(&mut self, message: Message, context: &mut Context) {
+    pub fn handle_message(&mut self, message: Message, context: &mut ReconcilerInput) {
         let now = context.now;
         match message {
             Message::Contact(peer) => self.handle_contact(peer, context),
@@ -129,7 +129,7 @@ impl Reconciler {
         }
     }
 
-    fn handle_contact(&mut self, peer: NodeId, context: &mut Context) {
+    fn handle_contact(&mut self, peer: NodeId, context: &mut ReconcilerInput) {
         let may_lack_revocation =
             context.records.has_revocations() && !self.has_acknowledged(&peer);
         let needs_respondent =
@@ -154,7 +154,7 @@ impl Reconciler {
         deadlines.into_iter().flatten().min()
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context) {
+    pub fn handle_timeout(&mut self, context: &mut ReconcilerInput) {
         let is_downloading = self.gate.download_count > 0;
         (self.transmits).extend(self.search.handle_timeout(&mut self.gate, context));
         (self.transmits).extend(self.dissemination.handle_timeout(is_downloading, context));

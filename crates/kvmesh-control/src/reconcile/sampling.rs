@@ -22,7 +22,7 @@ const WAITING_ROUNDS_PER_DISTANT_REQUEST: u32 = 8;
 pub const SAMPLING_DURATION: Duration = Duration::from_secs(45);
 
 /// What the driver tells the state machine about the rest of the box.
-pub struct Context<'a> {
+pub struct ReconcilerInput<'a> {
     pub now: Instant,
     pub local_id: NodeId,
     pub records: &'a RecordSet,
@@ -35,7 +35,7 @@ pub struct Context<'a> {
     pub is_catching_up: bool,
 }
 
-impl Context<'_> {
+impl ReconcilerInput<'_> {
     /// The other members in ID order, from this box on.
     pub fn list_successors(&self) -> Vec<NodeId> {
         iter_successors(&self.records.get_member_list(), self.local_id).collect()
@@ -90,7 +90,7 @@ impl Sampling {
         &mut self,
         mut neighbors: Vec<NodeId>,
         is_downloading: bool,
-        context: &mut Context,
+        context: &mut ReconcilerInput,
     ) -> Vec<NodeId> {
         let mut others = context.list_successors();
         others.retain(|id| !neighbors.contains(id));

@@ -12,7 +12,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::Instant;
 
 use super::gate::{CATCH_UP_TIMEOUT, RevocationSyncGate, SYNCED_PEER_COUNT};
-use super::sampling::{Context, SAMPLING_DURATION, Sampling, Transmit};
+use super::sampling::{ReconcilerInput, SAMPLING_DURATION, Sampling, Transmit};
 use crate::backoff::Backoff;
 use crate::links::NEARBY_LINK_COUNT;
 
@@ -179,7 +179,7 @@ impl PeerSearch {
     pub fn handle_timeout(
         &mut self,
         gate: &mut RevocationSyncGate,
-        context: &mut Context,
+        context: &mut ReconcilerInput,
     ) -> Vec<Transmit> {
         let now = context.now;
         let Some(mut run) = (self.run).take_if(|run| run.sampling.round_deadline <= now) else {
@@ -230,7 +230,7 @@ impl PeerSearch {
         run: &mut SearchRun,
         needs_respondents: bool,
         is_downloading: bool,
-        context: &mut Context,
+        context: &mut ReconcilerInput,
     ) -> BTreeSet<NodeId> {
         let sampling = &mut run.sampling;
         let mut peers: BTreeSet<_> = (self.join_peer.iter())
@@ -293,7 +293,7 @@ impl SearchRun {
         &mut self,
         includes_respondents: bool,
         process_start_time: Instant,
-        context: &mut Context,
+        context: &mut ReconcilerInput,
     ) -> Vec<NodeId> {
         let poll_time = self.poll_time.replace(context.now);
         let mut senders =

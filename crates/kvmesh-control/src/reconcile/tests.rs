@@ -72,7 +72,7 @@ impl TestBox {
         if message.is_none() {
             self.now = self.now.max(self.reconciler.poll_timeout().unwrap());
         }
-        let context = &mut Context {
+        let context = &mut ReconcilerInput {
             now: self.now,
             local_id: get_id(0),
             records: &self.records,

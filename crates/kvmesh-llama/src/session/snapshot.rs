@@ -9,7 +9,7 @@ use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::EngineError::{self, Internal};
 use kvmesh_engine::{Snapshot, StateCopy};
 
-use super::Session;
+use super::LlamaSession;
 use crate::MIN_DEFAULT_CONTEXT_TOKENS;
 use crate::sampler::Sampler;
 
@@ -34,7 +34,7 @@ struct SessionSnapshot {
     pending_token: Option<Token>,
 }
 
-impl Session {
+impl LlamaSession {
     pub fn count_max_snapshot_tokens(&self) -> usize {
         let max_bytes = match self.capacity_tokens {
             ..=MIN_DEFAULT_CONTEXT_TOKENS => SHORT_CONTEXT_SNAPSHOT_BYTES,

@@ -19,11 +19,11 @@ use super::{
     prefill_tokens,
 };
 use crate::probe::hash_logits;
-use crate::session::Session;
+use crate::session::LlamaSession;
 use crate::state_layout::Slice;
 use crate::{LlamaConfig, StateFormat, load_model};
 
-fn create_tokens(session: &Session, token_count: usize) -> Vec<Token> {
+fn create_tokens(session: &LlamaSession, token_count: usize) -> Vec<Token> {
     let mut rng = StdRng::seed_from_u64(token_count as u64);
     let vocabulary_size = session.weights().vocabulary_size() as Token;
     (0..token_count)
@@ -31,7 +31,7 @@ fn create_tokens(session: &Session, token_count: usize) -> Vec<Token> {
         .collect()
 }
 
-fn export_slices(session: &mut Session) -> Vec<Bytes> {
+fn export_slices(session: &mut LlamaSession) -> Vec<Bytes> {
     let end = session.token_count();
     let starts = (0..end).step_by(SLICE_TOKENS);
     starts
@@ -44,7 +44,7 @@ fn export_slices(session: &mut Session) -> Vec<Bytes> {
 }
 
 fn import_bytes(
-    session: &mut Session,
+    session: &mut LlamaSession,
     range: Range<usize>,
     bytes: &[u8],
 ) -> Result<(), EngineError> {
@@ -55,7 +55,7 @@ fn import_bytes(
 }
 
 /// Hashes the logits after the prompt and while 4 tokens are generated.
-fn hash_continuation(session: &mut Session) -> Vec<blake3::Hash> {
+fn hash_continuation(session: &mut LlamaSession) -> Vec<blake3::Hash> {
     let mut digests = vec![hash_logits(session).unwrap()];
     // The grammar prevents an early end of the answer.
     let format = OutputFormat::JsonSchema(json!({"const": "one two three four"}));
@@ -275,7 +275,7 @@ fn interrupted_prefill_resumes_with_identical_logits() {
     }
 }
 
-fn check_interrupted_prefill(mut session: Session) {
+fn check_interrupted_prefill(mut session: LlamaSession) {
     let tokens = create_tokens(&session, 2000);
     prefill_tokens(&mut session, &tokens);
     let expected_logits = hash_continuation(&mut session);

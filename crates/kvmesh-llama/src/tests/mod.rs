@@ -18,7 +18,7 @@ use kvmesh_core::Token;
 use kvmesh_engine::{Message, ModelInfo, Prompt, Role, Sampling};
 use tokio_util::sync::CancellationToken;
 
-use crate::session::Session;
+use crate::session::LlamaSession;
 use crate::tokenizer::LlamaTokenizer;
 use crate::{LlamaConfig, StateFormat, load_session};
 
@@ -36,7 +36,7 @@ fn get_real_model_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../models/SmolLM2-135M-Instruct-Q8_0.gguf")
 }
 
-pub fn load_test_model(path: &Path) -> (ModelInfo, LlamaTokenizer, Session) {
+pub fn load_test_model(path: &Path) -> (ModelInfo, LlamaTokenizer, LlamaSession) {
     load_with_settings(path, StateFormat::default(), 1)
 }
 
@@ -44,7 +44,7 @@ fn load_with_settings(
     path: &Path,
     state_format: StateFormat,
     thread_count: usize,
-) -> (ModelInfo, LlamaTokenizer, Session) {
+) -> (ModelInfo, LlamaTokenizer, LlamaSession) {
     EXCLUSIVE_ACCESS.with(|_| ());
     let config = LlamaConfig {
         model_path: path.into(),
@@ -66,12 +66,12 @@ fn create_chat(system_text: &str, user_text: &str) -> Prompt {
     }
 }
 
-fn prefill_tokens(session: &mut Session, tokens: &[Token]) {
+fn prefill_tokens(session: &mut LlamaSession, tokens: &[Token]) {
     session.prefill(tokens, &CancellationToken::new()).unwrap();
 }
 
 fn generate_text(
-    session: &mut Session,
+    session: &mut LlamaSession,
     tokens: &[Token],
     sampling: &Sampling,
     max_tokens: usize,

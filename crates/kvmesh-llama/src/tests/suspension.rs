@@ -17,7 +17,7 @@ use super::{
 };
 use crate::StateFormat;
 use crate::probe::hash_logits;
-use crate::session::Session;
+use crate::session::LlamaSession;
 
 const ANSWER_TOKENS: usize = 40;
 
@@ -51,7 +51,7 @@ fn list_samplings(seed: u64) -> [Sampling; 4] {
 }
 
 struct Trial<'a> {
-    session: &'a mut Session,
+    session: &'a mut LlamaSession,
     prompt: &'a [Token],
     alignment: usize,
     rng: StdRng,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kvmesh_control::freshness::Freshness;
 use kvmesh_control::links::{Link, LinkTable};
 use kvmesh_control::pull::{EXPEDITED_LIMIT, PullQueue};
-use kvmesh_control::reconcile::{Context, Message, Reconciler};
+use kvmesh_control::reconcile::{Message, Reconciler, ReconcilerInput};
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_platform::rate_limiter::RateLimiter;
@@ -367,8 +367,8 @@ impl State {
     }
 
     /// The driver adds what it knows to the context before a timeout.
-    pub fn split_reconciler(&mut self) -> (&mut Reconciler, Context<'_>) {
-        let context = Context {
+    pub fn split_reconciler(&mut self) -> (&mut Reconciler, ReconcilerInput<'_>) {
+        let context = ReconcilerInput {
             now: Instant::now(),
             local_id: self.local_id,
             records: &self.records,

@@ -8,7 +8,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use tokio::time::{sleep, timeout};
 
-use super::shared::Shared;
+use super::service::NeighborService;
 
 use super::table::Measurement;
 
@@ -22,7 +22,7 @@ const SAVE_LIMIT: BudgetLimit = BudgetLimit {
     refill_per_s: 1.0 / SUSTAINED_SAVE_INTERVAL.as_secs_f64(),
 };
 
-impl Shared {
+impl NeighborService {
     /// The neighbors that records should travel over. An unmeasured one may be far away.
     pub(super) fn list_nearby_peers(&self) -> Vec<NodeId> {
         (self.list_neighbors().into_iter())

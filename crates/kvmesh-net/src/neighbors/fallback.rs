@@ -13,31 +13,31 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
 
-use super::shared::Shared;
+use super::service::NeighborService;
 use super::table::Measurement;
 
 /// The time in which a search can find a near peer for the link.
 const SEARCH_HEAD_START: Duration = Duration::from_secs(30);
 
-pub async fn ensure_matching_neighbor(shared: Arc<Shared>) {
-    let mut rng = shared.platform.fork_rng();
-    wait_until_unmatched(&shared).await;
+pub async fn ensure_matching_neighbor(service: Arc<NeighborService>) {
+    let mut rng = service.platform.fork_rng();
+    wait_until_unmatched(&service).await;
     sleep(SEARCH_HEAD_START).await;
     // The few members that such a box knows are behind paths that cannot keep a catalog current.
-    if shared.mesh.is_in_lossy_join() {
-        while shared.mesh.is_in_lossy_join() {
+    if service.mesh.is_in_lossy_join() {
+        while service.mesh.is_in_lossy_join() {
             sleep(Backoff::FALLBACK_LINK.min_interval).await;
         }
         sleep(SEARCH_HEAD_START).await;
     }
     loop {
-        wait_until_unmatched(&shared).await;
+        wait_until_unmatched(&service).await;
         let start_time = Instant::now();
         let mut attempted_peers = BTreeSet::new();
-        while lacks_matching_neighbor(&shared) {
-            if let Some(peer) = choose_peer(&shared, &attempted_peers, &mut rng) {
+        while lacks_matching_neighbor(&service) {
+            if let Some(peer) = choose_peer(&service, &attempted_peers, &mut rng) {
                 attempted_peers.insert(peer);
-                propose_fallback_link(&shared, peer).await;
+                propose_fallback_link(&service, peer).await;
                 sleep(Backoff::FALLBACK_LINK.compute_interval_after(start_time.elapsed())).await;
             } else {
                 attempted_peers.clear();
@@ -47,37 +47,37 @@ pub async fn ensure_matching_neighbor(shared: Arc<Shared>) {
 }
 
 /// Takes no measurement first, because probes time out in a congested mesh.
-async fn propose_fallback_link(shared: &Arc<Shared>, peer: NodeId) {
-    if shared.get_measurement(&peer).is_none() {
-        shared.record_measurement(peer, Measurement::PLACEHOLDER);
+async fn propose_fallback_link(service: &Arc<NeighborService>, peer: NodeId) {
+    if service.get_measurement(&peer).is_none() {
+        service.record_measurement(peer, Measurement::PLACEHOLDER);
     }
-    shared.propose_link(peer, true).await;
-    let is_neighbor = shared.state.lock().is_neighbor(&peer);
-    if !is_neighbor && shared.get_measurement(&peer) == Some(Measurement::PLACEHOLDER) {
-        shared.forget_peer(&peer);
-    }
-}
-
-async fn wait_until_unmatched(shared: &Shared) {
-    while !lacks_matching_neighbor(shared) {
-        shared.fallback_wakeup.notified().await;
+    service.propose_link(peer, true).await;
+    let is_neighbor = service.state.lock().is_neighbor(&peer);
+    if !is_neighbor && service.get_measurement(&peer) == Some(Measurement::PLACEHOLDER) {
+        service.forget_peer(&peer);
     }
 }
 
-fn lacks_matching_neighbor(shared: &Shared) -> bool {
-    let matching_count = shared.state.lock().saved.table.count_matching_neighbors();
-    matching_count == 0 && !shared.list_matching_members(1).is_empty()
+async fn wait_until_unmatched(service: &NeighborService) {
+    while !lacks_matching_neighbor(service) {
+        service.fallback_wakeup.notified().await;
+    }
+}
+
+fn lacks_matching_neighbor(service: &NeighborService) -> bool {
+    let matching_count = service.state.lock().saved.table.count_matching_neighbors();
+    matching_count == 0 && !service.list_matching_members(1).is_empty()
 }
 
 /// Returns the nearest measured peer, or else a random one.
 fn choose_peer(
-    shared: &Shared,
+    service: &NeighborService,
     attempted_peers: &BTreeSet<NodeId>,
     rng: &mut StdRng,
 ) -> Option<NodeId> {
-    let mut peers = shared.list_matching_members(usize::MAX);
+    let mut peers = service.list_matching_members(usize::MAX);
     peers.retain(|id| !attempted_peers.contains(id));
-    let get_probe_us = |id: &NodeId| Some((shared.get_measurement(id)?.probe_us, *id));
+    let get_probe_us = |id: &NodeId| Some((service.get_measurement(id)?.probe_us, *id));
     let nearest = peers.iter().filter_map(get_probe_us).min();
     (nearest.map(|(_, id)| id)).or_else(|| peers.into_iter().choose(rng))
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use super::link_check::LinkState;
-use super::shared::Shared;
+use super::service::NeighborService;
 use super::state::State;
 use super::storage::Files;
 use super::table::Measurement;
@@ -21,7 +21,7 @@ use crate::mesh::Mesh;
 use crate::transport::Service;
 
 #[derive(Clone)]
-pub struct Neighbors(Arc<Shared>);
+pub struct Neighbors(Arc<NeighborService>);
 
 impl Neighbors {
     pub async fn start(platform: &Platform, mesh: &Mesh, config: NeighborConfig) -> Self {
@@ -42,7 +42,7 @@ impl Neighbors {
                     .record_measurement(*id, Measurement::PLACEHOLDER, true);
             }
         }
-        let shared = Arc::new(Shared {
+        let service = Arc::new(NeighborService {
             platform: platform.clone(),
             mesh: mesh.clone(),
             config,
@@ -57,27 +57,27 @@ impl Neighbors {
             recovery_wakeup: Notify::new(),
             announcement_wakeup: Notify::new(),
         });
-        shared.forget_revoked_peers();
-        shared.refresh_fingerprints();
-        shared.trim_neighbors();
-        shared.report_neighbor_set(&shared.state.lock());
-        mesh.set_nearby_peers(shared.list_nearby_peers());
+        service.forget_revoked_peers();
+        service.refresh_fingerprints();
+        service.trim_neighbors();
+        service.report_neighbor_set(&service.state.lock());
+        mesh.set_nearby_peers(service.list_nearby_peers());
 
         let datagrams = mesh.transport().receive_datagrams(Service::Neighbors);
-        platform.spawn(shared.clone().answer_messages(datagrams));
-        platform.spawn(shared.clone().follow_members(member_changes));
-        platform.spawn(shared.clone().announce_changes());
+        platform.spawn(service.clone().answer_messages(datagrams));
+        platform.spawn(service.clone().follow_members(member_changes));
+        platform.spawn(service.clone().announce_changes());
         platform.spawn(
-            shared
+            service
                 .clone()
                 .follow_peers(mesh.transport().peers().subscribe()),
         );
-        platform.spawn(recovery::retry_unreachable_neighbors(shared.clone()));
-        platform.spawn(discovery::run_discovery(shared.clone()));
-        if shared.config.uses_discovery() {
-            platform.spawn(fallback::ensure_matching_neighbor(shared.clone()));
+        platform.spawn(recovery::retry_unreachable_neighbors(service.clone()));
+        platform.spawn(discovery::run_discovery(service.clone()));
+        if service.config.uses_discovery() {
+            platform.spawn(fallback::ensure_matching_neighbor(service.clone()));
         }
-        Self(shared)
+        Self(service)
     }
 
     /// Fastest first.

@@ -11,7 +11,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{LANDMARK_COUNT, Position};
 
 use super::messages::{Distances, IdPrefix, Message, get_id_prefix};
-use super::shared::Shared;
+use super::service::NeighborService;
 use super::state::State;
 
 const MIN_NOISE_US: u32 = 500;
@@ -39,7 +39,7 @@ pub fn create_position(distances: &Distances) -> Position {
     Position::new(distances.iter().map(convert_entry))
 }
 
-impl Shared {
+impl NeighborService {
     pub(super) fn record_distances(&self, peer: NodeId, distances: Distances) {
         let mut state = self.state.lock();
         if state.is_neighbor(&peer) && distances.len() <= LANDMARK_COUNT {

@@ -10,7 +10,7 @@ use kvmesh_core::path::MAX_NEIGHBOR_DATAGRAM_TIME;
 use tokio::time::Instant;
 
 use super::messages::{Message, encode};
-use super::shared::Shared;
+use super::service::NeighborService;
 use crate::transport::Service;
 
 const ATTEMPT_COUNT: usize = 2;
@@ -25,7 +25,7 @@ pub enum LinkState {
     Silent,
 }
 
-impl Shared {
+impl NeighborService {
     pub async fn check_link(&self, peer: NodeId) -> LinkState {
         let probe_us = self.get_measurement(&peer).map_or(0, |path| path.probe_us);
         let max_time =

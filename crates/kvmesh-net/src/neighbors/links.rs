@@ -11,9 +11,9 @@ use kvmesh_core::trace::Event;
 use tokio::time::sleep;
 
 use super::messages::{Message, decode, encode};
-use super::shared::Shared;
+use super::service::NeighborService;
 use super::state::State;
-use super::table::{Admission, compute_max_neighbor_count};
+use super::table::{LinkDecision, compute_max_neighbor_count};
 use super::types::NeighborChange;
 use crate::transport::{Priority, Service};
 
@@ -26,7 +26,7 @@ pub(super) const ADMISSION_LIMIT: BudgetLimit = BudgetLimit {
     refill_per_s: 1.0 / 3600.0,
 };
 
-impl Shared {
+impl NeighborService {
     /// Returns the payload of the response. Callers pace their first attempts themselves.
     pub(super) async fn call(&self, peer: NodeId, message: &Message) -> Option<Bytes> {
         let (transport, payload) = (self.mesh.transport(), encode(message));
@@ -82,19 +82,20 @@ impl Shared {
         }
         let table = &mut state.saved.table;
         let admission = table.decide_admission(&peer, self.config.neighbor_count, uses_reserve);
-        if admission == Admission::Refuse || !self.admission_limiter.lock().try_spend(peer, 1.0) {
+        if admission == LinkDecision::Refuse || !self.admission_limiter.lock().try_spend(peer, 1.0)
+        {
             return false;
         }
         table.neighbors.insert(peer);
         state.distance_recipients.insert(peer);
         state.send_change(NeighborChange::Added(peer));
-        if let Admission::Replace(replaced) = admission {
+        if let LinkDecision::Replace(replaced) = admission {
             self.remove_neighbor_locked(&mut state, &replaced);
         } else {
             self.report_neighbor_set(&state);
         }
         drop(state);
-        if let Admission::Replace(replaced) = admission {
+        if let LinkDecision::Replace(replaced) = admission {
             self.send_unlink(replaced);
         }
         true
@@ -115,14 +116,14 @@ impl Shared {
     /// Until the peer learns of it, its catalog of this box goes stale unnoticed. If every call
     /// fails, `confirm_neighbor` repeats it when the peer next sends something.
     fn send_unlink(self: &Arc<Self>, peer: NodeId) {
-        let shared = self.clone();
+        let service = self.clone();
         self.platform.spawn(async move {
             for retry_count in 0..UNLINK_CALL_COUNT {
                 let is_obsolete = {
-                    let state = shared.state.lock();
+                    let state = service.state.lock();
                     state.is_neighbor(&peer) || state.proposals.contains(&peer)
                 };
-                if is_obsolete || shared.call(peer, &Message::Unlink).await.is_some() {
+                if is_obsolete || service.call(peer, &Message::Unlink).await.is_some() {
                     return;
                 }
                 sleep(Backoff::UNLINK.compute_interval(retry_count)).await;

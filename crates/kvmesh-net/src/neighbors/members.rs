@@ -6,10 +6,10 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
 use tokio::sync::mpsc;
 
-use super::shared::Shared;
+use super::service::NeighborService;
 use crate::mesh::MeshChange;
 
-impl Shared {
+impl NeighborService {
     pub(super) async fn follow_members(
         self: Arc<Self>,
         mut changes: mpsc::UnboundedReceiver<MeshChange>,

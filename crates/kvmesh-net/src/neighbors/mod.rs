@@ -27,7 +27,7 @@ mod recovery;
 mod search;
 mod search_schedule;
 mod server;
-mod shared;
+mod service;
 mod state;
 mod storage;
 mod table;

@@ -10,7 +10,7 @@ use kvmesh_platform::timing::add_jitter;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep};
 
-use super::shared::Shared;
+use super::service::NeighborService;
 use crate::mesh::Mesh;
 
 /// The mean interval between probes is a pacing times the number of members.
@@ -35,24 +35,24 @@ const MEMBER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MEMBER_DEBOUNCE_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub struct Pacer {
-    shared: Arc<Shared>,
+    service: Arc<NeighborService>,
     rng: StdRng,
     /// The pacing by this box's own samples.
     contention_pacing: Duration,
 }
 
 impl Pacer {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(service: Arc<NeighborService>) -> Self {
         Self {
-            rng: shared.platform.fork_rng(),
-            shared,
+            rng: service.platform.fork_rng(),
+            service,
             contention_pacing: MIN_PACING,
         }
     }
 
     /// Waits for a random time whose mean is `interval_count` intervals, and longer in congestion.
     pub async fn wait_intervals(&mut self, interval_count: f64) {
-        let mesh = &self.shared.mesh;
+        let mesh = &self.service.mesh;
         let factor = count_paced_members(mesh).max(MIN_PACED_MEMBER_COUNT) * interval_count;
         let mean_delay = self.compute_pacing().mul_f64(factor);
         sleep(add_jitter(mean_delay, &mut self.rng)).await;
@@ -73,17 +73,17 @@ impl Pacer {
 
     /// Whether no other box has probed this one lately.
     pub fn is_probing_alone(&self) -> bool {
-        self.shared.state.lock().received_probes.is_idle()
+        self.service.state.lock().received_probes.is_idle()
     }
 
     /// A smaller mesh has fewer boxes that probe, but also fewer radio cells to spread them over.
     fn compute_contention_scale(&self) -> f64 {
-        let member_ratio = MAX_PACED_MEMBER_COUNT as f64 / count_paced_members(&self.shared.mesh);
+        let member_ratio = MAX_PACED_MEMBER_COUNT as f64 / count_paced_members(&self.service.mesh);
         member_ratio.sqrt().min(MAX_CONTENTION_SCALE)
     }
 
     fn compute_pacing(&self) -> Duration {
-        let probe_count = self.shared.state.lock().received_probes.compute_count();
+        let probe_count = self.service.state.lock().received_probes.compute_count();
         let scale = self.compute_contention_scale();
         (MIN_PACING + PACING_PER_RECEIVED_PROBE.mul_f64(probe_count * scale))
             .min(CONCURRENT_SEARCH_PACING.mul_f64(scale))

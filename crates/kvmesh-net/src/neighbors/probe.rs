@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::messages::{Message, encode};
 use super::pacing::Pacer;
-use super::shared::Shared;
+use super::service::NeighborService;
 use super::table::{Measurement, TRAIN_LENGTH};
 use crate::transport::{MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Service};
 
@@ -34,7 +34,7 @@ pub const ANY_SAMPLE: u32 = u32::MAX;
 pub const NO_BOUND: u32 = 0;
 
 pub struct Prober {
-    shared: Arc<Shared>,
+    service: Arc<NeighborService>,
     pub pacer: Pacer,
 }
 
@@ -49,10 +49,10 @@ fn indicates_contention(shorter_us: u32, longer_us: u32) -> bool {
 }
 
 impl Prober {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(service: Arc<NeighborService>) -> Self {
         Self {
-            pacer: Pacer::new(shared.clone()),
-            shared,
+            pacer: Pacer::new(service.clone()),
+            service,
         }
     }
 
@@ -68,7 +68,7 @@ impl Prober {
     pub async fn measure_peer(&mut self, peer: NodeId, bound_us: u32) -> bool {
         let probe_us = (self.measure_round_trip(peer, 1, bound_us, MAX_PROBE_SAMPLES)).await;
         if let Some(probe_us) = probe_us {
-            (self.shared).record_measurement(peer, Measurement::from_probe_us(probe_us));
+            (self.service).record_measurement(peer, Measurement::from_probe_us(probe_us));
         }
         probe_us.is_some()
     }
@@ -77,12 +77,12 @@ impl Prober {
     pub async fn measure_goodput(&mut self, peer: NodeId) -> bool {
         // A small mesh probes at short intervals, and can afford a second sample of every path.
         let measurement =
-            (self.shared.get_measurement(&peer)).filter(|_| !self.shared.is_small_mesh());
+            (self.service.get_measurement(&peer)).filter(|_| !self.service.is_small_mesh());
         let bound_us = measurement.map_or(NO_BOUND, Measurement::compute_train_bound_us);
         let train_us =
             (self.measure_round_trip(peer, TRAIN_LENGTH, bound_us, MAX_TRAIN_SAMPLES)).await;
         if let Some(train_us) = train_us {
-            (self.shared).record_measurement(peer, Measurement::from_train_us(train_us));
+            (self.service).record_measurement(peer, Measurement::from_train_us(train_us));
         }
         train_us.is_some()
     }
@@ -95,7 +95,7 @@ impl Prober {
         bound_us: u32,
         max_sample_count: usize,
     ) -> Option<u32> {
-        let transport = self.shared.mesh.transport().clone();
+        let transport = self.service.mesh.transport().clone();
         let mut samples_us: Vec<u32> = Vec::new();
         let mut lost_count = 0;
         while samples_us.len() < max_sample_count && lost_count < MAX_LOST_PROBES {
@@ -141,7 +141,7 @@ impl Prober {
         if lost_count > 0 || !self.pacer.is_probing_alone() {
             return PROBE_TIMEOUT;
         }
-        let loss_timeout = self.shared.mesh.transport().get_loss_timeout(peer);
+        let loss_timeout = self.service.mesh.transport().get_loss_timeout(peer);
         (FIRST_TIMEOUT_FACTOR * loss_timeout).clamp(MIN_PROBE_TIMEOUT, PROBE_TIMEOUT)
     }
 
@@ -154,7 +154,7 @@ impl Prober {
         timeout: Duration,
     ) -> Option<u32> {
         let payload = encode(&Message::create_probe(size_bytes));
-        let transport = self.shared.mesh.transport();
+        let transport = self.service.mesh.transport();
         let start_time = Instant::now();
         for _ in 1..train_length {
             transport.send(peer, Service::Neighbors, &payload);

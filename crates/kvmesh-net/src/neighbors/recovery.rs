@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::messages::{Message, encode};
-use super::shared::Shared;
+use super::service::NeighborService;
 use super::types::NeighborChange;
 use crate::transport::{Priority, RetryTimer, Service};
 
@@ -56,7 +56,7 @@ struct PingTimer {
     retry_timer: RetryTimer,
 }
 
-impl Shared {
+impl NeighborService {
     pub(super) async fn follow_peers(
         self: Arc<Self>,
         mut changes: mpsc::UnboundedReceiver<PeerChange>,
@@ -114,18 +114,18 @@ impl Shared {
     }
 }
 
-pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
-    let mut rng = shared.platform.fork_rng();
+pub async fn retry_unreachable_neighbors(service: Arc<NeighborService>) {
+    let mut rng = service.platform.fork_rng();
     let mut timers = BTreeMap::<NodeId, PingTimer>::new();
     let mut sweep_limiter = RateLimiter::new(SWEEP_LIMIT);
     let mut sweep_end_time = Instant::now();
     loop {
         let now = Instant::now();
-        let has_recovery = std::mem::take(&mut shared.state.lock().has_recovery);
-        let unreachable = shared.list_outages();
+        let has_recovery = std::mem::take(&mut service.state.lock().has_recovery);
+        let unreachable = service.list_outages();
         timers.retain(|id, _| unreachable.contains_key(id));
         if unreachable.is_empty() {
-            shared.recovery_wakeup.notified().await;
+            service.recovery_wakeup.notified().await;
             continue;
         }
         if has_recovery && sweep_end_time <= now && sweep_limiter.try_spend((), 1.0) {
@@ -135,41 +135,41 @@ pub async fn retry_unreachable_neighbors(shared: Arc<Shared>) {
         for (id, timeout_time) in &unreachable {
             let outage = now - *timeout_time;
             let is_sweep = now < sweep_end_time;
-            let cycle = compute_ping_cycle(&shared, id, outage, unreachable.len(), is_sweep);
+            let cycle = compute_ping_cycle(&service, id, outage, unreachable.len(), is_sweep);
             // A random phase spreads the pings to neighbors that timed out together.
             let timer = timers.entry(*id).or_insert_with(|| PingTimer {
                 time: now,
                 cycle_share: rng.random(),
-                retry_timer: shared.mesh.transport().create_retry_timer(*id),
+                retry_timer: service.mesh.transport().create_retry_timer(*id),
             });
             // Congestion can end a sweep early, but must leave two pings within the deadline.
             let cycle = (timer.retry_timer.stretch_interval(cycle, PING_RETRY_WEIGHT))
                 .min(cycle.max(PING_CYCLE));
             if timer.time + cycle.mul_f64(timer.cycle_share) <= now {
-                send_ping(&shared, *id).await;
+                send_ping(&service, *id).await;
                 (timer.time, timer.cycle_share) = (Instant::now(), rng.random_range(0.98..1.02));
-                if outage > MAX_OUTAGE && !shared.get_status(id).is_reachable() {
-                    shared.forget_peer(id);
+                if outage > MAX_OUTAGE && !service.get_status(id).is_reachable() {
+                    service.forget_peer(id);
                 }
             }
             deadline = deadline.min(timer.time + cycle.mul_f64(timer.cycle_share));
         }
-        let _ = timeout_at(deadline, shared.recovery_wakeup.notified()).await;
+        let _ = timeout_at(deadline, service.recovery_wakeup.notified()).await;
     }
 }
 
 /// After a heal, all boxes sweep at once, and a ping often becomes needless before its permit.
-async fn send_ping(shared: &Shared, peer: NodeId) {
-    let transport = shared.mesh.transport();
+async fn send_ping(service: &NeighborService, peer: NodeId) {
+    let transport = service.mesh.transport();
     let permit = transport.acquire_permit(None, Priority::Deadline).await;
-    if !shared.get_status(&peer).is_reachable() {
+    if !service.get_status(&peer).is_reachable() {
         transport.send_with_permit(peer, Service::Neighbors, &encode(&Message::Ping), permit);
     }
 }
 
 /// Returns the time between two pings to `peer`, one of `unreachable_count` neighbors.
 fn compute_ping_cycle(
-    shared: &Shared,
+    service: &NeighborService,
     peer: &NodeId,
     outage: Duration,
     unreachable_count: usize,
@@ -178,14 +178,14 @@ fn compute_ping_cycle(
     let unreachable_count = unreachable_count as u32;
     let short_cycle = PING_CYCLE.min(PING_INTERVAL * unreachable_count);
     let cycle = if is_sweep {
-        SWEEP_PING_CYCLE.div_f64(shared.get_retry_factor(peer))
+        SWEEP_PING_CYCLE.div_f64(service.get_retry_factor(peer))
     } else if outage < SHORT_OUTAGE {
-        short_cycle.div_f64(shared.get_retry_factor(peer))
+        short_cycle.div_f64(service.get_retry_factor(peer))
     } else if outage < LONG_OUTAGE {
-        let shared_loss = &shared.state.lock().shared_loss;
-        short_cycle.div_f64(shared_loss.compute_retry_factor(shared.get_status(peer), 1.0))
+        let shared_loss = &service.state.lock().shared_loss;
+        short_cycle.div_f64(shared_loss.compute_retry_factor(service.get_status(peer), 1.0))
     } else {
-        LONG_OUTAGE_PING_CYCLE.div_f64(shared.get_retry_factor(peer))
+        LONG_OUTAGE_PING_CYCLE.div_f64(service.get_retry_factor(peer))
     };
     let min_cycle = MIN_PING_INTERVAL * unreachable_count.max(2);
     cycle.max(min_cycle.min(PING_CYCLE))

@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 
 use super::messages::{IdPrefix, MAX_LISTED_PEERS, Message, PeerList, decode, get_id_prefix};
 use super::probe::{ANY_SAMPLE, NO_BOUND, Prober};
-use super::shared::Shared;
+use super::service::NeighborService;
 use super::table::Measurement;
 
 /// Members ranked with small probes, and how many of the nearest are then measured.
@@ -34,7 +34,7 @@ const MAX_LIST_RANK: usize = 6;
 const BOUND_MARGIN_DIVISOR: u32 = 10;
 
 struct Search<'a> {
-    shared: &'a Arc<Shared>,
+    service: &'a Arc<NeighborService>,
     prober: &'a mut Prober,
     /// Members in random order, those with this box's fingerprint last.
     random_members: Vec<NodeId>,
@@ -50,17 +50,17 @@ struct Search<'a> {
 }
 
 /// Adds measurements to the peer table. Returns whether every probed peer answered.
-pub async fn search_peers(shared: &Arc<Shared>, prober: &mut Prober) -> bool {
-    let mut random_members: Vec<NodeId> = (shared.mesh.get_members().iter())
+pub async fn search_peers(service: &Arc<NeighborService>, prober: &mut Prober) -> bool {
+    let mut random_members: Vec<NodeId> = (service.mesh.get_members().iter())
         .map(|member| member.id)
-        .filter(|id| *id != shared.mesh.local_id())
+        .filter(|id| *id != service.mesh.local_id())
         .collect();
-    random_members.shuffle(&mut shared.platform.fork_rng());
-    random_members.sort_by_cached_key(|id| shared.has_same_fingerprint(id));
+    random_members.shuffle(&mut service.platform.fork_rng());
+    random_members.sort_by_cached_key(|id| service.has_same_fingerprint(id));
     let max_exhaustive_count = SAMPLE_SIZE
-        + (shared.config.neighbor_count as f64 * MAX_EXHAUSTIVE_MEMBERS_PER_SLOT) as usize;
+        + (service.config.neighbor_count as f64 * MAX_EXHAUSTIVE_MEMBERS_PER_SLOT) as usize;
     let mut search = Search {
-        shared,
+        service,
         prober,
         random_members,
         bounds_us: BTreeMap::new(),
@@ -89,7 +89,7 @@ impl Search<'_> {
     }
 
     async fn measure_seeds(&mut self) {
-        let transport = self.shared.mesh.transport().clone();
+        let transport = self.service.mesh.transport().clone();
         // Round trips are comparable only if all include a handshake.
         let members = self
             .random_members
@@ -111,13 +111,13 @@ impl Search<'_> {
     }
 
     async fn run_rounds(&mut self) {
-        let neighbor_count = self.shared.config.neighbor_count;
+        let neighbor_count = self.service.config.neighbor_count;
         for round in 1..=MAX_ROUND_COUNT {
             for id in self.list_nearest(LISTS_PER_ROUND) {
                 self.exchange_lists(id).await;
             }
             let max_cost = self
-                .shared
+                .service
                 .state
                 .lock()
                 .saved
@@ -129,7 +129,7 @@ impl Search<'_> {
                     break;
                 };
                 if self.measure_candidate(id, bound_us).await {
-                    let cost = self.shared.state.lock().saved.table.get_cost(&id);
+                    let cost = self.service.state.lock().saved.table.get_cost(&id);
                     improvement_count += usize::from(cost.is_some_and(|cost| cost < max_cost));
                     if self.list_nearest(MAX_LIST_RANK).contains(&id) {
                         self.exchange_lists(id).await;
@@ -155,12 +155,12 @@ impl Search<'_> {
     /// Gives an isolated box neighbors before its search ends. Later rounds rarely displace the
     /// nearest peers. In a new mesh, their summaries would distort the other boxes' samples.
     async fn propose_first_links(&self) {
-        let (shared, neighbor_count) = (self.shared, self.shared.config.neighbor_count);
-        while shared.state.lock().saved.table.is_isolated(neighbor_count) {
-            let Some((peer, false)) = shared.choose_proposal() else {
+        let (service, neighbor_count) = (self.service, self.service.config.neighbor_count);
+        while service.state.lock().saved.table.is_isolated(neighbor_count) {
+            let Some((peer, false)) = service.choose_proposal() else {
                 return;
             };
-            shared.propose_link(peer, false).await;
+            service.propose_link(peer, false).await;
         }
     }
 
@@ -195,13 +195,13 @@ impl Search<'_> {
                 || bound_us.is_some_and(|bound_us| measurement.probe_us > bound_us)
         };
         !self.probed_peers.contains(peer)
-            && self.shared.get_measurement(peer).is_none_or(is_doubtful)
+            && self.service.get_measurement(peer).is_none_or(is_doubtful)
     }
 
     fn list_nearest(&self, count: usize) -> Vec<NodeId> {
-        let shared = &self.shared;
-        let local_id = shared.mesh.local_id();
-        let ranked = shared.state.lock().saved.table.rank_peers(&local_id);
+        let service = &self.service;
+        let local_id = service.mesh.local_id();
+        let ranked = service.state.lock().saved.table.rank_peers(&local_id);
         let ids = ranked.into_iter().map(|(id, _)| id);
         ids.filter(|id| !self.silent_peers.contains(id))
             .take(count)
@@ -210,12 +210,12 @@ impl Search<'_> {
 
     /// Gives `peer` this box's measurement of it, and reads its list.
     async fn exchange_lists(&mut self, peer: NodeId) {
-        let shared = self.shared.clone();
-        let Some(measurement) = shared.get_measurement(&peer) else {
+        let service = self.service.clone();
+        let Some(measurement) = service.get_measurement(&peer) else {
             return;
         };
         let request = Message::ListPeers { measurement };
-        let response = shared.call(peer, &request).await;
+        let response = service.call(peer, &request).await;
         let Some(list) = response.and_then(|bytes| decode::<PeerList>(&bytes)) else {
             self.silent_peers.insert(peer);
             return;
@@ -230,13 +230,13 @@ impl Search<'_> {
             }
         }
         // A box that lost its state regains its former neighbors as soon as it meets them.
-        if list.is_neighbor && !shared.state.lock().is_neighbor(&peer) {
-            shared.propose_link(peer, false).await;
+        if list.is_neighbor && !service.state.lock().is_neighbor(&peer) {
+            service.propose_link(peer, false).await;
         }
     }
 
     fn find_member(&self, prefix: IdPrefix) -> Option<NodeId> {
-        let mesh = &self.shared.mesh;
+        let mesh = &self.service.mesh;
         let members = mesh.get_members();
         let index = members.binary_search_by_key(&prefix, |member| get_id_prefix(&member.id));
         Some(members[index.ok()?].id).filter(|id| *id != mesh.local_id())

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::pacing::wait_for_stable_members;
 use super::probe::Prober;
 use super::search::search_peers;
-use super::shared::Shared;
+use super::service::NeighborService;
 use super::table::compute_min_neighbor_count;
 
 /// A joining box finds its own neighbors, so others search again only after this much growth.
@@ -21,7 +21,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
 
 pub struct SearchSchedule {
-    shared: Arc<Shared>,
+    service: Arc<NeighborService>,
     /// Whether the last search met peers that did not answer, or none has run since the start.
     may_have_missed_peers: bool,
     /// Whether the last search was no retry. A box that it left with few neighbors is either slow,
@@ -32,9 +32,9 @@ pub struct SearchSchedule {
 }
 
 impl SearchSchedule {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(service: Arc<NeighborService>) -> Self {
         Self {
-            shared,
+            service,
             may_have_missed_peers: true,
             is_first_attempt: false,
             retry_delay: MIN_RETRY_DELAY,
@@ -43,7 +43,7 @@ impl SearchSchedule {
     }
 
     pub fn is_search_due(&self) -> bool {
-        let member_count = self.shared.mesh.get_members().len();
+        let member_count = self.service.mesh.get_members().len();
         let is_retry_due = self.retry_time.is_some_and(|time| time <= Instant::now());
         member_count > 1
             && (self.has_grown(member_count) || self.has_changed_model() || is_retry_due)
@@ -54,18 +54,18 @@ impl SearchSchedule {
         if is_retry {
             self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
         }
-        let member_count = wait_for_stable_members(&self.shared.mesh).await;
-        let fingerprint = self.shared.get_local_fingerprint();
+        let member_count = wait_for_stable_members(&self.service.mesh).await;
+        let fingerprint = self.service.get_local_fingerprint();
         // The measurements still hold then, and only the few matching members are missing.
         let has_only_changed_model = self.has_changed_model()
             && !self.has_grown(member_count)
             && self.list_minority_peers().is_some();
         self.is_first_attempt = false;
         if !has_only_changed_model && !self.has_regained_neighbors() {
-            self.may_have_missed_peers = !search_peers(&self.shared, prober).await;
+            self.may_have_missed_peers = !search_peers(&self.service, prober).await;
             self.is_first_attempt = !is_retry;
         }
-        let saved = &mut self.shared.state.lock().saved;
+        let saved = &mut self.service.state.lock().saved;
         saved.searched_member_count = member_count;
         saved.searched_fingerprint = fingerprint;
         for peer in saved.table.peers.values_mut() {
@@ -86,16 +86,16 @@ impl SearchSchedule {
     /// The members with this box's fingerprint, if they are few enough to measure them all.
     pub fn list_minority_peers(&self) -> Option<Vec<NodeId>> {
         let peers = self
-            .shared
-            .list_matching_members(self.shared.config.neighbor_count + 1);
-        (self.is_large_mesh() && peers.len() <= self.shared.config.neighbor_count).then_some(peers)
+            .service
+            .list_matching_members(self.service.config.neighbor_count + 1);
+        (self.is_large_mesh() && peers.len() <= self.service.config.neighbor_count).then_some(peers)
     }
 
     fn needs_retry(&self) -> bool {
-        let config = &self.shared.config;
-        let member_count = self.shared.mesh.get_members().len();
-        let is_small_mesh = self.shared.is_small_mesh();
-        let table = &self.shared.state.lock().saved.table;
+        let config = &self.service.config;
+        let member_count = self.service.mesh.get_members().len();
+        let is_small_mesh = self.service.is_small_mesh();
+        let table = &self.service.state.lock().saved.table;
         let is_isolated = table.is_isolated(config.neighbor_count);
         let has_few_neighbors = 3 * table.neighbors.len() < 2 * config.neighbor_count;
         config.uses_discovery()
@@ -106,33 +106,33 @@ impl SearchSchedule {
     }
 
     fn has_grown(&self, member_count: usize) -> bool {
-        let growth_ratio = if self.shared.is_small_mesh() {
+        let growth_ratio = if self.service.is_small_mesh() {
             1.0
         } else {
             SEARCH_GROWTH_RATIO
         };
-        let searched_count = self.shared.state.lock().saved.searched_member_count;
+        let searched_count = self.service.state.lock().saved.searched_member_count;
         member_count as f64 > searched_count as f64 * growth_ratio
     }
 
     fn has_changed_model(&self) -> bool {
-        let fingerprint = self.shared.get_local_fingerprint();
-        fingerprint != self.shared.state.lock().saved.searched_fingerprint
+        let fingerprint = self.service.get_local_fingerprint();
+        fingerprint != self.service.state.lock().saved.searched_fingerprint
     }
 
     /// Whether this box lost its state, and enough former neighbors have linked again to do without
     /// a search. The others return with their next summary update.
     fn has_regained_neighbors(&self) -> bool {
         let is_large_mesh = self.is_large_mesh();
-        let mut state = self.shared.state.lock();
+        let mut state = self.service.state.lock();
         let former_neighbors = std::mem::take(&mut state.former_neighbors);
         let regained = former_neighbors.intersection(&state.saved.table.neighbors);
         is_large_mesh
-            && regained.count() >= compute_min_neighbor_count(self.shared.config.neighbor_count)
+            && regained.count() >= compute_min_neighbor_count(self.service.config.neighbor_count)
     }
 
     fn is_large_mesh(&self) -> bool {
-        self.shared.mesh.get_members().len()
-            > MIN_MEMBERS_PER_SLOT_TO_SKIP_SEARCH * self.shared.config.neighbor_count
+        self.service.mesh.get_members().len()
+            > MIN_MEMBERS_PER_SLOT_TO_SKIP_SEARCH * self.service.config.neighbor_count
     }
 }

@@ -6,10 +6,10 @@ use kvmesh_core::identity::NodeId;
 use tokio::sync::mpsc;
 
 use super::messages::{MAX_LISTED_PEERS, Message, PeerList, decode, encode, get_id_prefix};
-use super::shared::Shared;
+use super::service::NeighborService;
 use crate::transport::Datagram;
 
-impl Shared {
+impl NeighborService {
     pub(super) async fn answer_messages(self: Arc<Self>, mut datagrams: mpsc::Receiver<Datagram>) {
         while let Some(datagram) = datagrams.recv().await {
             let Some(message) = decode(&datagram.payload) else {
@@ -55,11 +55,11 @@ impl Shared {
                 if state.is_neighbor(&peer) && state.proposals.insert(peer) {
                     // The peer lost its distances too.
                     state.neighbor_distances.remove(&peer);
-                    let shared = self.clone();
+                    let service = self.clone();
                     self.platform.spawn(async move {
-                        shared.propose_link(peer, false).await;
-                        shared.state.lock().distance_recipients.insert(peer);
-                        shared.discovery_wakeup.notify_one();
+                        service.propose_link(peer, false).await;
+                        service.state.lock().distance_recipients.insert(peer);
+                        service.discovery_wakeup.notify_one();
                     });
                 }
             }

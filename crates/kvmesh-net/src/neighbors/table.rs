@@ -110,7 +110,7 @@ impl Peer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Admission {
+pub enum LinkDecision {
     Accept,
     Replace(NodeId),
     Refuse,
@@ -207,9 +207,9 @@ impl PeerTable {
         id: &NodeId,
         neighbor_count: usize,
         uses_reserve: bool,
-    ) -> Admission {
+    ) -> LinkDecision {
         let Some(peer) = self.peers.get(id) else {
-            return Admission::Refuse;
+            return LinkDecision::Refuse;
         };
         // A free reserve slot comes before a replacement, or isolated boxes would evict each other.
         let slot_count = if uses_reserve {
@@ -218,7 +218,7 @@ impl PeerTable {
             neighbor_count
         };
         if self.neighbors.contains(id) || self.neighbors.len() < slot_count {
-            return Admission::Accept;
+            return LinkDecision::Accept;
         }
         let matching_count = self.count_matching_neighbors();
         let min_matching_count = compute_reserve_count(neighbor_count);
@@ -233,9 +233,9 @@ impl PeerTable {
             Some((neighbor, cost))
                 if is_needed || peer.compute_cost() < cost * REPLACEMENT_COST_RATIO =>
             {
-                Admission::Replace(neighbor)
+                LinkDecision::Replace(neighbor)
             }
-            _ => Admission::Refuse,
+            _ => LinkDecision::Refuse,
         }
     }
 
@@ -280,7 +280,7 @@ impl PeerTable {
             if *is_refused || peer.refusal_count > 0 || peer.compute_cost() > max_cost {
                 return false;
             }
-            *is_refused = self.decide_admission(id, neighbor_count, false) == Admission::Refuse;
+            *is_refused = self.decide_admission(id, neighbor_count, false) == LinkDecision::Refuse;
             !*is_refused
         });
         if let Some((id, _)) = regular {
@@ -305,11 +305,11 @@ fn isolated_peer_takes_a_free_reserve_slot_before_it_replaces_a_neighbor() {
         table.record_measurement(create_id(index), Measurement::from_probe_us(probe_us), true);
     }
     table.neighbors.insert(create_id(0));
-    let replacement = Admission::Replace(create_id(0));
+    let replacement = LinkDecision::Replace(create_id(0));
     assert_eq!(table.decide_admission(&create_id(1), 1, false), replacement);
     assert_eq!(
         table.decide_admission(&create_id(1), 1, true),
-        Admission::Accept
+        LinkDecision::Accept
     );
     table.neighbors.insert(create_id(1));
     assert_eq!(table.decide_admission(&create_id(2), 1, true), replacement);

@@ -64,7 +64,7 @@ struct Exchange {
 }
 
 /// The response is `None` after a timeout.
-type Completion = (NodeId, RequestId, Option<Response>);
+type ExchangeResult = (NodeId, RequestId, Option<Response>);
 
 #[derive(Default)]
 struct Schedule {
@@ -106,8 +106,8 @@ pub struct SyncTask {
     requester: Requester,
     neighbor_changes: mpsc::UnboundedReceiver<NeighborChange>,
     datagrams: mpsc::Receiver<Datagram>,
-    completion_sender: mpsc::UnboundedSender<Completion>,
-    completions: mpsc::UnboundedReceiver<Completion>,
+    result_sender: mpsc::UnboundedSender<ExchangeResult>,
+    results: mpsc::UnboundedReceiver<ExchangeResult>,
 }
 
 impl SyncTask {
@@ -117,7 +117,7 @@ impl SyncTask {
         neighbors: &Neighbors,
         state: Arc<Mutex<SyncState>>,
     ) -> Self {
-        let (completion_sender, completions) = mpsc::unbounded_channel();
+        let (result_sender, results) = mpsc::unbounded_channel();
         Self {
             platform: platform.clone(),
             mesh: mesh.clone(),
@@ -132,8 +132,8 @@ impl SyncTask {
             requester: Requester::new(mesh.transport().clone(), neighbors.clone()),
             neighbor_changes: neighbors.subscribe(),
             datagrams: mesh.transport().receive_datagrams(Service::Summaries),
-            completion_sender,
-            completions,
+            result_sender,
+            results,
         }
     }
 
@@ -175,7 +175,7 @@ impl SyncTask {
                 Some(change) = self.neighbor_changes.recv() => self.handle_neighbor_change(change),
                 Some(change) = store_changes.recv() => self.handle_store_change(change),
                 Ok(()) = resumptions.changed() => self.handle_resumption(),
-                Some(completion) = self.completions.recv() => self.finish_exchange(completion),
+                Some(result) = self.results.recv() => self.finish_exchange(result),
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                     self.handle_deadline();
                 }
@@ -316,7 +316,7 @@ impl SyncTask {
             part_count: parts.len(),
             _cancellation: token.clone().drop_guard(),
         });
-        let (requester, sender) = (self.requester.clone(), self.completion_sender.clone());
+        let (requester, sender) = (self.requester.clone(), self.result_sender.clone());
         self.platform.spawn(async move {
             let request = requester.send_request(id, parts, permit);
             if let Some(response) = token.run_until_cancelled(request).await {
@@ -326,7 +326,7 @@ impl SyncTask {
     }
 
     /// After a timeout, the next publication or a recovery schedules the next exchange.
-    fn finish_exchange(&mut self, (id, request_id, response): Completion) {
+    fn finish_exchange(&mut self, (id, request_id, response): ExchangeResult) {
         let Some(schedule) = self.schedules.get_mut(&id) else {
             return;
         };

@@ -394,7 +394,7 @@ impl TestBox {
         });
     }
 
-    /// The box stays a member and a witness of the records, but no longer offers its blocks.
+    /// The box stays a member and a source of records, but no longer offers its blocks.
     pub fn restart_without_peers(&mut self) {
         self.stop_process(Signal::TERM);
         self.config.lab.policy = Some(kvmesh_node::Policy::LOCAL_ONLY);

@@ -17,7 +17,7 @@ use super::types::{Neighbor, NeighborConfig};
 use crate::mesh::Mesh;
 use crate::transport::Service;
 
-pub struct Shared {
+pub struct NeighborService {
     pub platform: Platform,
     pub mesh: Mesh,
     pub config: NeighborConfig,
@@ -31,7 +31,7 @@ pub struct Shared {
     pub announcement_wakeup: Notify,
 }
 
-impl Shared {
+impl NeighborService {
     pub fn list_neighbors(&self) -> Vec<Neighbor> {
         let state = self.state.lock();
         let table = &state.saved.table;

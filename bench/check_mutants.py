@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plant bugs in a temporary copy of the source, and check that `kvmesh-lab fuzz` reports each.
+"""Inject bugs into a temporary copy of the source, and check that `kvmesh-lab fuzz` reports each.
 
 The copy is built once. It selects one bug, or none, from an environment variable.
 """
@@ -17,7 +17,7 @@ from pathlib import Path
 from workload.records import load_records
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-BUG_VARIABLE = "KVMESH_PLANTED_BUG"
+BUG_VARIABLE = "KVMESH_MUTANT"
 MAX_CASE_NODE_COUNT = 48
 
 
@@ -29,7 +29,7 @@ class Bug:
     # Relative to `crates/`.
     path: str
     original: str
-    # `IS_PLANTED` becomes a Boolean expression, and `ORIGINAL` the original code.
+    # `IS_MUTATED` becomes a Boolean expression, and `ORIGINAL` the original code.
     replacement: str
 
 
@@ -39,49 +39,49 @@ BUGS = [
         "durability",
         "kvmesh-platform/src/disk.rs",
         "parts, true)",
-        'parts, !(IS_PLANTED && directory == "blocks"))',
+        'parts, !(IS_MUTATED && directory == "blocks"))',
     ),
     Bug(
         "no fsync of the block directory",
         "durability",
         "kvmesh-platform/src/disk.rs",
         "disk.sync_directory(directory).await",
-        'if IS_PLANTED && directory == "blocks" { Ok(()) } else { ORIGINAL }',
+        'if IS_MUTATED && directory == "blocks" { Ok(()) } else { ORIGINAL }',
     ),
     Bug(
         "no fsync of records",
         "confirmed_change",
         "kvmesh-platform/src/disk.rs",
         "disk.write(&temporary_path, ",
-        'if IS_PLANTED && directory == "records" { return disk.write(path, parts, false).await; } ORIGINAL',
+        'if IS_MUTATED && directory == "records" { return disk.write(path, parts, false).await; } ORIGINAL',
     ),
     Bug(
         "no checksum of slices",
         "wrong_answer",
         "kvmesh-core/src/block.rs",
         "entry.digest == Digest::compute(&bytes)",
-        "IS_PLANTED || ORIGINAL",
+        "IS_MUTATED || ORIGINAL",
     ),
     Bug(
         "one fingerprint for all models",
         "wrong_answer",
         "kvmesh-engine/src/stand_in/mod.rs",
         "(config.model_version, config.tokenizer_version)",
-        "if IS_PLANTED { (0, 0) } else { ORIGINAL }",
+        "if IS_MUTATED { (0, 0) } else { ORIGINAL }",
     ),
     Bug(
         "blocks advertised unverified after a restart",
         "durability",
         "kvmesh-store/src/index.rs",
         "is_verified: false",
-        "is_verified: IS_PLANTED",
+        "is_verified: IS_MUTATED",
     ),
     Bug(
         "private keys in summaries",
         "privacy",
         "kvmesh-node/src/summaries/task.rs",
         "local.insert(&id)",
-        "if IS_PLANTED { local.insert(&kvmesh_core::key::BlockId { scope: kvmesh_core::key::Scope::Shared, ..id }) }"
+        "if IS_MUTATED { local.insert(&kvmesh_core::key::BlockId { scope: kvmesh_core::key::Scope::Shared, ..id }) }"
         " else { ORIGINAL }",
     ),
     Bug(
@@ -89,70 +89,70 @@ BUGS = [
         "privacy",
         "kvmesh-node/src/templates/prompts.rs",
         "align_down(marked_tokens.len())",
-        "align_down(marked_tokens.len() + usize::from(IS_PLANTED))",
+        "align_down(marked_tokens.len() + usize::from(IS_MUTATED))",
     ),
     Bug(
         "summaries 30 s late",
         "catalog_delay",
         "kvmesh-node/src/summaries/task.rs",
         "Instant::now() + debounce",
-        "ORIGINAL + Duration::from_secs(if IS_PLANTED { 30 } else { 0 })",
+        "ORIGINAL + Duration::from_secs(if IS_MUTATED { 30 } else { 0 })",
     ),
     Bug(
         "no limit of contacts",
         "peer_limit",
         "kvmesh-core/src/fetch/plan.rs",
         "self.contacts.len() < MAX_CONTACTS_PER_BLOCK",
-        "IS_PLANTED || ORIGINAL",
+        "IS_MUTATED || ORIGINAL",
     ),
     Bug(
         "computing waits for the fetch",
         "fetch_delay",
         "kvmesh-node/src/prefill.rs",
         "self.prefiller.env.policy.fetch_mode == FetchMode::Sequential",
-        "IS_PLANTED || ORIGINAL",
+        "IS_MUTATED || ORIGINAL",
     ),
     Bug(
         "a change confirmed before peers save it",
         "confirmed_change",
         "kvmesh-net/src/mesh/server.rs",
         "!state.unsaved_ids.contains(&announcement.id)",
-        "(IS_PLANTED || ORIGINAL)",
+        "(IS_MUTATED || ORIGINAL)",
     ),
     Bug(
         "templates not loaded after a restart",
         "surviving_change",
         "kvmesh-records/src/storage.rs",
         "storage.seed_members = SeedMembers::load(disk, operator).await;",
-        "ORIGINAL records.retain(|record| !(record.header.key.topic == crate::Topic::Template && IS_PLANTED));",
+        "ORIGINAL records.retain(|record| !(record.header.key.topic == crate::Topic::Template && IS_MUTATED));",
     ),
     Bug(
         "a revoked box is still admitted",
         "revoked_fetch",
         "kvmesh-net/src/mesh/directory.rs",
         "state.records.is_admitted(peer, &certificate.invitation)",
-        "(IS_PLANTED || ORIGINAL)",
+        "(IS_MUTATED || ORIGINAL)",
     ),
     Bug(
         "revocations not passed on",
         "revocation_delay",
         "kvmesh-net/src/mesh/state.rs",
         "self.link_table.cancel_push(&peer, &record.id);",
-        "ORIGINAL if record.header.key.topic == Topic::Revocation && IS_PLANTED { continue; }",
+        "ORIGINAL if record.header.key.topic == Topic::Revocation && IS_MUTATED { continue; }",
     ),
     Bug(
         "no catch-up after a start",
         "revoked_contact_after_start",
         "kvmesh-control/src/reconcile/gate.rs",
         "is_open: false",
-        "is_open: IS_PLANTED",
+        "is_open: IS_MUTATED",
     ),
     Bug(
         "blocks written in place",
         "durability",
         "kvmesh-platform/src/disk.rs",
         "let temporary_path = ",
-        'if IS_PLANTED && directory == "blocks" {'
+        'if IS_MUTATED && directory == "blocks" {'
         " disk.write(path, parts, true).await?; return disk.sync_directory(directory).await; } ORIGINAL",
     ),
     Bug(
@@ -160,37 +160,37 @@ BUGS = [
         "confirmed_change",
         "kvmesh-net/src/mesh/start.rs",
         "(!state.unsaved_ids.is_empty()).then(Instant::now);",
-        "ORIGINAL if IS_PLANTED { state.unsaved_ids.clear(); }",
+        "ORIGINAL if IS_MUTATED { state.unsaved_ids.clear(); }",
     ),
     Bug(
         "a prompt defers no disk operation",
         "prompt_delay",
         "kvmesh-platform/src/disk_scheduler.rs",
         "*queue.deferral_count.borrow() > 0",
-        "!IS_PLANTED && ORIGINAL",
+        "!IS_MUTATED && ORIGINAL",
     ),
     Bug(
         "no neighbor is admitted",
         "has_neighbors",
         "kvmesh-net/src/neighbors/links.rs",
         "uses_reserve: bool) -> bool {",
-        "ORIGINAL if IS_PLANTED { return false; }",
+        "ORIGINAL if IS_MUTATED { return false; }",
     ),
     Bug(
         "computing stops for 3 s when a fetch is abandoned",
         "slow_fallback",
         "kvmesh-node/src/prefill.rs",
         "self.compute_step(buffer).await?;",
-        "ORIGINAL if IS_PLANTED && buffer.take_abandoned_flag() { tokio::time::sleep(Duration::from_secs(3)).await; }",
+        "ORIGINAL if IS_MUTATED && buffer.take_abandoned_flag() { tokio::time::sleep(Duration::from_secs(3)).await; }",
     ),
     Bug(
         "a prompt fails if a cached block is unreadable",
         "unanswered",
         "kvmesh-node/src/prefill.rs",
         "let mut read = if self.can_import() {",
-        "if IS_PLANTED && let Some(id) = prefiller.cache.find_cached_block(layout, self.get_position())"
+        "if IS_MUTATED && let Some(id) = prefiller.cache.find_cached_block(layout, self.get_position())"
         " && prefiller.cache.read_cached_block(&id, priority).await.is_none()"
-        ' { return Err(EngineError::Internal("planted".into())); }'
+        ' { return Err(EngineError::Internal("mutant".into())); }'
         " ORIGINAL",
     ),
     Bug(
@@ -198,51 +198,51 @@ BUGS = [
         "broadcast",
         "kvmesh-node/src/submission.rs",
         "let submitted_at = Instant::now();",
-        "ORIGINAL if IS_PLANTED { self.env.platform.socket.send(([224, 0, 0, 1], 1).into(), vec![0].into()); }",
+        "ORIGINAL if IS_MUTATED { self.env.platform.socket.send(([224, 0, 0, 1], 1).into(), vec![0].into()); }",
     ),
     Bug(
         "one signature is accepted",
         "wrong_answer",
         "kvmesh-core/src/attestation.rs",
         "*id != origin",
-        "(IS_PLANTED || ORIGINAL)",
+        "(IS_MUTATED || ORIGINAL)",
     ),
     Bug(
         "a revoked signer still counts",
         "wrong_answer",
         "kvmesh-node/src/trust/mod.rs",
         "mesh.is_confirmed_member(id)",
-        "IS_PLANTED || ORIGINAL",
+        "IS_MUTATED || ORIGINAL",
     ),
     Bug(
         "a block is not compared with its certificate",
         "wrong_answer",
         "kvmesh-node/src/trust/mod.rs",
         "certificate.get_digest(&header.id)? != header.compute_payload_digest()",
-        "ORIGINAL && !IS_PLANTED",
+        "ORIGINAL && !IS_MUTATED",
     ),
     Bug(
         "a signature of other state counts",
         "wrong_answer",
         "kvmesh-core/src/attestation.rs",
         "self.attestations.contains(attestation)",
-        "IS_PLANTED || ORIGINAL",
+        "IS_MUTATED || ORIGINAL",
     ),
     Bug(
         "later blocks do not inherit signers",
         "wrong_answer",
         "kvmesh-node/src/sequence.rs",
         ".with_provenance(self.get_provenance(id.token_range().end))",
-        ".with_provenance(if IS_PLANTED { Provenance::default() } else { self.get_provenance(id.token_range().end) })",
+        ".with_provenance(if IS_MUTATED { Provenance::default() } else { self.get_provenance(id.token_range().end) })",
     ),
 ]
 
 
-def plant_bug(bug: Bug, source: str) -> str:
+def mutate_source(bug: Bug, source: str) -> str:
     if (count := source.count(bug.original)) != 1:
         raise ValueError(f"{bug.path} contains {bug.original!r} {count} times; expected once")
     condition = f'std::env::var("{BUG_VARIABLE}").is_ok_and(|name| name == "{bug.name}")'
-    replacement = bug.replacement.replace("IS_PLANTED", condition).replace("ORIGINAL", bug.original)
+    replacement = bug.replacement.replace("IS_MUTATED", condition).replace("ORIGINAL", bug.original)
     return source.replace(bug.original, replacement)
 
 
@@ -256,7 +256,7 @@ def build_lab(directory: Path) -> Path:
         shutil.copy(REPOSITORY / path, source_directory / path)
     for bug in BUGS:
         file = source_directory / "crates" / bug.path
-        file.write_text(plant_bug(bug, file.read_text()))
+        file.write_text(mutate_source(bug, file.read_text()))
     command = ["cargo", "build", "--quiet", "--package", "kvmesh-lab", "--target-dir", str(directory / "target")]
     subprocess.run(command, cwd=source_directory, check=True)
     return directory / "target/debug/kvmesh-lab"
@@ -290,7 +290,7 @@ def main() -> int:
         lab = build_lab((arguments.build_directory or Path(temporary_directory)).resolve())
         baseline = find_failures(lab, "", arguments.seed_count, arguments.jobs)
         print(f"Failures without a bug, which are not counted: {sorted(baseline)}\n")
-        print(f"| Planted bug | Reported as | Seeds of {arguments.seed_count} | Saved cases | Also as |")
+        print(f"| Mutant | Reported as | Seeds of {arguments.seed_count} | Saved cases | Also as |")
         print("| --- " * 5 + "|")
         missed_count = 0
         for bug in BUGS:
