@@ -298,6 +298,27 @@ Three results changed a test instead of the product:
 | The new check of `pasted` reported 2 reused tokens | Two private prompts in a row began with the same of 17 words. Each text now has a unique first word, and the limit stays |
 | `test-mixed-mesh.sh` failed with 0.5.0 | Since `fffa6b2` it required a recomputation after the upgrade, which only 0.4.0's blocks get. With 0.5.0 it now requires a hit at the first prompt |
 
+### Final pass of 0.6.0
+
+The same auditor ran it once on `f12f75b`. Its raw records were lost before they were tabulated, so only its verdicts remain.
+
+| Run | Result |
+| --- | --- |
+| 18 scenario runs, two with the real model | No violation |
+| Five runs with random faults, on 12 to 204 processes | No violation |
+| The disk and pause audits, and the mixed meshes with 0.4.0 and 0.5.0 | No violation |
+| The 15 saved large cases | No violation. A revocation took at most 47.2 s, and a catalog 23.8 s |
+| Six soaks | No violation |
+| Large seeds 3000 to 3039 | **Seed 3003 fails:** two catalogs took 62.2 and 32.9 s |
+
+In seed 3003, 123 boxes lose 25 % of their packets. Boxes that had just joined got a distant neighbor from the search's fallback.
+
+`bulk-publication` had no 404, and the last template reached every box 657 s after the batcher's death. **That would have failed the scenario's first limit of 600 s.**
+The auditor had raised it to 1,080 s before committing the scenario: the 480 s after which pushes replace a stalled batcher, plus 30 templates at the manual's rate.
+The manual promises no such deadline. A run before the last fixes still had 2 of 30 templates queued after 1,080 s.
+
+The power losses on separate machines were not repeated on this commit.
+
 ## Assumptions, checked against the source
 
 | Assumption | Source | Holds |
@@ -506,6 +527,7 @@ The auditor of 0.6.0 read every change to a test or a checker since `1259500`, a
 | `d1dff19` | `mutual_neighbors` requires a third of `neighbor_count` instead of half | **Weaker; accepted.** It is the product's own minimum (`compute_min_neighbor_count`), and the manual promises no number. A box with fewer neighbors also has fewer catalog deadlines checked |
 | `1e6f25c` | The real model's audit has a context of 4,096 tokens, after a peak of 512.7 MB with 8,192 | **Weaker; accepted.** That is a 512 MB box's default. The audit no longer covers the longer context, and its load fills no buffer, so its `memory` check is far from the worst case |
 | `3e3f5bf` | The `upgrade` scenario's forgery, and a box with old records | **Stricter:** the run fails unless the old releases answer wrongly |
+| `72e589a` | The mixed mesh requires a recomputation only of 0.4.0's blocks. The auditor wrote this change, so another model reviewed it | **As strict:** 0.4.0's checks are unchanged, and 0.5.0's blocks must be a hit at the first prompt |
 | `67b2dc2`, `cf981cc`, `e48f49e`, `1848115` | New tests of closures and sampled comparisons; moved and renamed tests | **Stricter or unchanged** |
 
 ## Can the checker fail?
