@@ -53,3 +53,6 @@ The first prompt computes the tools and the device list once.
 | Turns 2 and 3 on a fetched template of 3,600 tokens | 18, 8 | | | 0.5, 0.7 |
 | Pasting a template that the box holds | 18 | | 0.8 (1,200 tokens) | 2.0 (3,600 tokens) |
 | Peak RSS (MB) | | | 445 | 402 |
+
+A later run on `e701338` had 0.3 to 1.8 s in the household's rows, and a peak RSS of 391 MB. Reuse by [pasted text](pasted-templates.md) had
+become opt-in, so **pasting a held template of 3,600 tokens took 84.6 s.**
