@@ -309,9 +309,11 @@ The same auditor ran it once on `f12f75b`. Its raw records were lost before they
 | The disk and pause audits, and the mixed meshes with 0.4.0 and 0.5.0 | No violation |
 | The 15 saved large cases | No violation. A revocation took at most 47.2 s, and a catalog 23.8 s |
 | Six soaks | No violation |
+| Small seeds 0 to 9,999, run later by an author of the code | No violation. A catalog took at most 29.8 s of 30, and a revocation 15.6 s |
 | Large seeds 3000 to 3039 | **Seed 3003 fails:** two catalogs took 62.2 and 32.9 s |
 
 In seed 3003, 123 boxes lose 25 % of their packets. Boxes that had just joined got a distant neighbor from the search's fallback.
+The failure reproduces with `kvmesh-lab fuzz --nodes 600 --seeds 3003..3004`, and is not fixed. Without [that fallback](neighbor-discovery.md#boxes-without-neighbors-030), such a box has no neighbor at all.
 
 `bulk-publication` had no 404, and the last template reached every box 657 s after the batcher's death. **That would have failed the scenario's first limit of 600 s.**
 The auditor had raised it to 1,080 s before committing the scenario: the 480 s after which pushes replace a stalled batcher, plus 30 templates at the manual's rate.

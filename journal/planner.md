@@ -124,3 +124,23 @@ Version 0.5.0. These figures are from `kvmesh-lab run` with 600 processes, the s
 | `published` | 0.8 / 8.4 / 11.6 | 0.8 / 8.3 / 11.8 | 10.9 | 11.1 | 118 | 14 | 73 MB |
 
 Restarting all simulated boxes just before the peak, as `run` does, [explains most of the extra packets](control-plane.md) on `peak`, and half on `published`.
+
+## Real processes of 0.6.0
+
+`f12f75b` replayed seed 101 of `published` on 600 processes, on the same kind of VM, beside 18 simulations. All 1,236 answers were right, and no promise was violated.
+The relay's delay was at most 21 ms, and a node's peak RSS was 64 MB.
+
+| | TTFT p50 / p95 / p99 | p99 excess | Control packets/s |
+| --- | --- | --- | --- |
+| Real processes | 0.8 / 9.0 / 12.7 | 12.1 | 58 |
+| Simulated | 0.8 / 9.3 / 12.7 | 12.1 | 17 |
+
+`c481463` (0.4.0) and `f12f75b` also ran alternately on an otherwise idle 32 vCPU VM, each under its own lab. The workload has 100 boxes with 1 GB, 50 templates,
+16 prompts of history per box, and 110 prompts in 180 s (seed 11). No run had a violation.
+
+| Three runs each | TTFT p50 / p95 / p99 | p99 excess | Control packets/s | Airtime (s/s) | Peak RSS (MB) |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 0.62 / 1.40 / 2.66 | 0.28, 0.28, 0.25 | 50, 46, 53 | 0.060, 0.057, 0.065 | 28, 29, 28 |
+| 0.6.0 | 0.60 / 1.34 / 1.67 | 0.12, 0.12, 0.12 | 14, 11, 11 | 0.012, 0.010, 0.011 | **43, 37, 36** |
+
+With only 50 templates, this case is easy for both releases, and its p99 is the second slowest prompt. It shows the lower traffic, but says little about the tail.
