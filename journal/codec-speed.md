@@ -85,6 +85,7 @@ The same code, measured again on four reserved vCPUs of a machine at a load aver
 | 135M, 1 thread, pinned. The first run had 3 rounds, the others 11; the second shared its core for a while | 2.2, 7.3, 7.8, 5.9 | 3.73, 4.12, 4.11, 3.72 |
 | 135M, 4 threads | 9.5, 6.8 | 3.62, 3.43 |
 | 360M, 4 threads | 7.1 | 3.66 |
+| 360M, 1 thread, pinned. Later, at `f12f75b`, with a [repeated calibration](state-codec.md#repeating-the-calibration), 5 rounds and a load average of 27 to 28 | 5.7, 2.8 | 3.68, 3.49 |
 
 **The median of all runs is about 7 %, but single runs still exceed 8 % for a prefill and 4 % for an import.** SmolLM2-360M has the finer calibration here.
 We did not find out why wall time shows about 2 points more than the codec's own samples.

@@ -117,6 +117,20 @@ The license that had 0.0111 now has 0.0085, at 5,421 bytes. Single long tool lis
 The tool lists have a new seed but the old generator, and one of the six calibration lists has their JSON schema, with other words. They are thus
 less independent than the texts. The sample is too small to bound recall within 2 points; that bound is from the coarser calibration.
 
+## Repeating the calibration
+
+At `f12f75b`, we converted SmolLM2-360M again and ran `scripts/calibrate-codec.sh` with its defaults. It took 15 minutes on 10 cores (2.1 CPU-hours) and
+at least 11 GB of RAM, and wrote 40 MB. A first attempt was killed when the shared machine ran out of memory. All results in this section use the new file.
+
+| Bit-identity of `coded` state | Result |
+| --- | --- |
+| x86-64: the real-model test in `invariance.rs`, with random prefills, imports and truncations. 601 and 1,500 tokens, one trial each with 1, 2 and 3 threads | Equal state, logits and fingerprints |
+| x86-64: two processes, three prompts of 1,222 tokens, 48 greedy tokens. Cold, warm, fetched (1,195 to 1,199 tokens) and restarted, with 1 thread | Equal answers |
+| The same prompts with 2 threads: cold, warm, restarted, and on the second box | Equal to those with 1 thread |
+
+The test's model path is fixed, so we linked the model and its calibration under the default model's name. With 2 threads, the second box fetched nothing,
+because it already held the state. The run with 1 thread therefore has `--set attests=false`.
+
 ## Speed
 
 This section and the next describe 0.5.0. [The codec's speed](codec-speed.md) has the later changes.
