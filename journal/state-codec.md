@@ -115,21 +115,39 @@ SmolLM2-360M on `--text-set confirmation`, which had never been run. These are a
 
 The license that had 0.0111 now has 0.0085, at 5,421 bytes. Single long tool lists range from 0.0058 to 0.0099.
 The tool lists have a new seed but the old generator, and one of the six calibration lists has their JSON schema, with other words. They are thus
-less independent than the texts. The sample is too small to bound recall within 2 points; that bound is from the coarser calibration.
+less independent than the texts. The sample is too small to bound recall within 2 points; [a later run](#repeating-the-calibration) does so for facts.
 
 ## Repeating the calibration
 
 At `f12f75b`, we converted SmolLM2-360M again and ran `scripts/calibrate-codec.sh` with its defaults. It took 15 minutes on 10 cores (2.1 CPU-hours) and
 at least 11 GB of RAM, and wrote 40 MB. A first attempt was killed when the shared machine ran out of memory. All results in this section use the new file.
 
+We fixed the order beforehand: the seven texts of `--text-set confirmation`, then its fact cases, with the two lengths in alternation. No case started
+after a deadline, and all that had started finished: 37 per length. The texts had been run once before, but chose nothing.
+
+| Texts | Prefix tokens | Bytes per token | KL | Highest KL | Top-1 (%) | Facts | Recall, f16 (%) | Change (points) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| English | up to 5,203 | 5,280 | 0.0054 | 0.0074 | 96.4 |  |  |  |
+| other Latin | up to 4,113 | 5,551 | 0.0072 | 0.0072 | 95.3 |  |  |  |
+| non-Latin | up to 4,969 | 5,404 | 0.0048 | 0.0056 | 97.8 |  |  |  |
+| facts, 1200 tokens | up to 1,327 | 5,296 | 0.0040 |  | 99.2 | 888 | 84.3 | +0.7 ± 1.5 |
+| facts, 4000 tokens | up to 4,529 | 5,317 | 0.0058 |  | 98.8 | 888 | 76.8 | -0.7 ± 1.4 |
+| **all facts** | up to 4,529 | 5,312 | 0.0049 |  | 99.0 | 1,776 | 80.6 | +0.0 ± 1.0 |
+
+The interval of all facts excludes a loss of 2 points. **That of the long prefixes alone does not: it reaches -2.1.** We ran no tool lists, so the
+manual's figure for tools is still that of the previous section's file.
+
 | Bit-identity of `coded` state | Result |
 | --- | --- |
 | x86-64: the real-model test in `invariance.rs`, with random prefills, imports and truncations. 601 and 1,500 tokens, one trial each with 1, 2 and 3 threads | Equal state, logits and fingerprints |
 | x86-64: two processes, three prompts of 1,222 tokens, 48 greedy tokens. Cold, warm, fetched (1,195 to 1,199 tokens) and restarted, with 1 thread | Equal answers |
 | The same prompts with 2 threads: cold, warm, restarted, and on the second box | Equal to those with 1 thread |
+| aarch64 under QEMU, as Cortex-A53 and as Cortex-A76: the same test, with 100 tokens, one trial and 1 thread | Equal state, logits and fingerprints on each CPU |
 
 The test's model path is fixed, so we linked the model and its calibration under the default model's name. With 2 threads, the second box fetched nothing,
 because it already held the state. The run with 1 thread therefore has `--set attests=false`.
+
+Not run on aarch64, where one trial takes 27 to 31 minutes: more threads, whole processes, and a comparison of the two CPUs' fingerprints.
 
 ## Speed
 
