@@ -131,3 +131,14 @@ Seeds 101 to 116, 0.5.0 and then 0.6.0 with all its changes. The profile's decod
 | `faults` | 20.3, 16.2 | 19.6, 14.4 | 506, 393 |
 
 The gain of the fifth power on `peak` did not carry over, so it was probably noise. We did not trace the three figures that got worse.
+
+The release's final code, `f12f75b`, also has the [dropped copies after an edit](edits-and-staged-copies.md) and the last changes of the control plane. In the order of the table above:
+
+| | `default-cache` | `peak` | `published` | `long-tail` | `scale` | `house-update` | `cold-start` | `faults` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Stand-in | 0.28 | 11.1 | 12.5 | 10.9 | 17.0 | 12.5 | 17.4 | 15.7 |
+| Profile | 2.0 | 8.7 | 9.7 | 8.2 | 11.9 | 10.9 | 15.7 | 14.1 |
+| Maximum | 247 | 221 | 191 | 251 | 281 | 255 | 257 | 376 |
+
+On `published`, many prompts have an excess of 12.1 s: they compute two leading blocks, although they have hints of holders and no error occurs.
+Either the distant transfer is judged not worth its airtime, or the hinted rate is too low; we did not find out which. A flat reserve for the advertiser left the p99 at 12.07.
