@@ -304,7 +304,7 @@ The same auditor ran it once on `f12f75b`. Its raw records were lost before they
 
 | Run | Result |
 | --- | --- |
-| 18 scenario runs, two with the real model | No violation |
+| 18 scenario runs, two with the real model | No violation, but **`bulk-publication` passed only under a raised limit** |
 | Five runs with random faults, on 12 to 204 processes | No violation |
 | The disk and pause audits, and the mixed meshes with 0.4.0 and 0.5.0 | No violation |
 | The 15 saved large cases | No violation. A revocation took at most 47.2 s, and a catalog 23.8 s |
@@ -315,9 +315,9 @@ The same auditor ran it once on `f12f75b`. Its raw records were lost before they
 In seed 3003, 123 boxes lose 25 % of their packets. Boxes that had just joined got a distant neighbor from the search's fallback.
 The failure reproduces with `kvmesh-lab fuzz --nodes 600 --seeds 3003..3004`, and is not fixed. Without [that fallback](neighbor-discovery.md#boxes-without-neighbors-030), such a box has no neighbor at all.
 
-`bulk-publication` had no 404, and the last template reached every box 657 s after the batcher's death. **That would have failed the scenario's first limit of 600 s.**
-The auditor had raised it to 1,080 s before committing the scenario: the 480 s after which pushes replace a stalled batcher, plus 30 templates at the manual's rate.
-The manual promises no such deadline. A run before the last fixes still had 2 of 30 templates queued after 1,080 s.
+`bulk-publication` had no 404, and the last template reached every box 657 s after the batcher's death. **That fails the scenario's limit of 600 s, and is not fixed.**
+`c785a80`, whose message names only renames, had raised the limit to 1,080 s: the 480 s after which pushes replace a stalled batcher, plus 30 templates at the manual's rate.
+That was weaker and had no review, so the limit is 600 s again. The scenario was not run again. The manual promises no such deadline. A run before the last fixes still had 2 of 30 templates queued after 1,080 s.
 
 The power losses on separate machines were not repeated on this commit.
 

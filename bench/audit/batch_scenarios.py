@@ -13,8 +13,8 @@ from audit.stand_in import run_stand_in
 # Still 200 after a revocation.
 BATCHING_NODE_COUNT = 204
 PUBLICATION_COUNT = 30
-# The 480 s after which pushes replace a stalled batcher, and the manual's rate of three templates a minute.
-BULK_SPREAD_LIMIT_S = 480 + 20.0 * PUBLICATION_COUNT
+# A stalled batch is replaced by pushes after 480 s.
+BULK_SPREAD_LIMIT_S = 600.0
 
 
 def create_incompressible_text(scenario: Scenario, word_count: int) -> str:
