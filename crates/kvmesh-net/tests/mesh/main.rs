@@ -4,6 +4,7 @@ mod addresses;
 mod broadcast;
 mod catch_up;
 mod cluster;
+mod confirmed_changes;
 mod dishonest_member;
 mod freshness;
 mod lossy_join;

@@ -7,6 +7,7 @@ mod busy_boxes;
 mod caching;
 mod exhaustion;
 mod fetching;
+mod file_errors;
 mod harness;
 mod household;
 mod large_cache;

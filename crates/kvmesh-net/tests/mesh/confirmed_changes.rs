@@ -1,0 +1,1 @@
+//! A confirmed record is kept, and later commands see it.

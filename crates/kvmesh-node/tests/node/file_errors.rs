@@ -1,0 +1,1 @@
+//! A file that cannot be read or written costs only that file.

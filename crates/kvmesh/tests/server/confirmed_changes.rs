@@ -1,0 +1,1 @@
+//! A command reports success only for a change that the mesh keeps.

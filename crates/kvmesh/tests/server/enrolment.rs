@@ -1,0 +1,1 @@
+//! Keys, invitations and labels stay as the operator set them.

@@ -1,0 +1,1 @@
+//! A household's text goes only where its resident chose.
