@@ -32,6 +32,7 @@ pub struct RecordSet {
     quotas: BTreeMap<MemberTopic, Quota>,
     named_template_quota: Quota,
     bucket_digests: [u64; BUCKET_COUNT],
+    confirmed_digest: u64,
     members: BTreeMap<NodeId, Arc<Member>>,
     member_list: OnceLock<Arc<[Arc<Member>]>>,
     /// The encoded size of all records that were ever removed or replaced.
@@ -51,6 +52,7 @@ impl RecordSet {
             quotas: BTreeMap::new(),
             named_template_quota: Quota::new(NAMED_TEMPLATE_LIMITS),
             bucket_digests: [0; BUCKET_COUNT],
+            confirmed_digest: 0,
             members: BTreeMap::new(),
             member_list: OnceLock::new(),
             removed_bytes: 0,
@@ -91,7 +93,7 @@ impl RecordSet {
         }
         self.records_by_key.insert(key, record.clone());
         self.records_by_id.insert(record.id, record.clone());
-        self.toggle_digest(record.id);
+        self.toggle_digest(record);
         if let Content::Membership(member) = &record.content {
             self.members.insert(member.id, member.clone());
             self.member_list.take();
@@ -191,7 +193,7 @@ impl RecordSet {
         let record = self.records_by_key.remove(key)?;
         self.records_by_id.remove(&record.id);
         self.removed_bytes += record.encoded.len() as u64;
-        self.toggle_digest(record.id);
+        self.toggle_digest(&record);
         if key.topic == Topic::Membership {
             self.members.remove(&key.signer);
             self.member_list.take();
@@ -199,8 +201,12 @@ impl RecordSet {
         Some(record)
     }
 
-    fn toggle_digest(&mut self, id: RecordId) {
-        self.bucket_digests[get_bucket_index(id)] ^= u64::from_le_bytes(id.0);
+    fn toggle_digest(&mut self, record: &Record) {
+        let bits = u64::from_le_bytes(record.id.0);
+        self.bucket_digests[get_bucket_index(record.id)] ^= bits;
+        if record.header.key.requires_confirmation() {
+            self.confirmed_digest ^= bits;
+        }
     }
 
     fn is_authorized(&self, record: &Record) -> bool {
@@ -341,6 +347,11 @@ impl RecordSet {
         (self.iter_after(cursor)).take_while(|record| record.header.key.topic.is_revocation_topic())
     }
 
+    /// Like [`Self::iter_after`], for the records that require a confirmation.
+    pub fn iter_confirmed(&self, cursor: Option<RecordKey>) -> impl Iterator<Item = &Arc<Record>> {
+        (self.iter_after(cursor)).filter(|record| record.header.key.requires_confirmation())
+    }
+
     pub fn has_revocations(&self) -> bool {
         self.iter_revocations(None).next().is_some()
     }
@@ -408,6 +419,11 @@ impl RecordSet {
     pub fn compute_template_digest(&self) -> u64 {
         (self.iter_topic(Topic::Template))
             .fold(0, |digest, record| digest ^ u64::from_le_bytes(record.id.0))
+    }
+
+    /// Returns the digest of the records of [`Self::iter_confirmed`], in constant time.
+    pub fn compute_confirmed_digest(&self) -> u64 {
+        self.confirmed_digest
     }
 
     pub fn compute_digest(&self) -> u64 {

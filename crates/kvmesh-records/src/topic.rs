@@ -73,6 +73,14 @@ pub struct RecordKey {
     pub slot: u128,
 }
 
+impl RecordKey {
+    /// Whether a command waits until three boxes have saved the record: the operator's records,
+    /// named templates and their withdrawals. Such a record is saved and passed on without delay.
+    pub fn requires_confirmation(&self) -> bool {
+        self.topic.is_operator_topic() || is_named_slot(self)
+    }
+}
+
 /// The kinds of record that any member may sign. Each has a limit of slots per member and of size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberTopic {
