@@ -128,18 +128,6 @@ impl Certifier {
             if self.trust.is_attested(version) {
                 break;
             }
-            if let Some(name) = template
-                .text
-                .base_name
-                .as_ref()
-                .filter(|_| template.is_published())
-            {
-                self.env
-                    .mesh
-                    .as_ref()?
-                    .send_queued_template(name, verifier)
-                    .await;
-            }
             self.poll_signer(verifier, version, own, timeout).await;
             // The origin computes a large library over days, and a used template out of turn.
             if let Some(origin) = self

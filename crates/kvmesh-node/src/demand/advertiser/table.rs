@@ -226,11 +226,14 @@ impl RendezvousTable {
         let use_count = self.0.get(template_id)?.uses.get_count(now_s);
         let free_slot =
             || (0..SLOT_COUNT).find(|slot| self.0.values().all(|entry| entry.slot != Some(*slot)));
-        let slot = match self.0[template_id].slot.or_else(free_slot) {
+        // 0.4.0 had more slots, whose numbers hold named templates in later releases.
+        let stored_slot = self.0[template_id].slot.filter(|slot| *slot < SLOT_COUNT);
+        let slot = match stored_slot.or_else(free_slot) {
             Some(slot) => slot,
             None => {
                 let victim_id = self.find_least_used(now_s, |entry| {
-                    entry.slot.is_some() && entry.uses.get_count(now_s) < use_count
+                    entry.slot.is_some_and(|slot| slot < SLOT_COUNT)
+                        && entry.uses.get_count(now_s) < use_count
                 })?;
                 let victim = self.0.get_mut(&victim_id)?;
                 victim.text = None;
@@ -320,6 +323,15 @@ mod tests {
         assert!(table.0.contains_key(&TEMPLATE_ID));
         assert!(table.remove_expired(3.0 * DEMAND_HALF_LIFE_S).is_empty());
         assert!(table.0.is_empty());
+    }
+
+    #[test]
+    fn slot_of_an_earlier_release_is_not_assigned() {
+        let mut table = RendezvousTable::default();
+        record_use(&mut table, 1, 1, 0.0);
+        table.0.get_mut(&TEMPLATE_ID).unwrap().slot = Some(SLOT_COUNT);
+        let text = Arc::new(TemplateText::from_name("house".to_owned()));
+        assert_eq!(table.assign_slot(&TEMPLATE_ID, &text, 0.0).unwrap().slot, 0);
     }
 
     #[test]
