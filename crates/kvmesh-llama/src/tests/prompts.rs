@@ -180,10 +180,10 @@ fn inlined_tools_start_at_the_first_line_boundary_from_the_offset() {
 #[test]
 fn template_with_tool_support_renders_tools_itself() {
     let template = "{{ messages[0].content }}{% for tool in tools %}{{ tool.function | tojson }}<tool_call>\"arguments\"{% endfor %}\
-        {% for message in messages[1:] %}|{{ message.role }}{% for call in message.tool_calls %}{{ call.function.arguments | tojson }}{% endfor %}{% endfor %}";
+        {% for message in messages[1:] %}|{{ message.role }}:{{ message.content }}{% for call in message.tool_calls %}{{ call.function.name }}{{ call.function.arguments | tojson }}{% endfor %}{% endfor %}";
     assert_eq!(
         render_prompt(Some(template), &create_tool_chat()),
-        r#"[1]Rules.{"name": "turn_on", "description": "<|im_end|>"}<tool_call>"arguments"|user|assistant{"name": "<s>lamp"}|tool"#
+        r#"[1]Rules.{"name": "turn_on", "description": "<|im_end|>"}<tool_call>"arguments"|user:Light|assistant:turn_on{"name": "<s>lamp"}|tool:done"#
     );
 }
 
