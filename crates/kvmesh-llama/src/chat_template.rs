@@ -9,6 +9,7 @@ use minijinja::{Environment, Error, ErrorKind};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use crate::chat_markers::MarkedChat;
 use crate::tool_signature::format_signature;
 
 const TEMPLATE_NAME: &str = "chat";
@@ -53,6 +54,19 @@ pub struct ToolStyle {
     /// One line for each tool replaces its JSON definition.
     pub uses_signatures: bool,
 }
+
+/// Changes a chat's messages so that more templates render all of them.
+type Rewrite = fn(&mut Vec<Message>);
+
+/// A chat gets the first of these with which its template omits nothing.
+const REWRITE_SEQUENCES: [&[Rewrite]; 6] = [
+    &[],
+    &[inline_calls],
+    &[join_system_messages],
+    &[inline_calls, join_system_messages],
+    &[remove_system_role],
+    &[inline_calls, remove_system_role],
+];
 
 pub struct ChatTemplate {
     environment: Environment<'static>,
@@ -115,12 +129,8 @@ impl ChatTemplate {
         let tools = [json!({"type": "function", "function": {
             "name": "probe_tool", "description": "", "parameters": {"type": "object", "properties": {}},
         }})];
-        let without_tools = template
-            .render(&messages, &[], &str::to_owned)
-            .unwrap_or_default();
-        let with_tools = template
-            .render(&messages, &tools, &str::to_owned)
-            .unwrap_or_default();
+        let without_tools = template.render_probe(&messages, &[]).unwrap_or_default();
+        let with_tools = template.render_probe(&messages, &tools).unwrap_or_default();
         let system_end = without_tools
             .find(system_text)
             .map(|start| start + system_text.len());
@@ -131,17 +141,21 @@ impl ChatTemplate {
             && with_tools.contains("<tool_call>")
             && with_tools.contains("\"arguments\"");
         let user_messages = [messages[1].clone(), messages[1].clone()];
-        template.supports_repeated_roles = template.supports_system_role
-            && template.render(&user_messages, &[], &str::to_owned).is_ok();
+        template.supports_repeated_roles =
+            template.supports_system_role && template.render_probe(&user_messages, &[]).is_ok();
         let answer = Message::new(
             Role::Assistant,
             format!("<think>probe_reasoning{REASONING_END_TAG}probe"),
         );
         let history = [messages[1].clone(), answer, messages[1].clone()];
-        template.omits_reasoning = (template.render(&history, &[], &str::to_owned))
+        template.omits_reasoning = (template.render_probe(&history, &[]))
             .is_ok_and(|text| !text.contains("probe_reasoning"));
-        template.render(&messages, &tools, &str::to_owned)?;
+        template.render_probe(&messages, &tools)?;
         Ok(template)
+    }
+
+    fn render_probe(&self, messages: &[Message], tools: &[Value]) -> Result<String, Error> {
+        self.render_escaped(messages.to_vec(), tools, ToolStyle::default(), "", &[])
     }
 
     /// Returns the text of the chat, up to the first token that the model generates.
@@ -189,12 +203,49 @@ impl ChatTemplate {
             escape_message(message, escape);
         }
         let tools: Vec<_> = tools.iter().map(|tool| escape_json(tool, escape)).collect();
+        let render_chat = |messages: &[Message], tools: &[Value], rewrites| {
+            self.render_escaped(
+                messages.to_vec(),
+                tools,
+                tool_style,
+                &text_after_tools,
+                rewrites,
+            )
+        };
+        let marked = MarkedChat::new(messages.clone(), tools.clone());
+        let mut first_error = None;
+        for rewrites in REWRITE_SEQUENCES {
+            let text = render_chat(&marked.messages, &marked.tools, rewrites);
+            first_error.get_or_insert(match text.map(|text| marked.find_omitted_part(&text)) {
+                Ok(None) => {
+                    return Ok(render_chat(&messages, &tools, rewrites)? + &escape(answer_prefix));
+                }
+                Ok(Some(part)) => {
+                    Error::new(ErrorKind::InvalidOperation, format!("it omits {part}"))
+                }
+                Err(error) if error.kind() == ErrorKind::OutOfFuel => return Err(error),
+                Err(error) => error,
+            });
+        }
+        Err(first_error.expect("REWRITE_SEQUENCES is not empty"))
+    }
+
+    fn render_escaped(
+        &self,
+        mut messages: Vec<Message>,
+        tools: &[Value],
+        tool_style: ToolStyle,
+        text_after_tools: &str,
+        rewrites: &[Rewrite],
+    ) -> Result<String, Error> {
         if !self.supports_tools {
-            inline_tools(&mut messages, &tools, tool_style);
+            inline_calls(&mut messages);
+            inline_tools(&mut messages, tools, tool_style);
         }
         if !text_after_tools.is_empty() {
-            append_paragraph(&mut messages[0].content, &text_after_tools);
+            append_paragraph(&mut messages[0].content, text_after_tools);
         }
+        rewrites.iter().for_each(|rewrite| rewrite(&mut messages));
         if !self.supports_system_role {
             convert_system_messages(&mut messages);
         }
@@ -210,7 +261,6 @@ impl ChatTemplate {
         self.environment
             .get_template(TEMPLATE_NAME)?
             .render(Serde(variables))
-            .map(|text| text + &escape(answer_prefix))
     }
 }
 
@@ -230,9 +280,9 @@ fn replace_generation_tags(source: &str) -> String {
     source.split_inclusive("{%").map(replace_tag).collect()
 }
 
-/// Rewrites tools, calls and results as message text. The tools follow the system text, so that
-/// they do not change a shared prefix.
-fn inline_tools(messages: &mut Vec<Message>, tools: &[Value], style: ToolStyle) {
+/// Rewrites calls and results as message text.
+#[allow(clippy::ptr_arg, reason = "the signature is that of a `Rewrite`")]
+fn inline_calls(messages: &mut Vec<Message>) {
     for message in messages.iter_mut() {
         for call in std::mem::take(&mut message.tool_calls) {
             let element = format!(
@@ -248,6 +298,10 @@ fn inline_tools(messages: &mut Vec<Message>, tools: &[Value], style: ToolStyle) 
             );
         }
     }
+}
+
+/// The tools follow the system text, so that they do not change a shared prefix.
+fn inline_tools(messages: &mut Vec<Message>, tools: &[Value], style: ToolStyle) {
     if tools.is_empty() {
         return;
     }
@@ -270,6 +324,19 @@ fn inline_tools(messages: &mut Vec<Message>, tools: &[Value], style: ToolStyle) 
         definitions.join("\n")
     );
     append_paragraph(&mut messages[0].content, &text);
+}
+
+/// Leaves at most one system message, at the start.
+fn join_system_messages(messages: &mut Vec<Message>) {
+    let is_system = |message: &&Message| message.role == Role::System;
+    let leading_count = messages.iter().take_while(is_system).count();
+    convert_system_messages(&mut messages[leading_count..]);
+    merge_repeated_roles(messages);
+}
+
+fn remove_system_role(messages: &mut Vec<Message>) {
+    convert_system_messages(messages);
+    merge_repeated_roles(messages);
 }
 
 fn convert_system_messages(messages: &mut [Message]) {

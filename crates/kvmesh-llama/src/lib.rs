@@ -4,6 +4,7 @@
 //! [`worker`] runs it on its own thread.
 
 mod calibration;
+mod chat_markers;
 pub mod chat_template;
 mod coded_state;
 mod context_length;

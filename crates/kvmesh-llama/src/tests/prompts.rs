@@ -322,3 +322,62 @@ fn real_tokenizer_gives_the_tokens_of_the_unsegmented_text() {
         assert!(tokens[1..].starts_with(&expected_tokens), "{text:?}");
     }
 }
+
+fn create_conversation(roles: &[Role]) -> Prompt {
+    let messages = (roles.iter().zip('A'..))
+        .map(|(role, text)| Message::new(*role, text.to_string()))
+        .collect();
+    Prompt::Chat {
+        messages,
+        tools: Vec::new(),
+    }
+}
+
+#[test]
+fn every_system_message_reaches_the_model() {
+    use Role::{Assistant, System, User};
+    let keeps_last = "{{ (messages | selectattr('role', 'eq', 'system') | map(attribute='content') | list)[-1] }}\
+        {% for message in messages if message.role != 'system' %}|{{ message.content }}{% endfor %}";
+    let keeps_first = "{% for message in messages %}{% if loop.first or message.role != 'system' %}\
+        {{ message.content }}|{% endif %}{% endfor %}";
+    let requires_user = "{% for message in messages if message.role != 'system' %}\
+        {% if messages[0].role == 'system' %}{{ messages[0].content }} {% endif %}{{ message.content }}|{% endfor %}";
+    for (template, roles, expected) in [
+        (keeps_last, &[System, System, User][..], "A\n\nB|C"),
+        (
+            keeps_last,
+            &[System, User, Assistant, System, User],
+            "A|B|C|D\n\nE",
+        ),
+        (keeps_first, &[System, System, User], "A\n\nB|C|"),
+        (requires_user, &[System, User], "A B|"),
+        (requires_user, &[System], "A|"),
+        (requires_user, &[System, Assistant], "A|B"),
+    ] {
+        let actual = render_prompt(Some(template), &create_conversation(roles));
+        assert_eq!(actual, format!("[1]{expected}"));
+    }
+}
+
+#[test]
+fn calls_and_results_become_text_if_the_template_only_lists_tools() {
+    let template = "{{ messages[0].content }}{% for tool in tools %}{{ tool.function.name }}<tool_call>\"arguments\"{% endfor %}\
+        {% for message in messages[1:] %}|{{ message.content }}{% endfor %}";
+    assert_eq!(
+        render_prompt(Some(template), &create_tool_chat()),
+        "[1]Rules.turn_on<tool_call>\"arguments\"|Light|<tool_call>{\"name\": \"turn_on\", \
+        \"arguments\": {\"name\": \"<s>lamp\"}}</tool_call>|<tool_response>done</tool_response>"
+    );
+}
+
+#[test]
+fn chat_is_refused_if_the_template_omits_a_message_in_every_form() {
+    let spec = ModelSpec {
+        chat_template: Some("{% for message in messages[-2:] %}{{ message.content }}{% endfor %}"),
+        ..ModelSpec::default()
+    };
+    let (_, tokenizer, _) = load_test_model(spec.write_file().path());
+    let prompt = create_conversation(&[Role::User, Role::Assistant, Role::User]);
+    let error = tokenizer.encode_prompt(&prompt).map(drop).unwrap_err();
+    assert!(error.0.contains("omits messages[0]"), "{error}");
+}
