@@ -392,13 +392,14 @@ fn overflow_from_imported_state_does_not_survive_erase_state() {
     slice[12..].as_chunks_mut().0.fill(MAX_F16);
     session.truncate(IMPORTED_RANGE.start).unwrap();
     import_bytes(&mut session, IMPORTED_RANGE, &slice).unwrap();
-    prefill_tokens(&mut session, &tokens[IMPORTED_RANGE.end..]);
+    let result = session.prefill(&tokens[IMPORTED_RANGE.end..], &CancellationToken::new());
 
-    session.truncate(0).unwrap();
-    prefill_tokens(&mut session, &tokens[..40]);
     // The ARMv8.0 kernels keep attention weights in f32, so this state does not overflow there.
     if cfg!(target_arch = "x86_64") {
-        assert!(session.get_logits().unwrap()[0].is_nan());
+        assert!(result.unwrap_err().to_string().contains("non-finite"));
+        session.truncate(0).unwrap();
+        let result = session.prefill(&tokens[..40], &CancellationToken::new());
+        assert!(result.is_err(), "truncate alone keeps the NaN");
     }
     session.erase_state().unwrap();
     prefill_tokens(&mut session, &tokens[..40]);
