@@ -47,7 +47,7 @@ fn block_limits() {
             .is_ok()
     };
     check_limit(256, |token_count| verify_header(token_count, 1));
-    check_limit(4 << 20, |slice_bytes| verify_header(1, slice_bytes));
+    check_limit(16 << 20, |slice_bytes| verify_header(1, slice_bytes));
 }
 
 #[test]
