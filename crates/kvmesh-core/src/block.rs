@@ -18,8 +18,8 @@ use crate::key::{BLOCK_TOKENS, BlockId, BlockKey};
 
 /// Tokens in a slice: 64 KB of stand-in state, or 0.1 to 0.3 s on one link.
 pub const SLICE_TOKENS: usize = 16;
-/// Allows 256 KB of state per token, twice that of an 8B model with f16 K and V.
-pub const MAX_SLICE_BYTES: usize = 4 << 20;
+/// Allows 1 MiB of state per token. A 13B model without grouped keys has 800 KiB with f16.
+pub const MAX_SLICE_BYTES: usize = 16 << 20;
 /// Upper bound of an encoded [`BlockHeader`].
 pub const MAX_HEADER_BYTES: usize = 1024;
 
