@@ -77,14 +77,30 @@ impl PlainTextEncoder {
     pub fn encode_segments(&self, segments: &[&str]) -> Result<Vec<Token>, PromptError> {
         let mut tokens = Vec::new();
         for (index, segment) in segments.iter().enumerate() {
+            let start = tokens.len();
             self.append_segment(&mut tokens, segment, index > 0)
-                .ok_or_else(|| {
-                    PromptError(
-                        "the model's tokenizer cannot encode a character of the prompt".into(),
-                    )
-                })?;
+                .ok_or_else(|| reject_text("a character"))?;
+            if let Some(character) = self.find_skipped_character(segment, &tokens[start..]) {
+                let code_point = u32::from(character);
+                return Err(reject_text(&format!("the character U+{code_point:04X}")));
+            }
         }
         Ok(tokens)
+    }
+
+    /// llama.cpp's byte-pair encoder silently skips a byte that has no token.
+    fn find_skipped_character(&self, segment: &str, tokens: &[Token]) -> Option<char> {
+        // Some pre-tokenizers deliberately remove whitespace.
+        let lacks_token =
+            |byte: &u8| !self.byte_tokens.contains_key(byte) && !byte.is_ascii_whitespace();
+        let mut encoded_bytes = (tokens.iter())
+            .flat_map(|&token| self.weights.get_token_bytes(token, true))
+            .filter(lacks_token);
+        let (offset, _) = (segment.bytes().enumerate())
+            .find(|(_, byte)| lacks_token(byte) && encoded_bytes.next() != Some(*byte))?;
+        segment[segment.floor_char_boundary(offset)..]
+            .chars()
+            .next()
     }
 
     fn append_segment(
@@ -112,6 +128,12 @@ impl PlainTextEncoder {
         }
         Some(())
     }
+}
+
+fn reject_text(description: &str) -> PromptError {
+    PromptError(format!(
+        "the model's tokenizer cannot encode {description} of the prompt"
+    ))
 }
 
 /// Returns the length of the first segment of `text`. If possible, it ends where pre-tokenizers
