@@ -19,7 +19,7 @@ use crate::coded_state::{BatchEncoder, CodedState};
 use crate::ffi::{Context, DecodeOutcome, Weights};
 use crate::grammar::GrammarCompiler;
 use crate::sampler::Sampler;
-use crate::state_layout::{Slice, StateLayout, is_finite_f16_slice};
+use crate::state_layout::{Slice, StateLayout, create_slice, is_finite_f16_slice};
 
 /// 256 would be 3 % faster, but the probe must cover this size, and an interrupt discards a batch.
 pub const MAX_BATCH_TOKENS: usize = 128;
@@ -187,7 +187,7 @@ impl LlamaSession {
     ) -> Result<(), EngineError> {
         self.check_capacity(tokens.len())?;
         let mut rest = tokens;
-        while !rest.is_empty() {
+        while !rest.is_empty() && !interrupt.is_cancelled() {
             let limit = if self.token_count < HALF_BATCH_POSITION {
                 MAX_BATCH_TOKENS
             } else {
@@ -200,29 +200,59 @@ impl LlamaSession {
             let mut encoder = (self.coded_state.as_ref())
                 .filter(|_| self.inexact_start.is_none())
                 .map(|state| BatchEncoder::new(state, batch.len(), self.context.pool()));
-            if interrupt.is_cancelled()
-                || self
-                    .context
-                    .decode(
-                        batch,
-                        self.token_count,
-                        min_batch_tokens,
-                        is_last,
-                        encoder.as_mut(),
-                        interrupt,
-                    )
-                    .map_err(Internal)?
-                    == DecodeOutcome::Interrupted
-            {
-                break;
+            let outcome = self.context.decode(
+                batch,
+                self.token_count,
+                min_batch_tokens,
+                is_last,
+                encoder.as_mut(),
+                interrupt,
+            );
+            if outcome.map_err(Internal)? == DecodeOutcome::Interrupted {
+                return self.zero_unused_cells(batch.len().max(min_batch_tokens));
             }
             if let Some(encoder) = encoder {
                 let records = encoder.encode_records(self.context.pool());
                 self.append_records(records.map_err(Internal)?);
             }
             self.token_count += batch.len();
+            self.check_finite(self.token_count - batch.len()..self.token_count)?;
         }
         Ok(())
+    }
+
+    /// Flash attention skips unused cells. Plain attention multiplies them by 0, which would carry
+    /// a non-finite value into later prompts. Without a layout, every prompt erases the cells.
+    fn get_plain_attention_layout(&self) -> Option<&StateLayout> {
+        (self.layout.as_ref()).filter(|_| self.state_format != StateFormat::Q8)
+    }
+
+    /// Fails the sequence that overflowed, so that the node erases its state. The logits show an
+    /// overflow of the padding, whose cells are already removed.
+    fn check_finite(&mut self, range: Range<usize>) -> Result<(), EngineError> {
+        if self.get_plain_attention_layout().is_none() {
+            return Ok(());
+        }
+        let logits = self.context.get_logits().unwrap_or_default();
+        if logits.iter().any(|logit| logit.is_nan())
+            || !is_finite_f16_slice(&self.export_cells(range.clone())?)
+        {
+            return Err(reject_non_finite_state(&range));
+        }
+        Ok(())
+    }
+
+    /// Overwrites the cells of an interrupted batch, which cannot be read to check them.
+    pub fn zero_unused_cells(&mut self, cell_count: usize) -> Result<(), EngineError> {
+        let Some(layout) = self.get_plain_attention_layout() else {
+            return Ok(());
+        };
+        let zeros = vec![0; cell_count * layout.count_bytes_per_token()];
+        let slice = create_slice(self.token_count..self.token_count + cell_count, &zeros);
+        let serialized = layout.convert_from_slices(&[slice]).map_err(Internal)?;
+        (self.context.append_serialized(&serialized)).map_err(Internal)?;
+        self.token_count += cell_count;
+        self.truncate(self.token_count - cell_count)
     }
 
     fn append_records(&mut self, records: Vec<Bytes>) {
@@ -256,14 +286,10 @@ impl LlamaSession {
             return self.import_coded_chunk(slices);
         }
         let serialized = (self.get_layout()?.convert_from_slices(slices)).map_err(Internal)?;
-        // Flash attention skips unused cells. Plain attention multiplies them by 0, which would
-        // carry a NaN into later prompts.
-        if self.state_format == StateFormat::F16
+        if self.get_plain_attention_layout().is_some()
             && !slices.iter().all(|slice| is_finite_f16_slice(&slice.bytes))
         {
-            return Err(Internal(format!(
-                "the state of tokens {range:?} has a non-finite value"
-            )));
+            return Err(reject_non_finite_state(&range));
         }
         self.context
             .append_serialized(&serialized)
@@ -302,6 +328,10 @@ impl LlamaSession {
         if let Some(state) = &self.coded_state {
             return Ok(state.export_slice(range));
         }
+        self.export_cells(range)
+    }
+
+    fn export_cells(&mut self, range: Range<usize>) -> Result<Bytes, EngineError> {
         let serialized = self.context.serialize_range(range.clone());
         (self.get_layout()?.convert_to_slice(&serialized, &range)).ok_or_else(|| {
             Internal(format!(
@@ -385,4 +415,10 @@ impl LlamaSession {
         }
         Ok(())
     }
+}
+
+fn reject_non_finite_state(range: &Range<usize>) -> EngineError {
+    Internal(format!(
+        "the state of tokens {range:?} has a non-finite value"
+    ))
 }
