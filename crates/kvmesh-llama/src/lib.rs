@@ -159,7 +159,8 @@ fn load_session(
     let context_tokens = (config.context_tokens.unwrap_or_else(select_default))
         .min(weights.get_trained_context_tokens());
     let tokenizer = LlamaTokenizer::new(weights.clone(), context_tokens).map_err(reject_model)?;
-    let capacity_tokens = context_tokens.max(probe::REQUIRED_CONTEXT_TOKENS);
+    let capacity_tokens =
+        (context_tokens.max(probe::REQUIRED_CONTEXT_TOKENS)).min(weights.get_position_limit());
     let create_session = |state_format, codec| {
         let mut session = LlamaSession::new(
             weights.clone(),

@@ -1,5 +1,8 @@
 //! The check at load time: where can this model, on this CPU, resume with identical results?
 //!
+//! The weights' types decide whether batches are fixed. The probe is only a sample, so it can
+//! restrict reuse, but never proves that the batch is irrelevant.
+//!
 //! The thread count is not varied. If it changed the results, it would change the probe's digest
 //! and thus the fingerprint.
 
@@ -7,7 +10,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use kvmesh_core::Token;
-use kvmesh_core::block::SLICE_TOKENS;
+use kvmesh_core::block::{MAX_SLICE_BYTES, SLICE_TOKENS};
 use kvmesh_engine::{EngineError, StateReuse};
 use tokio_util::sync::CancellationToken;
 
@@ -56,9 +59,10 @@ pub struct ProbeReport {
 
 /// Configures `session` for the result, and leaves it empty.
 pub fn probe_session(session: &mut LlamaSession) -> Result<ProbeReport, EngineError> {
-    let started_at = Instant::now();
-    prefill_range(session, 0..HEAD_TOKENS)?;
-    let prefill_tokens_per_s = HEAD_TOKENS as f64 / started_at.elapsed().as_secs_f64();
+    let position_limit = session.weights().get_position_limit();
+    let (started_at, head_tokens) = (Instant::now(), HEAD_TOKENS.min(position_limit));
+    prefill_range(session, 0..head_tokens)?;
+    let prefill_tokens_per_s = head_tokens as f64 / started_at.elapsed().as_secs_f64();
 
     let (state_reuse, digest) = if let Some(feature) = session.weights().find_unsplittable_feature()
     {
@@ -66,6 +70,16 @@ pub fn probe_session(session: &mut LlamaSession) -> Result<ProbeReport, EngineEr
         (StateReuse::Unsupported { reason }, hash_logits(session)?)
     } else if !session.derive_layout() {
         let reason = "the model's state has an unknown layout".into();
+        (StateReuse::Unsupported { reason }, hash_logits(session)?)
+    } else if position_limit <= REQUIRED_CONTEXT_TOKENS {
+        let reason = format!("the model has only {position_limit} positions, too few to check it");
+        (StateReuse::Unsupported { reason }, hash_logits(session)?)
+    } else if session.count_cache_bytes_per_token() >= MAX_SLICE_BYTES / SLICE_TOKENS {
+        let reason = format!(
+            "a token has {} bytes of state, but a block holds less than {} per token",
+            session.count_cache_bytes_per_token(),
+            MAX_SLICE_BYTES / SLICE_TOKENS
+        );
         (StateReuse::Unsupported { reason }, hash_logits(session)?)
     } else {
         compare_schedules(session)?
@@ -98,7 +112,8 @@ fn compare_schedules(
     session: &mut LlamaSession,
 ) -> Result<(StateReuse, blake3::Hash), EngineError> {
     let digest = run_tail(session, &REFERENCE)?;
-    if run_schedule(session, &RAGGED)? == digest {
+    let is_batch_invariant = session.weights().is_batch_invariant(session.pads_batches());
+    if is_batch_invariant && run_schedule(session, &RAGGED)? == digest {
         let state_reuse = if session.pads_batches() {
             let reason = "with this state format, the next turn of a conversation computes the last answer's tokens again";
             StateReuse::Aligned {
@@ -113,7 +128,7 @@ fn compare_schedules(
     session.use_aligned_batches();
     let digest = run_schedule(session, &REFERENCE)?;
     let state_reuse = if run_schedule(session, &ALIGNED)? == digest {
-        let reason = "the model's results depend on batch boundaries on this CPU; Q8_0 weights usually avoid that";
+        let reason = "the model's results can depend on batch boundaries on this CPU; Q8_0 weights usually avoid that";
         StateReuse::Aligned {
             tokens: ALIGNED_BATCH_TOKENS,
             reason: reason.into(),

@@ -114,7 +114,15 @@ impl Context {
         );
         let mut token_ids: Vec<i32> = tokens.iter().map(|&token| token as i32).collect();
         token_ids.resize(tokens.len().max(min_batch_tokens), token_ids[0]);
-        let mut positions: Vec<i32> = (start_position as i32..).take(token_ids.len()).collect();
+        let last_position = self.weights.get_position_limit() - 1;
+        let mut positions: Vec<_> = (start_position..start_position + token_ids.len())
+            .map(|position| position.min(last_position) as i32)
+            .collect();
+        if token_ids.len() > tokens.len() && start_position + tokens.len() > last_position {
+            return Err(format!(
+                "no position after {last_position} is left for padding"
+            ));
+        }
         let mut output_flags = vec![0; token_ids.len()];
         output_flags[tokens.len() - 1] = needs_logits.into();
         let batch = sys::llama_batch {

@@ -8,6 +8,7 @@ mod dot_product;
 mod graph;
 mod layer_hook;
 mod sampler_chain;
+mod tensors;
 mod thread_pool;
 mod weights;
 

@@ -9,6 +9,7 @@ use kvmesh_core::Token;
 use kvmesh_engine::ModelMetadata;
 use llama_cpp_sys_2 as sys;
 
+use super::tensors::{Tensor, read_tensors};
 use super::{copy_string, describe_cpu_features, take_logged_error};
 
 unsafe extern "C" {
@@ -27,6 +28,7 @@ pub struct Weights {
     pub(super) model: NonNull<sys::llama_model>,
     vocabulary: *const sys::llama_vocab,
     vocabulary_size: usize,
+    tensors: Vec<Tensor>,
 }
 
 // SAFETY: a model is immutable once loaded, and llama.cpp documents tokenization as thread-safe.
@@ -48,6 +50,7 @@ impl Weights {
         describe_cpu_features();
         take_logged_error();
         let path = CString::new(path.as_os_str().as_bytes()).map_err(|error| error.to_string())?;
+        let tensors = read_tensors(&path)?;
         // SAFETY: `path` outlives the call, and the model is checked for null before use.
         unsafe {
             let mut parameters = sys::llama_model_default_params();
@@ -63,6 +66,7 @@ impl Weights {
                 model,
                 vocabulary,
                 vocabulary_size,
+                tensors,
             };
             if sys::llama_model_has_encoder(model.as_ptr())
                 || sys::llama_model_is_diffusion(model.as_ptr())
@@ -81,6 +85,17 @@ impl Weights {
     pub fn get_trained_context_tokens(&self) -> usize {
         // SAFETY: the model is valid.
         unsafe { sys::llama_model_n_ctx_train(self.model.as_ptr()) as usize }
+    }
+
+    /// llama.cpp aborts at a position from this one on. Only learned positions have a limit.
+    pub fn get_position_limit(&self) -> usize {
+        (self.tensors.iter().find_map(Tensor::count_positions)).unwrap_or(usize::MAX)
+    }
+
+    /// See [`Tensor::is_batch_invariant`]. The tensors in a split model's other files are unknown.
+    pub fn is_batch_invariant(&self, is_padded: bool) -> bool {
+        self.read_metadata_value("split.count").parse().unwrap_or(0) <= 1
+            && (self.tensors.iter()).all(|tensor| tensor.is_batch_invariant(is_padded))
     }
 
     pub fn count_bytes(&self) -> u64 {

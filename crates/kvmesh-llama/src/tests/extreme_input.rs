@@ -4,7 +4,8 @@ use kvmesh_engine::{Prompt, Sampling, Tokenizer};
 use tokio_util::sync::CancellationToken;
 
 use super::generated_model::{ModelSpec, USER_DEFINED, Vocabulary};
-use super::{create_chat, generate_text, load_test_model};
+use super::{create_chat, generate_text, get_real_model_path, load_test_model, prefill_tokens};
+use crate::probe::hash_logits;
 
 /// One name for each distinct list of regular expressions in llama.cpp's `llm_tokenizer_bpe`.
 const PRE_TOKENIZERS: &str = "default llama3 jais-2 deepseek-llm deepseek-v3 spark2_5 youtu \
@@ -125,4 +126,58 @@ fn every_combination_of_extreme_sampling_parameters_is_reproducible() {
         let [first, second] = [(); 2].map(|()| generate_text(&mut session, &[1, 50], &sampling, 4));
         assert_eq!(first, second, "{sampling:?}");
     }
+}
+
+#[test]
+fn padding_stays_within_the_learned_positions() {
+    let spec = ModelSpec {
+        architecture: "gpt2",
+        context_tokens: 1024,
+        ..ModelSpec::default()
+    };
+    let (info, _, mut session) = load_test_model(spec.write_file().path());
+    assert_eq!(info.context_tokens, 1024);
+    let tokens = Vec::from_iter((0..1023).map(|index| 20 + index % 200));
+    prefill_tokens(&mut session, &tokens);
+    let expected_logits = hash_logits(&mut session).unwrap();
+    for position in 1015..1023 {
+        session.truncate(position).unwrap();
+        prefill_tokens(&mut session, &tokens[position..]);
+        assert_eq!(hash_logits(&mut session).unwrap(), expected_logits);
+    }
+    // No position is left for the padding.
+    assert!(session.prefill(&[20], &CancellationToken::new()).is_err());
+}
+
+#[test]
+fn model_with_fewer_learned_positions_than_the_probe_answers() {
+    for context_tokens in [64, 512] {
+        let spec = ModelSpec {
+            architecture: "gpt2",
+            context_tokens,
+            ..ModelSpec::default()
+        };
+        let (info, _, mut session) = load_test_model(spec.write_file().path());
+        let tokens = vec![50; info.context_tokens - 1];
+        assert!(!generate_text(&mut session, &tokens, &Sampling::default(), 8).is_empty());
+    }
+}
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_model_encodes_every_character_or_refuses_the_prompt() {
+    let (_, tokenizer, session) = load_test_model(&get_real_model_path());
+    let mut refused_characters = String::new();
+    for character in ('\0'..='\u{ff}').chain(['\u{4e2d}', '\u{1f600}', '\u{40000}']) {
+        let text = format!("10{character}21");
+        match tokenizer.encode_prompt(&Prompt::Raw(text.clone())) {
+            Ok(encoded) => {
+                let decoded = (encoded.tokens.iter())
+                    .flat_map(|&token| session.weights().get_token_bytes(token, true));
+                assert!(decoded.eq(text.bytes()), "{character:?}");
+            }
+            Err(_) => refused_characters.push(character),
+        }
+    }
+    assert_eq!(refused_characters, "\x04\x06\x13\x14\x16\x1d\u{40000}");
 }

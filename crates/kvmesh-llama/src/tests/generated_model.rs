@@ -17,6 +17,8 @@ pub enum MatrixType {
     F32 = 0,
     /// llama.cpp also rounds the activations to f16, where they can overflow.
     F16 = 1,
+    /// Repacked, so that the rows beyond a multiple of 4 take another kernel.
+    Q4 = 2,
     Q8 = 8,
 }
 
@@ -38,8 +40,9 @@ pub enum Vocabulary {
 
 #[derive(Clone)]
 pub struct ModelSpec {
-    /// `llama`, `gemma3` (sliding window) or `mamba` (recurrent).
+    /// `llama`, `gpt2` (learned positions), `gemma3` (sliding window) or `mamba` (recurrent).
     pub architecture: &'static str,
+    pub context_tokens: u32,
     pub matrix_type: MatrixType,
     pub seed: u64,
     pub chat_template: Option<&'static str>,
@@ -53,6 +56,7 @@ impl Default for ModelSpec {
     fn default() -> Self {
         Self {
             architecture: "llama",
+            context_tokens: 2048,
             matrix_type: MatrixType::Q8,
             seed: 1,
             chat_template: None,
@@ -68,7 +72,7 @@ impl ModelSpec {
         let mut metadata = Metadata::default();
         metadata.add_string("general.architecture", self.architecture);
         for (key, value) in [
-            ("context_length", 2048),
+            ("context_length", self.context_tokens),
             ("embedding_length", WIDTH),
             ("block_count", LAYER_COUNT),
             ("feed_forward_length", WIDTH),
@@ -83,12 +87,11 @@ impl ModelSpec {
                 .add_key(&format!("{}.{key}", self.architecture), 4)
                 .put_u32_le(value);
         }
-        metadata
-            .add_key(
-                &format!("{}.attention.layer_norm_rms_epsilon", self.architecture),
-                6,
-            )
-            .put_f32_le(1e-5);
+        for key in ["layer_norm_rms_epsilon", "layer_norm_epsilon"] {
+            metadata
+                .add_key(&format!("{}.attention.{key}", self.architecture), 6)
+                .put_f32_le(1e-5);
+        }
         let vocabulary_size = self.add_tokenizer(&mut metadata);
 
         let mut rng = StdRng::seed_from_u64(self.seed);
@@ -113,11 +116,13 @@ impl ModelSpec {
             bytes.put_u32_le(tensor_type as u32);
             bytes.put_u64_le(data.len() as u64);
             for index in 0..shape.iter().product() {
-                if tensor_type == MatrixType::Q8 && index % 32 == 0 {
+                if matches!(tensor_type, MatrixType::Q4 | MatrixType::Q8) && index % 32 == 0 {
                     // The block's scale: an f16 of about 0.003.
                     data.put_u16_le(rng.random_range(0x1800..0x1c00));
                 }
                 match tensor_type {
+                    MatrixType::Q4 if index % 2 == 0 => data.put_u8(rng.random()),
+                    MatrixType::Q4 => {}
                     MatrixType::Q8 => data.put_i8(rng.random_range(-127..=127)),
                     // Either sign, and a magnitude from 0.03 to 0.25.
                     MatrixType::F16 => data.put_u16_le(
@@ -205,6 +210,20 @@ impl ModelSpec {
                 ("ssm_d", vec![inner]),
                 ("ssm_out.weight", vec![inner, WIDTH]),
             ]);
+        } else if self.architecture == "gpt2" {
+            layer.extend([
+                ("attn_norm.bias", vec![WIDTH]),
+                ("attn_qkv.weight", vec![WIDTH, 3 * WIDTH]),
+                ("attn_qkv.bias", vec![3 * WIDTH]),
+                ("attn_output.weight", vec![WIDTH, WIDTH]),
+                ("attn_output.bias", vec![WIDTH]),
+                ("ffn_norm.weight", vec![WIDTH]),
+                ("ffn_norm.bias", vec![WIDTH]),
+                ("ffn_up.weight", vec![WIDTH, WIDTH]),
+                ("ffn_up.bias", vec![WIDTH]),
+                ("ffn_down.weight", vec![WIDTH, WIDTH]),
+                ("ffn_down.bias", vec![WIDTH]),
+            ]);
         } else {
             layer.push(("ffn_norm.weight", vec![WIDTH]));
             let attention = [
@@ -236,6 +255,15 @@ impl ModelSpec {
             ["token_embd.weight", "output.weight"]
                 .map(|name| (name.to_owned(), vec![WIDTH, vocabulary_size])),
         );
+        if self.architecture == "gpt2" {
+            tensors.extend([
+                ("output_norm.bias".into(), vec![WIDTH]),
+                (
+                    "position_embd.weight".into(),
+                    vec![WIDTH, self.context_tokens],
+                ),
+            ]);
+        }
         for index in 0..LAYER_COUNT {
             tensors.extend(
                 layer

@@ -459,3 +459,42 @@ fn missing_and_damaged_files_are_errors_that_name_the_path() {
     drop(file);
     check_error();
 }
+
+/// The probe's few tokens give equal results with these weights, which proves nothing.
+#[test]
+fn weights_with_batch_dependent_kernels_get_fixed_batches() {
+    let file = ModelSpec {
+        matrix_type: MatrixType::Q4,
+        ..ModelSpec::default()
+    }
+    .write_file();
+    for state_format in [StateFormat::F16, StateFormat::Q8] {
+        assert_eq!(check_random_splits(file.path(), state_format, 701, 4), 32);
+    }
+}
+
+/// The ARMv8.0 kernels do not overflow with this state.
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn zeroed_cells_of_a_discarded_batch_do_not_reach_the_next_prompt() {
+    let spec = ModelSpec {
+        matrix_type: MatrixType::F16,
+        ..ModelSpec::default()
+    };
+    let (_, _, mut session) = load_test_model(spec.write_file().path());
+    let tokens = create_tokens(&session, 192);
+    prefill_tokens(&mut session, &tokens[..40]);
+    let expected_logits = hash_logits(&mut session).unwrap();
+    prefill_tokens(&mut session, &tokens[40..157]);
+    let mut slice = session.export(32..157).unwrap().to_vec();
+    slice[12..].as_chunks_mut().0.fill(0x7bff_u16.to_le_bytes());
+    session.truncate(32).unwrap();
+    import_bytes(&mut session, 32..157, &slice).unwrap();
+    assert!((session.prefill(&tokens[157..], &CancellationToken::new())).is_err());
+
+    session.truncate(157).unwrap();
+    session.zero_unused_cells(192 - 157).unwrap();
+    session.truncate(0).unwrap();
+    prefill_tokens(&mut session, &tokens[..40]);
+    assert_eq!(hash_logits(&mut session).unwrap(), expected_logits);
+}
