@@ -313,3 +313,15 @@ def test_question_whose_connection_hangs_or_closes_is_reported_and_kept(mesh_dir
     page.route("**/api/chat", lambda route: route.fulfill(body='{"message": {"content": "Half an"}}\n'))
     page.get_by_role("button", name="Ask").click()
     expect(page.locator("#answers .answer").first).to_contain_text("closed before the answer was complete")
+
+
+def test_truncated_answer_is_marked_and_survives_a_failed_refresh(mesh_directory: Path, page: Page) -> None:
+    limit_answer_length(page)
+    page.goto(run_command(mesh_directory, "dashboard"))
+    ask_question(page, "Hello")
+    expect(page.locator("#answers")).to_contain_text("Answer began after")
+    assert "The answer is cut off" in page.locator("#answers").inner_text()
+    page.route("**/status", lambda route: route.abort())
+    expect(page.get_by_role("alert")).to_have_text("The box does not answer.")
+    assert page.locator("#answers").is_visible()
+    assert page.locator("#stop-button").is_visible()

@@ -19,7 +19,7 @@ use crate::viewer::ViewerOptions;
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 
 const GETTING_STARTED: &str = "\
-One box:     kvmesh serve --model FILE.gguf, and then kvmesh ask QUESTION
+One box:     kvmesh serve --model FILE.gguf, and then kvmesh ask
 A building:  kvmesh init and kvmesh invite on your computer, and then kvmesh join on each box
 The operator's guide, operator-guide.md, has every step.";
 
@@ -97,7 +97,8 @@ pub fn run_main_from(
     arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
     customization: Customization,
 ) -> ExitCode {
-    let CommandLine { command, output } = CommandLine::parse_from(arguments);
+    let CommandLine { command, output } =
+        parse_command_line(arguments.into_iter().map(Into::into).collect());
     let result = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
@@ -110,6 +111,21 @@ pub fn run_main_from(
             let _ = output.print_result(serde_json::json!({"error": format!("{error:#}")}), "");
         }
         ExitCode::FAILURE
+    })
+}
+
+/// Exits after `--help`, `--version` or an error.
+fn parse_command_line(arguments: Vec<OsString>) -> CommandLine {
+    CommandLine::try_parse_from(&arguments).unwrap_or_else(|error| {
+        let mut options = arguments.iter().take_while(|argument| *argument != "--");
+        if error.use_stderr() && options.any(|option| option == "--json") {
+            // Later paragraphs have the usage.
+            let text = error.to_string();
+            let message = text.trim_start_matches("error: ").split("\n\n").next();
+            let _ =
+                Output { is_json: true }.print_result(serde_json::json!({"error": message}), "");
+        }
+        error.exit()
     })
 }
 

@@ -14,6 +14,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
 
+use crate::http_socket::{HttpSocket, enable_reset_on_close, wait_for_hangup};
+
 /// A further connection replaces an idle one, or waits in the kernel's backlog.
 const MAX_CONNECTION_COUNT: usize = 256;
 /// Also closes a connection that is idle between requests.
@@ -56,8 +58,12 @@ async fn serve_connection(
     let _ = stream.set_nodelay(true);
     let request_arrival = Notify::new();
     let router = TowerToHyperService::new(router);
-    let service = service_fn(|request| {
+    let service = service_fn(|request: hyper::Request<_>| {
         request_arrival.notify_one();
+        // Without chunked encoding, a plain close marks a response as complete.
+        if request.version() == hyper::Version::HTTP_10 {
+            enable_reset_on_close(&stream);
+        }
         router.call(request)
     });
     let connection = http1::Builder::new()
@@ -65,15 +71,22 @@ async fn serve_connection(
         .header_read_timeout(HEADER_TIMEOUT)
         .max_header_size(MAX_HEADER_BYTES)
         .max_buf_size(MAX_HEADER_BYTES)
-        .serve_connection(TokioIo::new(stream), service);
+        .serve_connection(TokioIo::new(HttpSocket::new(&stream)), service);
     let mut connection = std::pin::pin!(connection);
+    let exchange = async {
+        tokio::select! {
+            biased;
+            result = &mut connection => return result,
+            () = wait_for_eviction(&eviction, &request_arrival) => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        connection.await
+    };
     tokio::select! {
         biased;
-        result = &mut connection => return result,
-        () = wait_for_eviction(&eviction, &request_arrival) => {}
+        result = exchange => result,
+        () = wait_for_hangup(&stream) => Ok(()),
     }
-    connection.as_mut().graceful_shutdown();
-    connection.await
 }
 
 /// `Notify` wakes its oldest waiter, which is the least recently used connection.
@@ -106,5 +119,23 @@ mod tests {
         // A reset also ends the read.
         let _ = stream.read_to_end(&mut Vec::new()).await;
         assert_eq!(start_time.elapsed().as_secs(), 30);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connection_whose_client_stops_reading_is_closed() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        stream.readable().await.unwrap();
+        let router = Router::new().fallback(async || {
+            let chunks = futures::stream::repeat(Ok::<_, Infallible>(vec![0; 4096]));
+            axum::body::Body::from_stream(chunks)
+        });
+        let connection = serve_connection(stream, router, Arc::default());
+        let result = timeout(Duration::from_secs(300), connection).await.unwrap();
+        assert!(format!("{result:?}").contains("TimedOut"), "{result:?}");
     }
 }

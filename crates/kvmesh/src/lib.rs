@@ -8,6 +8,7 @@ mod commands;
 pub mod config;
 pub mod data_directory;
 mod http_server;
+mod http_socket;
 mod label;
 mod model;
 pub mod operator;
@@ -21,7 +22,7 @@ mod text_file;
 mod viewer;
 mod wifi;
 
-pub use api::{check_expanded_size, create_router};
+pub use api::{Shutdown, check_expanded_size, create_router};
 pub use cli::{run_main, run_main_from};
 pub use commands::config::apply_assignments;
 pub use model::load_model;

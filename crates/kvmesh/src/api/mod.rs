@@ -18,6 +18,7 @@ mod records;
 mod sampling;
 mod schema_defaults;
 mod schema_size;
+mod shutdown;
 mod streaming;
 mod tool_results;
 mod tools;
@@ -41,6 +42,7 @@ use access::AccessPolicy;
 use error::ApiError;
 pub(crate) use management::{BUILDING_PATH, GRANT_PATH};
 pub use schema_size::check_expanded_size;
+pub use shutdown::Shutdown;
 
 struct Server {
     node: Node,

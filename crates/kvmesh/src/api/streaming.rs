@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
@@ -10,6 +11,7 @@ use futures::{Stream, StreamExt, stream};
 use serde_json::Value;
 
 use super::ApiError;
+use super::shutdown::{ShutdownChunk, create_shutdown_error};
 use crate::answer::{Answer, AnswerEvent};
 
 /// A prefill can take minutes. This is below the read timeouts of common proxies and HTTP libraries.
@@ -34,8 +36,14 @@ pub fn stream_answer<F: StreamFormat>(answer: Answer, format: F) -> Response {
         (header::CONTENT_TYPE, F::CONTENT_TYPE),
         (header::CACHE_CONTROL, "no-cache"),
     ];
+    let shutdown_chunk = ShutdownChunk(format.render_error(&create_shutdown_error()));
     let chunks = render_events(answer.into_stream(), format).map(Ok::<_, Infallible>);
-    (headers, Body::from_stream(chunks)).into_response()
+    (
+        headers,
+        Extension(shutdown_chunk),
+        Body::from_stream(chunks),
+    )
+        .into_response()
 }
 
 /// Ends with a final event or an error, because clients take a plain end of the stream for success.

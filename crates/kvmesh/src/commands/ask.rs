@@ -1,9 +1,11 @@
 //! `kvmesh ask`: sends one prompt and prints the answer as it arrives.
 
-use std::io::{BufRead, BufReader};
-use std::time::Instant;
+use std::io::{self, BufRead, BufReader, IsTerminal, Read};
+use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_node::{PromptProgress, TokenSources};
 use parking_lot::Mutex;
@@ -12,19 +14,28 @@ use serde_json::{Value, json};
 
 use crate::client::ClientOptions;
 use crate::status::waits::{Wait, describe_cause};
+use crate::template_file::normalize_text;
 use crate::terminal::{Output, print_text, run_with_progress, run_with_progress_details};
+use crate::text_file::read_text_file;
+
+/// The server's limit for a request's body.
+const MAX_TEXT_BYTES: u64 = 1 << 20;
+/// A box sends a keep-alive at least every 4 s.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Args)]
 pub struct AskOptions {
-    /// The question
-    #[arg(required = true)]
+    /// The question [default: read from standard input, because sudo logs its arguments]
     prompt: Vec<String>,
     /// The name of a published or named template to put before the question
     #[arg(long, value_name = "NAME")]
     template: Option<String>,
-    /// A private system message
+    /// A system message; sudo logs it, unlike that of --system-file
     #[arg(long, value_name = "TEXT")]
     system: Option<String>,
+    /// A file with a private system message
+    #[arg(long, value_name = "FILE", conflicts_with = "system")]
+    system_file: Option<PathBuf>,
     /// End the answer after this many tokens
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     max_tokens: Option<u32>,
@@ -33,26 +44,31 @@ pub struct AskOptions {
 }
 
 pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
+    let client = options.client_options.connect()?;
+    let system = match &options.system_file {
+        Some(path) => Some(read_text_file(path, MAX_TEXT_BYTES)?.trim_end().to_owned()),
+        None => options.system,
+    };
+    let question = match &options.prompt[..] {
+        [] => read_question()?,
+        words => words.join(" "),
+    };
     let request = json!({
         "model": options.template,
-        "system": options.system,
-        "prompt": options.prompt.join(" "),
+        "system": system,
+        "prompt": question,
         "options": {"num_predict": options.max_tokens},
         "kvmesh_progress": true,
     });
-    let client = options.client_options.connect()?;
     let start_time = Instant::now();
     let response = run_with_progress("Waiting for the box", || {
         client.post_json("/api/generate", &request)
     })?;
-    let mut lines = BufReader::new(response.into_reader()).lines();
+    let read_line = create_line_reader(response.into_reader(), IDLE_TIMEOUT);
     let progress = Mutex::new(None);
     // Skips the events that only keep the connection alive.
-    let mut read_event = || loop {
-        let line = lines
-            .next()
-            .context("the box closed the connection before the answer was complete")??;
-        let event: Value = serde_json::from_str(&line)?;
+    let read_event = || loop {
+        let event: Value = serde_json::from_str(&read_line()?)?;
         if let Some(message) = event["error"].as_str() {
             bail!("{message}");
         }
@@ -76,7 +92,7 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
     let mut event = run_with_progress_details(
         "The box is reading the prompt",
         describe_progress,
-        &mut read_event,
+        read_event,
     )?;
     let ttft_s = start_time.elapsed().as_secs_f64();
     let mut answer = String::new();
@@ -97,10 +113,15 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
     // Absent from the answer of a box with 0.4.0.
     let wait = Wait::deserialize(&event["kvmesh_wait"]).ok();
     output.print_result(
-        json!({"answer": answer, "prefill_time_s": ttft_s, "kvmesh": sources, "kvmesh_wait": wait}),
+        json!({"answer": answer, "done_reason": event["done_reason"], "prefill_time_s": ttft_s, "kvmesh": sources, "kvmesh_wait": wait}),
         "",
     )?;
     if !output.is_json {
+        if event["done_reason"] == "length" {
+            eprintln!(
+                "warning: the answer is cut off: it reached --max-tokens or the end of the context."
+            );
+        }
         let saving = (wait.filter(|wait| wait.saved_time_s >= 0.05))
             .map(|wait| format!(" The cache saved {:.1} s.", wait.saved_time_s))
             .unwrap_or_default();
@@ -110,4 +131,50 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+/// Reads one line from a terminal, and all of any other input.
+fn read_question() -> anyhow::Result<String> {
+    let (mut input, mut text) = (io::stdin().lock().take(MAX_TEXT_BYTES + 1), String::new());
+    let result = if io::stdin().is_terminal() {
+        eprint!("Question: ");
+        input.read_line(&mut text)
+    } else {
+        input.read_to_string(&mut text)
+    };
+    ensure!(
+        input.limit() > 0,
+        "the question exceeds the limit of {MAX_TEXT_BYTES} bytes"
+    );
+    result.context("cannot read the question from standard input")?;
+    Ok(normalize_text(&text).trim_end().to_owned())
+}
+
+/// ureq has a timeout only for a whole body, so another thread reads.
+fn create_line_reader(
+    body: impl Read + Send + 'static,
+    idle_timeout: Duration,
+) -> impl Fn() -> anyhow::Result<String> {
+    let (sender, receiver) = mpsc::sync_channel(1);
+    std::thread::spawn(move || {
+        BufReader::new(body)
+            .lines()
+            .try_for_each(|line| sender.send(line))
+    });
+    move || match receiver.recv_timeout(idle_timeout) {
+        Ok(line) => line.context("the connection failed before the answer was complete"),
+        Err(RecvTimeoutError::Timeout) => {
+            bail!("the box has sent nothing for {idle_timeout:?}, so the answer is incomplete")
+        }
+        Err(RecvTimeoutError::Disconnected) => {
+            bail!("the box closed the connection before the answer was complete")
+        }
+    }
+}
+
+#[test]
+fn silent_stream_times_out() {
+    let (reader, _writer) = io::pipe().unwrap();
+    let error = create_line_reader(reader, Duration::from_millis(1))().unwrap_err();
+    assert!(error.to_string().contains("has sent nothing"), "{error}");
 }

@@ -3,6 +3,7 @@
 mod access;
 mod adoption;
 mod apis;
+mod ask;
 mod bad_input;
 mod building_view;
 mod card;
@@ -11,6 +12,7 @@ mod commands;
 mod common;
 mod concurrent_edits;
 mod confirmed_changes;
+mod connections;
 mod conversations;
 mod doctor;
 mod enrolment;

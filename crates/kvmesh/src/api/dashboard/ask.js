@@ -141,6 +141,9 @@ async function askQuestion(event) {
   setAnswerController(new AbortController());
   try {
     const finalLine = await streamAnswer(content, textElement, indicator);
+    if (finalLine.done_reason === "length") {
+      answer.append(createElement("div", "problem", "The answer is cut off: it became too long."));
+    }
     answer.append(...createSummaryElements(finalLine, indicator.waitSeconds));
   } catch (error) {
     answer.append(createElement("div", "problem", answerController.signal.aborted ? "Stopped." : describeError(error)));

@@ -19,7 +19,9 @@ async function refreshView() {
   if (viewName !== getViewName()) return;
   getElement("error").hidden = !error;
   renderChildren("error", error ? [createMessage("", describeError(error))] : []);
-  for (const name of ["box", "building"]) getElement(`${name}-view`).hidden = name !== viewName || Boolean(error);
+  // A failed refresh hides outdated figures, but not the resident's answers and the Stop button.
+  const isVisible = !error || (viewName === "box" && getElement("answers").hasChildNodes());
+  for (const name of ["box", "building"]) getElement(`${name}-view`).hidden = name !== viewName || !isVisible;
 }
 
 // `kvmesh dashboard` prints a link with a token in the fragment, which browsers do not send.
