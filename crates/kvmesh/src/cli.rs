@@ -1,6 +1,7 @@
 //! The command line.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -14,9 +15,6 @@ use crate::operator;
 use crate::serve::{Customization, ServeOptions, run_server};
 use crate::terminal::Output;
 use crate::viewer::ViewerOptions;
-
-/// File I/O is the only blocking work, and an SD card gains nothing from more parallelism.
-const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 
 const GETTING_STARTED: &str = "\
 One box:     kvmesh serve --model FILE.gguf, and then kvmesh ask
@@ -101,12 +99,16 @@ pub fn run_main_from(
         parse_command_line(arguments.into_iter().map(Into::into).collect());
     let result = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .build()
         .map_err(anyhow::Error::from)
-        .and_then(|runtime| runtime.block_on(run_command(command, output, customization)));
+        .and_then(|runtime| {
+            let result = runtime.block_on(run_command(command, output, customization));
+            // Dropping the runtime would wait for a read that hangs.
+            runtime.shutdown_background();
+            result
+        });
     result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        let _ = writeln!(std::io::stderr(), "error: {error:#}");
         if output.is_json {
             let _ = output.print_result(serde_json::json!({"error": format!("{error:#}")}), "");
         }
