@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use kvmesh_engine::{Message, OutputFormat, Prompt, Role, split_answer_prefix};
-use kvmesh_net::mesh::{Mesh, NAME_SEPARATOR, NamedTemplate};
+use kvmesh_net::mesh::{Mesh, NamedTemplate};
 use kvmesh_node::CompletionRequest;
 
 use super::json_limits::SchemaBudget;
@@ -125,10 +125,6 @@ impl Server {
             && let Some(mesh) = self.node.mesh()
         {
             mesh.wait_for_first_sync().await;
-            // With sharing off, no other box may learn what this one uses.
-            if self.node.neighbors().is_some() && !name.contains(NAME_SEPARATOR) {
-                (mesh.download_queued_template(name.trim_end_matches(":latest"))).await;
-            }
         }
         let mut models = self.list_base_and_published_models();
         if let Some(index) = models.iter().position(|model| is_requested(&model.name)) {
