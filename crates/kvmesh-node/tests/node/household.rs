@@ -116,8 +116,13 @@ fn next_turn_is_prepared_before_the_long_requests_that_follow_a_streamed_answer(
                 ..create_request(&create_text("chat", 1200), 0)
             };
             let first = mesh.ask(0, request.clone()).await;
-            let tasks = ["title", "tags", "follow-up"]
-                .map(|name| mesh.ask(0, create_request(&create_text(name, 600), 0)));
+            let tasks = ["title", "tags", "follow-up"].map(|name| {
+                let task = CompletionRequest {
+                    is_streamed: false,
+                    ..create_request(&create_text(name, 600), 0)
+                };
+                mesh.ask(0, task)
+            });
             let (_, second) = futures::join!(join_all(tasks), async {
                 sleep_seconds(15).await;
                 mesh.ask(0, create_next_turn(request, &first)).await
