@@ -51,6 +51,8 @@ pub struct JobState {
     pub generated_tokens: usize,
     pub answer: Vec<u8>,
     pub run_time: Duration,
+    /// See [`Progress::discarded_time`].
+    pub discarded_time: Duration,
 }
 
 impl PromptJob {
@@ -96,7 +98,14 @@ impl PromptJob {
             is_suspended: self.state.suspended.is_some(),
             generated_tokens: self.state.generated_tokens,
             wait: (started_at - self.submitted_at).saturating_sub(self.state.run_time),
+            age: started_at - self.submitted_at,
+            discarded_time: self.state.discarded_time,
         }
+    }
+
+    /// The position at which the job's next run continues.
+    pub fn get_resume_position(&self) -> usize {
+        (self.state.suspended.as_ref()).map_or(0, |sequence| sequence.token_range().end)
     }
 
     pub fn send_event(&self, event: CompletionEvent) {

@@ -36,6 +36,11 @@ pub struct Progress {
     pub generated_tokens: usize,
     /// The total time in the queue.
     pub wait: Duration,
+    /// The time since the prompt arrived.
+    pub age: Duration,
+    /// The time of the runs since its last progress. An interruption discards a batch or an import,
+    /// so the next run lasts at least this long, until one suffices.
+    pub discarded_time: Duration,
 }
 
 impl Progress {
@@ -62,7 +67,8 @@ impl Progress {
 
     /// `run_time` is the time since `running` last got the engine.
     pub fn may_preempt(&self, running: &Self, run_time: Duration) -> bool {
-        let has_had_quantum = run_time >= running.wait.mul_f64(QUANTUM_SHARE);
+        let has_had_quantum =
+            run_time >= (running.wait.mul_f64(QUANTUM_SHARE)).max(running.discarded_time);
         if self.is_unread() {
             return false;
         }
@@ -106,14 +112,16 @@ pub fn select_next(
     }
     let unread = prompts
         .iter()
-        .find(|(_, progress)| progress.is_unread())
+        .filter(|(_, progress)| progress.is_unread())
+        .max_by_key(|(_, progress)| progress.age)
         .copied();
     prompts.retain(|(_, progress)| progress.is_long_prefill());
     let (index, progress) = find_first(&prompts, LONG_AGING_RATE)?;
     // Several unread answers would fill the snapshot memory, and then could not be interrupted.
+    // Only older ones go first, because newer ones could follow each other without end.
     Some(
         unread
-            .filter(|_| !progress.is_streamed)
+            .filter(|(_, answer)| !progress.is_streamed && answer.age >= progress.age)
             .map_or(index, |(index, _)| index),
     )
 }

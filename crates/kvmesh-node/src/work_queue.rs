@@ -255,8 +255,8 @@ fn precedes_household(purpose: Purpose) -> bool {
 }
 
 impl WorkQueue {
-    /// How many tokens of a next turn may precede the waiting prompts: none, unless all of them have
-    /// much private text to compute, as a client's own requests after an answer do.
+    /// How many tokens of a next turn may precede the waiting prompts: none, unless all of them are
+    /// unstreamed and have much private text to compute, like a client's own requests after an answer.
     fn count_deferrable_tokens(
         &self,
         state: &QueueState,
@@ -266,6 +266,9 @@ impl WorkQueue {
             let progress = job.predict_progress(&self.env.key_space, &self.cache, engine_prefix);
             if progress.is_unread() {
                 return usize::MAX;
+            }
+            if job.is_streamed {
+                return 0;
             }
             let shared_count = job.layout.boundaries().count_shared_tokens();
             (progress.missing_tokens).min(job.layout.tokens().len() - shared_count)

@@ -319,3 +319,57 @@ fn suspended_prompt_does_not_wait_for_the_saves_of_its_preemptors() {
     let delay_s = measure_ttft_s(60) - measure_ttft_s(0);
     assert!(delay_s < 0.5, "delay_s is {delay_s}");
 }
+
+/// Each resumption imports the tokens that the snapshot omits, which takes longer than a pause.
+#[test]
+fn prefill_progresses_although_each_interruption_discards_its_run() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let send_commands = async {
+            sleep_seconds(160).await;
+            for _ in 0..60 {
+                ask_after(&mesh, 0, 1.0, create_request("lights", 0)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = send_commands => panic!("the long prompt made no progress"),
+            _ = mesh.ask(0, create_request(&create_text("long", 7680), 0)) => {}
+        }
+    });
+}
+
+#[test]
+fn long_prompt_does_not_wait_for_newer_unread_answers() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let create_task = |text: &str, answer_tokens| CompletionRequest {
+            is_streamed: false,
+            ..create_long_request(text, answer_tokens)
+        };
+        let send_tasks = async |text| {
+            for _ in 0..40 {
+                mesh.ask(0, create_task(text, 200)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = join_all(["a", "b", "c", "d", "e"].map(send_tasks)) => panic!("the long prompt starved"),
+            answer = ask_after(&mesh, 0, 30.0, create_task(&create_text("long", 400), 8)) => {
+                // The limit under any continuous load of short prompts, which interrupt it.
+                assert!(answer.ttft_s < 600.0, "{answer:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn streamed_prompt_does_not_wait_for_the_preparation_of_a_next_turn() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        mesh.ask(0, create_long_request("chat", 500)).await;
+        let answer = ask_after(&mesh, 0, 0.2, create_request(&create_text("other", 300), 0)).await;
+        // Its own prefill takes 7.2 s.
+        assert!(answer.ttft_s < 8.0, "{answer:?}");
+    });
+}
