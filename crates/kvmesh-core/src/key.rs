@@ -2,6 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,7 @@ use crate::digest::{Fingerprint, define_identifier};
 
 /// Tokens in a full block. Only full blocks are parents; a shorter block is a leaf.
 pub const BLOCK_TOKENS: usize = 256;
+const PROVISIONAL_KEY_SUFFIX: [u8; 8] = [0; 8];
 
 define_identifier! {
     /// Identifies the state of a token range, given the model and all earlier tokens.
@@ -54,6 +56,12 @@ pub enum Scope {
 /// A per-box secret that makes private keys unguessable.
 #[derive(Clone)]
 pub struct PrivateSalt(pub [u8; 32]);
+
+impl From<PrivateSalt> for Arc<OnceLock<PrivateSalt>> {
+    fn from(salt: PrivateSalt) -> Self {
+        Arc::new(OnceLock::from(salt))
+    }
+}
 
 /// The position of a block in the key chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -102,6 +110,18 @@ impl BlockId {
             token_count: tokens.len() as u16,
             scope,
         }
+    }
+
+    /// The ID of a private block while the salt is unknown. No later process could find such a block,
+    /// and its key is guessable, so it must stay in memory.
+    pub fn derive_provisional(parent: BlockKey, index: usize, tokens: &[Token]) -> Self {
+        let mut id = Self::derive(parent, index, tokens, Some(&PrivateSalt([0; 32])));
+        *id.key.0.last_chunk_mut().expect("a key has 32 bytes") = PROVISIONAL_KEY_SUFFIX;
+        id
+    }
+
+    pub fn is_provisional(&self) -> bool {
+        self.scope == Scope::Private && self.key.0.ends_with(&PROVISIONAL_KEY_SUFFIX)
     }
 
     pub fn token_range(&self) -> Range<usize> {

@@ -2,7 +2,7 @@
 //! only blocks that end within a template get a key that another box can derive.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::Token;
 use crate::digest::Fingerprint;
@@ -13,7 +13,8 @@ use crate::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash, PrivateSalt, Scope};
 #[derive(Clone)]
 pub struct KeySpace {
     pub fingerprint: Fingerprint,
-    pub salt: PrivateSalt,
+    /// Empty while the key file is unreadable. Private blocks then get provisional IDs.
+    pub salt: Arc<OnceLock<PrivateSalt>>,
     pub legacy_keys: Option<Arc<LegacyKeys>>,
     /// Blocks end only at multiples of this, where the engine can resume.
     pub alignment_tokens: usize,
@@ -79,8 +80,13 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(key_space: &KeySpace, tokens: Vec<Token>, boundaries: Boundaries) -> Self {
+        let mut key_space = key_space.clone();
+        if key_space.salt.get().is_none() {
+            // A later salt must not change this layout's IDs.
+            key_space.salt = Arc::default();
+        }
         let mut layout = Self {
-            key_space: key_space.clone(),
+            key_space,
             tokens,
             boundaries,
             full_blocks: Vec::new(),
@@ -129,7 +135,10 @@ impl Layout {
         {
             return id;
         }
-        derive_id(Some(&self.key_space.salt))
+        match self.key_space.salt.get() {
+            None => BlockId::derive_provisional(parent, index, tokens),
+            salt => derive_id(salt),
+        }
     }
 
     /// The blocks worth caching, in order of their ends: all full blocks, and a partial block at
@@ -218,7 +227,7 @@ mod tests {
         let key_space = KeySpace {
             legacy_keys: None,
             fingerprint: Fingerprint([1; 32]),
-            salt: PrivateSalt([salt; 32]),
+            salt: PrivateSalt([salt; 32]).into(),
             alignment_tokens,
         };
         Layout::new(&key_space, (0..900).collect(), boundaries)
@@ -261,7 +270,7 @@ mod tests {
         };
         let mut key_space = create_layout(1, 1, BOUNDARIES).key_space;
         let legacy_ids = list_blocks(&KeySpace {
-            salt: PrivateSalt(key_pair.derive_secret("kvmesh private block salt 1")),
+            salt: PrivateSalt(key_pair.derive_secret("kvmesh private block salt 1")).into(),
             ..key_space.clone()
         });
         key_space.legacy_keys =

@@ -43,7 +43,7 @@ fn list_blocks(
     let key_space = KeySpace {
         legacy_keys: None,
         fingerprint: FINGERPRINT,
-        salt: PrivateSalt([salt; 32]),
+        salt: PrivateSalt([salt; 32]).into(),
         alignment_tokens,
     };
     Layout::new(&key_space, tokens.to_vec(), boundaries).list_blocks()

@@ -1,10 +1,11 @@
 //! Expires the node's soft state, and keeps it across restarts.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
-use kvmesh_platform::{HeaderOrder, StateFile};
+use kvmesh_platform::{HeaderOrder, StateFile, retry_until_success};
 use kvmesh_store::Store;
 use rand::RngExt;
 
@@ -32,17 +33,22 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1800);
 const START_DELAY_RANGE_S: std::ops::Range<u64> = 120..600;
 
 /// The uptime in seconds, and the tables that refer to it.
-pub async fn load_node_state(store: &Store) -> (f64, UsageTable, Spending, RendezvousTable) {
-    let state: (f64, UsageTable, _, _) = store
-        .load_private_state(&STATE_FILE)
-        .await
-        .unwrap_or_default();
-    let (uptime_s, usage, ..) = &state;
-    if Duration::try_from_secs_f64(*uptime_s).is_ok() && usage.is_consistent() {
+type SavedState = (f64, UsageTable, Spending, RendezvousTable);
+
+pub async fn load_node_state(store: &Store) -> SavedState {
+    read_node_state(store).await.unwrap_or_else(|_| {
+        let mut state = SavedState::default();
+        state.1.lacks_saved_entries = true;
         state
-    } else {
-        Default::default()
-    }
+    })
+}
+
+async fn read_node_state(store: &Store) -> io::Result<SavedState> {
+    let is_valid = |(uptime_s, usage, ..): &SavedState| {
+        Duration::try_from_secs_f64(*uptime_s).is_ok() && usage.is_consistent()
+    };
+    let state = store.load_private_state(&STATE_FILE).await?;
+    Ok(state.filter(is_valid).unwrap_or_default())
 }
 
 #[derive(new)]
@@ -64,6 +70,9 @@ impl Maintenance {
     pub async fn save_node_state(&self) {
         let _writer = self.env.lock_state_files().await;
         self.trust.save_blocklist().await;
+        if self.merge_unread_state().await.is_err() {
+            return;
+        }
         let save = self.env.store.save_private_state(
             &STATE_FILE,
             &(
@@ -78,7 +87,21 @@ impl Maintenance {
         }
     }
 
+    /// Adds the usage of a file that was unreadable at the start. Its other tables refer to a clock
+    /// that this process did not continue.
+    async fn merge_unread_state(&self) -> io::Result<()> {
+        if self.cache.lock_usage().lacks_saved_entries {
+            let (_, usage, ..) = read_node_state(&self.env.store).await?;
+            self.cache.lock_usage().merge_saved_table(usage);
+        }
+        Ok(())
+    }
+
     pub async fn run_maintenance(self: Arc<Self>) {
+        let shared = self.clone();
+        self.env.platform.spawn(async move {
+            retry_until_success("read the statistics", || shared.merge_unread_state()).await;
+        });
         self.env
             .platform
             .spawn(self.clone().supervise_verification());
@@ -115,9 +138,10 @@ impl Maintenance {
     }
 
     pub async fn save_blocklist_changes(self: Arc<Self>) {
+        let (blocklist, disk) = (self.trust.blocklist(), &*self.env.platform.disk);
         loop {
+            retry_until_success("update the blocklist", || blocklist.update_files(disk)).await;
             self.trust.wait_for_blocklist_change().await;
-            self.save_node_state().await;
         }
     }
 }

@@ -26,7 +26,8 @@ use crate::transfer::meters::ImportMeter;
 use crate::transfer::reorder_buffer::ReorderBuffer;
 use crate::trust::Trust;
 
-/// A failing card can block a read for minutes. A working one takes under a second.
+/// Of all failed reads together. A failing card can block a read for minutes. A working one takes
+/// under a second.
 const BLOCK_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
@@ -78,8 +79,10 @@ pub struct Prefill<'a> {
     pub goal: Goal<'a>,
     pub interrupt: &'a CancellationToken,
     pub sources: TokenSources,
-    /// State was unusable or flash timed out, so all remaining tokens are computed.
+    /// State was unusable, so all remaining tokens are computed.
     pub has_import_failed: bool,
+    /// What the reads that returned no block have left of `BLOCK_READ_TIMEOUT`.
+    pub read_timeout: Duration,
     /// Ends after the first run of cached blocks.
     pub disk_deferral: Option<DiskDeferral>,
     /// A prompt's keys if all of it were marked. They find a pasted template's blocks, and never leave
@@ -116,6 +119,7 @@ impl<'a> Prefill<'a> {
             interrupt,
             sources: TokenSources::default(),
             has_import_failed: false,
+            read_timeout: BLOCK_READ_TIMEOUT,
             disk_deferral: None,
         }
     }
@@ -234,9 +238,10 @@ impl<'a> Prefill<'a> {
             Some(_) => ReadPriority::Prompt,
             None => ReadPriority::Background,
         };
+        let read_timeout = &Mutex::new(self.read_timeout);
         let read_block = |position| {
             let layouts = marked_layout.as_deref().into_iter().chain([layout]);
-            timeout(BLOCK_READ_TIMEOUT, async move {
+            let read = async move {
                 // Of equally long blocks, this takes the last.
                 let id = (layouts.filter(|_| position < import_limit))
                     .filter_map(|layout| prefiller.cache.find_cached_block(layout, position))
@@ -254,14 +259,15 @@ impl<'a> Prefill<'a> {
                     }
                 };
                 interrupt.run_until_cancelled(read).await?
-            })
+            };
+            read_within_timeout(read_timeout, read)
         };
         let mut read = if self.can_import() {
             read_block(self.get_position()).await
         } else {
-            Ok(None)
+            None
         };
-        while let Ok(Some(cached)) = &read
+        while let Some(cached) = &read
             && self.may_import(cached)
             && !interrupt.is_cancelled()
         {
@@ -276,10 +282,7 @@ impl<'a> Prefill<'a> {
             self.pad_saved_time(cached.id(), position, started_at);
             (read, has_imported) = (next_read, true);
         }
-        if read.is_err() {
-            tracing::warn!("flash returned no block within {BLOCK_READ_TIMEOUT:?}; computing");
-            self.has_import_failed = true;
-        }
+        self.read_timeout = *read_timeout.lock();
         Ok(has_imported)
     }
 
@@ -416,6 +419,19 @@ impl Prefiller {
         (self.import_meter.lock().get_s_per_token())
             .unwrap_or(self.env.model_info.import_s_per_token)
     }
+}
+
+/// Deducts the duration of `read` from `read_timeout` if it returns no block.
+async fn read_within_timeout(
+    read_timeout: &Mutex<Duration>,
+    read: impl Future<Output = Option<VerifiedBlock>>,
+) -> Option<VerifiedBlock> {
+    let (duration, started_at) = (*read_timeout.lock(), Instant::now());
+    let block = timeout(duration, read).await.ok().flatten();
+    if block.is_none() {
+        *read_timeout.lock() = duration.saturating_sub(started_at.elapsed());
+    }
+    block
 }
 
 /// Whether `id` is a template's block, although `layout` has its text as private.

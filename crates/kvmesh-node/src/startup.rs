@@ -1,6 +1,6 @@
 //! Creates a node's components, connects them, and starts their tasks.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::{BLOCK_TOKENS, PrivateSalt};
@@ -124,7 +124,7 @@ impl NodeState {
             None => None,
         };
         let (previous_uptime_s, usage, spending, rendezvous_table) = load_node_state(&store).await;
-        let household_state = Household::load_state(&*platform.disk, &store).await;
+        let household_state = Household::load_state(&store).await;
         let blocklist = Blocklist::load(&*platform.disk).await;
         let status = NodeStatus {
             prefill_tokens_per_s: info.prefill_tokens_per_s.min(MAX_PREFILL_TOKENS_PER_S),
@@ -411,7 +411,7 @@ impl NodeState {
 
 fn create_key_space(
     info: &ModelInfo,
-    salt: PrivateSalt,
+    salt: Arc<OnceLock<PrivateSalt>>,
     legacy_keys: Option<LegacyKeys>,
     policy: Policy,
 ) -> KeySpace {

@@ -1,6 +1,7 @@
 //! The node's data directory.
 
 use std::io;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -8,6 +9,8 @@ use tokio::sync::OwnedMutexGuard;
 
 /// Files with this suffix are incomplete writes. Their owner deletes them at start.
 pub const TEMPORARY_SUFFIX: &str = ".tmp";
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FileEntry {
@@ -46,6 +49,34 @@ pub trait Disk: Send + Sync {
     /// Excludes other commits in `directory`. A disk without concurrent users needs no lock.
     async fn lock_directory(&self, _directory: &str) -> Option<OwnedMutexGuard<()>> {
         None
+    }
+}
+
+/// Returns `None` only if `path` does not exist. After an error the file may be intact, so the
+/// caller must neither overwrite it nor adopt a default.
+pub async fn read_optional_file(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {
+    match disk.read(path).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Repeats `operation` with exponential backoff. Logs the first error as "cannot `action`".
+pub async fn retry_until_success<T, E: std::fmt::Display, F: Future<Output = Result<T, E>>>(
+    action: &str,
+    mut operation: impl FnMut() -> F,
+) -> T {
+    let mut delay = FIRST_RETRY_DELAY;
+    loop {
+        match operation().await {
+            Ok(value) => return value,
+            Err(error) if delay == FIRST_RETRY_DELAY => {
+                tracing::warn!("cannot {action}; retrying: {error}");
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(delay).await;
+        delay = MAX_RETRY_DELAY.min(2 * delay);
     }
 }
 

@@ -15,6 +15,7 @@ use futures::future::BoxFuture;
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::timeout;
 
+use crate::disk_deadline::{Access, Deadlines};
 use crate::{Disk, FileEntry, LockMap, Spawner};
 
 /// Keeps a long or hung run of a prompt's reads from starving the writes of records.
@@ -22,6 +23,13 @@ const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// An operation that takes longer releases its queue. A read of a bad sector can hang for minutes,
 /// and must not block the writes of records, or all uploads.
 const QUEUE_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Of a read, from the time at which the card gets it. A prompt may lose 5 s to flash, so it can
+/// still read other blocks after one timeout.
+pub const READ_TIMEOUT: Duration = Duration::from_secs(4);
+/// A listing reads the metadata of up to 100,000 files.
+const LIST_TIMEOUT: Duration = Duration::from_secs(20);
+/// Of every other operation. A healthy card can stall an fsync for many seconds.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Counts as one in a watched counter until it is dropped.
 #[must_use]
@@ -50,10 +58,10 @@ pub enum ReadPriority {
     Prompt,
 }
 
-/// Its methods of [`Disk`] are background operations.
+/// Its methods of [`Disk`] are background operations. An operation that hangs fails with `TimedOut`.
 pub struct DiskScheduler {
     pub(crate) device: Arc<dyn Disk>,
-    spawner: Arc<dyn Spawner>,
+    deadlines: Deadlines,
     upload_queue: Queue,
     background_queue: Queue,
     directory_locks: LockMap<String>,
@@ -82,7 +90,7 @@ impl DiskScheduler {
     pub fn new(device: Arc<dyn Disk>, spawner: Arc<dyn Spawner>) -> Self {
         Self {
             device,
-            spawner,
+            deadlines: Deadlines::new(spawner),
             upload_queue: Queue::default(),
             background_queue: Queue::default(),
             directory_locks: LockMap::default(),
@@ -101,43 +109,74 @@ impl DiskScheduler {
         path: &str,
         priority: ReadPriority,
     ) -> io::Result<Bytes> {
-        let queue = match priority {
-            ReadPriority::Background => &self.background_queue,
-            ReadPriority::Upload => &self.upload_queue,
-            ReadPriority::Prompt => return self.device.read(path).await,
-        };
-        self.run_queued(
-            queue,
-            path,
-            |disk, path| async move { disk.read(&path).await },
-        )
-        .await
+        self.read_with_timeout(path, priority, READ_TIMEOUT).await
     }
 
-    async fn run_queued<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    pub async fn read_with_timeout(
         &self,
-        queue: &Queue,
         path: &str,
+        priority: ReadPriority,
+        read_timeout: Duration,
+    ) -> io::Result<Bytes> {
+        let queue = match priority {
+            ReadPriority::Background => Some(&self.background_queue),
+            ReadPriority::Upload => Some(&self.upload_queue),
+            ReadPriority::Prompt => None,
+        };
+        let (disk, path) = (self.device.clone(), path.to_owned());
+        let accesses = vec![Access::Read(path.clone())];
+        let operation = async move { disk.read(&path).await }.boxed();
+        self.run_queued(queue, accesses, read_timeout, operation)
+            .await
+    }
+
+    /// Runs a background operation that changes `paths`, and passes it the first of them.
+    async fn run_write<F: Future<Output = io::Result<()>> + Send + 'static>(
+        &self,
+        paths: &[&str],
         create_operation: impl FnOnce(Arc<dyn Disk>, String) -> F,
-    ) -> T {
-        let guard = queue.lock.clone().lock_owned().await;
-        if *queue.deferral_count.borrow() > 0 {
-            let mut deferral_count = queue.deferral_count.subscribe();
+    ) -> io::Result<()> {
+        let accesses = Vec::from_iter(paths.iter().map(|&path| Access::Write(path.to_owned())));
+        let operation = create_operation(self.device.clone(), paths[0].to_owned()).boxed();
+        let queue = Some(&self.background_queue);
+        self.run_queued(queue, accesses, WRITE_TIMEOUT, operation)
+            .await
+    }
+
+    async fn run_queued<T: Send + 'static>(
+        &self,
+        queue: Option<&Queue>,
+        accesses: Vec<Access>,
+        duration: Duration,
+        operation: BoxFuture<'static, io::Result<T>>,
+    ) -> io::Result<T> {
+        let operation = (self.deadlines.clone()).run_operation(accesses, duration, operation);
+        let future = match queue {
+            Some(queue) => run_with_guard(operation, queue.wait_for_turn().await).boxed(),
+            None => operation.boxed(),
+        };
+        let mut in_flight = OperationInFlight {
+            future: None,
+            spawner: &*self.deadlines.spawner,
+        };
+        let result = in_flight.future.insert(future).await;
+        in_flight.future = None;
+        result
+    }
+}
+
+impl Queue {
+    async fn wait_for_turn(&self) -> OwnedMutexGuard<()> {
+        let guard = self.lock.clone().lock_owned().await;
+        if *self.deferral_count.borrow() > 0 {
+            let mut deferral_count = self.deferral_count.subscribe();
             let _ = timeout(
                 DEFERRAL_TIMEOUT,
                 deferral_count.wait_for(|count| *count == 0),
             )
             .await;
         }
-        let operation = create_operation(self.device.clone(), path.to_owned());
-        let mut in_flight = OperationInFlight {
-            future: None,
-            spawner: &*self.spawner,
-        };
-        let future = run_with_guard(operation, guard).boxed();
-        let result = in_flight.future.insert(future).await;
-        in_flight.future = None;
-        result
+        guard
     }
 }
 
@@ -168,7 +207,11 @@ impl<T> Drop for OperationInFlight<'_, T> {
 #[async_trait]
 impl Disk for DiskScheduler {
     async fn overwrite_file(&self, path: &str) -> io::Result<()> {
-        self.device.overwrite_file(path).await
+        let (disk, path) = (self.device.clone(), path.to_owned());
+        let accesses = vec![Access::Write(path.clone())];
+        let operation = async move { disk.overwrite_file(&path).await }.boxed();
+        self.run_queued(None, accesses, WRITE_TIMEOUT, operation)
+            .await
     }
 
     async fn read(&self, path: &str) -> io::Result<Bytes> {
@@ -177,46 +220,43 @@ impl Disk for DiskScheduler {
     }
 
     async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
-        let queue = &self.background_queue;
-        self.run_queued(queue, path, |disk, path| async move {
+        self.run_write(&[path], |disk, path| async move {
             disk.write(&path, parts, sync).await
         })
         .await
     }
 
     async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {
+        let paths = [source, destination];
         let destination = destination.to_owned();
-        let queue = &self.background_queue;
-        self.run_queued(queue, source, |disk, source| async move {
+        self.run_write(&paths, |disk, source| async move {
             disk.rename(&source, &destination).await
         })
         .await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {
-        let queue = &self.background_queue;
-        self.run_queued(
-            queue,
-            path,
+        self.run_write(
+            &[path],
             |disk, path| async move { disk.remove(&path).await },
         )
         .await
     }
 
     async fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        let queue = &self.background_queue;
-        self.run_queued(queue, directory, |disk, directory| async move {
+        self.run_write(&[directory], |disk, directory| async move {
             disk.sync_directory(&directory).await
         })
         .await
     }
 
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
-        let queue = &self.background_queue;
-        self.run_queued(queue, directory, |disk, directory| async move {
-            disk.list(&directory).await
-        })
-        .await
+        let (disk, directory) = (self.device.clone(), directory.to_owned());
+        let accesses = vec![Access::Read(directory.clone())];
+        let operation = async move { disk.list(&directory).await }.boxed();
+        let queue = Some(&self.background_queue);
+        self.run_queued(queue, accesses, LIST_TIMEOUT, operation)
+            .await
     }
 
     async fn lock_directory(&self, directory: &str) -> Option<OwnedMutexGuard<()>> {

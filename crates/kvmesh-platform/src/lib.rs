@@ -6,6 +6,7 @@
 //! has no real-time clock, and `clippy.toml` disallows reading one.
 
 mod disk;
+mod disk_deadline;
 mod disk_scheduler;
 mod lock_map;
 pub mod os;
@@ -23,8 +24,10 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-pub use disk::{Disk, FileEntry, TEMPORARY_SUFFIX, commit_file};
-pub use disk_scheduler::{Deferral, DiskDeferral, DiskScheduler, ReadPriority};
+pub use disk::{
+    Disk, FileEntry, TEMPORARY_SUFFIX, commit_file, read_optional_file, retry_until_success,
+};
+pub use disk_scheduler::{Deferral, DiskDeferral, DiskScheduler, READ_TIMEOUT, ReadPriority};
 pub use lock_map::LockMap;
 pub use socket::{MAX_DATAGRAM_BYTES, MAX_UDP_PAYLOAD_BYTES, SAFE_UDP_PAYLOAD_BYTES, Socket};
 pub use state_file::{HeaderOrder, StateFile};

@@ -9,7 +9,7 @@ use kvmesh_core::digest::Digest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Disk, commit_file};
+use crate::{Disk, commit_file, read_optional_file};
 
 const FORMAT_VERSION: &[u8] = &[1];
 
@@ -53,10 +53,6 @@ pub struct StateFile<'path> {
 }
 
 impl StateFile<'_> {
-    pub async fn load<T: DeserializeOwned>(&self, disk: &dyn Disk) -> Option<T> {
-        self.try_load(disk).await.ok()?
-    }
-
     /// Fails if the file may exist but is unreadable.
     pub async fn try_load<T: DeserializeOwned>(&self, disk: &dyn Disk) -> io::Result<Option<T>> {
         let content = self.read_content(disk).await?;
@@ -80,11 +76,9 @@ impl StateFile<'_> {
         let mut read_count = 0;
         loop {
             read_count += 1;
-            match disk.read(self.path).await {
-                Ok(content) => return Ok(Some(content)),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-                Err(error) if read_count >= self.max_read_count => return Err(error),
-                Err(_) => {}
+            let result = read_optional_file(disk, self.path).await;
+            if result.is_ok() || read_count >= self.max_read_count {
+                return result;
             }
         }
     }

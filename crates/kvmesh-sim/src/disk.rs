@@ -32,6 +32,14 @@ pub struct DiskFaults {
     pub capacity_bytes: Option<u64>,
 }
 
+/// What happens to each `read` and `list` of some paths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadFault {
+    Error,
+    /// Lasts until the fault is cleared, and delays no other operation.
+    Hang,
+}
+
 #[derive(Clone)]
 struct File {
     parts: Arc<[Bytes]>,
@@ -70,6 +78,8 @@ struct State {
     /// The keys of `durable_entries` whose latest change a failed sync has marked clean.
     unsyncable_paths: BTreeSet<String>,
     faults: DiskFaults,
+    /// By path prefix.
+    read_faults: BTreeMap<String, ReadFault>,
     /// When the last queued operation will end.
     queue_end_time: Option<Instant>,
     is_node_starting: bool,
@@ -202,6 +212,7 @@ impl SimDisk {
             durable_entries: BTreeMap::new(),
             unsyncable_paths: BTreeSet::new(),
             faults: DiskFaults::default(),
+            read_faults: BTreeMap::new(),
             queue_end_time: None,
             is_node_starting: false,
             pool: None,
@@ -212,6 +223,15 @@ impl SimDisk {
 
     pub fn set_faults(&self, faults: DiskFaults) {
         self.0.lock().faults = faults;
+    }
+
+    /// Sets or clears the fault of the paths that start with `prefix`.
+    pub fn set_read_fault(&self, prefix: &str, fault: Option<ReadFault>) {
+        let read_faults = &mut self.0.lock().read_faults;
+        match fault {
+            Some(fault) => read_faults.insert(prefix.to_owned(), fault),
+            None => read_faults.remove(prefix),
+        };
     }
 
     /// While set, listings and reads of the identity succeed: a box cannot start without them.
@@ -302,6 +322,18 @@ impl SimDisk {
         self.0.lock().written_bytes
     }
 
+    async fn apply_read_fault(&self, path: &str) -> io::Result<()> {
+        loop {
+            let fault = (self.0.lock().read_faults.iter())
+                .find_map(|(prefix, fault)| path.starts_with(prefix).then_some(*fault));
+            match fault {
+                None => return Ok(()),
+                Some(ReadFault::Error) => return self.0.lock().inject_error(1.0, path),
+                Some(ReadFault::Hang) => tokio::time::sleep(Duration::from_secs(1)).await,
+            }
+        }
+    }
+
     async fn wait_for_latency(&self) {
         let period = self.0.lock().enqueue_operation();
         wait_until(period.end).await;
@@ -324,6 +356,7 @@ fn strip_directory<'a>(path: &'a str, directory: &str) -> Option<&'a str> {
 impl Disk for SimDisk {
     async fn read(&self, path: &str) -> io::Result<Bytes> {
         self.wait_for_latency().await;
+        self.apply_read_fault(path).await?;
         let state = &mut *self.0.lock();
         state.inject_read_error(path)?;
         state.get_file(path).map(File::join_parts)
@@ -383,6 +416,7 @@ impl Disk for SimDisk {
 
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
         self.wait_for_latency().await;
+        self.apply_read_fault(directory).await?;
         let state = &mut *self.0.lock();
         state.inject_read_error(directory)?;
         Ok(state.list_files(directory))

@@ -25,7 +25,7 @@ mod process;
 mod trace;
 
 pub use address::{Destination, get_node_address, get_node_ip, resolve_destination};
-pub use disk::{DiskFaults, ExternalDisk, SimDisk};
+pub use disk::{DiskFaults, ExternalDisk, ReadFault, SimDisk};
 pub use heap::{CountingAllocator, get_heap_bytes, release_free_memory};
 pub use link::{Counters, HwmpConfig, LinkConfig, LinkFault, LinkModel, MacConfig, Topology};
 pub use network::{DeliveryFaults, SimNetwork};

@@ -29,8 +29,6 @@ pub(crate) struct Index {
     stored_bytes: u64,
     /// Charged for saves in progress.
     pub reserved_bytes: u64,
-    /// Whether the listing at the start succeeded. Otherwise saved blocks may lack an entry.
-    pub is_complete: bool,
     next_generation: u64,
     subscribers: Vec<mpsc::UnboundedSender<StoreChange>>,
 }

@@ -9,7 +9,8 @@
 //! | Power cut during a save | The block is absent or intact |
 //! | Failed write or fsync | The file is deleted |
 //! | Damaged or missing file | The block is removed when it is next read |
-//! | Any other read error | The block is a miss until a background task has read and saved it again |
+//! | Any other read error, or a timeout | The block is a miss until a background task has read and saved it again |
+//! | Failed listing | The store is empty and saves nothing until a retry succeeds |
 //! | Another model or tokenizer | The old blocks are deleted |
 //! | Unusable disk | The box computes every prompt |
 

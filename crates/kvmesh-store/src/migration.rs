@@ -94,8 +94,7 @@ impl StoreState {
 
     /// `path` belongs to a private block.
     pub fn may_be_plaintext(&self, path: &str) -> bool {
-        let is_complete = self.index.lock().is_complete;
-        !is_complete || self.unchecked_paths.lock().contains(path)
+        self.unchecked_paths.lock().contains(path)
     }
 
     /// Must succeed before the private file `path` is removed or replaced.

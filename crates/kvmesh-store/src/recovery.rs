@@ -1,5 +1,6 @@
 //! Rebuilds the index after a restart, and deletes the files that it lacks.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,15 +18,29 @@ use crate::store::StoreState;
 /// Leaves a failing disk time to recover.
 const SWEEP_DELAY: Duration = Duration::from_secs(600);
 
-/// Fills the index, and spawns the task that deletes and verifies files.
+/// Loads the index, in the background if the first attempt fails.
 pub(crate) async fn start_recovery(store: &Arc<StoreState>) {
-    let files = list_files(store).await;
-    // Without a listing, the index lacks saved blocks, which a sweep would delete.
-    if files.is_some() {
-        store.index.lock().is_complete = true;
-        store.platform.spawn(sweep_on_request(store.clone()));
+    if load_index(store).await.is_err() {
+        store.recovery_finished.cancel();
+        let shared = store.clone();
+        store.platform.spawn(async move {
+            retry_until_success("list the block files", || load_index(&shared)).await;
+        });
     }
-    let files = files.unwrap_or_default();
+}
+
+/// Does nothing after its first success.
+pub(crate) async fn load_index(store: &Arc<StoreState>) -> io::Result<()> {
+    let load = async || {
+        index_files(store, list_files(store).await?).await;
+        Ok(())
+    };
+    store.listing.get_or_try_init(load).await.copied()
+}
+
+/// Fills the index, and spawns the tasks that delete and verify files.
+async fn index_files(store: &Arc<StoreState>, files: Vec<FileEntry>) {
+    store.platform.spawn(sweep_on_request(store.clone()));
     let paths = files
         .iter()
         .map(|file| format!("{BLOCK_DIRECTORY}/{}", file.name));
@@ -67,22 +82,16 @@ async fn finish_recovery(store: Arc<StoreState>, stale_paths: Vec<String>) {
     store.recovery_finished.cancel();
 }
 
-async fn list_files(store: &StoreState) -> Option<Vec<FileEntry>> {
+async fn list_files(store: &StoreState) -> io::Result<Vec<FileEntry>> {
     let disk = &store.platform.disk;
-    let files = disk
-        .list(BLOCK_DIRECTORY)
-        .await
-        .inspect_err(|error| {
-            tracing::warn!(%error, "cannot list the block files; starting with an empty store");
-        })
-        .ok()?;
+    let files = disk.list(BLOCK_DIRECTORY).await?;
     // The previous process may have died between a rename and its sync.
     if !files.is_empty()
         && let Err(error) = disk.sync_directory(BLOCK_DIRECTORY).await
     {
         tracing::warn!(%error, "cannot sync the block directory");
     }
-    Some(files)
+    Ok(files)
 }
 
 /// Deletes the files that failed operations left behind, which no budget accounts for.

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -10,9 +11,11 @@ use futures::{FutureExt, TryFutureExt};
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash, PrivateSalt, Scope};
 use kvmesh_core::trace::Event;
-use kvmesh_platform::{Deferral, Disk, LockMap, Platform, ReadPriority, StateFile, commit_file};
+use kvmesh_platform::{
+    Deferral, Disk, LockMap, Platform, READ_TIMEOUT, ReadPriority, StateFile, commit_file,
+    read_optional_file, retry_until_success,
+};
 use parking_lot::Mutex;
-use rand::RngExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, OnceCell, OwnedMutexGuard, mpsc, oneshot};
@@ -27,6 +30,9 @@ use crate::legacy::{LegacyBlock, LegacyReads};
 use crate::suspension::{RetryQueue, retry_suspended_blocks};
 use crate::verification::Verifier;
 use crate::{StoreChange, StoreConfig, StoreError, StoredBlock, recovery};
+
+/// Extends the read timeout for the blocks of large models. A tenth of an SD card's rate.
+const MIN_READ_BYTES_PER_S: u64 = 2_000_000;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ReadError {
@@ -58,7 +64,9 @@ pub(crate) struct StoreState {
     cipher: OnceCell<Cipher>,
     /// Set once the cipher's key is known to survive a power cut.
     key_commit: OnceCell<()>,
-    /// The private files that `open` found, until each is known to hold no plaintext.
+    /// Set once the index has every file. Until then, no budget could be kept.
+    pub listing: OnceCell<()>,
+    /// The private files that the listing found, until each is known to hold no plaintext.
     pub unchecked_paths: Mutex<BTreeSet<String>>,
     pub verifier: Verifier,
     pub retry_queue: RetryQueue,
@@ -71,7 +79,7 @@ pub(crate) struct StoreState {
 
 impl Store {
     /// Builds the index from file names and starts verifying the files in the background.
-    /// Blocks can be read at once. Works, as an empty store, on an unusable disk.
+    /// Blocks can be read at once. Until the files can be listed, the store is empty and saves nothing.
     pub async fn open(platform: &Platform, config: StoreConfig) -> Self {
         let shared = Arc::new(StoreState {
             platform: platform.clone(),
@@ -80,6 +88,7 @@ impl Store {
             file_locks: Default::default(),
             cipher: OnceCell::new(),
             key_commit: OnceCell::new(),
+            listing: OnceCell::new(),
             unchecked_paths: Mutex::default(),
             verifier: Verifier::default(),
             retry_queue: RetryQueue::default(),
@@ -92,13 +101,20 @@ impl Store {
         Self(shared)
     }
 
-    /// The salt of private keys, which a reset destroys with the cipher's key. Without a usable disk,
-    /// the salt lasts for this run.
-    pub async fn load_private_salt(&self) -> PrivateSalt {
-        match self.0.get_cipher().await {
-            Ok(cipher) => cipher.get_salt(),
-            Err(_) => PrivateSalt(self.0.platform.fork_rng().random()),
+    /// The salt of private keys, which a reset destroys with the cipher's key. It is empty until that
+    /// key has been read or created.
+    pub async fn load_private_salt(&self) -> Arc<OnceLock<PrivateSalt>> {
+        if let Ok(cipher) = self.0.get_cipher().await {
+            return cipher.get_salt().into();
         }
+        let salt = Arc::new(OnceLock::new());
+        let (shared, shared_salt) = (self.0.clone(), salt.clone());
+        self.0.platform.spawn(async move {
+            let action = "load the key of private blocks";
+            let cipher = retry_until_success(action, || shared.get_cipher()).await;
+            shared_salt.get_or_init(|| cipher.get_salt());
+        });
+        salt
     }
 
     /// Returns the parts of a file that is as private as a private block.
@@ -106,17 +122,35 @@ impl Store {
         self.0.encrypt_content(plaintext).await
     }
 
-    pub async fn decrypt(&self, content: &[u8]) -> Option<Vec<u8>> {
-        self.0.decrypt_content(content).await.ok()
+    /// Fails with `InvalidData` if `content` is damaged or has another key.
+    pub async fn decrypt(&self, content: &[u8]) -> io::Result<Vec<u8>> {
+        (self.0.decrypt_content(content).await).map_err(|error| match error {
+            ReadError::Io(error) => error,
+            ReadError::Format(error) => io::Error::new(io::ErrorKind::InvalidData, error),
+        })
     }
 
-    /// Like [`StateFile::load`], for a file that is encrypted or was saved by an earlier release.
-    pub async fn load_private_state<T: DeserializeOwned>(&self, file: &StateFile<'_>) -> Option<T> {
-        let mut content = file.read_content(&*self.0.platform.disk).await.ok()??;
-        if content.starts_with(&ENCRYPTED_MAGIC) {
-            content = self.decrypt(&content).await.unwrap_or_default().into();
+    /// Returns the plaintext of a file that is encrypted or was saved by an earlier release. It is
+    /// empty if the file is damaged, and `None` if the file is missing.
+    pub async fn read_private_file(&self, path: &str) -> io::Result<Option<Bytes>> {
+        match read_optional_file(&*self.0.platform.disk, path).await? {
+            Some(content) if content.starts_with(&ENCRYPTED_MAGIC) => {
+                match self.decrypt(&content).await {
+                    Err(error) if error.kind() != io::ErrorKind::InvalidData => Err(error),
+                    result => Ok(Some(result.unwrap_or_default().into())),
+                }
+            }
+            content => Ok(content),
         }
-        file.decode_content(&content)
+    }
+
+    /// Like [`StateFile::try_load`], for a file that may be encrypted.
+    pub async fn load_private_state<T: DeserializeOwned>(
+        &self,
+        file: &StateFile<'_>,
+    ) -> io::Result<Option<T>> {
+        let content = self.read_private_file(file.path).await?;
+        Ok(content.and_then(|content| file.decode_content(&content)))
     }
 
     /// Like [`StateFile::save`], but encrypts the file.
@@ -191,9 +225,28 @@ impl Store {
 
     /// Returns once the block is durable. Does nothing if `get` returns it.
     pub async fn save(&self, block: &VerifiedBlock) -> Result<(), StoreError> {
+        self.write_block(block, false).await
+    }
+
+    /// Atomically overwrites the file of a stored block with `block`, which has another provenance.
+    /// Does nothing if the block is not stored. After a failure, the block stays stored.
+    pub async fn replace(&self, block: &VerifiedBlock) -> Result<(), StoreError> {
+        self.write_block(block, true).await
+    }
+
+    async fn write_block(
+        &self,
+        block: &VerifiedBlock,
+        is_replacement: bool,
+    ) -> Result<(), StoreError> {
         let size_bytes = self.compute_size_bytes(block);
         let (shared, block) = (self.0.clone(), block.clone());
-        let operation = async move { shared.commit_block(&block, size_bytes).await };
+        let operation = async move {
+            recovery::load_index(&shared).await?;
+            shared
+                .commit_block(&block, size_bytes, is_replacement)
+                .await
+        };
         self.0.run_to_completion(operation).await?
     }
 
@@ -220,6 +273,13 @@ impl Store {
     /// Suspends `block` until `save` replaces its file. Returns `false` if that file is gone.
     pub fn quarantine_block(&self, block: &LegacyBlock) -> bool {
         self.0.suspend_entry(&block.entry).is_some()
+    }
+
+    /// Makes the block a miss that keeps its file, until `save` replaces it or the process ends.
+    pub fn suspend_block(&self, key: &BlockKey) {
+        if let Some(entry) = self.0.get_readable_entry(key) {
+            self.0.suspend_entry(&entry);
+        }
     }
 
     /// Yields `Added` for every block verified so far, and then every change. Private blocks are
@@ -318,11 +378,18 @@ impl StoreState {
         receiver.map_err(|_| io::Error::other("the node is shutting down"))
     }
 
-    async fn commit_block(&self, block: &VerifiedBlock, size_bytes: u64) -> Result<(), StoreError> {
+    async fn commit_block(
+        &self,
+        block: &VerifiedBlock,
+        size_bytes: u64,
+        is_replacement: bool,
+    ) -> Result<(), StoreError> {
         let id = *block.id();
         let _guard = self.lock_file(&id.key).await;
         let previous_entry = self.get_entry(&id.key);
-        if previous_entry.is_some_and(|entry| !entry.is_suspended) {
+        if previous_entry.map_or(is_replacement, |entry| {
+            !(is_replacement || entry.is_suspended)
+        }) {
             return Ok(());
         }
         let previous_bytes = previous_entry.map_or(0, |entry| entry.block.size_bytes);
@@ -337,11 +404,8 @@ impl StoreState {
         };
         if result.is_err() {
             // The rename may have succeeded, and no budget accounts for that file. But the file of
-            // a suspended or unlisted block was reported as saved, and the sweep overwrites plaintext.
-            if previous_entry.is_none()
-                && self.index.lock().is_complete
-                && !self.may_be_plaintext(&path)
-            {
+            // a suspended block was reported as saved, and the sweep overwrites plaintext.
+            if previous_entry.is_none() && !self.may_be_plaintext(&path) {
                 self.remove_file(&path).await;
             }
             // A temporary file may remain too.
@@ -350,6 +414,10 @@ impl StoreState {
         let mut index = self.index.lock();
         index.reserved_bytes -= added_bytes;
         result?;
+        if is_replacement && index.get(&id.key).is_none() {
+            // The block was removed during the write, and its deletion waits for the file's lock.
+            return Ok(());
+        }
         (self.platform.observer).record_event(Event::BlockSaved { id });
         index.remove(&id.key);
         let entry = index.insert(StoredBlock { id, size_bytes });
@@ -401,7 +469,7 @@ impl StoreState {
         priority: ReadPriority,
     ) -> Result<VerifiedBlock, ReadError> {
         let (id, path) = (entry.block.id, self.get_path(entry.block.id));
-        let content = (self.platform.disk.read_with_priority(&path, priority)).await?;
+        let content = self.read_content(entry, priority).await?;
         if id.scope == Scope::Shared {
             Ok(decode_block_file(content, &self.config.fingerprint, &id)?)
         } else if content.starts_with(&ENCRYPTED_MAGIC) {
@@ -410,6 +478,12 @@ impl StoreState {
         } else {
             self.migrate_block(id, content, priority).await
         }
+    }
+
+    async fn read_content(&self, entry: &Entry, priority: ReadPriority) -> io::Result<Bytes> {
+        let transfer_time = Duration::from_secs(entry.block.size_bytes / MIN_READ_BYTES_PER_S);
+        let (disk, path) = (&self.platform.disk, self.get_path(entry.block.id));
+        (disk.read_with_timeout(&path, priority, READ_TIMEOUT.max(transfer_time))).await
     }
 
     /// Returns the suspended entry, or `None` if `entry` is not current.
@@ -426,7 +500,8 @@ impl StoreState {
         let (id, disk) = (entry.block.id, &*self.platform.disk);
         let (_guard, path) = (self.lock_file(&id.key).await, self.get_path(id));
         if self.index.lock().is_current(entry) {
-            commit_file(disk, &path, vec![disk.read(&path).await?]).await?;
+            let content = self.read_content(entry, ReadPriority::Background).await?;
+            commit_file(disk, &path, vec![content]).await?;
         }
         let mut index = self.index.lock();
         if index.is_current(entry) {

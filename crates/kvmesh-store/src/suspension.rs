@@ -14,10 +14,10 @@ use crate::store::StoreState;
 
 /// Doubles after each failed retry.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The delays add up to 68 minutes.
-const MAX_RETRY_COUNT: u32 = 12;
-/// The file is intact, so the retries after a failed commit neither slow down further nor end.
-const FAILED_COMMIT_RETRY_COUNT: u32 = MAX_RETRY_COUNT / 2;
+/// The delay stops doubling at 256 s. The retries never end, because the file may be intact.
+const MAX_RETRY_COUNT: u32 = 8;
+/// Gives the retries after a failed commit a constant delay of 64 s.
+const FAILED_COMMIT_RETRY_COUNT: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct RetryQueue {
@@ -60,10 +60,12 @@ pub(crate) async fn retry_suspended_blocks(store: Arc<StoreState>) {
                     (store.retry_queue).schedule_retry(entry, FAILED_COMMIT_RETRY_COUNT);
                 }
             }
-            Err(error) if error.proves_damage() || retry_count + 1 == MAX_RETRY_COUNT => {
+            Err(error) if error.proves_damage() => {
                 (store.remove_unreadable_entry(entry, &error, ReadPriority::Background)).await;
             }
-            Err(_) => store.retry_queue.schedule_retry(entry, retry_count + 1),
+            Err(_) => store
+                .retry_queue
+                .schedule_retry(entry, MAX_RETRY_COUNT.min(retry_count + 1)),
         }
     }
 }

@@ -9,11 +9,14 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Args;
 use kvmesh_core::identity::KeyPair;
+use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::Model;
 use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Node, NodeConfig, Policy};
-use kvmesh_platform::os::{OsConfig, OsDisk, create_platform};
+use kvmesh_platform::os::{
+    DEFAULT_MAX_FILE_BYTES, OsConfig, OsDisk, create_platform_with_file_limit,
+};
 use kvmesh_platform::{Disk, Platform, commit_file};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag::register_conditional_shutdown;
@@ -33,6 +36,8 @@ use crate::terminal::Output;
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
 const LOCAL_KEY_PATH: &str = "state/local-key.v1";
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
+/// Exceeds what a block file holds besides its state.
+const BLOCK_FILE_MARGIN_BYTES: u64 = 16 << 20;
 
 pub type ConfigureHook = Box<dyn FnOnce(&mut NodeConfig, &Platform, Option<&Mesh>)>;
 pub type StartHook = Box<dyn FnOnce(&Node, &Platform)>;
@@ -178,13 +183,16 @@ async fn start_node(
         Some(_) => config.mesh.listen_address,
         None => (Ipv4Addr::LOCALHOST, 0).into(),
     };
-    let mut platform = create_platform(OsConfig {
+    let max_state_bytes = (BLOCK_TOKENS * model.info.uncoded_state_bytes_per_token) as u64;
+    let max_file_bytes = DEFAULT_MAX_FILE_BYTES.max(max_state_bytes + BLOCK_FILE_MARGIN_BYTES);
+    let os_config = OsConfig {
         data_directory: config.data_directory.clone(),
         listen_address,
         relay_port: config.lab.relay_port,
         trace_file: config.lab.trace_file.clone(),
-    })
-    .with_context(|| format!("cannot start with mesh.listen_address {listen_address}"))?;
+    };
+    let mut platform = create_platform_with_file_limit(os_config, max_file_bytes)
+        .with_context(|| format!("cannot start with mesh.listen_address {listen_address}"))?;
     let profile = config.lab.engine_profile.unwrap_or_default();
     if let Some(bytes_per_s) = profile.flash_read_bytes_per_s {
         platform.throttle_reads(bytes_per_s, |_| 0);

@@ -21,7 +21,7 @@ fn create_plan(model: CostModel, token_count: usize, rates: &[f64]) -> Plan {
     let key_space = KeySpace {
         legacy_keys: None,
         fingerprint: Fingerprint::default(),
-        salt: PrivateSalt([0; 32]),
+        salt: PrivateSalt([0; 32]).into(),
         alignment_tokens: 1,
     };
     let boundaries = Boundaries {

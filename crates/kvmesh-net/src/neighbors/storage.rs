@@ -25,6 +25,8 @@ pub struct Files {
     /// Of the neighbors. A power cut or a damaged segment can take a neighbor's membership record,
     /// and its summary must not wait for the download of the member list.
     pub addresses: BTreeMap<NodeId, SocketAddr>,
+    /// The files may be intact, so only a newly discovered set may replace them.
+    has_read_error: bool,
 }
 
 impl Files {
@@ -32,10 +34,12 @@ impl Files {
         let is_valid = |state: &SavedState| {
             (state.table.neighbors.iter()).all(|id| state.table.peers.contains_key(id))
         };
-        let state = STATE_FILE.load(disk).await.filter(is_valid);
+        let state = STATE_FILE.try_load(disk).await;
+        let addresses = ADDRESSES_FILE.try_load(disk).await;
         Self {
-            state: state.unwrap_or_default(),
-            addresses: ADDRESSES_FILE.load(disk).await.unwrap_or_default(),
+            has_read_error: state.is_err() || addresses.is_err(),
+            state: state.ok().flatten().filter(is_valid).unwrap_or_default(),
+            addresses: addresses.ok().flatten().unwrap_or_default(),
         }
     }
 
@@ -46,6 +50,10 @@ impl Files {
         addresses: BTreeMap<NodeId, SocketAddr>,
         changed_state: Option<SavedState>,
     ) -> io::Result<()> {
+        self.has_read_error &= addresses.is_empty();
+        if self.has_read_error {
+            return Ok(());
+        }
         if self.addresses != addresses {
             ADDRESSES_FILE.save(disk, &addresses).await?;
             self.addresses = addresses;
@@ -68,7 +76,7 @@ fn file_is_read_despite_occasional_errors() {
             ..Default::default()
         });
         for _ in 0..50 {
-            assert_eq!(ADDRESSES_FILE.load(&disk).await, Some(7_u8));
+            assert_eq!(ADDRESSES_FILE.try_load(&disk).await.unwrap(), Some(7_u8));
         }
     });
 }

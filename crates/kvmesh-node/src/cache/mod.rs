@@ -195,7 +195,7 @@ impl BlockCache {
         self.env.store.get(&id.key).is_some() || self.memory.lock().get(&id.key).is_some()
     }
 
-    /// Removes a block that rests on a signer that is no longer trusted.
+    /// A block that rests on an untrusted signer is a miss, and is removed if that is permanent.
     pub async fn read_cached_block(
         &self,
         id: &BlockId,
@@ -205,8 +205,20 @@ impl BlockCache {
         if self.trust.is_trusted(block.provenance()) {
             return Some(block);
         }
-        // The first poll updates the index. The deletion queues behind the prompt that is reading.
-        self.remove_cached_block(id).now_or_never();
+        if !self.trust.blocklist().is_loaded() {
+            return None;
+        }
+        let is_revoked = |id| self.env.mesh.iter().any(|mesh| mesh.is_revoked(id));
+        if self.trust.blocklist().intersects(block.provenance())
+            || block.provenance().signers.iter().any(is_revoked)
+        {
+            // The first poll updates the index. The deletion queues behind the prompt that is reading.
+            self.remove_cached_block(id).now_or_never();
+        } else {
+            // An expelled signer looks like one whose records are unreadable or have yet to arrive.
+            self.memory.lock().remove(&id.key);
+            self.env.store.suspend_block(&id.key);
+        }
         None
     }
 

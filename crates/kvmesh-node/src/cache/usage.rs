@@ -47,6 +47,9 @@ impl Usage {
 pub struct UsageTable {
     prompt_count: u64,
     entries: BTreeMap<KeyHash, Usage>,
+    /// The saved table is unreadable so far, and must not be overwritten.
+    #[serde(skip)]
+    pub lacks_saved_entries: bool,
 }
 
 impl UsageTable {
@@ -60,6 +63,23 @@ impl UsageTable {
             usage.last_prompt_number <= self.prompt_count && usage.use_count.is_finite()
         };
         self.prompt_count <= u64::MAX / 2 && self.entries.values().all(is_valid)
+    }
+
+    /// Places the prompts of `saved` before this table's, if this table lacks them.
+    pub fn merge_saved_table(&mut self, mut saved: Self) {
+        if !self.lacks_saved_entries {
+            return;
+        }
+        for (key_hash, mut usage) in std::mem::take(&mut self.entries) {
+            usage.last_prompt_number += saved.prompt_count;
+            if let Some(saved_usage) = saved.get(&key_hash) {
+                usage.is_reused = true;
+                usage.use_count += saved_usage.decay_count(usage.last_prompt_number);
+            }
+            saved.entries.insert(key_hash, usage);
+        }
+        saved.prompt_count += self.prompt_count;
+        *self = saved;
     }
 
     pub fn get_prompt_count(&self) -> u64 {
@@ -180,6 +200,7 @@ fn use_after_the_last_prompt_is_inconsistent() {
     let mut table = UsageTable {
         prompt_count: 0,
         entries: [(KeyHash([0; 8]), usage)].into(),
+        ..UsageTable::default()
     };
     assert!(!table.is_consistent());
     table.start_prompt();
@@ -206,6 +227,7 @@ fn decayed_entries_are_pruned_unless_their_block_is_stored() {
             create_entry(2, 2.0),
         ]
         .into(),
+        ..UsageTable::default()
     };
     table.prune_entries(|key_hash| key_hash.0[0] == 0);
     let remaining: Vec<_> = table.entries.keys().map(|key_hash| key_hash.0[0]).collect();

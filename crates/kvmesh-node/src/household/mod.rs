@@ -6,6 +6,7 @@ mod likelihood;
 mod prefixes;
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
 use kvmesh_engine::{Message, Prompt, Role, ToolCall, split_answer_prefix};
-use kvmesh_platform::{Disk, commit_file};
+use kvmesh_platform::{commit_file, retry_until_success};
 use kvmesh_store::Store;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -45,6 +46,8 @@ pub struct State {
     rebuild_budget: Budget,
     /// Newest first.
     conversations: Vec<Conversation>,
+    /// The file is unreadable so far, and must not be overwritten.
+    is_file_unread: bool,
 }
 
 struct Conversation {
@@ -83,24 +86,38 @@ impl Household {
             .fold(0, |count, prefix| count.max(prefix.len()))
     }
 
-    pub async fn load_state(disk: &dyn Disk, store: &Store) -> State {
-        let Ok(content) = disk.read(FILE_PATH).await else {
-            return State::default();
-        };
-        let load_state = async {
-            let content = store.decrypt(&content).await?;
-            let (entries, rebuild_budget) =
-                decode(content.strip_prefix(&[FORMAT_VERSION])?).ok()?;
-            Some(State {
-                prefixes: PrefixTable { entries },
-                rebuild_budget,
-                ..State::default()
-            })
-        };
-        load_state.await.unwrap_or_else(|| {
-            tracing::warn!("ignoring {FILE_PATH}, which is damaged or newer");
-            State::default()
+    pub async fn load_state(store: &Store) -> State {
+        Self::read_state(store).await.unwrap_or_else(|_| State {
+            is_file_unread: true,
+            ..State::default()
         })
+    }
+
+    async fn read_state(store: &Store) -> io::Result<State> {
+        let Some(content) = store.read_private_file(FILE_PATH).await? else {
+            return Ok(State::default());
+        };
+        let Ok((FORMAT_VERSION, entries, rebuild_budget)) = decode(&content) else {
+            tracing::warn!("ignoring {FILE_PATH}, which is damaged or newer");
+            return Ok(State::default());
+        };
+        Ok(State {
+            prefixes: PrefixTable { entries },
+            rebuild_budget,
+            ..State::default()
+        })
+    }
+
+    /// Adds the prefixes of a file that was unreadable at the start.
+    async fn merge_unread_state(&self) -> io::Result<()> {
+        if self.state.lock().is_file_unread {
+            let saved_state = Self::read_state(&self.env.store).await?;
+            let mut state = self.state.lock();
+            if std::mem::take(&mut state.is_file_unread) {
+                state.prefixes.merge_table(saved_state.prefixes);
+            }
+        }
+        Ok(())
     }
 
     /// Learns from a prompt that has ended. Its answer may be incomplete.
@@ -172,6 +189,9 @@ impl Household {
     /// Saves the recurring prefixes. A wholly marked one has nothing private to rebuild.
     pub async fn save_prefixes(&self) {
         let _writer = self.env.lock_state_files().await;
+        if self.merge_unread_state().await.is_err() {
+            return;
+        }
         let content = {
             let state = self.state.lock();
             let entries: Vec<_> = (state.prefixes.entries.iter())
@@ -277,6 +297,7 @@ impl Household {
     }
 
     pub async fn run_prefix_saver(self: Arc<Self>) {
+        retry_until_success("read the recurring prefixes", || self.merge_unread_state()).await;
         loop {
             self.prefixes_changed.notified().await;
             self.save_prefixes().await;

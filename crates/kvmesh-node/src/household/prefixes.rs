@@ -136,6 +136,17 @@ impl PrefixTable {
                 .any(|entry| entry.is_recurring)
     }
 
+    pub fn merge_table(&mut self, other: Self) {
+        for mut entry in other.entries {
+            let duplicates = (self.entries).extract_if(.., |own| own.prefix == entry.prefix);
+            let added_count: f64 = duplicates.map(|duplicate| duplicate.use_count).sum();
+            entry.use_count += added_count;
+            self.entries.push(entry);
+        }
+        (self.entries).sort_by(|left, right| right.use_count.total_cmp(&left.use_count));
+        self.entries.truncate(MAX_ENTRY_COUNT);
+    }
+
     /// Returns whether `prefix` became recurring.
     fn count_use(&mut self, prefix: Prefix) -> bool {
         if let Some(entry) = self.entries.iter_mut().find(|entry| entry.prefix == prefix) {

@@ -35,6 +35,10 @@ pub struct Evictor {
 
 impl Evictor {
     pub fn plan_admission(&self, offered_blocks: &[VerifiedBlock]) -> AdmissionPlan {
+        let offered_blocks: &Vec<_> = &(offered_blocks.iter())
+            .filter(|block| !block.id().is_provisional())
+            .cloned()
+            .collect();
         let mut plan = AdmissionPlan {
             admitted_keys: offered_blocks.iter().map(|block| block.id().key).collect(),
             evicted_keys: Vec::new(),

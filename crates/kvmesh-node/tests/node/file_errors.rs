@@ -1,1 +1,148 @@
 //! A file that cannot be read or written costs only that file.
+
+use kvmesh_node::{CompletionRequest, Policy};
+use kvmesh_sim::{ReadFault, run_simulation};
+
+use crate::harness::*;
+
+const FAULTS: [ReadFault; 2] = [ReadFault::Error, ReadFault::Hang];
+
+fn create_private_request(name: &str) -> CompletionRequest {
+    create_request(&create_text(name, 1200), 0)
+}
+
+#[test]
+fn private_blocks_stay_reachable_after_a_fault_on_the_key() {
+    for fault in FAULTS {
+        run_simulation(async move {
+            let mut mesh = TestMesh::start(1, Settings::default()).await;
+            let disk = mesh.network.get_disk(0);
+            let [before, during, after] = ["before", "during", "after"].map(create_private_request);
+            mesh.ask(0, before.clone()).await;
+            sleep_seconds(5).await;
+            let saved_paths = disk.list_paths("blocks/");
+            disk.set_read_fault("keys/", Some(fault));
+            mesh.restart_node(0).await;
+            mesh.ask(0, during).await;
+            disk.set_read_fault("keys/", None);
+            sleep_seconds(120).await;
+            assert!(saved_paths.iter().all(|path| disk.get_file(path).is_some()));
+            assert!(mesh.ask(0, before).await.sources.local_tokens >= 1200);
+            mesh.ask(0, after.clone()).await;
+            sleep_seconds(5).await;
+            mesh.restart_node(0).await;
+            assert!(mesh.ask(0, after).await.sources.local_tokens >= 1200);
+            let blocks = mesh.nodes[0].store().list_blocks();
+            assert!(blocks.iter().all(|block| !block.id.is_provisional()));
+        });
+    }
+}
+
+#[test]
+fn unreadable_statistics_and_prefixes_are_kept_and_merged() {
+    for (path, fault) in [
+        ("state/node", ReadFault::Error),
+        ("state/node", ReadFault::Hang),
+        ("state/household", ReadFault::Error),
+    ] {
+        run_simulation(async move {
+            let mut mesh = TestMesh::start(1, Settings::default()).await;
+            let disk = mesh.network.get_disk(0);
+            let ask_twice = async |mesh: &TestMesh, name| {
+                for _ in 0..2 {
+                    mesh.ask(0, create_private_request(name)).await;
+                }
+                mesh.nodes[0].flush().await;
+            };
+            ask_twice(&mesh, "old").await;
+            let content = disk.get_file(path).unwrap();
+            disk.set_read_fault(path, Some(fault));
+            mesh.restart_node(0).await;
+            ask_twice(&mesh, "new").await;
+            assert!(
+                disk.get_file(path).unwrap() == content,
+                "{path} was overwritten"
+            );
+            disk.set_read_fault(path, None);
+            sleep_seconds(10).await;
+            mesh.nodes[0].flush().await;
+            let merged_bytes = disk.get_file(path).unwrap().len();
+            assert!(2 * merged_bytes > 3 * content.len(), "{path}");
+        });
+    }
+}
+
+#[test]
+fn hung_read_adds_at_most_5_seconds_to_a_read_error() {
+    let [error_ttft_s, hang_ttft_s] = FAULTS.map(|fault| {
+        run_simulation(async move {
+            let mut mesh = TestMesh::start(1, Settings::default()).await;
+            let (disk, request) = (mesh.network.get_disk(0), create_private_request("text"));
+            mesh.ask(0, request.clone()).await;
+            sleep_seconds(5).await;
+            mesh.restart_node(0).await;
+            sleep_seconds(5).await;
+            let mut paths = disk.list_paths("blocks/").into_iter();
+            let path = paths.find(|path| path.contains("-private-0-")).unwrap();
+            disk.set_read_fault(&path, Some(fault));
+            mesh.ask(0, request).await.ttft_s
+        })
+    });
+    assert!(hang_ttft_s <= error_ttft_s + 5.0, "{hang_ttft_s} s");
+}
+
+#[test]
+fn fault_on_the_blocklist_neither_unblocks_signers_nor_deletes_blocks() {
+    use kvmesh_core::attestation::Provenance;
+    use kvmesh_platform::{HeaderOrder, StateFile};
+
+    const FILE: StateFile = StateFile {
+        path: "state/blocklist",
+        header_order: HeaderOrder::ChecksumFirst,
+        max_read_count: 1,
+    };
+    for fault in [Some(ReadFault::Error), Some(ReadFault::Hang), None] {
+        run_simulation(async move {
+            let settings = Settings {
+                policy: Policy::NO_REPLICATION,
+                ..Settings::default()
+            };
+            let mut mesh = TestMesh::start(3, settings).await;
+            let disk = mesh.network.get_disk(2);
+            let request = create_marked_request(&create_text_with_verifier(1, 1200));
+            mesh.ask(0, request.clone()).await;
+            sleep_seconds(120).await;
+            assert!(mesh.ask(2, request.clone()).await.sources.fetched_tokens > 0);
+            sleep_seconds(2).await;
+
+            let saved_files = disk.copy_files("blocks/");
+            disk.set_read_fault(FILE.path, fault);
+            mesh.restart_node(2).await;
+            mesh.ask(2, request.clone()).await;
+            sleep_seconds(5).await;
+            let files = disk.copy_files("blocks/");
+            assert!(saved_files.iter().all(|file| files.contains(file)));
+
+            // Release 0.6.0 wrote only this file.
+            let sources = Provenance {
+                signers: [mesh.get_id(0), mesh.get_id(1)].into(),
+                has_unrecorded_source: false,
+            };
+            disk.set_file(FILE.path, FILE.encode_content(&sources).into());
+            disk.set_read_fault(FILE.path, None);
+            mesh.restart_node(2).await;
+            sleep_seconds(5).await;
+            match fault {
+                Some(_) => disk.set_read_fault(FILE.path, fault),
+                None => disk.set_file(FILE.path, "damaged".into()),
+            }
+            disk.delete_files("blocks/");
+            mesh.restart_node(2).await;
+            sleep_seconds(60).await;
+            assert_eq!(mesh.ask(2, request).await.sources.fetched_tokens, 0);
+            disk.set_read_fault(FILE.path, None);
+            sleep_seconds(20).await;
+            assert_eq!(FILE.try_load(&disk).await.unwrap(), Some(sources));
+        });
+    }
+}

@@ -70,7 +70,7 @@ pub fn create_advertisement(text: &str, is_trending: bool) -> Advertisement {
     });
     let key_space = KeySpace {
         fingerprint: model.info.fingerprint,
-        salt: PrivateSalt([0; 32]),
+        salt: PrivateSalt([0; 32]).into(),
         legacy_keys: None,
         alignment_tokens: 1,
     };

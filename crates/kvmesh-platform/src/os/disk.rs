@@ -14,12 +14,14 @@ use parking_lot::Mutex;
 use super::add_path;
 use crate::{Disk, FileEntry};
 
-/// Above the largest block file (64 MiB of state), so that a stray file cannot exhaust memory.
-const MAX_FILE_BYTES: u64 = 80 << 20;
+/// Keeps a stray file from exhausting memory.
+pub const DEFAULT_MAX_FILE_BYTES: u64 = 80 << 20;
 
 #[derive(Clone, Debug)]
 pub struct OsDisk {
     root: PathBuf,
+    /// The read of a larger file fails with `FileTooLarge`.
+    pub(super) max_file_bytes: u64,
     /// A directory that exists may not be durable: its creator may have died before the fsync.
     synced_directories: Arc<Mutex<BTreeSet<PathBuf>>>,
 }
@@ -29,6 +31,7 @@ impl OsDisk {
     pub fn new(root: impl Into<PathBuf>) -> Self {
         Self {
             root: root.into(),
+            max_file_bytes: DEFAULT_MAX_FILE_BYTES,
             synced_directories: Arc::default(),
         }
     }
@@ -50,7 +53,9 @@ impl OsDisk {
 #[async_trait]
 impl Disk for OsDisk {
     async fn read(&self, path: &str) -> io::Result<Bytes> {
-        self.run_blocking(path, read_file).await
+        let max_file_bytes = self.max_file_bytes;
+        self.run_blocking(path, move |path| read_file(path, max_file_bytes))
+            .await
     }
 
     async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
@@ -101,11 +106,11 @@ pub fn overwrite_file(mut file: File) -> io::Result<()> {
     file.sync_all()
 }
 
-fn read_file(path: &Path) -> io::Result<Bytes> {
+fn read_file(path: &Path, max_file_bytes: u64) -> io::Result<Bytes> {
     let file = File::open(path)?;
     let size_bytes = file.metadata()?.len();
-    if size_bytes > MAX_FILE_BYTES {
-        let message = format!("{size_bytes} bytes exceed the limit of {MAX_FILE_BYTES}");
+    if size_bytes > max_file_bytes {
+        let message = format!("{size_bytes} bytes exceed the limit of {max_file_bytes}");
         return Err(io::Error::new(ErrorKind::FileTooLarge, message));
     }
     let mut content = Vec::with_capacity(size_bytes as usize);

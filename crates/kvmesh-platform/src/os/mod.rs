@@ -16,7 +16,7 @@ use rand::rngs::{StdRng, SysRng};
 use tokio::runtime::Handle;
 
 use crate::{DiskScheduler, Platform, Spawner};
-pub use disk::{OsDisk, overwrite_file};
+pub use disk::{DEFAULT_MAX_FILE_BYTES, OsDisk, overwrite_file};
 use socket::OsSocket;
 use trace_file::TraceFile;
 pub use trace_file::TraceRecord;
@@ -34,6 +34,14 @@ pub struct OsConfig {
 
 /// Binds the socket and opens the trace file. Must be called within a tokio runtime.
 pub fn create_platform(config: OsConfig) -> io::Result<Platform> {
+    create_platform_with_file_limit(config, DEFAULT_MAX_FILE_BYTES)
+}
+
+/// Like [`create_platform`]. `max_file_bytes` must exceed the largest block file.
+pub fn create_platform_with_file_limit(
+    config: OsConfig,
+    max_file_bytes: u64,
+) -> io::Result<Platform> {
     let runtime = Handle::try_current().map_err(io::Error::other)?;
     let socket = OsSocket::bind(config.listen_address, config.relay_port).map_err(|error| {
         let message = format!("cannot bind UDP address {}: {error}", config.listen_address);
@@ -41,14 +49,21 @@ pub fn create_platform(config: OsConfig) -> io::Result<Platform> {
     })?;
     let rng = StdRng::try_from_rng(&mut SysRng).map_err(io::Error::other)?;
     let spawner = Arc::new(runtime);
-    let device = Arc::new(OsDisk::new(config.data_directory));
+    let mut device = OsDisk::new(config.data_directory);
+    device.max_file_bytes = max_file_bytes;
     Ok(Platform {
         spawner: spawner.clone(),
         socket: Arc::new(socket),
-        disk: Arc::new(DiskScheduler::new(device, spawner)),
+        disk: Arc::new(DiskScheduler::new(Arc::new(device), spawner)),
         observer: Arc::new(TraceFile::open(config.trace_file.as_deref())?),
         rng: Arc::new(Mutex::new(rng)),
     })
+}
+
+/// Returns `data_directory` as a disk with deadlines. Must be called within a tokio runtime.
+pub fn open_disk(data_directory: &std::path::Path) -> DiskScheduler {
+    let device = Arc::new(OsDisk::new(data_directory));
+    DiskScheduler::new(device, Arc::new(Handle::current()))
 }
 
 impl Spawner for Handle {

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use kvmesh_platform::{Disk, ReadPriority};
-use kvmesh_sim::{DiskFaults, run_simulation};
+use kvmesh_sim::{DiskFaults, ReadFault, run_simulation};
 use kvmesh_store::{Store, StoreConfig};
 use tokio::time::{Instant, sleep};
 
@@ -148,5 +148,72 @@ fn read_errors_during_verification_lose_no_block() {
         sleep(Duration::from_secs(2)).await;
         let expected: Vec<_> = blocks.iter().map(|block| *block.id()).collect();
         assert_eq!(list_announced_blocks(&store), expected);
+    });
+}
+
+#[test]
+fn failed_listing_is_repeated_and_nothing_is_saved_meanwhile() {
+    for fault in [ReadFault::Error, ReadFault::Hang] {
+        run_simulation(async move {
+            let host = Host::new(1);
+            let blocks = host.save_blocks(4).await;
+            host.disk.set_read_fault("blocks", Some(fault));
+            let store = host.open_store(CONFIG).await;
+            assert!(store.save(&create_block(4)).await.is_err());
+            sleep(10 * MINUTE).await;
+            host.disk.set_read_fault("blocks", None);
+            sleep(MINUTE).await;
+            let expected: Vec<_> = blocks.iter().map(|block| *block.id()).collect();
+            assert_eq!(list_announced_blocks(&store), expected);
+            assert_eq!(store.get_used_bytes(), host.count_file_bytes());
+        });
+    }
+}
+
+#[test]
+fn hung_read_costs_only_its_block() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let blocks = host.save_blocks(6).await;
+        let ids: Vec<_> = blocks.iter().map(|block| *block.id()).collect();
+        let path = get_path(&blocks[0]);
+        host.disk.set_read_fault(&path, Some(ReadFault::Hang));
+        let store = host.open_store(CONFIG).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(list_announced_blocks(&store), ids[1..]);
+        // The read is still in flight, so the replaced file is not read a second time.
+        store.save(&blocks[0]).await.unwrap();
+        let start_time = Instant::now();
+        assert!(store.read(&ids[0].key).await.is_none() && start_time.elapsed().is_zero());
+        host.disk.set_read_fault(&path, None);
+        sleep(MINUTE).await;
+        assert_eq!(list_announced_blocks(&store), ids);
+    });
+}
+
+#[test]
+fn replacement_neither_loses_a_block_nor_restores_a_removed_one() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let block = host.save_blocks(1).await.remove(0);
+        let (store, key) = (host.open_store(CONFIG).await, block.id().key);
+        let provenance = kvmesh_core::attestation::Provenance {
+            signers: [block.header().producer].into(),
+            has_unrecorded_source: false,
+        };
+        let replacement = block.with_provenance(provenance.clone());
+        host.set_error_shares(0.0, 1.0);
+        assert!(store.replace(&replacement).await.is_err());
+        assert!(store.read(&key).await.unwrap().provenance().is_local());
+        host.set_error_shares(0.0, 0.0);
+        store.replace(&replacement).await.unwrap();
+        assert_eq!(*store.read(&key).await.unwrap().provenance(), provenance);
+        let (result, ()) = futures::join!(store.replace(&replacement), async {
+            sleep(Duration::from_millis(1)).await;
+            store.remove(&key).await;
+        });
+        result.unwrap();
+        store.replace(&replacement).await.unwrap();
+        assert_eq!((store.get_used_bytes(), host.count_file_bytes()), (0, 0));
     });
 }
