@@ -66,14 +66,15 @@ fn resumed_block_is_durable_even_if_an_earlier_process_did_not_sync_it() {
 }
 
 #[test]
-fn persistent_read_error_removes_a_block_after_an_hour() {
+fn block_returns_after_a_day_of_read_errors() {
     run_simulation(async {
         let host = Host::new(1);
         let store = open_store_with_read_error(&host).await;
-        sleep(60 * MINUTE).await;
-        assert_eq!(host.disk.list_paths("blocks/").len(), 1);
-        sleep(10 * MINUTE).await;
-        assert_eq!((store.get_used_bytes(), host.count_file_bytes()), (0, 0));
+        sleep(24 * 60 * MINUTE).await;
+        assert_eq!(list_announced_blocks(&store), []);
+        host.set_error_shares(0.0, 0.0);
+        sleep(5 * MINUTE).await;
+        assert_eq!(list_announced_blocks(&store), [*create_block(0).id()]);
     });
 }
 
