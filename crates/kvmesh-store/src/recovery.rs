@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join;
 use kvmesh_core::key::{BlockId, BlockKey, Scope};
 use kvmesh_core::trace::Event;
-use kvmesh_platform::{Disk, FileEntry, TEMPORARY_SUFFIX};
+use kvmesh_platform::{Disk, FileEntry, TEMPORARY_SUFFIX, retry_until_success};
 use tokio::time::sleep;
 
 use crate::StoredBlock;

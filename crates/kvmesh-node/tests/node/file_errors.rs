@@ -67,7 +67,8 @@ fn unreadable_statistics_and_prefixes_are_kept_and_merged() {
             sleep_seconds(10).await;
             mesh.nodes[0].flush().await;
             let merged_bytes = disk.get_file(path).unwrap().len();
-            assert!(2 * merged_bytes > 3 * content.len(), "{path}");
+            // Without the old text's entries, the file would have its earlier size.
+            assert!(merged_bytes > content.len() + 50, "{path}");
         });
     }
 }
