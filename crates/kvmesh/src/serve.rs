@@ -155,12 +155,15 @@ pub async fn run_server(
             "",
         )?;
     }
+    let shutdown = api::Shutdown::default();
+    let router = shutdown.wrap_router(router);
     tokio::select! {
         biased;
         _ = terminate_signal.recv() => tracing::info!("stopping after SIGTERM"),
         _ = interrupt_signal.recv() => tracing::info!("stopping after SIGINT"),
         _ = serve_connections(listener, router) => {}
     }
+    shutdown.fail_open_requests().await;
     tokio::time::timeout(FLUSH_TIMEOUT, node.flush())
         .await
         .with_context(|| format!("the node's state was not written within {FLUSH_TIMEOUT:?}"))

@@ -1,6 +1,6 @@
 //! How a request ends when its server or its client leaves.
 
-use std::io::{ErrorKind, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use kvmesh_core::trace::Event;
@@ -28,6 +28,21 @@ fn send_chat(test_box: &TestBox, path: &str, is_streamed: bool, suffix: &str) ->
         (test_box.get_json("/status")["node"]["prompt_count"] == 1).then_some(())
     });
     stream
+}
+
+#[test]
+fn sigterm_ends_each_answer_with_an_error() {
+    for (path, is_streamed) in [(CHAT_PATH, true), ("/api/chat", true), (CHAT_PATH, false)] {
+        let mut test_box = start_slow_box();
+        let stream = send_chat(&test_box, path, is_streamed, "");
+        test_box.stop_process(Signal::TERM);
+        let lines = BufReader::new(stream).lines().map(Result::unwrap);
+        let last_line = lines.filter(|line| !line.is_empty()).last().unwrap();
+        assert!(
+            last_line.contains(r#"{"error":"#) && last_line.contains("is stopping"),
+            "{last_line}"
+        );
+    }
 }
 
 #[test]
