@@ -101,9 +101,7 @@ impl Mesh {
             result = self.reach_quorum(|peer| self.wait_until_saved(peer, &records)) => {
                 self.check_current(&records).and(result)
             }
-        }?;
-        self.wait_until_findable(&records).await;
-        Ok(())
+        }
     }
 
     fn check_current(&self, records: &[Arc<Record>]) -> Result<(), MeshError> {

@@ -225,9 +225,7 @@ impl State {
                 _ => {}
             }
         }
-        if let Some(urgency) =
-            (self.broadcast).register_record(record, &removed_records, &self.records)
-        {
+        if let Some(urgency) = (self.broadcast).register_record(record, &removed_records) {
             let (is_update, member_count) =
                 (!removed_records.is_empty(), self.records.members().len());
             (self.link_table).schedule_push(

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use super::batch::{Batch, CHUNK_BYTES, CompressedBatch, WINDOW_SIZE};
 use super::dictionary::concatenate_records;
 use super::relay::REPETITION_DELAY;
-use super::withheld::{Entry, is_new_template};
+use super::withheld::Entry;
 use crate::mesh::handle::Mesh;
 use crate::mesh::state::State;
 
@@ -21,9 +21,6 @@ use crate::mesh::state::State;
 const BATCH_OVERHEAD_BYTES: usize = 128;
 /// Advertisements that fill this many chunks gain little by waiting for more.
 const BURST_CHUNK_COUNT: usize = 4;
-/// From this backlog of new templates on, batches are larger and get the larger budget.
-const MIN_BULK_BACKLOG_BYTES: usize = 384 * CHUNK_BYTES;
-const BULK_CHUNK_COUNT: usize = 2 * WINDOW_SIZE;
 /// Bounds the time to fill a batch.
 const MAX_BATCH_RECORD_COUNT: usize = 64;
 /// A leaf may have missed an unacknowledged batch, which has few records.
@@ -60,13 +57,6 @@ impl State {
         (self.iter_withheld_records()).filter(|(entry, _)| entry.submitter.is_some())
     }
 
-    fn compute_publication_backlog_bytes(&self) -> usize {
-        (self.iter_queued_records())
-            .filter(|(_, record)| is_new_template(record))
-            .map(|(_, record)| record.encoded.len())
-            .sum()
-    }
-
     /// Returns the time until the next paced batch, or `None` if no record waits for one.
     fn compute_batch_delay(&self) -> Option<Duration> {
         let (mut record_delay, mut size_bytes) = (None::<Duration>, 0);
@@ -79,21 +69,11 @@ impl State {
             };
             record_delay = Some(record_delay.unwrap_or(delay).min(delay));
         }
-        let backlog_bytes = self.compute_publication_backlog_bytes();
-        // Batches of templates in a row would fill the queues, and their fallback pushes overtake them.
-        let may_burst = size_bytes >= BURST_CHUNK_COUNT * CHUNK_BYTES && backlog_bytes == 0;
-        let is_bulk = backlog_bytes >= MIN_BULK_BACKLOG_BYTES;
-        Some(
-            record_delay?.max(
-                self.broadcast
-                    .budget
-                    .compute_pacing_delay(may_burst, is_bulk),
-            ),
-        )
+        let may_burst = size_bytes >= BURST_CHUNK_COUNT * CHUNK_BYTES;
+        Some(record_delay?.max(self.broadcast.budget.compute_pacing_delay(may_burst)))
     }
 
     /// Urgent records go first, and lazy ones last. Within a class, the submitters take turns.
-    /// One publication leads, unless publications took the whole previous batch, so nothing starves.
     fn select_paced_records(&self) -> Vec<Arc<Record>> {
         let mut queue: Vec<_> = self
             .iter_queued_records()
@@ -108,21 +88,8 @@ impl State {
             *record_count += 1;
             *round_number = *record_count;
         }
-        let is_deferred = |record| self.broadcast.defers_publications && is_new_template(record);
-        queue.sort_by_key(|&(round_number, entry, record)| {
-            (entry.urgency, is_deferred(record), round_number)
-        });
-        if !self.broadcast.defers_publications
-            && let Some(index) = (queue.iter()).position(|(.., record)| is_new_template(record))
-        {
-            queue[..=index].rotate_right(1);
-        }
-        let is_bulk = self.compute_publication_backlog_bytes() >= MIN_BULK_BACKLOG_BYTES;
-        let max_chunk_count = (self.broadcast.budget.count_free_chunks(is_bulk)).min(if is_bulk {
-            BULK_CHUNK_COUNT
-        } else {
-            WINDOW_SIZE
-        });
+        queue.sort_by_key(|&(round_number, entry, _)| (entry.urgency, round_number));
+        let max_chunk_count = (self.broadcast.budget.count_free_chunks()).min(WINDOW_SIZE);
         let allows_lazy_records = self.broadcast.budget.allows_lazy_records();
         let due_count = (queue.iter())
             .take_while(|(_, entry, _)| {
@@ -140,12 +107,6 @@ impl State {
         let due_count = self.count_fitting_records(&records[..due_count], max_chunk_count);
         let chunk_count = self.count_chunks(&records[..due_count]);
         // Later advertisements only fill the last chunk.
-        let fillers = records.split_off(due_count);
-        records.extend(
-            fillers
-                .into_iter()
-                .filter(|record| !is_new_template(record)),
-        );
         records.truncate(self.count_fitting_records(&records, chunk_count));
         records
     }

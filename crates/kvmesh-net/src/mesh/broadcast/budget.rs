@@ -14,8 +14,6 @@ const MAX_PACKET_COUNT: usize = 32;
 /// One trending text and a tree construction can take a whole window, and the next stampede
 /// must not wait for that.
 const MAX_URGENT_PACKET_COUNT: usize = 2 * MAX_PACKET_COUNT;
-/// During a bulk publication. With its overhead, that is about 60 % of the rate that counts as flooding.
-const MAX_BULK_PACKET_COUNT: usize = 2 * MAX_PACKET_COUNT;
 /// Paced batches get this many packets per window, however many the others take.
 const MIN_PACED_PACKET_COUNT: usize = 5;
 
@@ -26,7 +24,7 @@ struct CostLog(VecDeque<(Instant, usize)>);
 impl CostLog {
     fn add_cost(&mut self, packet_count: usize) {
         // Each entry costs at least a packet, so older ones cannot change a result.
-        if self.0.len() == MAX_BULK_PACKET_COUNT {
+        if self.0.len() == MAX_URGENT_PACKET_COUNT {
             self.0.pop_front();
         }
         self.0.push_back((Instant::now(), packet_count));
@@ -60,19 +58,15 @@ impl PacketBudget {
     }
 
     /// Returns the packets per window that remain for paced batches.
-    fn compute_paced_limit(&self, is_bulk: bool) -> usize {
-        let max_count = if is_bulk {
-            MAX_BULK_PACKET_COUNT
-        } else {
-            MAX_PACKET_COUNT
-        };
-        (max_count.saturating_sub(self.unpaced_costs.sum_window())).max(MIN_PACED_PACKET_COUNT)
+    fn compute_paced_limit(&self) -> usize {
+        (MAX_PACKET_COUNT.saturating_sub(self.unpaced_costs.sum_window()))
+            .max(MIN_PACED_PACKET_COUNT)
     }
 
     /// The chunks of the largest batch that fits in the window, with its acknowledgements.
-    pub fn count_free_chunks(&self, is_bulk: bool) -> usize {
+    pub fn count_free_chunks(&self) -> usize {
         let packet_count =
-            (self.compute_paced_limit(is_bulk)).saturating_sub(self.paced_costs.sum_window());
+            (self.compute_paced_limit()).saturating_sub(self.paced_costs.sum_window());
         packet_count * WINDOW_SIZE / (WINDOW_SIZE + 1)
     }
 
@@ -86,8 +80,8 @@ impl PacketBudget {
 
     /// Returns an upper bound on the time until the next paced batch. A full one would gain nothing
     /// by waiting for more records, so it may use up the window at once.
-    pub fn compute_pacing_delay(&self, may_burst: bool, is_bulk: bool) -> Duration {
-        let limit = self.compute_paced_limit(is_bulk);
+    pub fn compute_pacing_delay(&self, may_burst: bool) -> Duration {
+        let limit = self.compute_paced_limit();
         match self.paced_costs.0.back() {
             _ if self.paced_costs.sum_window() + MIN_PACED_PACKET_COUNT > limit => BUDGET_WINDOW,
             Some((time, packet_count)) if !may_burst => (BUDGET_WINDOW

@@ -1,7 +1,8 @@
-//! Spreads advertisements and frequent publications through a large mesh within a packet budget.
+//! Spreads advertisements through a large mesh within a packet budget.
 //!
-//! The box where a record originates withholds it from its links, and submits it to the batcher.
+//! The box where one originates withholds it from its links, and submits it to the batcher.
 //! That box broadcasts batches over a spanning tree, so that each box receives a record once.
+//! A published or named template never waits: its origin sends it over the tree at once.
 //! A record that arrives in any other way is pushed over all links, so the tree is only an
 //! optimization. See journal/record-broadcast.md.
 
@@ -11,7 +12,6 @@ mod budget;
 mod construction;
 mod dictionary;
 mod fallback;
-mod lookup;
 mod relay;
 mod server;
 pub mod state;

@@ -16,14 +16,13 @@ use tokio::time::{Instant, sleep, timeout};
 use super::batch::{Batch, CHUNK_BYTES, CompressedBatch, WINDOW_SIZE};
 use super::fallback::{FALLBACK_DELAY, compute_transit_time};
 use super::tree::RelayedBatch;
-use super::withheld::is_new_template;
 use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
 use crate::transport::Service;
 
 /// An unacknowledged batch is sent again after this time, unless a later one announced its records.
 pub const REPETITION_DELAY: Duration = Duration::from_secs(120);
-/// Per box. Paced batches of templates follow each other closely, and share their pushes.
+/// Per box.
 const FALLBACK_PACKET_COUNT: usize = 4;
 /// How long a batch waits for the download of the earlier records that it announces.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,9 +41,12 @@ impl Mesh {
         let tree = (broadcast.tree.as_mut()).filter(|tree| tree.edges.contains_key(&peer))?;
         let (epoch, batch_id, sender_status) = (tree.epoch, chunk.batch_id, chunk.sender_status);
         if let Some(compressed) = broadcast.reassembler.add_chunk(chunk, dictionary_id)
-            && (broadcast.limiters.relay).try_spend((), compressed.count_chunks() as f64)
-            && let Some(batch) = Batch::decompress(&compressed.bytes, &dictionary)
+            && !broadcast.limiters.relay.is_exhausted(&())
         {
+            let Some(batch) = Batch::decompress(&compressed.bytes, &dictionary) else {
+                (broadcast.limiters.relay).spend((), compressed.count_chunks() as f64);
+                return None;
+            };
             let (mesh, has_lost_edges) = (self.clone(), tree.update_edge(peer, sender_status));
             self.inner.platform.spawn(async move {
                 let source = batch.source;
@@ -97,12 +99,14 @@ impl Mesh {
             .collect();
         let ids: Vec<_> = records.iter().map(|record| record.id).collect();
         let mut state = self.lock_state();
-        let publications = records.iter().filter(|record| is_new_template(record));
-        // A repeated publication must not prolong the withholding of others.
-        if (publications.clone()).any(|record| {
-            state.needs_record(&record.id) || state.broadcast.awaits_batch(&record.id)
-        }) {
-            state.broadcast.withheld_records.reset_stall_timeouts();
+        let is_new_publication = |record: &Arc<Record>| {
+            let key = record.header.key;
+            key.topic.is_operator_topic()
+                && (state.records.get_by_key(&key)).is_none_or(|old| record.is_newer_than(old))
+        };
+        // Only the operator can cause a batch with a new publication.
+        if !records.iter().any(is_new_publication) && sender != state.local_id {
+            (state.broadcast.limiters.relay).spend((), chunk_count as f64);
         }
         state.broadcast.withheld_records.begin_relay(&ids);
         state.receive_records(sender, &batch.records);
@@ -116,13 +120,12 @@ impl Mesh {
         if batch.is_paced {
             broadcast.batcher = Some(batch.source);
             broadcast.batcher_failure_time = None;
-            broadcast.defers_publications = publications.count() == records.len();
-            if chunk_count > WINDOW_SIZE && ids.len() > 1 {
-                broadcast.bulk_batch_time = Some(Instant::now());
-            }
+            let paced_ids = (records.iter())
+                .filter(|record| !record.header.key.requires_confirmation())
+                .map(|record| record.id);
             broadcast.transit = Some((
                 Instant::now() + compute_transit_time(chunk_count),
-                ids.clone(),
+                paced_ids.collect(),
             ));
             broadcast.budget.charge_paced(packet_count);
         } else {

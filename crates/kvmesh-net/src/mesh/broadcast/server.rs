@@ -1,7 +1,8 @@
 //! Answers the requests of the broadcast.
 
-use kvmesh_control::protocol::{BroadcastRequest, encode_message};
+use kvmesh_control::protocol::{Announcement, BroadcastRequest, encode_message};
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::Topic;
 
 use crate::mesh::handle::Mesh;
 
@@ -24,8 +25,12 @@ impl Mesh {
             BroadcastRequest::DictionaryChunk(dictionary_id, chunk) => {
                 return encode_message(&self.receive_chunk(peer, chunk, Some(dictionary_id)));
             }
+            // Only boxes of 0.6.0 ask.
             BroadcastRequest::FindTemplate { slot } => {
-                return encode_message(&self.lock_state().announce_template(&peer, slot));
+                let state = self.lock_state();
+                let record = (state.records.get_operator_record(Topic::Template, slot))
+                    .filter(|_| state.may_serve_records(&peer));
+                return encode_message(&record.map(|record| Announcement::from(&**record)));
             }
             BroadcastRequest::ReportBrokenTree(epoch) => {
                 self.lock_state().broadcast.record_broken_tree(epoch);
@@ -35,24 +40,8 @@ impl Mesh {
                 announcement,
                 is_in_flight,
             } => {
-                {
-                    let state = &mut *self.lock_state();
-                    (state.broadcast).withhold_replica(
-                        announcement.id,
-                        is_in_flight,
-                        &state.records,
-                    );
-                    // No batch brings the record soon, and a distant background download can take a minute.
-                    if !is_in_flight
-                        && state.link_table.is_distant(&peer)
-                        && state.needs_record(&announcement.id)
-                        && !state.pull_queue.contains(&announcement.id)
-                    {
-                        let mesh = self.clone();
-                        (self.inner.platform).spawn(async move {
-                            _ = mesh.download_urgently(peer, announcement).await
-                        });
-                    }
+                if is_in_flight && self.lock_state().needs_record(&announcement.id) {
+                    (self.lock_state().broadcast).withhold_replica(announcement.id);
                 }
                 return encode_message(&self.confirm_record(peer, announcement));
             }

@@ -7,16 +7,14 @@ use std::time::Duration;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::{BroadcastRequest, Epoch, MAX_CHUNK_BYTES};
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{Record, RecordId, RecordSet, Topic, Urgency};
+use kvmesh_records::{Record, RecordId, RecordSet, Urgency};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::batch::{CHUNK_BYTES, Reassembler};
-use super::budget::{BUDGET_WINDOW, PacketBudget, compute_paced_duration};
+use super::budget::{PacketBudget, compute_paced_duration};
 use super::tree::{BATCH_LIFETIME, Tree, TreeLimiters};
-use super::withheld::{
-    Deadlines, PUBLICATION_STALL_TIMEOUT, WithheldRecords, is_batchable, is_new_template,
-};
+use super::withheld::{Deadlines, WithheldRecords, is_batchable};
 
 /// While boxes keep failing, tree constructions take at most half of the budget.
 const MIN_TREE_AGE: Duration = Duration::from_secs(90);
@@ -26,11 +24,6 @@ const MAX_TREE_AGE: Duration = Duration::from_secs(6 * 3600);
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 /// The same for a record whose batch is in flight.
 const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Above the interval of the batches of a bulk publication.
-const BULK_BATCH_TIMEOUT: Duration = Duration::from_secs(180);
-/// New templates per window that bypass the pacing.
-pub const MAX_URGENT_PUBLICATION_COUNT: usize = 2;
-const PUBLICATION_PRIORITY: u16 = 1;
 /// Per box: the announcements of a flooded record, and their acknowledgements.
 const FLOOD_PACKET_COUNT: usize = 6;
 
@@ -43,14 +36,6 @@ pub struct BroadcastState {
     pub(super) reassembler: Reassembler,
     /// The records of the latest batches with their arrival times, newest first.
     pub(super) recent_records: VecDeque<(RecordId, Instant)>,
-    /// When this box accepted the latest new templates, newest first.
-    pub(super) publication_times: VecDeque<Instant>,
-    /// Whether the latest paced batch had only new templates.
-    pub(super) defers_publications: bool,
-    /// When a paced batch with several records and windows of chunks last arrived.
-    pub(super) bulk_batch_time: Option<Instant>,
-    /// When a paced batch with new templates last arrived.
-    pub(super) series_batch_time: Option<Instant>,
     /// When the latest paced batch will have reached all boxes, and its records.
     pub(super) transit: Option<(Instant, Vec<RecordId>)>,
     /// When this box last was the source of a batch.
@@ -101,7 +86,7 @@ impl BroadcastState {
 
     /// Whether a sync must not offer the record `id`, because it would overtake its batch.
     pub(in crate::mesh) fn is_withheld(&self, id: &RecordId) -> bool {
-        self.awaits_batch(id)
+        (self.withheld_records.entries.get(id)).is_some_and(|entry| !entry.is_listed)
             || (self.transit.as_ref())
                 .is_some_and(|(end_time, ids)| Instant::now() < *end_time && ids.contains(id))
     }
@@ -115,11 +100,10 @@ impl BroadcastState {
         &self,
         record: &Record,
     ) -> Option<BroadcastRequest> {
-        let entry = self.withheld_records.entries.get(&record.id);
-        (entry.is_some() || self.is_in_flight(&record.id)).then(|| {
+        (self.awaits_batch(&record.id) || self.is_in_flight(&record.id)).then(|| {
             BroadcastRequest::ConfirmWithheld {
                 announcement: record.into(),
-                is_in_flight: entry.is_none_or(|entry| entry.is_direct),
+                is_in_flight: true,
             }
         })
     }
@@ -129,61 +113,40 @@ impl BroadcastState {
         if !is_batchable(record) || records.get_by_id(&record.id).is_some() {
             return;
         }
-        let is_publication_burst = (self.publication_times.get(MAX_URGENT_PUBLICATION_COUNT - 1))
-            .is_some_and(|time| time.elapsed() < BUDGET_WINDOW);
-        let queued_urgency = match (record.header.key.topic, record.header.urgency) {
-            // An edit never waits for the budget: boxes answer with the earlier text until they have it.
-            (Topic::Template, _) => {
-                (is_new_template(record) && is_publication_burst).then_some(Urgency::Normal)
-            }
-            (_, Urgency::Immediate) if self.budget.allows_urgent_batch() => None,
-            (_, urgency) => Some(urgency),
-        };
-        match queued_urgency {
-            Some(urgency) => self.schedule_submission(record.id, urgency, Duration::ZERO, records),
-            // A flood is faster than the construction of a tree.
-            None if self.needs_tree() => {}
-            None => {
-                if let Some(entry) =
-                    (self.withheld_records).get_or_insert_entry(record.id, Urgency::Immediate)
-                {
-                    entry.is_direct = true;
-                }
-            }
-        }
-    }
-
-    /// Withholds a publication that this box confirms, and spreads it later in case its origin fails.
-    pub(super) fn withhold_replica(
-        &mut self,
-        id: RecordId,
-        is_in_flight: bool,
-        records: &RecordSet,
-    ) {
-        if records.get_by_id(&id).is_some() {
-            return;
-        }
-        self.schedule_submission(
-            id,
-            Urgency::Normal,
-            Backoff::SUBMISSION.min_interval,
-            records,
+        let (requires_confirmation, urgency) = (
+            record.header.key.requires_confirmation(),
+            record.header.urgency,
         );
-        if let Some(entry) = self.withheld_records.entries.get_mut(&id)
-            && let Some(deadlines) = &mut entry.deadlines
-            && is_in_flight
+        let is_direct = requires_confirmation
+            || (urgency == Urgency::Immediate && self.budget.allows_urgent_batch());
+        if !is_direct {
+            self.schedule_submission(record.id, urgency, records);
+        } else if self.needs_tree() {
+            // A flood is faster than the construction of a tree, which only a series repays.
+            if requires_confirmation && !self.budget.allows_lazy_records() {
+                self.needs_repair_batch = true;
+                self.batcher_wakeup.notify_one();
+            }
+        } else if let Some(entry) =
+            (self.withheld_records).get_or_insert_entry(record.id, Urgency::Immediate)
         {
-            deadlines.release_time = Instant::now() + IN_FLIGHT_TIMEOUT;
+            entry.is_direct = true;
         }
     }
 
-    fn schedule_submission(
-        &mut self,
-        id: RecordId,
-        urgency: Urgency,
-        delay: Duration,
-        records: &RecordSet,
-    ) {
+    /// Delays the pushes of a record that this box confirms, so that they do not overtake its batch.
+    pub(super) fn withhold_replica(&mut self, id: RecordId) {
+        if let Some(entry) = (self.withheld_records).get_or_insert_entry(id, Urgency::Immediate) {
+            let release_time = Instant::now() + IN_FLIGHT_TIMEOUT;
+            entry.deadlines.get_or_insert(Deadlines {
+                // The release comes first.
+                submission_time: release_time + Backoff::SUBMISSION.min_interval,
+                release_time,
+            });
+        }
+    }
+
+    fn schedule_submission(&mut self, id: RecordId, urgency: Urgency, records: &RecordSet) {
         let withheld_records = &mut self.withheld_records;
         let backlog_bytes: usize = (withheld_records.entries.iter())
             .filter(|(_, entry)| entry.deadlines.is_some())
@@ -193,10 +156,8 @@ impl BroadcastState {
         let backlog_duration = 2 * compute_paced_duration(backlog_bytes / CHUNK_BYTES);
         if let Some(entry) = withheld_records.get_or_insert_entry(id, urgency) {
             entry.deadlines.get_or_insert(Deadlines {
-                submission_time: Instant::now() + delay,
+                submission_time: Instant::now(),
                 release_time: Instant::now() + WITHHOLDING_TIMEOUT + backlog_duration,
-                stall_time: None,
-                is_submitted: false,
             });
         }
     }
@@ -207,7 +168,6 @@ impl BroadcastState {
         &mut self,
         record: &Record,
         removed_records: &[Arc<Record>],
-        records: &RecordSet,
     ) -> Option<Urgency> {
         if !is_batchable(record) {
             // No peer can make this box withhold a revocation.
@@ -218,18 +178,15 @@ impl BroadcastState {
             entries,
             relayed_ids,
         } = &mut self.withheld_records;
-        let is_batched = entries.contains_key(&record.id) || relayed_ids.contains(&record.id);
-        let mut urgency = record.header.urgency;
-        if is_new_template(record) {
-            // It has probably overtaken its batch. The fallback pushes of later batches take it along.
-            if (self.bulk_batch_time).is_some_and(|time| time.elapsed() < BULK_BATCH_TIMEOUT) {
-                urgency = Urgency::Lazy;
-            }
-            self.publication_times.push_front(Instant::now());
-            self.publication_times
-                .truncate(MAX_URGENT_PUBLICATION_COUNT);
+        let requires_confirmation = record.header.key.requires_confirmation();
+        // Boxes of 0.5.0 and 0.6.0 submit templates, which must not wait here.
+        if requires_confirmation
+            && (entries.get(&record.id)).is_some_and(|entry| entry.submitter.is_some())
+        {
+            entries.remove(&record.id);
         }
-
+        let is_batched = entries.contains_key(&record.id) || relayed_ids.contains(&record.id);
+        let urgency = record.header.urgency;
         if urgency == Urgency::Immediate && !is_batched {
             let chunk_count = record.encoded.len().div_ceil(MAX_CHUNK_BYTES);
             self.budget
@@ -244,23 +201,9 @@ impl BroadcastState {
             if let Some((start_time, urgency)) = replaced_entry {
                 (entry.start_time, entry.urgency) = (start_time, urgency.min(entry.urgency));
             }
-            if record.header.key.topic == Topic::Template {
-                entry.priority = PUBLICATION_PRIORITY;
-                if let Some(deadlines) = &mut entry.deadlines {
-                    deadlines.stall_time = Some(Instant::now() + PUBLICATION_STALL_TIMEOUT);
-                }
-            }
+            entry.is_listed = requires_confirmation;
             self.batcher_wakeup.notify_one();
             self.submission_wakeup.notify_one();
-        }
-        // An edit is not paced, and a box that has it needs the earlier revision for a rollback.
-        for superseded in records.superseded().get_by_key(&record.header.key) {
-            if let Some(entry) = entries.get_mut(&superseded.id)
-                && let Some(deadlines) = &mut entry.deadlines
-            {
-                deadlines.release_time = Instant::now();
-                self.submission_wakeup.notify_one();
-            }
         }
         (!is_batched).then_some(urgency)
     }

@@ -10,7 +10,6 @@ use kvmesh_records::{MemberTopic, RecordKey, Topic, Urgency};
 use tokio::time::{Instant, timeout_at};
 
 use super::batch::CHUNK_BYTES;
-use super::lookup::LOOKUP_TIMEOUT;
 use super::withheld::{Deadlines, is_batchable};
 use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
@@ -24,11 +23,8 @@ const BATCHER_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 impl State {
     /// Removes the entries of records that were replaced, refused or not delivered.
     pub(super) fn prune_withheld_records(&mut self) {
-        (self.broadcast.withheld_records.entries).retain(|id, entry| {
-            self.records.get_by_id(id).is_some() || self.pull_queue.contains(id)
-                // A lookup downloads outside the queue.
-                || (entry.deadlines.is_some() && entry.start_time.elapsed() < LOOKUP_TIMEOUT)
-        });
+        (self.broadcast.withheld_records.entries)
+            .retain(|id, _| self.records.get_by_id(id).is_some() || self.pull_queue.contains(id));
     }
 
     /// Pushes the records whose deadlines satisfy `is_released` over all links.
@@ -92,7 +88,7 @@ impl State {
     fn get_next_submission_deadline(&self) -> Option<Instant> {
         (self.broadcast.withheld_records.entries.values())
             .filter_map(|entry| entry.deadlines.as_ref())
-            .map(|deadlines| deadlines.submission_time.min(deadlines.get_release_time()))
+            .map(|deadlines| deadlines.submission_time.min(deadlines.release_time))
             .min()
     }
 
@@ -107,8 +103,7 @@ impl State {
 
 impl Mesh {
     /// Call after publishing this box's advertisement `slot`. While the packet budget of a large mesh
-    /// is exhausted, those with the highest `priority` are broadcast first. The default is 0, and a
-    /// publication has 1.
+    /// is exhausted, those with the highest `priority` are broadcast first. The default is 0.
     pub fn set_advertisement_priority(&self, slot: u16, priority: u16) {
         let key = RecordKey {
             topic: Topic::Member(MemberTopic::TemplateAdvertisement),
@@ -141,7 +136,7 @@ impl Mesh {
             let (submission, deadline) = {
                 let mut state = self.lock_state();
                 state.prune_withheld_records();
-                state.release_records(|deadlines| deadlines.get_release_time() <= Instant::now());
+                state.release_records(|deadlines| deadlines.release_time <= Instant::now());
                 (
                     state.take_submission(),
                     state.get_next_submission_deadline(),
@@ -165,14 +160,7 @@ impl Mesh {
                     .await)
                     .is_some()
             {
-                let broadcast = &mut self.lock_state().broadcast;
-                broadcast.batcher = Some(candidate);
-                for (announcement, ..) in &submission.announcements {
-                    let entry = broadcast.withheld_records.entries.get_mut(&announcement.id);
-                    if let Some(deadlines) = entry.and_then(|entry| entry.deadlines.as_mut()) {
-                        deadlines.is_submitted = true;
-                    }
-                }
+                self.lock_state().broadcast.batcher = Some(candidate);
                 return;
             }
         }
@@ -186,8 +174,9 @@ impl Mesh {
         let mut announcements = Vec::new();
         for &(announcement, urgency, priority) in &submission.announcements {
             if !state.broadcast.is_in_flight(&announcement.id)
-                && (state.records.get_by_id(&announcement.id))
-                    .is_none_or(|record| is_batchable(record))
+                && (state.records.get_by_id(&announcement.id)).is_none_or(|record| {
+                    is_batchable(record) && !record.header.key.requires_confirmation()
+                })
                 && let Some(entry) =
                     (state.broadcast.withheld_records).get_or_insert_entry(announcement.id, urgency)
             {

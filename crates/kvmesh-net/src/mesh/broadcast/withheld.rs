@@ -2,7 +2,6 @@
 //! No I/O happens here.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MemberTopic, Record, RecordId, Topic, Urgency};
@@ -10,14 +9,13 @@ use tokio::time::Instant;
 
 /// Bounds the entries that peers can cause.
 const MAX_ENTRY_COUNT: usize = 8192;
-/// Withheld publications are pushed over all links once no batch has carried a new one for this
-/// long. A working batcher needs at most `BUDGET_WINDOW`, its own delays and a tree construction.
-pub const PUBLICATION_STALL_TIMEOUT: Duration = Duration::from_secs(480);
 
 pub struct Entry {
     pub start_time: Instant,
     /// Whether this box broadcasts the record at once, without the batcher.
     pub is_direct: bool,
+    /// Whether syncs list the record nevertheless, because it requires a confirmation.
+    pub is_listed: bool,
     /// `Lazy` waits for a batch that other records cause.
     pub urgency: Urgency,
     /// Orders records of equal urgency, highest first.
@@ -32,16 +30,6 @@ pub struct Deadlines {
     pub submission_time: Instant,
     /// When the record is pushed over all links after all.
     pub release_time: Instant,
-    /// The same for a publication, unless a batch carries another one before.
-    pub stall_time: Option<Instant>,
-    /// Whether a batcher has acknowledged a submission.
-    pub is_submitted: bool,
-}
-
-impl Deadlines {
-    pub fn get_release_time(&self) -> Instant {
-        (self.stall_time).map_or(self.release_time, |time| time.min(self.release_time))
-    }
 }
 
 #[derive(Default)]
@@ -65,18 +53,11 @@ impl WithheldRecords {
                 urgency,
                 priority: 0,
                 is_direct: false,
+                is_listed: false,
                 deadlines: None,
                 submitter: None,
             })
         })
-    }
-
-    pub(super) fn reset_stall_timeouts(&mut self) {
-        let stall_times = (self.entries.values_mut())
-            .filter_map(|entry| entry.deadlines.as_mut()?.stall_time.as_mut());
-        for stall_time in stall_times {
-            *stall_time = Instant::now() + PUBLICATION_STALL_TIMEOUT;
-        }
     }
 
     pub(super) fn begin_relay(&mut self, ids: &[RecordId]) {
@@ -96,8 +77,4 @@ pub fn is_batchable(record: &Record) -> bool {
         record.header.key.topic,
         Topic::Template | Topic::Member(MemberTopic::TemplateAdvertisement)
     )
-}
-
-pub fn is_new_template(record: &Record) -> bool {
-    record.header.key.topic == Topic::Template && record.header.version == 1
 }
