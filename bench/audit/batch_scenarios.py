@@ -6,14 +6,12 @@ from functools import partial
 
 from audit.load import create_text
 from audit.operator import SPREAD_LIMIT_S, TEMPLATE_NAME
-from audit.record import RECORD_SPREAD_LIMIT_S
 from audit.scenario import Scenario, create_messages
 from audit.stand_in import run_stand_in
 
 # Still 200 after a revocation.
 BATCHING_NODE_COUNT = 204
 PUBLICATION_COUNT = 30
-# A stalled batch is replaced by pushes after 480 s.
 BULK_SPREAD_LIMIT_S = 600.0
 
 
@@ -95,7 +93,7 @@ def run_difference_scenario(scenario: Scenario) -> None:
 
 
 def run_bulk_publication_scenario(scenario: Scenario) -> None:
-    """Templates are published faster than batches carry them, and requested by name while they are queued.
+    """Templates are published in bursts, and requested by name as soon as the last is confirmed.
 
     Meanwhile one is edited, a node is revoked, the batcher is killed, and the publishing node loses its records.
     The injected violation is a node in a partition.
@@ -113,10 +111,9 @@ def run_bulk_publication_scenario(scenario: Scenario) -> None:
         operator.members = members
 
     def queue_templates() -> list[str]:
-        """Return the last names of a burst of publications, once each node should know of the burst."""
+        """Return the last names of a burst of publications."""
         for _ in range(PUBLICATION_COUNT):
             publish_text(f"rules{len(versions)}")
-        time.sleep(RECORD_SPREAD_LIMIT_S)
         return list(versions)[-PUBLICATION_COUNT // 2 :]
 
     def request_templates(promise: str, indices: list[int], candidate_names: list[str]) -> None:
@@ -129,8 +126,6 @@ def run_bulk_publication_scenario(scenario: Scenario) -> None:
             list(pool.map(partial(request_template, scenario, promise), indices, names))
 
     names = queue_templates()
-    if not list_outdated_nodes(scenario, versions):
-        raise RuntimeError("no template was queued")
     request_templates("queued_template", rng.sample(ordered_nodes, 60), names)
     publish_text(names[-1])
     list_nodes_without_edit = partial(list_outdated_nodes, scenario, {names[-1]: versions[names[-1]]})
