@@ -1,10 +1,11 @@
 //! A box's part in an operator change: it shows the current records, and confirms new ones.
 
+mod quorum;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::Request;
 use kvmesh_core::identity::NodeId;
@@ -12,23 +13,43 @@ use kvmesh_records::{
     ChangeTarget, InsertError, MeshError, REPLICA_COUNT, Record, RecordError, Topic, ViewScope,
     encode_view,
 };
-use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
 
-const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long one peer may take to download and save a change before another is asked.
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const CONCURRENT_PEER_COUNT: usize = 4;
 
 impl Mesh {
-    /// Resolves once this box has the records of two peers, or of all in a smaller mesh.
+    /// Resolves once this box has the records of a quorum, and so every change that was confirmed
+    /// in its partition.
     pub async fn catch_up(&self) -> Result<(), MeshError> {
-        self.reach_quorum(|peer| self.sync_with_peer(peer, RetryPolicy::NORMAL))
-            .await
+        self.catch_up_without(None).await
+    }
+
+    /// Like [`Self::catch_up`], with the quorum that remains once `excluded_id` is revoked.
+    pub async fn catch_up_without(&self, excluded_id: Option<NodeId>) -> Result<(), MeshError> {
+        let policy = RetryPolicy::NORMAL.with_urgency(true);
+        (self.reach_quorum(excluded_id, |peer| self.sync_with_peer(peer, policy))).await
+    }
+
+    /// Fails unless a quorum retains superseded revisions. Call before an edit: even an unconfirmed
+    /// one makes the boxes before 0.5.0 discard the revision that it replaces.
+    pub async fn check_revision_quorum(&self) -> Result<(), MeshError> {
+        if (self.get_members().iter()).all(|member| self.may_retain_revisions(&member.id)) {
+            return Ok(());
+        }
+        self.reach_quorum(None, |peer| async move {
+            (self.ping_peer(peer).await && self.may_retain_revisions(&peer)).then_some(())
+        })
+        .await
+    }
+
+    /// Only a session shows the release of `peer`.
+    fn may_retain_revisions(&self, peer: &NodeId) -> bool {
+        self.transport().is_legacy_peer(peer) != Some(true)
     }
 
     /// Resolves once this box serves some peers after its start, or sends its summary regardless.
@@ -84,23 +105,37 @@ impl Mesh {
                 Err(error) => return Err(error.into()),
             }
         }
-        self.check_current(&records)?;
+        let records = &records;
+        let is_edit = (records.iter())
+            .any(|record| record.header.key.topic == Topic::Template && record.header.version > 1);
+        self.confirm_records(records, |peer| async move {
+            self.wait_until_saved(peer, records).await?;
+            (!is_edit || self.may_retain_revisions(&peer)).then_some(())
+        })
+        .await
+    }
+
+    /// Saves the inserted `records`, and waits until `save_on_peer` has succeeded on a quorum.
+    pub(super) async fn confirm_records<F: Future<Output = Option<()>>>(
+        &self,
+        records: &[Arc<Record>],
+        save_on_peer: impl Fn(NodeId) -> F,
+    ) -> Result<(), MeshError> {
+        self.check_current(records)?;
         self.save_records().await?;
-        if self.get_quorum_size() < REPLICA_COUNT {
+        if self.list_quorum_members(None).1 < REPLICA_COUNT {
             // An old disk can understate the size of the mesh.
             self.catch_up().await?;
         }
         let wait_until_superseded = async {
-            while self.check_current(&records).is_ok() {
+            while self.check_current(records).is_ok() {
                 sleep(POLL_INTERVAL).await;
             }
         };
         tokio::select! {
             biased;
             () = wait_until_superseded => Err(MeshError::Superseded),
-            result = self.reach_quorum(|peer| self.wait_until_saved(peer, &records)) => {
-                self.check_current(&records).and(result)
-            }
+            result = self.reach_quorum(None, save_on_peer) => self.check_current(records).and(result),
         }
     }
 
@@ -152,72 +187,6 @@ impl Mesh {
             }
         }
         Some(())
-    }
-
-    /// Runs `operation` on peers until it has succeeded on enough of them, this box counted as one.
-    async fn reach_quorum<F>(&self, operation: impl Fn(NodeId) -> F) -> Result<(), MeshError>
-    where
-        F: Future<Output = Option<()>>,
-    {
-        let mut reached_peers = Vec::new();
-        let run_rounds = async {
-            // The member list can grow meanwhile, on a box that is joining.
-            while reached_peers.len() + 1 < self.get_quorum_size() {
-                let mut calls = Vec::new();
-                for peer in self
-                    .rank_peers()
-                    .into_iter()
-                    .filter(|peer| !reached_peers.contains(peer))
-                {
-                    let operation = &operation;
-                    calls.push(async move { operation(peer).await.map(|()| peer) });
-                }
-                let mut results = stream::iter(calls).buffer_unordered(CONCURRENT_PEER_COUNT);
-                while let Some(result) = results.next().await {
-                    reached_peers.extend(result);
-                    if reached_peers.len() + 1 >= self.get_quorum_size() {
-                        return;
-                    }
-                }
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        let result = timeout(OPERATION_TIMEOUT, run_rounds).await;
-        result.map_err(|_| MeshError::NoQuorum {
-            reached_count: reached_peers.len() + 1,
-            required_count: self.get_quorum_size(),
-        })
-    }
-
-    fn get_quorum_size(&self) -> usize {
-        let state = self.lock_state();
-        let has_yet_to_join = state.reconciler.gate.has_yet_to_join(&state.records);
-        state
-            .records
-            .members()
-            .len()
-            .clamp(1 + usize::from(has_yet_to_join), REPLICA_COUNT)
-    }
-
-    /// Returns the other members: working links first, the rest in random order.
-    fn rank_peers(&self) -> Vec<NodeId> {
-        let state = &mut *self.lock_state();
-        let mut peers: Vec<_> = state
-            .records
-            .members()
-            .keys()
-            .copied()
-            .filter(|id| *id != state.local_id)
-            .collect();
-        peers.shuffle(&mut state.rng);
-        peers.sort_by_key(|peer| {
-            !state
-                .link_table
-                .links
-                .get(peer)
-                .is_some_and(|link| link.is_up())
-        });
-        peers
     }
 }
 

@@ -1,1 +1,47 @@
 //! A confirmed record is kept, and later commands see it.
+
+use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+use tokio::time::Instant;
+
+use crate::cluster::{Cluster, sleep_seconds};
+use crate::scale::set_nearest_peers;
+
+#[test]
+fn catch_up_sees_an_edit_that_was_just_confirmed_far_away() {
+    const BOX_COUNT: usize = 150;
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::building(BOX_COUNT), BOX_COUNT).await;
+        set_nearest_peers(&cluster);
+        cluster.network.apply_fault(&LinkFault::Degrade {
+            nodes: (0..BOX_COUNT).collect(),
+            mbps: 2.0,
+            loss: 0.0,
+            corruption: 0.0,
+        });
+        for version in 1..=5 {
+            sleep_seconds(300).await;
+            let text = version.to_string().repeat(20_000);
+            cluster.publish_template(0, &text).await.unwrap();
+            let reader = &cluster.meshes[BOX_COUNT - version];
+            reader.catch_up().await.unwrap();
+            assert_eq!(reader.get_template_version("house"), version as u64);
+        }
+    });
+}
+
+#[test]
+fn change_finds_the_few_running_boxes_of_a_large_mesh() {
+    const BOX_COUNT: usize = 202;
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(BOX_COUNT), BOX_COUNT).await;
+        sleep_seconds(60).await;
+        for running_count in [10, 3] {
+            for index in running_count..BOX_COUNT {
+                cluster.network.kill_node(index);
+            }
+            let (text, start_time) = (running_count.to_string(), Instant::now());
+            cluster.publish_template(0, &text).await.unwrap();
+            println!("{running_count} running boxes: {:?}", start_time.elapsed());
+        }
+    });
+}

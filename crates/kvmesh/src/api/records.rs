@@ -15,8 +15,8 @@ use super::json_limits::check_count;
 use super::{ApiError, Server};
 use crate::model::check_context;
 use crate::operator::messages::{
-    CHANGE_PATH, ChangeRequest, PREVIEW_PATH, Preview, PreviewRequest, VIEW_PATH, ViewRequest,
-    ViewResponse,
+    CHANGE_PATH, ChangeRequest, PREVIEW_PATH, Preview, PreviewRequest, UNCHANGED_PREFIX, VIEW_PATH,
+    ViewRequest, ViewResponse,
 };
 
 pub fn create_router() -> Router<Arc<Server>> {
@@ -53,7 +53,7 @@ async fn export_view(
 ) -> Result<Json<ViewResponse>, ApiError> {
     let mesh = get_mesh(&server)?;
     if request.requires_catch_up {
-        mesh.catch_up().await.map_err(convert_error)?;
+        (mesh.catch_up_without(request.excluded_id).await).map_err(convert_error)?;
     }
     Ok(Json(ViewResponse {
         operator: mesh.operator_key(),
@@ -69,6 +69,14 @@ async fn submit_change(
     let records = hex::decode(request.records_hex)
         .map_err(|error| ApiError::bad_request(format!("records_hex: {error}")))?;
     let mesh = get_mesh(&server)?;
+    if request.base.as_ref().is_some_and(|base| base.version > 0) {
+        mesh.check_revision_quorum().await.map_err(|error| {
+            let message = format!(
+                "{UNCHANGED_PREFIX}: {error}. Boxes before 0.5.0 do not count, because they discard earlier texts; upgrade them"
+            );
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
+        })?;
+    }
     // No await separates this check from the insertion, so only one of two concurrent edits passes.
     if let Some(base) = request.base {
         base.check_current(mesh.get_template_version(&base.name))

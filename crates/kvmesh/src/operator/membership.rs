@@ -125,6 +125,17 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         id != view.box_id,
         "a box cannot spread its own revocation; pass the --url of another box"
     );
+    // An outdated member list can give the label to another box.
+    if member
+        .as_ref()
+        .is_some_and(|member| member.label == *target)
+    {
+        let current_id = find_member(&session.fetch_members_without(id)?, target)?.id;
+        ensure!(
+            current_id == id,
+            "nothing was changed: the label {target:?} has moved to the box {current_id:?}; check `kvmesh members`, and repeat this command"
+        );
+    }
     let label = member.as_ref().map(|member| &member.label);
     let description = label.map_or(format!("the box {id:?}"), |label| {
         format!("the box {id:?} of {label:?}")

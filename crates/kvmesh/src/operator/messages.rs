@@ -13,8 +13,11 @@ pub const UNCHANGED_PREFIX: &str = "nothing was changed";
 #[derive(Serialize, Deserialize)]
 pub struct ViewRequest {
     pub scope: ViewScope,
-    /// Whether the box must first compare its records with those of two peers.
+    /// Whether the box must first compare its records with those of a quorum.
     pub requires_catch_up: bool,
+    /// A member that is about to be revoked, and that the quorum does not need.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub excluded_id: Option<PublicKey>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The HTTP requests that fetch a box's records and submit signed changes to it.
 
 use anyhow::Context;
+use kvmesh_core::identity::PublicKey;
 use kvmesh_net::mesh::{MeshView, SignedChange, ViewScope};
 
 use super::messages::{
@@ -25,6 +26,7 @@ pub fn fetch_records(
         let request = ViewRequest {
             scope,
             requires_catch_up: std::mem::take(&mut requires_catch_up),
+            excluded_id: None,
         };
         let response: ViewResponse = client.exchange_json(VIEW_PATH, &request)?;
         views.push(hex::decode(&response.view_hex)?);
@@ -33,6 +35,20 @@ pub fn fetch_records(
     let response = last_response.context("no scope was requested")?;
     let view = MeshView::decode(response.operator, &MeshView::concatenate(views))?;
     Ok((view, response.retains_revisions))
+}
+
+/// Returns the member list after a catch-up that does not need the box `excluded_id`.
+pub fn fetch_members_without(client: &Client, excluded_id: PublicKey) -> anyhow::Result<MeshView> {
+    let request = ViewRequest {
+        scope: ViewScope::Members,
+        requires_catch_up: true,
+        excluded_id: Some(excluded_id),
+    };
+    let response: ViewResponse = client.exchange_json(VIEW_PATH, &request)?;
+    Ok(MeshView::decode(
+        response.operator,
+        &hex::decode(response.view_hex)?,
+    )?)
 }
 
 pub fn submit_change(

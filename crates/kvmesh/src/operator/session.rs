@@ -12,7 +12,7 @@ use kvmesh_net::mesh::{
 use super::journal::{Journal, warn_if_unsaved};
 use super::messages::TemplateVersion;
 use super::quorum::wait_for_quorum;
-use super::requests::{fetch_records, fetch_view, submit_change};
+use super::requests::{fetch_members_without, fetch_records, fetch_view, submit_change};
 use super::template_view::TemplateView;
 use crate::client::Client;
 use crate::terminal::Confirmation;
@@ -110,6 +110,13 @@ impl OperatorSession {
     pub fn fetch_members(&self) -> anyhow::Result<MeshView> {
         wait_for_quorum(&self.viewer_options, CATCH_UP_MESSAGE, || {
             Ok(fetch_records(&self.client, [ViewScope::Members], true)?.0)
+        })
+    }
+
+    /// Like [`Self::fetch_members`], with the quorum that remains once `excluded_id` is revoked.
+    pub fn fetch_members_without(&self, excluded_id: PublicKey) -> anyhow::Result<MeshView> {
+        wait_for_quorum(&self.viewer_options, CATCH_UP_MESSAGE, || {
+            fetch_members_without(&self.client, excluded_id)
         })
     }
 
