@@ -10,7 +10,7 @@ use kvmesh_platform::rate_limiter::NestedRateLimiter;
 use crate::content::Content;
 use crate::record::{MAX_MEMBER_COUNT, Record, RecordId};
 use crate::record_set::RecordSet;
-use crate::topic::Topic;
+use crate::topic::{Topic, is_named_slot};
 
 /// Above a whole building, and low enough to leave room for other invitations' boxes.
 pub const MAX_BOXES_PER_OPEN_INVITATION: usize = 1500;
@@ -30,10 +30,31 @@ const TOTAL_REWRITE_LIMIT: BudgetLimit = BudgetLimit {
 const MIN_CHARGED_BYTES: usize = 1000;
 /// Bounds the flash writes in a small mesh.
 const MIN_CHARGED_BOX_COUNT: usize = 100;
+/// Receivers allow this multiple of the limits that a box applies to its own namings. It covers a
+/// restart of that box, and different arrival times and member counts.
+const NAMING_LIMIT_FACTOR: f64 = 3.0;
+
+fn create_limiter(factor: f64) -> NestedRateLimiter<NodeId> {
+    let [member_limit, total_limit] =
+        [MEMBER_REWRITE_LIMIT, TOTAL_REWRITE_LIMIT].map(|limit| BudgetLimit {
+            burst: factor * limit.burst,
+            refill_per_s: factor * limit.refill_per_s,
+        });
+    NestedRateLimiter::new(member_limit, total_limit)
+}
+
+fn compute_cost(size_bytes: usize, records: &RecordSet) -> f64 {
+    let box_count = records.members().len().max(MIN_CHARGED_BOX_COUNT);
+    (size_bytes.max(MIN_CHARGED_BYTES) * box_count) as f64
+}
 
 #[derive(Default)]
 pub struct Admission {
-    rewrite_limiters: BTreeMap<Topic, NestedRateLimiter<NodeId>>,
+    /// By topic and by whether the slots are those of named templates. Other members can cause a
+    /// box's advertisements, which must not use up the budget of its names.
+    rewrite_limiters: BTreeMap<(Topic, bool), NestedRateLimiter<NodeId>>,
+    /// Counts all members' namings, and refuses only those of this box.
+    naming_limiter: Option<NestedRateLimiter<NodeId>>,
     /// Boxes can disagree on who came last, and would download these at every repair.
     excess_membership_ids: BTreeSet<RecordId>,
     /// The source of the last refused record, which may be its only holder.
@@ -65,16 +86,35 @@ impl Admission {
         if !records.members().contains_key(&key.signer) {
             return true;
         }
-        let box_count = records.members().len().max(MIN_CHARGED_BOX_COUNT);
-        let cost = (record.encoded.len().max(MIN_CHARGED_BYTES) * box_count) as f64;
-        let limiter = (self.rewrite_limiters.entry(key.topic))
-            .or_insert_with(|| NestedRateLimiter::new(MEMBER_REWRITE_LIMIT, TOTAL_REWRITE_LIMIT));
+        let is_named = is_named_slot(&key);
+        // Each withdrawal follows a naming, which was charged.
+        if is_named
+            && record.body.is_empty()
+            && stored.is_some_and(|stored| !stored.body.is_empty())
+        {
+            return true;
+        }
+        // A joining box receives all first versions at once.
+        if is_named && stored.is_some() {
+            self.admit_naming(key.signer, record.body.len(), records);
+        }
+        let cost = compute_cost(record.encoded.len(), records);
+        let limiter = (self.rewrite_limiters.entry((key.topic, is_named)))
+            .or_insert_with(|| create_limiter(if is_named { NAMING_LIMIT_FACTOR } else { 1.0 }));
         if stored.is_some() {
             return limiter.try_spend(key.signer, cost);
         }
         // A joining box needs all first versions. They count, because a member can free its slots.
         limiter.charge_key(key.signer, cost);
         true
+    }
+
+    /// Returns whether `signer` may name a text of `body_bytes` within the limits of its receivers.
+    pub fn admit_naming(&mut self, signer: NodeId, body_bytes: usize, records: &RecordSet) -> bool {
+        (self
+            .naming_limiter
+            .get_or_insert_with(|| create_limiter(1.0)))
+        .try_spend(signer, compute_cost(body_bytes, records))
     }
 
     pub fn is_excess_membership(&self, id: &RecordId) -> bool {

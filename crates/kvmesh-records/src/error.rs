@@ -18,6 +18,8 @@ pub enum MeshError {
         "a concurrent change replaced this one; check the current state and repeat the command"
     )]
     Superseded,
+    #[error("the change is not confirmed, but may still take effect: {0}")]
+    Unconfirmed(Box<Self>),
     #[error(
         "only {reached_count} of the {required_count} required boxes responded; \
          check that the other boxes are running and repeat the command"

@@ -8,7 +8,10 @@ use crate::content::{Content, Member};
 use crate::error::MeshError;
 use crate::named_template::NamedTemplate;
 use crate::record_set::RecordSet;
-use crate::topic::{NAMED_TEMPLATE_LIMITS, NAMED_TEMPLATE_SLOTS, NAMED_TEMPLATE_TOPIC, RecordKey};
+use crate::topic::{
+    MAX_NAMED_TOTAL_BYTES, NAMED_TEMPLATE_LIMITS, NAMED_TEMPLATE_SLOTS, NAMED_TEMPLATE_TOPIC,
+    RecordKey,
+};
 
 /// One member's record. Members that choose the same title and text have the same name.
 #[derive(Clone, Debug)]
@@ -35,13 +38,13 @@ impl RecordSet {
         })
     }
 
-    /// Returns a free slot of `signer` for the template `name`, or `None` if a slot has `body` already.
+    /// Returns the slot of `signer` that has `body`, or else a free one for the template `name`.
     pub fn allocate_named_slot(
         &mut self,
         signer: NodeId,
         name: &str,
         body: &[u8],
-    ) -> Result<Option<u128>, MeshError> {
+    ) -> Result<u128, MeshError> {
         if self.get_template_version(name) > 0 {
             return Err(MeshError::Naming(format!(
                 "the operator has removed {name:?}"
@@ -55,11 +58,9 @@ impl RecordSet {
             });
             record.map_or(&[][..], |record| &record.body)
         };
-        if NAMED_TEMPLATE_SLOTS
-            .map(get_body)
-            .any(|stored| stored == body)
+        if let Some(slot) = (NAMED_TEMPLATE_SLOTS.into_iter()).find(|slot| get_body(*slot) == body)
         {
-            return Ok(None);
+            return Ok(slot);
         }
         let required_bytes = body.len()
             + NAMED_TEMPLATE_SLOTS
@@ -81,12 +82,13 @@ impl RecordSet {
             signer,
             slot,
         };
-        if !(self.get_quota(&key)).is_some_and(|quota| quota.has_space(body.len())) {
+        if !(self.get_quota(&key))
+            .is_some_and(|quota| quota.has_space(body.len(), MAX_NAMED_TOTAL_BYTES))
+        {
             return Err(MeshError::Naming(format!(
-                "the building's named texts would exceed their limit of {} bytes",
-                NAMED_TEMPLATE_LIMITS.total_bytes
+                "the building's named texts would exceed their limit of {MAX_NAMED_TOTAL_BYTES} bytes"
             )));
         }
-        Ok(Some(slot))
+        Ok(slot)
     }
 }

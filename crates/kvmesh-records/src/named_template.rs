@@ -18,7 +18,7 @@ const MAX_TITLE_BYTES: usize = 31;
 /// 128 bits, because the author can search for two texts with one digest.
 const DIGEST_DIGIT_COUNT: usize = 32;
 /// A body is this, the title, a newline and the text.
-const BODY_PREFIX: &str = "kvmesh named template 1\n";
+pub(crate) const BODY_PREFIX: &str = "kvmesh named template 1\n";
 
 #[derive(Clone, Debug)]
 pub struct NamedTemplate {

@@ -15,9 +15,11 @@ use crate::credentials::{Certificate, Credentials};
 use crate::error::RecordError;
 use crate::record::{Header, Record};
 use crate::record_set::RecordSet;
-use crate::topic::{RecordKey, Topic, Urgency};
+use crate::topic::{RecordKey, Topic, Urgency, is_named_slot};
 
 const GENERATION_SHIFT: u32 = 32;
+/// Above the version of any advertisement that a release before 0.5.0 left in the slot.
+const MIN_NAMED_SLOT_VERSION: u64 = 1 << 27;
 /// Bounds the conflict between two boxes with a copy of one key.
 const MAX_REPUBLISH_COUNT: u32 = 3;
 
@@ -91,7 +93,10 @@ impl OwnRecords {
         }
         // Other boxes may still hold a version that this box evicted.
         let previous = stored.or(self.published.get(&key).map(|(own, _)| own));
-        let version = previous.map_or(1, |previous| compute_next_version(previous, &body));
+        let mut version = previous.map_or(1, |previous| compute_next_version(previous, &body));
+        if is_named_slot(&key) {
+            version = version.max(MIN_NAMED_SLOT_VERSION);
+        }
         let header = Header {
             key,
             version,
@@ -105,6 +110,19 @@ impl OwnRecords {
         )
     }
 
+    /// Signs the stored membership record again, with the next version.
+    pub fn sign_membership_renewal(&self, records: &RecordSet) -> Option<Arc<Record>> {
+        let Credentials {
+            operator, key_pair, ..
+        } = &self.credentials;
+        let stored = records.get_membership_record(key_pair.public_key())?;
+        let header = Header {
+            version: compute_next_version(stored, &stored.body),
+            ..stored.header
+        };
+        Record::sign(operator, key_pair, header, stored.body.clone()).ok()
+    }
+
     pub fn register_publication(&mut self, record: Arc<Record>) {
         let key = record.header.key;
         let republish_count = self.published.get(&key).map_or(0, |(_, count)| *count);
@@ -114,6 +132,10 @@ impl OwnRecords {
     /// After a start from an old disk, the mesh can hold a higher version than this box signed.
     /// Returns what to publish again if `received` is one. Adopts the certificate of a later generation.
     pub fn plan_republication(&mut self, received: &Record) -> Option<(Bytes, Urgency)> {
+        // The higher version may be a confirmed name.
+        if is_named_slot(&received.header.key) {
+            return None;
+        }
         let (own, republish_count) = (self.published.get_mut(&received.header.key))
             .filter(|(_, count)| *count < MAX_REPUBLISH_COUNT)?;
         *republish_count += 1;

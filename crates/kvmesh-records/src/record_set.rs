@@ -10,6 +10,7 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use crate::buckets::{BUCKET_COUNT, get_bucket_index};
 use crate::content::{Content, Member, PublishedTemplate};
 use crate::error::InsertError;
+use crate::named_template::BODY_PREFIX;
 use crate::quota::Quota;
 use crate::record::{MAX_MEMBER_COUNT, Record, RecordId, derive_slot};
 use crate::superseded::SupersededRecords;
@@ -225,6 +226,13 @@ impl RecordSet {
     /// Returns the keys of the records that `record` displaces.
     fn allocate_space(&mut self, record: &Record) -> Result<Vec<RecordKey>, InsertError> {
         let key = record.header.key;
+        // Releases before 0.5.0 put advertisements into these slots too.
+        if is_named_slot(&key)
+            && !record.body.is_empty()
+            && !record.body.starts_with(BODY_PREFIX.as_bytes())
+        {
+            return Err(InsertError::QuotaExceeded);
+        }
         let is_full =
             self.members.len() >= MAX_MEMBER_COUNT && !self.members.contains_key(&key.signer);
         let slots = match self.get_quota(&key) {

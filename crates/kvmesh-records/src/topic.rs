@@ -123,8 +123,11 @@ pub(crate) const NAMED_TEMPLATE_LIMITS: TopicLimits = TopicLimits {
     slot_count: NAMED_TEMPLATE_SLOTS.end - NAMED_TEMPLATE_SLOTS.start,
     body_bytes: 64 << 10,
     member_bytes: 64 << 10,
-    total_bytes: 8 << 20,
+    // A box sees neither concurrent namings nor those across a partition, which must evict nothing.
+    total_bytes: 2 * MAX_NAMED_TOTAL_BYTES,
 };
+/// A box refuses to name a text beyond this memory for all members' named templates.
+pub(crate) const MAX_NAMED_TOTAL_BYTES: usize = 8 << 20;
 
 pub(crate) fn is_named_slot(key: &RecordKey) -> bool {
     key.topic == NAMED_TEMPLATE_TOPIC && NAMED_TEMPLATE_SLOTS.contains(&key.slot)

@@ -1,9 +1,20 @@
 //! Names a text for the building, and withdraws it. See [`NamedTemplate`].
 
-use bytes::Bytes;
-use kvmesh_records::{MeshError, NAMED_TEMPLATE_TOPIC, NamedTemplate, NamedTemplateEntry, Urgency};
+use std::time::Duration;
 
+use bytes::Bytes;
+use kvmesh_core::identity::NodeId;
+use kvmesh_records::{
+    MeshError, NAMED_TEMPLATE_TOPIC, NamedTemplate, NamedTemplateEntry, RecordKey, Urgency,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::calls::RetryPolicy;
 use super::handle::Mesh;
+
+/// A peer that takes longer to save a name may run 0.6.0 or an earlier release.
+const SAVE_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 
 impl Mesh {
     /// In name order.
@@ -13,49 +24,105 @@ impl Mesh {
         entries
     }
 
-    /// Spreads `text` under `title`. Resolves once it is on this box's flash.
+    /// Spreads `text` under `title`. Resolves once it is on the flash of three boxes, or of all in
+    /// a smaller mesh. After [`MeshError::Unconfirmed`], it may still take effect.
     pub async fn name_template(&self, title: &str, text: &str) -> Result<NamedTemplate, MeshError> {
         let (template, body) = NamedTemplate::encode(title, text)?;
         // An old disk lacks this box's latest records, so it could take an occupied slot for free.
         self.catch_up().await?;
-        self.publish_named_template(template.name(), body)?;
-        self.save_records().await?;
+        let slot = self.publish_named_template(template.name(), body)?;
+        self.confirm_named_slot(slot).await?;
         Ok(template)
     }
 
-    fn publish_named_template(&self, name: &str, body: Bytes) -> Result<(), MeshError> {
+    /// Returns the slot of the template.
+    fn publish_named_template(&self, name: &str, body: Bytes) -> Result<u128, MeshError> {
         let may_withhold = self.may_withhold_records();
-        let (mut state, signer) = (self.lock_state(), self.local_id());
-        let Some(slot) = state.records.allocate_named_slot(signer, name, &body)? else {
-            return Ok(());
-        };
+        let (state, signer) = (&mut *self.lock_state(), self.local_id());
+        let slot = state.records.allocate_named_slot(signer, name, &body)?;
+        let is_repetition = (state.records.get_by_key(&self.create_named_key(slot)))
+            .is_some_and(|record| record.body == body);
+        if !is_repetition && !(state.admission).admit_naming(signer, body.len(), &state.records) {
+            return Err(MeshError::Naming(
+                "nothing was changed: the rate limit for naming texts is reached; repeat the command in a few hours".into(),
+            ));
+        }
         state.publish(
             NAMED_TEMPLATE_TOPIC,
             slot,
             body,
             Urgency::Immediate,
             may_withhold,
-        )
+        )?;
+        state.unconfirmed_withdrawals.remove(&slot);
+        Ok(slot)
     }
 
-    /// Empties this box's record of `name`. Resolves once that is on this box's flash.
+    /// Empties this box's record of `name`, and confirms that like [`Self::name_template`].
     pub async fn withdraw_named_template(&self, name: &str) -> Result<NamedTemplate, MeshError> {
-        let entry = {
-            let mut state = self.lock_state();
-            let entry = state.records.iter_named_templates()
-                .find(|entry| entry.author.id == self.local_id() && entry.template.name() == name)
-                .ok_or_else(|| MeshError::Naming("this box has shared no text under that name; pass the whole name, with its digest".into()))?;
-            // An empty record is cheap, so it does not wait for the packet budget.
-            state.publish(
-                NAMED_TEMPLATE_TOPIC,
-                entry.slot,
-                Bytes::new(),
-                Urgency::Immediate,
-                false,
-            )?;
-            entry
+        // On an old disk, the slot of `name` may hold another text by now.
+        self.catch_up().await?;
+        let (slot, template) = self.publish_withdrawal(name)?;
+        self.confirm_named_slot(slot).await?;
+        self.lock_state().unconfirmed_withdrawals.remove(&slot);
+        Ok(template)
+    }
+
+    fn publish_withdrawal(&self, name: &str) -> Result<(u128, NamedTemplate), MeshError> {
+        let mut state = self.lock_state();
+        let (slot, template) = (state.records.iter_named_templates())
+            .filter(|entry| entry.author.id == self.local_id())
+            .map(|entry| (entry.slot, entry.template))
+            .chain(state.unconfirmed_withdrawals.clone())
+            .find(|(_, template)| template.name() == name)
+            .ok_or_else(|| MeshError::Naming("this box has shared no text under that name; pass the whole name, with its digest".into()))?;
+        state.publish(
+            NAMED_TEMPLATE_TOPIC,
+            slot,
+            Bytes::new(),
+            Urgency::Immediate,
+            false,
+        )?;
+        (state.unconfirmed_withdrawals).insert(slot, template.clone());
+        Ok((slot, template))
+    }
+
+    fn create_named_key(&self, slot: u128) -> RecordKey {
+        RecordKey {
+            topic: NAMED_TEMPLATE_TOPIC,
+            signer: self.local_id(),
+            slot,
+        }
+    }
+
+    async fn confirm_named_slot(&self, slot: u128) -> Result<(), MeshError> {
+        let key = self.create_named_key(slot);
+        let record = self.lock_state().records.get_by_key(&key).cloned();
+        let (records, renewal_time) = (&[record.ok_or(MeshError::Superseded)?], &Mutex::new(None));
+        let save_on_peer = |peer| async move {
+            tokio::select! {
+                biased;
+                result = self.wait_until_saved(peer, records) => result,
+                () = self.request_saves(peer, renewal_time) => None,
+            }
         };
-        self.save_records().await?;
-        Ok(entry.template)
+        (self.confirm_records(records, save_on_peer).await)
+            .map_err(|error| MeshError::Unconfirmed(error.into()))
+    }
+
+    /// Boxes up to 0.6.0 save a name only after 300 s, but all their records 10 s after a new
+    /// membership record. This sends `peer` such records until it is cancelled.
+    async fn request_saves(&self, peer: NodeId, renewal_time: &Mutex<Option<Instant>>) {
+        loop {
+            sleep(SAVE_REQUEST_INTERVAL).await;
+            if (renewal_time.lock()).is_none_or(|time| time.elapsed() >= SAVE_REQUEST_INTERVAL) {
+                *renewal_time.lock() = Some(Instant::now());
+                let state = &mut *self.lock_state();
+                if let Some(record) = state.own_records.sign_membership_renewal(&state.records) {
+                    _ = state.insert(&record, &[]);
+                }
+            }
+            (self.request_join(peer, RetryPolicy::NORMAL.with_urgency(true))).await;
+        }
     }
 }

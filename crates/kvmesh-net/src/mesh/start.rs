@@ -19,10 +19,9 @@ impl Mesh {
         let mut state = State::new(&config, &records, platform.fork_rng());
         // A segment whose sync failed before a kill is readable, but no later sync makes it durable.
         // So this box confirms no loaded record before it has written it again.
-        let loaded_records = state.records.iter_after(None);
-        let operator_records =
-            loaded_records.filter(|record| record.header.key.topic.is_operator_topic());
-        state.unsaved_ids = operator_records.map(|record| record.id).collect();
+        state.unsaved_ids = (state.records.iter_confirmed(None))
+            .map(|record| record.id)
+            .collect();
         state.save_deadline = (!state.unsaved_ids.is_empty()).then(Instant::now);
         let state = Arc::new(Mutex::new(state));
         let transport = Transport::start(platform, &credentials.key_pair, state.clone());

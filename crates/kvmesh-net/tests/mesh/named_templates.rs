@@ -1,10 +1,18 @@
 //! Residents' named templates: immutability, quotas, durability and traffic.
 
+use std::sync::Arc;
+
+use kvmesh_core::codec::encode;
+use kvmesh_core::digest::Fingerprint;
 use kvmesh_net::mesh::{MemberTopic, Mesh, MeshError, Urgency};
 use kvmesh_platform::Disk;
-use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+use kvmesh_records::{
+    Credentials, Header, MembershipBody, NAMED_TEMPLATE_TOPIC, NamedTemplate, OwnRecords, Record,
+    RecordKey, RecordSet, Topic, commit_record_file, format_segment_path,
+};
+use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, get_node_address, run_simulation};
 
-use crate::cluster::{Cluster, sleep_seconds};
+use crate::cluster::{Cluster, create_key_pair, sleep_seconds};
 
 const TOPIC: MemberTopic = MemberTopic::TemplateAdvertisement;
 const FIRST_NAMED_SLOT: u16 = TOPIC.get_slot_count();
@@ -288,5 +296,213 @@ fn burst_of_namings_in_a_large_mesh_travels_in_batches() {
         let packet_count = cluster.network.take_counters().count_packets() as usize;
         println!("{packet_count} packets, on all boxes after {delay:?}");
         assert!(packet_count < 12 * NAME_COUNT * BOX_COUNT);
+    });
+}
+
+/// Cuts the power of all four boxes, and starts all but the last.
+async fn lose_author_in_power_cut(cluster: &mut Cluster) {
+    for index in 0..4 {
+        cluster.network.power_off_node(index);
+    }
+    for index in 0..3 {
+        cluster.start_box(index).await;
+    }
+    sleep_seconds(120).await;
+}
+
+#[test]
+fn name_and_withdrawal_survive_a_power_cut_without_their_author() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        let name = name_text(&cluster.meshes[3], "recipes", "soup").await;
+        lose_author_in_power_cut(&mut cluster).await;
+        for mesh in &cluster.meshes[..3] {
+            assert_eq!(find_text(mesh, &name).as_deref(), Some("soup"));
+        }
+        cluster.start_box(3).await;
+        (cluster.meshes[3].withdraw_named_template(&name).await).unwrap();
+        lose_author_in_power_cut(&mut cluster).await;
+        for mesh in &cluster.meshes[..3] {
+            assert_eq!(find_text(mesh, &name), None);
+        }
+    });
+}
+
+#[test]
+fn name_and_withdrawal_that_no_peer_saves_fail_and_can_be_repeated() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        let (mesh, disk) = (&cluster.meshes[0], cluster.network.get_disk(2));
+        let set_disk_full = |is_full: bool| {
+            disk.set_faults(DiskFaults {
+                capacity_bytes: is_full.then_some(0),
+                ..DiskFaults::default()
+            })
+        };
+        set_disk_full(true);
+        assert_refused(mesh, "recipes", "soup", "not confirmed").await;
+        set_disk_full(false);
+        let name = name_text(mesh, "recipes", "soup").await;
+        set_disk_full(true);
+        mesh.withdraw_named_template(&name).await.unwrap_err();
+        set_disk_full(false);
+        mesh.withdraw_named_template(&name).await.unwrap();
+    });
+}
+
+#[test]
+fn withdrawal_on_an_old_disk_keeps_the_name_that_reused_its_slot() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        let old_name = name_text(&cluster.meshes[3], "recipes", "soup").await;
+        let disk = cluster.network.get_disk(3);
+        let old_files = disk.copy_files("");
+        (cluster.meshes[3].withdraw_named_template(&old_name).await).unwrap();
+        let new_name = name_text(&cluster.meshes[3], "homework", "sums").await;
+        sleep_seconds(30).await;
+        cluster.network.kill_node(3);
+        disk.delete_files("");
+        for (path, content) in &old_files {
+            disk.set_file(path, content.clone());
+        }
+        cluster.start_box(3).await;
+        let result = cluster.meshes[3].withdraw_named_template(&old_name).await;
+        sleep_seconds(120).await;
+        for mesh in &cluster.meshes {
+            assert!(find_text(mesh, &new_name).is_some(), "{result:?}");
+        }
+    });
+}
+
+#[test]
+fn naming_is_refused_before_the_rate_limit_of_its_receivers() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        let mesh = &cluster.meshes[0];
+        for index in 0..40 {
+            let text = format!("{index}{}", "a".repeat(59_000));
+            match mesh.name_template("recipes", &text).await {
+                Ok(template) => {
+                    wait_for_entries(&cluster, 1).await;
+                    mesh.withdraw_named_template(template.name()).await.unwrap();
+                    wait_for_entries(&cluster, 0).await;
+                }
+                Err(error) => {
+                    assert!(
+                        index > 10 && error.to_string().contains("rate limit"),
+                        "{error}"
+                    );
+                    return wait_for_entries(&cluster, 0).await;
+                }
+            }
+        }
+        panic!("expected a refusal");
+    });
+}
+
+#[test]
+fn advertisements_do_not_use_the_rate_limit_of_names() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        let mesh = &cluster.meshes[0];
+        let name = name_text(mesh, "recipes", "soup").await;
+        for index in 0..20 {
+            let body = vec![index; 64 << 10].into();
+            (mesh.publish_record(TOPIC, 0, body, Urgency::Immediate)).unwrap();
+            sleep_seconds(2).await;
+        }
+        mesh.withdraw_named_template(&name).await.unwrap();
+        wait_for_entries(&cluster, 0).await;
+        name_text(mesh, "recipes", "cake").await;
+        wait_for_entries(&cluster, 1).await;
+    });
+}
+
+/// Signs a record of the box `index`, without the checks of a box.
+fn sign_named_slot(
+    cluster: &Cluster,
+    index: usize,
+    slot: u16,
+    version: u64,
+    body: Vec<u8>,
+) -> Arc<Record> {
+    let key_pair = create_key_pair(index);
+    let key = RecordKey {
+        topic: NAMED_TEMPLATE_TOPIC,
+        signer: key_pair.public_key(),
+        slot: slot.into(),
+    };
+    let header = Header {
+        key,
+        version,
+        urgency: Urgency::Normal,
+    };
+    Record::sign(
+        &cluster.operator.public_key(),
+        &key_pair,
+        header,
+        body.into(),
+    )
+    .unwrap()
+}
+
+#[test]
+fn advertisements_of_earlier_releases_neither_occupy_nor_overwrite_named_slots() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        let advertisements: Vec<_> = (FIRST_NAMED_SLOT..32)
+            .map(|slot| sign_named_slot(&cluster, 2, slot, 9, vec![1; 7000]))
+            .collect();
+        cluster.network.kill_node(2);
+        let (disk, path) = (cluster.network.get_disk(2), format_segment_path(100));
+        commit_record_file(&disk, &path, &advertisements)
+            .await
+            .unwrap();
+        cluster.start_box(2).await;
+        for index in 0..8 {
+            name_text(&cluster.meshes[2], "recipes", &index.to_string()).await;
+        }
+        let body = vec![2; 7000].into();
+        (cluster.meshes[2].publish_record(TOPIC, FIRST_NAMED_SLOT, body, Urgency::Normal))
+            .unwrap_err();
+        cluster.network.kill_node(2);
+        cluster.start_box(2).await;
+        sleep_seconds(60).await;
+        wait_for_entries(&cluster, 8).await;
+    });
+}
+
+#[test]
+fn concurrent_namings_at_the_limit_of_the_building_evict_no_name() {
+    // Twice the number that one side of a partition accepts.
+    const TEXT_COUNT: usize = 2 * 127;
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(1), 1).await;
+        let mut records = RecordSet::new(cluster.operator.public_key());
+        let (_, body) = NamedTemplate::encode("large", &"a".repeat(65_000)).unwrap();
+        for index in 0..TEXT_COUNT {
+            let credentials =
+                Credentials::enrol(&cluster.invitation, create_key_pair(index), "flat");
+            let membership = encode(&MembershipBody {
+                certificate: credentials.certificate.clone(),
+                address: get_node_address(index),
+                fingerprint: Fingerprint::default(),
+            });
+            let key = RecordKey {
+                topic: Topic::Membership,
+                signer: credentials.key_pair.public_key(),
+                slot: 0,
+            };
+            let membership = OwnRecords::new(credentials, &records).sign_update(
+                &records,
+                key,
+                membership.into(),
+                Urgency::Normal,
+            );
+            records.insert(&membership.unwrap()).unwrap();
+            let name = sign_named_slot(&cluster, index, FIRST_NAMED_SLOT, 1, body.to_vec());
+            assert!(records.insert(&name).unwrap().is_empty());
+        }
+        assert_eq!(records.iter_named_templates().count(), TEXT_COUNT);
     });
 }

@@ -36,7 +36,9 @@ pub(super) fn get_mesh(server: &Server) -> Result<&Mesh, ApiError> {
 
 pub(super) fn convert_error(error: MeshError) -> ApiError {
     let status = match error {
-        MeshError::Io(_) | MeshError::NoQuorum { .. } => StatusCode::SERVICE_UNAVAILABLE,
+        MeshError::Io(_) | MeshError::Unconfirmed(_) | MeshError::NoQuorum { .. } => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
         MeshError::Superseded => StatusCode::CONFLICT,
         _ => StatusCode::BAD_REQUEST,
     };

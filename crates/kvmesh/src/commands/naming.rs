@@ -14,6 +14,8 @@ use crate::client::{Client, ClientOptions};
 use crate::template_file::{choose_template_name, read_template_file};
 use crate::terminal::{Confirmation, Output, run_with_progress, sanitize_line};
 
+const SAVE_MESSAGE: &str = "Waiting up to 120 s until three boxes have saved the change";
+
 #[derive(Args)]
 pub struct NameOptions {
     /// A plain text file of at most 60 KB
@@ -42,10 +44,9 @@ pub fn name_template(options: NameOptions, output: Output) -> anyhow::Result<()>
     };
     let client = options.client_options.connect()?;
     confirm_sharing(&request.text, options.confirmation)?;
-    let response: TemplateName = run_with_progress(
-        "Waiting up to 60 s until the box has compared its records with two others",
-        || client.exchange_json(NAMED_TEMPLATES_PATH, &request),
-    )?;
+    let response: TemplateName = run_with_progress(SAVE_MESSAGE, || {
+        client.exchange_json(NAMED_TEMPLATES_PATH, &request)
+    })?;
     let message = format!(
         "Every box will list the text as the model {}",
         response.name
@@ -55,7 +56,8 @@ pub fn name_template(options: NameOptions, output: Output) -> anyhow::Result<()>
 
 pub fn withdraw_template(options: WithdrawOptions, output: Output) -> anyhow::Result<()> {
     let request = TemplateName { name: options.name };
-    (options.client_options.connect()?).post_json(WITHDRAWAL_PATH, &request)?;
+    let client = options.client_options.connect()?;
+    run_with_progress(SAVE_MESSAGE, || client.post_json(WITHDRAWAL_PATH, &request))?;
     let message = format!(
         "Withdrew {}. What was already shared cannot be recalled.",
         request.name
