@@ -32,7 +32,16 @@ impl Mesh {
     /// Like [`Self::catch_up`], with the quorum that remains once `excluded_id` is revoked.
     pub async fn catch_up_without(&self, excluded_id: Option<NodeId>) -> Result<(), MeshError> {
         let policy = RetryPolicy::NORMAL.with_urgency(true);
-        (self.reach_quorum(excluded_id, |peer| self.sync_with_peer(peer, policy))).await
+        self.reach_quorum(excluded_id, |peer| async move {
+            let result = self.sync_with_peer(peer, policy).await;
+            let is_last_peer = self.list_quorum_members(excluded_id).1 < REPLICA_COUNT;
+            if result.is_none() && excluded_id.is_some() && is_last_peer {
+                // Without a third box, a restarted peer serves only its own membership record.
+                return self.request_join(peer, policy).await;
+            }
+            result
+        })
+        .await
     }
 
     /// Fails unless a quorum retains superseded revisions. Call before an edit: even an unconfirmed
