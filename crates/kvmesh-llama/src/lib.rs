@@ -171,8 +171,8 @@ fn load_session(
         )?;
         probe::probe_session(&mut session).map(|report| (session, report))
     };
-    let create_coded_session = || {
-        let (codec, calibration_digest) = calibration::load_codec(path, &file_digest)?;
+    let create_coded_session = |calibration| {
+        let (codec, calibration_digest) = calibration::load_codec(path, &file_digest, calibration)?;
         let (session, mut report) = create_session(StateFormat::Coded, Some(codec))
             .map_err(|error| format!("the codec failed its check: {error}"))?;
         if let StateReuse::Unsupported { reason } = report.state_reuse {
@@ -183,10 +183,12 @@ fn load_session(
     };
     let mut fallback_reason = None;
     let (session, report) = match config.state_format {
-        StateFormat::Coded => create_coded_session().or_else(|reason| {
-            fallback_reason = Some(reason);
-            create_session(StateFormat::F16, None)
-        })?,
+        StateFormat::Coded => {
+            create_coded_session(calibration::read_calibration(path)?).or_else(|reason| {
+                fallback_reason = Some(reason);
+                create_session(StateFormat::F16, None)
+            })?
+        }
         state_format => create_session(state_format, None)?,
     };
 
