@@ -158,14 +158,18 @@ impl Tokenizer for LlamaTokenizer {
                     uses_signatures: false,
                 };
                 let mut preamble_tokens = self.encode_chat(&preamble, tools, tool_style);
-                // The style ignores the turns, so that a conversation keeps its prefix.
+                let mut tokens = self.encode_chat(messages, tools, tool_style);
+                // The style ignores the turns while they fit, so that a conversation keeps its prefix.
                 let max_count = self.context_tokens as f64 * (1.0 - MIN_CONVERSATION_SHARE);
                 let fits = |tokens: &Vec<Token>| tokens.len() as f64 <= max_count;
-                if !tools.is_empty() && !preamble_tokens.as_ref().is_ok_and(fits) {
+                let has_room = preamble_tokens.as_ref().is_ok_and(fits)
+                    && (tokens.as_ref()).is_ok_and(|tokens| tokens.len() < self.context_tokens);
+                if !tools.is_empty() && !has_room {
                     tool_style.uses_signatures = true;
                     preamble_tokens = self.encode_chat(&preamble, tools, tool_style);
+                    tokens = self.encode_chat(messages, tools, tool_style);
                 }
-                let tokens = self.encode_chat(messages, tools, tool_style)?;
+                let tokens = tokens?;
                 let preamble_token_count = preamble_tokens.map_or(0, |other_tokens| {
                     count_common_tokens(&tokens, &other_tokens)
                 });

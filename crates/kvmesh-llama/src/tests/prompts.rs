@@ -381,3 +381,13 @@ fn chat_is_refused_if_the_template_omits_a_message_in_every_form() {
     let error = tokenizer.encode_prompt(&prompt).map(drop).unwrap_err();
     assert!(error.0.contains("omits messages[0]"), "{error}");
 }
+
+#[test]
+fn inlined_tools_become_signatures_if_the_conversation_needs_their_room() {
+    let mut prompt = create_chat("Rules.", &"Light ".repeat(150));
+    if let Prompt::Chat { tools, .. } = &mut prompt {
+        tools.push(json!({"name": "end", "description": "More. ".repeat(200)}));
+    }
+    let text = render_prompt(None, &prompt);
+    assert!(text.contains("<tools>\nend(): More.\n</tools>"), "{text}");
+}
