@@ -106,8 +106,18 @@ fn find_replaced_version(texts: &[Option<Arc<str>>]) -> Option<usize> {
     (texts.windows(2)).rposition(|pair| pair[0].is_some() && pair[0] != pair[1])
 }
 
-fn find_expected_text(texts: &[Option<Arc<str>>], version: u64) -> Option<Arc<str>> {
-    texts[version as usize..].iter().flatten().next().cloned()
+/// The records of the first `legacy_count` edits do not show whether a version had no text or the next one.
+fn find_expected_text(
+    texts: &[Option<Arc<str>>],
+    version: u64,
+    legacy_count: usize,
+) -> Option<Arc<str>> {
+    let last_version = legacy_count.clamp(version as usize, texts.len() - 1);
+    texts[version as usize..=last_version]
+        .iter()
+        .flatten()
+        .next()
+        .cloned()
 }
 
 proptest! {
@@ -132,7 +142,7 @@ proptest! {
         }
         for version in 1..=history.version {
             if let Ok(text) = history.find_text(version.into()) {
-                prop_assert_eq!(Some(text), find_expected_text(&texts, version));
+                prop_assert_eq!(Some(text), find_expected_text(&texts, version, legacy_count));
             }
         }
     }
@@ -164,7 +174,7 @@ proptest! {
             }
         }
         for version in (first_version..=history.version).chain(history.list_versions()) {
-            prop_assert_eq!(history.find_text(version.into()).ok(), find_expected_text(&texts, version));
+            prop_assert_eq!(history.find_text(version.into()).ok(), find_expected_text(&texts, version, legacy_count));
         }
     }
 }

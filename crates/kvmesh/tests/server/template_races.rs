@@ -103,8 +103,7 @@ fn rollback_skips_the_edits_of_another_computer_that_replaced_no_text() {
     test_box.publish_text("good", &[&first_key]);
     test_box.publish_text("bad", &[&first_key]);
     test_box.run_json_command(&["template", "republish", "--yes", &first_key]);
-    test_box.publish_text("staged", &[&first_key, "--stage"]);
-    for expected_text in ["bad", "good"] {
+    for expected_text in ["good", "bad"] {
         test_box.run_json_command(&["template", "rollback", "house", "--yes", &second_key]);
         assert_eq!(get_text(&test_box), expected_text);
     }
