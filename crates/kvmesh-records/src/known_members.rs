@@ -24,10 +24,13 @@ impl KnownMembers {
     }
 
     /// Call before any change through the box of `view`. Fails if that box would take fewer copies
-    /// for a quorum than the mesh can hold.
+    /// for a quorum than the mesh can hold, or lacks most known boxes, as one in a separate mesh does.
     pub fn check_quorum(&self, view: &MeshView) -> Result<(), MeshError> {
         let is_small = view.records.members().len() < REPLICA_COUNT;
-        self.check_listed(view, |_| is_small)
+        let (listed, unlisted): (Vec<_>, Vec<_>) = (self.0.iter())
+            .filter(|(id, invitation)| view.records.is_admitted(id, invitation))
+            .partition(|(id, _)| view.records.members().contains_key(id));
+        self.check_listed(view, |_| is_small || unlisted.len() > listed.len())
     }
 
     /// Call before closing `invitation`. Fails if the closure would expel a known box.

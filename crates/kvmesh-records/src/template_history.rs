@@ -36,6 +36,8 @@ pub enum HistoryError {
         id: RevisionId,
         stored_versions: Vec<u64>,
     },
+    #[error("no text was in effect at version {0}")]
+    NoText(RevisionId),
     #[error("the concurrent edits {0:?} have the same version")]
     Concurrent(Vec<RevisionId>),
 }
@@ -134,6 +136,27 @@ impl TemplateHistory {
             .collect()
     }
 
+    /// Returns the staged text that the last change dropped, if it left the text in effect alone.
+    pub fn find_dropped_staged_text(&self) -> Result<Option<Arc<str>>, HistoryError> {
+        let mut versions = self.iter_versions().rev();
+        let current = select_revision(versions.next().ok_or(HistoryError::Empty)?)?;
+        for (revisions, version) in versions.zip((0..current.id.version).rev()) {
+            let revision = select_revision(revisions)?;
+            if revision.id.version != version || revision.text != current.text {
+                break;
+            }
+            if has_conflict(revisions) {
+                return Err(create_concurrent_error(revisions));
+            }
+            if revision.staged_text.is_some() {
+                return Ok(
+                    (revision.staged_text.clone()).filter(|_| revision.staged_text != current.text)
+                );
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the text that was replaced last.
     pub fn find_previous_text(&self) -> Result<Arc<str>, HistoryError> {
         let mut versions = self.iter_versions().rev().map(select_revision);
@@ -170,35 +193,30 @@ impl TemplateHistory {
         Ok(revisions.last())
     }
 
-    /// Returns the text that was in effect at `id`, or else the next that was.
+    /// Returns the text that was in effect at `id`.
     pub fn find_text(&self, id: RevisionId) -> Result<Arc<str>, HistoryError> {
         let stored_versions = self.list_versions();
         let last_version = *stored_versions.last().ok_or(HistoryError::Empty)?;
         if id.record_id_prefix.is_some() {
-            let text = self
-                .get_revisions(id)
-                .last()
-                .and_then(|revision| revision.text.clone());
-            return text.ok_or(HistoryError::Incomplete {
+            let revision = (self.get_revisions(id).last()).ok_or(HistoryError::Incomplete {
                 id,
                 stored_versions,
-            });
+            })?;
+            return revision.text.clone().ok_or(HistoryError::NoText(id));
         }
         let is_full = self.revisions.len() > usize::from(HISTORY_LENGTH);
         let first_version = if is_full { stored_versions[0] } else { 1 };
         let range_error = HistoryError::OutOfRange(first_version..=last_version);
-        let later_versions = self
-            .iter_versions()
-            .filter(|revisions| (1..=revisions[0].id.version).contains(&id.version));
-        for revision in later_versions.map(select_revision) {
-            let revision = revision?;
-            let Some(text) = &revision.text else { continue };
-            return match self.check_unchanged(id.version, revision.id.version) {
-                Err(_) if id.version < first_version => Err(range_error),
-                result => result.map(|()| text.clone()),
-            };
+        let Some(revisions) = (self.iter_versions())
+            .find(|revisions| (1..=revisions[0].id.version).contains(&id.version))
+        else {
+            return Err(range_error);
+        };
+        let revision = select_revision(revisions)?;
+        match self.check_unchanged(id.version, revision.id.version) {
+            Err(_) if id.version < first_version => Err(range_error),
+            result => result.and(revision.text.clone().ok_or(HistoryError::NoText(id))),
         }
-        Err(range_error)
     }
 
     /// Yields the revisions of each stored version, oldest first.

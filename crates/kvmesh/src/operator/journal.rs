@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -27,8 +28,12 @@ pub struct UnconfirmedEdit {
     pub version: u64,
     /// The box's version when the edit was planned. Absent in the files of 0.2.0.
     pub base_version: Option<u64>,
-    /// The text that it puts into effect. `None` removes the template.
+    /// The text that it puts into effect or stages. `None` removes the template.
     pub text: Option<Arc<str>>,
+    #[serde(default)]
+    pub is_staged: bool,
+    /// The value of `rollback --to`.
+    pub target_revision: Option<String>,
 }
 
 pub struct Journal {
@@ -51,26 +56,26 @@ impl Journal {
         ] {
             let _ = std::fs::remove_file(self.key_path.with_added_extension(extension));
         }
-        self.update_known_members(|members| *members = KnownMembers::default())
+        self.write_file(MEMBERS_EXTENSION, &KnownMembers::default())
     }
 
     /// For a restored key. An unused key that was at its path must not make its mesh count as new.
     pub fn forget_new_mesh(&self) {
-        if self.load_known_members() == Some(KnownMembers::default()) {
+        if self.load_known_members().ok().flatten() == Some(KnownMembers::default()) {
             let _ = std::fs::remove_file(self.key_path.with_added_extension(MEMBERS_EXTENSION));
         }
     }
 
     /// Returns 0 if this computer has signed no version of `name`.
-    pub fn load_signed_version(&self, name: &str) -> u64 {
-        self.load_entry(VERSIONS_EXTENSION, name).unwrap_or(0)
+    pub fn load_signed_version(&self, name: &str) -> anyhow::Result<u64> {
+        Ok(self.load_entry(VERSIONS_EXTENSION, name)?.unwrap_or(0))
     }
 
     pub fn save_signed_version(&self, name: &str, version: u64) -> anyhow::Result<()> {
         self.save_entry(VERSIONS_EXTENSION, name, Some(version))
     }
 
-    pub fn load_unconfirmed_edit(&self, name: &str) -> Option<UnconfirmedEdit> {
+    pub fn load_unconfirmed_edit(&self, name: &str) -> anyhow::Result<Option<UnconfirmedEdit>> {
         self.load_entry(UNCONFIRMED_EXTENSION, name)
     }
 
@@ -84,7 +89,9 @@ impl Journal {
 
     /// Returns the file that each invitation was written to.
     pub fn load_invitations(&self) -> BTreeMap<PublicKey, String> {
-        self.load_file(INVITATIONS_EXTENSION).unwrap_or_default()
+        let result = (self.load_file(INVITATIONS_EXTENSION))
+            .inspect_err(|error| eprintln!("warning: {error:#}"));
+        result.ok().flatten().unwrap_or_default()
     }
 
     pub fn save_invitation(&self, id: PublicKey, path: &Path) -> anyhow::Result<()> {
@@ -96,7 +103,7 @@ impl Journal {
     }
 
     /// Returns `None` if the key came from elsewhere, and has not been used with a mesh here.
-    pub fn load_known_members(&self) -> Option<KnownMembers> {
+    pub fn load_known_members(&self) -> anyhow::Result<Option<KnownMembers>> {
         self.load_file(MEMBERS_EXTENSION)
     }
 
@@ -107,15 +114,21 @@ impl Journal {
         self.update_file(MEMBERS_EXTENSION, update)
     }
 
-    fn load_file<T: DeserializeOwned>(&self, extension: &str) -> Option<T> {
+    /// Returns `None` if the file is absent or damaged. A file that cannot be read may be intact.
+    fn load_file<T: DeserializeOwned>(&self, extension: &str) -> anyhow::Result<Option<T>> {
         let path = self.key_path.with_added_extension(extension);
-        if !path.exists() {
-            return None;
-        }
-        read_text_file(&path, MAX_FILE_BYTES)
+        let error = match read_text_file(&path, MAX_FILE_BYTES)
             .and_then(|text| Ok(serde_json::from_str(&text)?))
-            .inspect_err(|error| eprintln!("warning: ignoring {}: {error:#}", path.display()))
-            .ok()
+        {
+            Ok(value) => return Ok(Some(value)),
+            Err(error) => error,
+        };
+        match error.downcast_ref::<io::Error>().map(io::Error::kind) {
+            Some(io::ErrorKind::NotFound) => {}
+            Some(_) => return Err(error),
+            None => eprintln!("warning: ignoring {}: {error:#}", path.display()),
+        }
+        Ok(None)
     }
 
     fn update_file<T: Serialize + DeserializeOwned + Default>(
@@ -125,16 +138,24 @@ impl Journal {
     ) -> anyhow::Result<()> {
         // Commands may run concurrently. On a file system without locks, one update can be lost.
         let _lock = File::open(&self.key_path).and_then(|file| file.lock().map(|()| file));
-        let mut value = self.load_file(extension).unwrap_or_default();
+        let mut value = self.load_file(extension)?.unwrap_or_default();
         update(&mut value);
+        self.write_file(extension, &value)
+    }
+
+    fn write_file(&self, extension: &str, value: &impl Serialize) -> anyhow::Result<()> {
         let path = self.key_path.with_added_extension(extension);
-        replace_text_file(&path, &serde_json::to_string(&value)?)
+        replace_text_file(&path, &serde_json::to_string(value)?)
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    fn load_entry<T: DeserializeOwned>(&self, extension: &str, name: &str) -> Option<T> {
-        self.load_file::<BTreeMap<String, T>>(extension)?
-            .remove(name)
+    fn load_entry<T: DeserializeOwned>(
+        &self,
+        extension: &str,
+        name: &str,
+    ) -> anyhow::Result<Option<T>> {
+        let entries = self.load_file::<BTreeMap<String, T>>(extension)?;
+        Ok(entries.and_then(|mut entries| entries.remove(name)))
     }
 
     /// Removes the entry `name` if `value` is `None`.

@@ -12,7 +12,7 @@ use kvmesh_net::mesh::{
 use super::journal::{Journal, warn_if_unsaved};
 use super::messages::TemplateVersion;
 use super::quorum::wait_for_quorum;
-use super::requests::{fetch_members_without, fetch_records, fetch_view, submit_change};
+use super::requests::{fetch_members_without, fetch_records, submit_change};
 use super::template_view::TemplateView;
 use crate::client::Client;
 use crate::terminal::Confirmation;
@@ -44,6 +44,7 @@ pub struct OperatorSession {
     pub journal: Journal,
     pub members_view: MeshView,
     known_members: KnownMembers,
+    accepts_members: bool,
     start_time: Instant,
     viewer_options: ViewerOptions,
 }
@@ -60,32 +61,28 @@ impl OperatorSession {
             fetch_records(&client, [ViewScope::Members], requires_catch_up)
         })?;
         check_operator(view.operator, &operator)?;
-        let known_members = match journal.load_known_members() {
-            _ if options.accept_members => {
-                warn_if_unsaved(
-                    journal.update_known_members(|members| *members = KnownMembers::default()),
-                );
-                KnownMembers::default()
-            }
-            Some(known_members) => known_members,
-            None => {
-                ensure!(
-                    !is_possibly_blank(&view)
-                        || fetch_view(&client, ViewScope::Templates)?.has_operator_records(),
-                    "the box lists only {} of the building's boxes and no earlier change, so it may not have joined yet; {LOST_MEMBERS_ADVICE}",
-                    view.get_members().len()
-                );
-                KnownMembers::default()
-            }
+        let known_members = if options.accept_members {
+            KnownMembers::default()
+        } else {
+            let known_members = journal.load_known_members()?;
+            ensure!(
+                known_members.is_some() || !is_possibly_blank(&view),
+                "the box lists only {} of the building's boxes, and this computer has seen no member list, so the box may have a new or old card; {LOST_MEMBERS_ADVICE}",
+                view.get_members().len()
+            );
+            known_members.unwrap_or_default()
         };
         known_members.check_quorum(&view).map_err(add_advice)?;
-        record_members(&journal, &view);
+        if !options.accept_members {
+            record_members(&journal, &view);
+        }
         Ok(Self {
             operator,
             client,
             journal,
             members_view: view,
             known_members,
+            accepts_members: options.accept_members,
             start_time,
             viewer_options,
         })
@@ -138,6 +135,12 @@ impl OperatorSession {
         wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
             submit_change(&self.client, change, base)
         })?;
+        if self.accepts_members {
+            warn_if_unsaved(self.journal.update_known_members(|members| {
+                *members = KnownMembers::default();
+                members.update(&self.members_view);
+            }));
+        }
         let member_count = self.members_view.get_members().len();
         if member_count < REPLICA_COUNT {
             eprintln!(
@@ -148,14 +151,18 @@ impl OperatorSession {
     }
 }
 
-/// A box with a new disk looks like the first box of a new mesh.
+/// A box with a new or old disk looks like the first box of a new mesh.
 fn is_possibly_blank(members_view: &MeshView) -> bool {
-    members_view.get_members().len() < REPLICA_COUNT && !members_view.has_operator_records()
+    members_view.get_members().len() < REPLICA_COUNT
 }
 
 /// Adds the boxes of `members_view` to those that a box must list before it confirms a change.
 pub fn record_members(journal: &Journal, members_view: &MeshView) {
-    if is_possibly_blank(members_view) && journal.load_known_members().is_none() {
+    let is_incomplete = match journal.load_known_members() {
+        Ok(Some(known_members)) => known_members.check_quorum(members_view).is_err(),
+        _ => is_possibly_blank(members_view),
+    };
+    if is_incomplete {
         return;
     }
     warn_if_unsaved(journal.update_known_members(|members| members.update(members_view)));

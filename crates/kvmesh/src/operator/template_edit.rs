@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use kvmesh_net::mesh::{SignedChange, TemplateEdit, ViewScope};
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::journal::{UnconfirmedEdit, warn_if_unsaved};
 use super::messages::Preview;
@@ -134,7 +134,7 @@ fn apply_action(
     } else {
         TemplateView::fetch(client, name, false)?
     };
-    let latest_version = (journal.load_signed_version(name)).max(view.history.latest_version);
+    let latest_version = (journal.load_signed_version(name)?).max(view.history.latest_version);
     // If a later version was signed, only a new version can supersede that one.
     if latest_version == view.history.version
         && action.is_redundant(&view)
@@ -151,12 +151,12 @@ fn apply_action(
     if view.history.has_conflict() {
         view.print_concurrent_edits();
     }
-    let edit = action.plan_edit(&view, latest_version, journal.load_unconfirmed_edit(name))?;
-    if latest_version == 0 {
+    let edit = action.plan_edit(&view, latest_version, journal.load_unconfirmed_edit(name)?)?;
+    if view.get_template().is_none() && !matches!(edit, TemplateEdit::Remove) {
         check_new_name(session, name)?;
     }
     // A repetition keeps its version. If the first attempt is lost, a gap would block `rollback`.
-    let is_repetition = journal.load_unconfirmed_edit(name).is_some_and(|attempt| {
+    let is_repetition = journal.load_unconfirmed_edit(name)?.is_some_and(|attempt| {
         attempt.version == latest_version
             && latest_version > view.history.latest_version
             && attempt.command == action.get_command_name()
@@ -284,6 +284,8 @@ fn submit_edit(
         command: action.get_command_name().to_owned(),
         version: change.version,
         base_version: Some(view.history.version),
+        is_staged: matches!(edit, TemplateEdit::Stage(_)),
+        target_revision: action.get_target_revision(),
         text: match edit {
             TemplateEdit::Publish(text) | TemplateEdit::Stage(text) => Some(text),
             TemplateEdit::Remove => None,
@@ -334,9 +336,8 @@ fn confirm_current_version(
 
 /// A file name often differs from the template's name by mistake.
 fn check_new_name(session: &OperatorSession, name: &str) -> anyhow::Result<()> {
-    let models: Value = session.client.get_json("/v1/models")?;
-    for model in models["data"].as_array().into_iter().flatten().skip(1) {
-        let other_name = model["id"].as_str().unwrap_or_default();
+    for template in fetch_view(&session.client, ViewScope::Templates)?.get_templates() {
+        let other_name = template.name;
         ensure!(
             // The name itself is listed if another command has just created it.
             other_name == name || !other_name.eq_ignore_ascii_case(name),

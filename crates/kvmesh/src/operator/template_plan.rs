@@ -32,6 +32,14 @@ impl Action {
         }
     }
 
+    /// Returns the value of `rollback --to`.
+    pub fn get_target_revision(&self) -> Option<String> {
+        match self {
+            Self::Rollback(id) => id.map(|id| id.to_string()),
+            _ => None,
+        }
+    }
+
     /// Whether the edit takes a text from the box. Through an outdated box, it would undo later ones.
     pub fn copies_text(&self) -> bool {
         !matches!(self, Self::Publish(_) | Self::Remove)
@@ -67,17 +75,24 @@ impl Action {
         let required_version =
             (repeated_edit.as_ref().and_then(|edit| edit.base_version)).unwrap_or(latest_version);
         // A second rollback would undo the first, so one that was not confirmed is signed again,
-        // unless another edit has taken its version.
+        // unless another edit has taken its version. It may also have evicted the text of `--to`.
         if let Some(edit) = repeated_edit
-            && matches!(self, Self::Activate | Self::Rollback(None))
+            && matches!(self, Self::Activate | Self::Rollback(_))
+            // Staging copies the text in effect, which an outdated box lacks.
+            && (!edit.is_staged || version >= required_version)
+            && edit.target_revision == self.get_target_revision()
             && (edit.version > version
-                || edit.text.as_ref() == view.get_text() && view.get_staged_text().is_none())
+                || (edit.is_staged == view.get_staged_text().is_some()
+                    && edit.text.as_ref() == view.get_staged_text().or(view.get_text())))
         {
             eprintln!(
                 "Repeating the unconfirmed change of version {}.",
                 edit.version
             );
-            return Ok(publish_or_remove(edit.text));
+            return Ok(match edit.text {
+                Some(text) if edit.is_staged => TemplateEdit::Stage(text),
+                text => publish_or_remove(text),
+            });
         }
         ensure!(
             version >= required_version || !self.copies_text(),
@@ -99,9 +114,16 @@ impl Action {
             Self::Rollback(None) if view.get_staged_text().is_some() => {
                 publish_or_remove(view.get_text().cloned())
             }
-            Self::Rollback(None) => {
-                TemplateEdit::Publish(view.history.find_previous_text().map_err(describe_error)?)
-            }
+            Self::Rollback(None) => match view
+                .history
+                .find_dropped_staged_text()
+                .map_err(describe_error)?
+            {
+                Some(text) => TemplateEdit::Stage(text),
+                None => TemplateEdit::Publish(
+                    view.history.find_previous_text().map_err(describe_error)?,
+                ),
+            },
             Self::Remove => TemplateEdit::Remove,
             Self::Republish => match (view.get_text(), view.get_staged_text()) {
                 (Some(text), None) => TemplateEdit::Publish(text.clone()),

@@ -1,1 +1,140 @@
 //! A command reports success only for a change that the mesh keeps.
+
+use serde_json::{Value, json};
+
+use crate::harness::{SAVE_MESSAGE, TestBox};
+
+fn get_texts(test_box: &TestBox) -> Value {
+    let template = test_box.run_json_command(&["template", "show", "house"]);
+    json!([template["text"], template["staged_text"]])
+}
+
+#[test]
+fn second_rollback_stages_the_text_that_the_first_dropped() {
+    let test_box = TestBox::start_member("1A", None);
+    let mut second_box = TestBox::start_member("1B", Some(&test_box));
+    test_box.wait_for_members(2);
+    let key_option = test_box.write_operator_key();
+    test_box.publish_text("obsolete", &[&key_option]);
+    test_box.publish_text("current", &[&key_option]);
+    test_box.publish_text("next", &[&key_option, "--stage"]);
+    let rollback = ["template", "rollback", "house", "--yes", &key_option];
+    for staged_text in [None, Some("next"), None] {
+        test_box.run_json_command(&rollback);
+        assert_eq!(get_texts(&test_box), json!(["current", staged_text]));
+    }
+    test_box.run_json_command(&["template", "republish", "--yes", &key_option]);
+    second_box.run_without_directory("records", |_| {
+        test_box.abort_command(&rollback, SAVE_MESSAGE)
+    });
+    test_box.run_json_command(&rollback);
+    assert_eq!(get_texts(&test_box), json!(["current", "next"]));
+}
+
+#[test]
+fn version_without_a_text_is_neither_shown_nor_restored() {
+    let test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
+    test_box.publish_text("first", &[&key_option]);
+    test_box.run_json_command(&["template", "remove", "house", "--yes", &key_option]);
+    test_box.publish_text("third", &[&key_option, "--stage"]);
+    test_box.publish_text("fourth", &[&key_option]);
+    for version in ["2", "3"] {
+        let expected_message = "no text was in effect";
+        test_box.assert_failure(
+            &["template", "show", "house", "--at", version],
+            expected_message,
+        );
+        test_box.assert_failure(
+            &[
+                "template",
+                "rollback",
+                "house",
+                "--to",
+                version,
+                "--yes",
+                &key_option,
+            ],
+            expected_message,
+        );
+    }
+}
+
+#[test]
+fn interrupted_rollback_to_the_oldest_text_can_be_repeated() {
+    let test_box = TestBox::start_member("1A", None);
+    let mut second_box = TestBox::start_member("1B", Some(&test_box));
+    test_box.wait_for_members(2);
+    let key_option = test_box.write_operator_key();
+    for version in 1..=9 {
+        test_box.publish_text(&format!("text {version}"), &[&key_option]);
+    }
+    let rollback = [
+        "template",
+        "rollback",
+        "house",
+        "--to=1",
+        "--yes",
+        &key_option,
+    ];
+    second_box.run_without_directory("records", |_| {
+        test_box.abort_command(&rollback, SAVE_MESSAGE)
+    });
+    test_box.run_json_command(&rollback);
+    assert_eq!(get_texts(&test_box)[0], "text 1");
+}
+
+#[test]
+fn name_that_differs_from_a_staged_template_only_in_case_is_refused() {
+    let test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
+    test_box.publish_text("text", &[&key_option, "--stage"]);
+    let path = test_box.write_file("other.txt", "text");
+    test_box.assert_failure(
+        &[
+            "template",
+            "publish",
+            &path,
+            "--name=House",
+            "--yes",
+            &key_option,
+        ],
+        "only in case",
+    );
+}
+
+#[test]
+fn restored_computer_refuses_a_box_that_lists_only_itself() {
+    let test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
+    test_box.publish_text("first", &[&key_option]);
+    std::fs::remove_file(test_box.directory.path().join("operator.key.members")).unwrap();
+    test_box.run_json_command(&["members", &key_option]);
+    let path = test_box.write_file("house.txt", "second");
+    test_box.assert_failure(
+        &["template", "publish", &path, "--yes", &key_option],
+        "--accept-members",
+    );
+    test_box.publish_text("second", &[&key_option, "--accept-members"]);
+    test_box.publish_text("third", &[&key_option]);
+}
+
+#[test]
+fn neither_a_dry_run_nor_a_read_error_erases_the_known_members() {
+    let first_box = TestBox::start_member("1A", None);
+    let _second_box = TestBox::start_member("1B", Some(&first_box));
+    first_box.wait_for_members(2);
+    let key_option = first_box.write_operator_key();
+    first_box.run_json_command(&["members", &key_option]);
+    let isolated_box = TestBox::start_member("1C", None);
+    let path = isolated_box.write_file("house.txt", "text");
+    let publish = ["template", "publish", &path, "--yes", &key_option];
+    isolated_box.run_json_command(&[&publish[..], &["--dry-run", "--accept-members"]].concat());
+    isolated_box.assert_failure(&publish, "--accept-members");
+
+    let members_path = first_box.directory.path().join("operator.key.members");
+    std::fs::remove_file(&members_path).unwrap();
+    std::os::unix::fs::symlink(&members_path, &members_path).unwrap();
+    isolated_box.assert_failure(&publish, "operator.key.members");
+    assert!(members_path.is_symlink());
+}
