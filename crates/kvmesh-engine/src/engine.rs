@@ -82,7 +82,7 @@ pub struct ToolSchema {
     pub name: String,
     /// The JSON schema of a call's arguments.
     pub parameters: serde_json::Value,
-    /// Unsupported `parameters` are an error. Otherwise they allow any object.
+    /// Only a tagged call, whose arguments the grammar constrains, counts as a call.
     pub is_strict: bool,
 }
 

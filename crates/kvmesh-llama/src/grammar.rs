@@ -1,180 +1,142 @@
-//! Compiles a request's output format and tools into a grammar.
+//! Constrains answers with grammars that run in one schema process.
 
 use std::sync::Arc;
 
 use kvmesh_core::Token;
-use kvmesh_engine::EngineError::{self, Internal, InvalidRequest};
-use kvmesh_engine::{OutputFormat, Sampling, ToolCall, ToolSchema};
-use llguidance::api::TopLevelGrammar;
-use llguidance::toktrie::{ApproximateTokEnv, InferenceCapabilities, TokEnv, TokRxInfo, TokTrie};
-use llguidance::{Matcher, ParserFactory};
-use serde_json::{Value, json};
+use kvmesh_engine::EngineError::{self, InvalidRequest};
+use kvmesh_engine::{OutputFormat, Sampling};
+use kvmesh_schema::{SchemaError, SchemaProcess, TokenMask, format_grammar};
+use parking_lot::Mutex;
 
 use crate::ffi::Weights;
 
+/// Per answer. A new process starts with empty caches, and replaces one that was killed.
+const MAX_RESTART_COUNT: usize = 2;
+
 pub struct GrammarCompiler {
     weights: Arc<Weights>,
-    /// Holds a trie of the vocabulary, so it is built on first use.
-    factory: Option<ParserFactory>,
-    /// In its initial state. A client repeats its tools, and compiling them delays the first token.
-    last_grammar: Option<(String, Matcher)>,
+    shared: Arc<Mutex<SharedProcess>>,
+    answer_count: u64,
+}
+
+/// Suspended answers share the process, so that their number does not multiply its memory.
+#[derive(Default)]
+struct SharedProcess {
+    process: SchemaProcess,
+    has_vocabulary: bool,
+    /// The answer that the process follows, and how many of its tokens it has consumed.
+    position: Option<(u64, usize)>,
+}
+
+/// One answer's constraint, with all that is needed to load it again.
+pub struct Grammar {
+    weights: Arc<Weights>,
+    shared: Arc<Mutex<SharedProcess>>,
+    answer_id: u64,
+    eos_token: Token,
+    source: String,
+    answer_prefix: String,
+    tokens: Vec<Token>,
+    restart_count: usize,
 }
 
 impl GrammarCompiler {
     pub fn new(weights: Arc<Weights>) -> Self {
         Self {
             weights,
-            factory: None,
-            last_grammar: None,
+            shared: Arc::default(),
+            answer_count: 0,
         }
     }
 
     /// Returns `None` if the output is unconstrained.
-    pub fn compile_grammar(&mut self, sampling: &Sampling) -> Result<Option<Matcher>, EngineError> {
-        let Sampling {
-            format,
-            tools,
-            answer_prefix,
-            ..
-        } = sampling;
-        if *format == OutputFormat::Text && tools.is_empty() {
+    pub fn compile_grammar(&mut self, sampling: &Sampling) -> Result<Option<Grammar>, EngineError> {
+        if sampling.format == OutputFormat::Text && sampling.tools.is_empty() {
             return Ok(None);
         }
-        let factory = match &mut self.factory {
-            Some(factory) => factory,
-            empty => empty.insert(create_parser_factory(&self.weights)?),
-        };
-        // Unlike `Value`'s equality, the text includes the order of properties.
-        let key = format!("{format:?} {tools:?}");
-        let initial_matcher = match self
-            .last_grammar
-            .take()
-            .filter(|(last_key, _)| *last_key == key)
-        {
-            Some((_, matcher)) => matcher,
-            None => match create_matcher(factory, format, tools) {
-                Err(_) if !tools.is_empty() => {
-                    create_matcher(factory, format, &relax_unsupported_tools(factory, tools)?)
-                }
-                result => result,
-            }?,
-        };
-        let mut matcher = initial_matcher.deep_clone();
-        self.last_grammar = Some((key, initial_matcher));
-        let trie = factory.tok_env().tok_trie();
-        matcher.consume_tokens(&trie.greedy_tokenize(answer_prefix.as_bytes())).map_err(|_| {
+        let eos_token = self.weights.get_eos_token().ok_or_else(|| {
             InvalidRequest(
-                r#"the final assistant message must start the requested JSON or a call of an offered tool, with the separators ", " and ": " and no other whitespace"#.into(),
+                "tools and JSON output require a model with an end-of-sequence token".into(),
             )
         })?;
-        Ok(Some(matcher))
+        self.answer_count += 1;
+        let mut grammar = Grammar {
+            weights: self.weights.clone(),
+            shared: self.shared.clone(),
+            answer_id: self.answer_count,
+            eos_token,
+            source: format_grammar(&sampling.format, &sampling.tools).map_err(reject_schema)?,
+            answer_prefix: sampling.answer_prefix.clone(),
+            tokens: Vec::new(),
+            restart_count: 0,
+        };
+        if !grammar.run_with_restart(Grammar::start_answer)? {
+            return Err(InvalidRequest(
+                r#"the final assistant message must start the requested JSON or a call of an offered tool, with the separators ", " and ": " and no other whitespace"#.into(),
+            ));
+        }
+        Ok(Some(grammar))
     }
 }
 
-/// Clients generate `parameters` from source code, and one invalid schema must not fail every chat.
-fn relax_unsupported_tools(
-    factory: &ParserFactory,
-    tools: &[ToolSchema],
-) -> Result<Vec<ToolSchema>, EngineError> {
-    let mut tools = tools.to_vec();
-    for tool in &mut tools {
-        match create_matcher(
-            factory,
-            &OutputFormat::ToolCalls,
-            std::slice::from_ref(tool),
-        ) {
-            Ok(_) => {}
-            Err(error) if tool.is_strict => {
-                return Err(InvalidRequest(format!(
-                    "parameters of the tool {:?}: {error}",
-                    tool.name
-                )));
+impl Grammar {
+    pub fn push_token(&mut self, token: Token) {
+        self.tokens.push(token);
+    }
+
+    /// Returns `None` if the answer must end.
+    pub fn compute_mask(&mut self) -> Result<Option<TokenMask>, EngineError> {
+        self.run_with_restart(|grammar, shared| {
+            let consumed_count = match shared.position {
+                Some((answer_id, count)) if answer_id == grammar.answer_id => count,
+                _ => grammar.start_answer(shared).map(|_| 0)?,
+            };
+            shared.position = Some((grammar.answer_id, grammar.tokens.len()));
+            shared
+                .process
+                .compute_mask(&grammar.tokens[consumed_count..])
+        })
+    }
+
+    /// Returns whether the grammar accepts `answer_prefix`.
+    fn start_answer(&self, shared: &mut SharedProcess) -> Result<bool, SchemaError> {
+        if !shared.has_vocabulary {
+            let get_bytes = |token| match self.weights.is_end_of_answer(token) {
+                true => Vec::new(),
+                false => self.weights.get_answer_bytes(token),
+            };
+            let tokens = 0..self.weights.vocabulary_size() as Token;
+            shared
+                .process
+                .load_vocabulary(tokens.map(get_bytes).collect(), self.eos_token)?;
+            shared.has_vocabulary = true;
+        }
+        shared.position = Some((self.answer_id, 0));
+        shared.process.compile_grammar(&self.source)?;
+        shared.process.start_answer(&self.answer_prefix)
+    }
+
+    fn run_with_restart<T>(
+        &mut self,
+        operation: impl Fn(&Self, &mut SharedProcess) -> Result<T, SchemaError>,
+    ) -> Result<T, EngineError> {
+        let mut shared = self.shared.lock();
+        loop {
+            let error = match operation(self, &mut shared) {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            *shared = SharedProcess::default();
+            let may_be_transient =
+                matches!(error, SchemaError::MemoryLimit | SchemaError::Process(_));
+            if !may_be_transient || self.restart_count == MAX_RESTART_COUNT {
+                return Err(reject_schema(error));
             }
-            Err(_) => tool.parameters = json!({"type": "object"}),
+            self.restart_count += 1;
         }
     }
-    Ok(tools)
 }
 
-/// The grammar is in llguidance's Lark syntax, whose string literals are those of JSON.
-fn create_matcher(
-    factory: &ParserFactory,
-    format: &OutputFormat,
-    tools: &[ToolSchema],
-) -> Result<Matcher, EngineError> {
-    let [opening_tag, closing_tag] =
-        [ToolCall::OPENING_TAG, ToolCall::CLOSING_TAG].map(Value::from);
-    let or_calls = if tools.is_empty() { "" } else { " | calls" };
-    let start = match format {
-        OutputFormat::Text => "(text_and_tag call)* TEXT".to_owned(),
-        OutputFormat::Json => format_json_rule(&json!({"type": "object"}))? + or_calls,
-        OutputFormat::JsonSchema(schema) => format_json_rule(schema)? + or_calls,
-        OutputFormat::ToolCalls => "calls".to_owned(),
-    };
-    let mut rules = vec![format!("start: {start}")];
-    if !tools.is_empty() {
-        let functions = tools
-            .iter()
-            .map(format_function_rule)
-            .collect::<Result<Vec<_>, _>>()?;
-        rules.extend([
-            "TEXT: /(?s:.*)/".to_owned(),
-            format!("text_and_tag[lazy]: TEXT {opening_tag}"),
-            format!(r#"calls: ({opening_tag} call "\n"?)+"#),
-            format!(r#"call: /[ \n]/? function /[ \n]/? {closing_tag}"#),
-            format!("function: {}", functions.join(" | ")),
-        ]);
-    }
-    let parser = factory
-        .create_parser(TopLevelGrammar::from_lark(rules.join("\n")))
-        .map_err(reject_schema)?;
-    Ok(Matcher::new(Ok(parser)))
-}
-
-fn format_function_rule(tool: &ToolSchema) -> Result<String, EngineError> {
-    let start = format!(r#"{{"name": {}, "arguments": "#, json!(tool.name));
-    let arguments = format_json_rule(&tool.parameters)?;
-    Ok(format!(r#"{} {arguments} "}}""#, json!(start)))
-}
-
-fn format_json_rule(schema: &Value) -> Result<String, EngineError> {
-    if !schema.is_object() {
-        return Err(reject_schema("it is not an object"));
-    }
-    let mut schema = schema.clone();
-    // With free whitespace, a small model can emit it until the token limit. `lenient` skips the
-    // keywords that a grammar cannot express, such as `uniqueItems`, as llama-server does.
-    schema["x-guidance"] = json!({
-        "whitespace_flexible": false, "item_separator": ", ", "key_separator": ": ", "lenient": true,
-    });
-    Ok(format!("%json {schema}"))
-}
-
-fn create_parser_factory(weights: &Weights) -> Result<ParserFactory, EngineError> {
-    let eos_token = (weights.get_eos_token()).ok_or_else(|| {
-        InvalidRequest("tools and JSON output require a model with an end-of-sequence token".into())
-    })?;
-    let vocabulary_size = weights.vocabulary_size() as Token;
-    let get_trie_entry = |token| match weights.get_answer_bytes(token) {
-        bytes if !bytes.is_empty() && !weights.is_end_of_answer(token) => bytes,
-        _ => [
-            vec![TokTrie::SPECIAL_TOKEN_MARKER],
-            format!("<{token}>").into_bytes(),
-        ]
-        .concat(),
-    };
-    let entries: Vec<_> = (0..vocabulary_size).map(get_trie_entry).collect();
-    let trie = TokTrie::from(&TokRxInfo::new(vocabulary_size, eos_token), &entries);
-    let environment: TokEnv = Arc::new(ApproximateTokEnv::new(trie));
-    let mut factory = ParserFactory::new(&environment, InferenceCapabilities::default(), &[])
-        .map_err(|error| Internal(format!("cannot index the vocabulary: {error}")))?;
-    factory.quiet().limits_mut().verbose_errors = false;
-    Ok(factory)
-}
-
-pub fn reject_schema(reason: impl std::fmt::Display) -> EngineError {
-    // Further lines quote the generated grammar.
-    let reason = reason.to_string();
-    let reason = reason.lines().next().unwrap_or_default();
-    InvalidRequest(format!("unsupported JSON schema: {reason}"))
+fn reject_schema(error: SchemaError) -> EngineError {
+    error.into_engine_error("the answer's format or tools")
 }

@@ -6,23 +6,22 @@ use std::sync::Arc;
 use kvmesh_core::Token;
 use kvmesh_engine::EngineError::{self, Internal, InvalidRequest};
 use kvmesh_engine::Sampling;
-use llguidance::Matcher;
 
 use crate::ffi::{SamplerChain, Weights};
-use crate::grammar::reject_schema;
+use crate::grammar::Grammar;
 
 pub struct Sampler {
     weights: Arc<Weights>,
     chain: SamplerChain,
     logit_bias: BTreeMap<Token, f32>,
-    grammar: Option<Matcher>,
+    grammar: Option<Grammar>,
 }
 
 impl Sampler {
     pub fn new(
         weights: Arc<Weights>,
         sampling: &Sampling,
-        grammar: Option<Matcher>,
+        grammar: Option<Grammar>,
     ) -> Result<Self, EngineError> {
         sampling.validate()?;
         let vocabulary_size = weights.vocabulary_size();
@@ -45,16 +44,15 @@ impl Sampler {
         if logits.iter().any(|logit| logit.is_nan()) {
             return Err(Internal("the logits contain NaN".into()));
         }
-        if self
+        let mask = match self
             .grammar
-            .as_ref()
-            .is_some_and(|grammar| grammar.is_stopped())
+            .as_mut()
+            .map(Grammar::compute_mask)
+            .transpose()?
         {
-            return Ok(None);
-        }
-        let mask = (self.grammar.as_mut().map(Matcher::compute_mask_or_eos))
-            .transpose()
-            .map_err(reject_schema)?;
+            Some(None) => return Ok(None),
+            mask => mask.flatten(),
+        };
         // The grammar has one end token, but a model may end its turn with another.
         let can_end = (mask.as_ref().zip(self.weights.get_eos_token()))
             .is_some_and(|(mask, eos_token)| mask.is_allowed(eos_token));
@@ -72,7 +70,7 @@ impl Sampler {
             return Ok(None);
         }
         if let Some(grammar) = &mut self.grammar {
-            grammar.consume_token(token).map_err(reject_schema)?;
+            grammar.push_token(token);
         }
         Ok(Some(token))
     }

@@ -22,9 +22,10 @@ mod text_file;
 mod viewer;
 mod wifi;
 
-pub use api::{Shutdown, check_expanded_size, create_router};
+pub use api::{Shutdown, create_router};
 pub use cli::{run_main, run_main_from};
 pub use commands::config::apply_assignments;
+pub use kvmesh_schema::check_expanded_size;
 pub use model::load_model;
 pub use serve::Customization;
 pub use status::grant::Grant;

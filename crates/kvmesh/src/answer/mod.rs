@@ -2,23 +2,27 @@
 
 mod text;
 mod tool_calls;
+mod validation;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use futures::{Stream, stream};
-use kvmesh_engine::{EngineError, ToolCall};
+use kvmesh_engine::EngineError;
 use kvmesh_node::{Completion, CompletionEvent, FinishReason, TokenSources};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::status::waits::{Wait, WaitTimer};
 pub use text::TextAssembler;
-pub use tool_calls::{ToolCallParser, create_tool_call};
+pub use tool_calls::{GeneratedCall, ToolCallParser, create_tool_call, quote_number};
+use validation::reject_output;
+pub use validation::{AnswerRule, OutputRules, OutputValidator, ToolRule};
 
 #[derive(Debug, PartialEq)]
 pub enum AnswerEvent {
     /// Never empty.
     Text(String),
-    ToolCall(ToolCall),
+    ToolCall(GeneratedCall),
     /// The last event.
     Finished(AnswerSummary),
 }
@@ -28,6 +32,8 @@ pub struct AnswerSummary {
     pub finish_reason: FinishReason,
     pub sources: TokenSources,
     pub completion_tokens: usize,
+    /// The time to read the request, to check its schemas and to resolve the model's name.
+    pub load_duration: Duration,
     /// Includes the time in the queue.
     pub prefill_duration: Duration,
     pub decode_duration: Duration,
@@ -49,7 +55,7 @@ impl AnswerSummary {
 
 pub struct CompleteAnswer {
     pub text: String,
-    pub tool_calls: Vec<ToolCall>,
+    pub tool_calls: Vec<GeneratedCall>,
     pub summary: AnswerSummary,
 }
 
@@ -59,14 +65,19 @@ pub struct Answer {
     completion: Option<Completion>,
     assembler: TextAssembler,
     parser: ToolCallParser,
+    validator: OutputValidator,
+    has_call: bool,
     allows_parallel_calls: bool,
     pending_events: VecDeque<AnswerEvent>,
     sources: TokenSources,
     completion_tokens: usize,
     template_version: Option<u64>,
+    load_duration: Duration,
     start_time: Instant,
     prefill_duration: Duration,
     wait_timer: WaitTimer,
+    /// Released when generation ends.
+    permits: Vec<OwnedSemaphorePermit>,
 }
 
 impl Answer {
@@ -75,6 +86,7 @@ impl Answer {
         completion: Completion,
         stop_sequences: Vec<String>,
         parser: ToolCallParser,
+        validator: OutputValidator,
         allows_parallel_calls: bool,
         template_version: Option<u64>,
         wait_timer: WaitTimer,
@@ -84,15 +96,23 @@ impl Answer {
             completion: Some(completion),
             assembler: TextAssembler::new(stop_sequences),
             parser,
+            validator,
+            has_call: false,
             allows_parallel_calls,
             pending_events: VecDeque::new(),
             sources: TokenSources::default(),
             completion_tokens: 0,
             template_version,
+            load_duration: wait_timer.elapsed(),
             start_time: Instant::now(),
             prefill_duration: Duration::ZERO,
             wait_timer,
+            permits: Vec::new(),
         }
+    }
+
+    pub fn with_permits(self, permits: Vec<OwnedSemaphorePermit>) -> Self {
+        Self { permits, ..self }
     }
 
     /// The last item is [`AnswerEvent::Finished`] or an error.
@@ -147,13 +167,17 @@ impl Answer {
                 }
                 Some(CompletionEvent::Token(bytes)) => {
                     self.completion_tokens += 1;
-                    self.pending_events
-                        .extend(self.parser.push_text(&self.assembler.push_bytes(&bytes)));
+                    let events = self.parser.push_text(&self.assembler.push_bytes(&bytes));
+                    self.queue_events(events).await?;
                     if self.assembler.is_stopped() {
-                        self.finish_generation(FinishReason::Stop);
+                        self.finish_generation(match self.parser.has_incomplete_call() {
+                            true => FinishReason::Length,
+                            false => FinishReason::Stop,
+                        })
+                        .await?;
                     }
                 }
-                Some(CompletionEvent::Finished(reason)) => self.finish_generation(reason),
+                Some(CompletionEvent::Finished(reason)) => self.finish_generation(reason).await?,
                 Some(CompletionEvent::Failed(error)) => return Err(error),
                 None => {
                     return Err(EngineError::Internal(
@@ -164,15 +188,56 @@ impl Answer {
         }
     }
 
-    fn finish_generation(&mut self, finish_reason: FinishReason) {
-        self.pending_events
-            .extend(self.parser.push_text(&self.assembler.take_remainder()));
-        self.pending_events.extend(self.parser.take_remainder());
+    /// Fails at a call that violates its tool's schema.
+    async fn queue_events(&mut self, events: Vec<AnswerEvent>) -> Result<(), EngineError> {
+        for event in events {
+            match &event {
+                AnswerEvent::Text(text) => self.validator.answer_text += text,
+                AnswerEvent::ToolCall(call) => {
+                    if let Some(violation) = self.validator.find_call_violation(call, false).await?
+                    {
+                        return Err(reject_output(
+                            &format!("call of {:?}", call.name),
+                            &violation,
+                        ));
+                    }
+                    self.has_call = true;
+                }
+                AnswerEvent::Finished(_) => {}
+            }
+            self.pending_events.push_back(event);
+        }
+        Ok(())
+    }
+
+    async fn finish_generation(&mut self, finish_reason: FinishReason) -> Result<(), EngineError> {
+        self.completion = None;
+        let events = self.parser.push_text(&self.assembler.take_remainder());
+        self.queue_events(events).await?;
+        // JSON that only resembles a call is an ordinary answer.
+        for call in self.parser.parse_bare_calls().unwrap_or_default() {
+            if self
+                .validator
+                .find_call_violation(&call, true)
+                .await?
+                .is_some()
+            {
+                self.parser.reject_bare_calls();
+                break;
+            }
+        }
+        let events = self.parser.take_remainder();
+        self.queue_events(events).await?;
+        if finish_reason == FinishReason::Stop && !self.has_call {
+            self.validator.check_answer().await?;
+        }
         self.end_answer(finish_reason);
+        Ok(())
     }
 
     fn end_answer(&mut self, finish_reason: FinishReason) {
         self.completion = None;
+        self.permits.clear();
         self.pending_events
             .push_back(AnswerEvent::Finished(AnswerSummary {
                 finish_reason,
@@ -180,6 +245,7 @@ impl Answer {
                 sources: self.sources,
                 template_version: self.template_version,
                 completion_tokens: self.completion_tokens,
+                load_duration: self.load_duration,
                 prefill_duration: self.prefill_duration,
                 decode_duration: self.start_time.elapsed() - self.prefill_duration,
             }));

@@ -1,7 +1,12 @@
 //! Recognizes tool calls in a model's output: `<tool_call>{json}</tool_call>` anywhere, or a
 //! whole answer of bare JSON. Output that is not a valid call of an offered tool stays text.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
 use kvmesh_engine::{OutputFormat, Sampling, ToolCall};
+use kvmesh_schema::replace_inexact_numbers;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::AnswerEvent;
@@ -9,6 +14,15 @@ use super::text::find_partial_match;
 
 const OPENING_TAG: &str = ToolCall::OPENING_TAG;
 const CLOSING_TAG: &str = ToolCall::CLOSING_TAG;
+/// An object with any other key is data, such as a tool's echoed definition.
+const CALL_KEYS: [&str; 5] = ["name", "arguments", "parameters", "type", "id"];
+
+#[derive(Debug, PartialEq)]
+pub struct GeneratedCall {
+    pub name: String,
+    /// An object on one line, with the model's digits. A `Value` would round long numbers.
+    pub arguments_json: String,
+}
 
 #[derive(Default)]
 pub struct ToolCallParser {
@@ -98,10 +112,7 @@ impl ToolCallParser {
     pub fn take_remainder(&mut self) -> Vec<AnswerEvent> {
         let calls = match self.buffered_text.strip_prefix(OPENING_TAG) {
             // Models often end the answer without the closing tag.
-            Some(text) => serde_json::from_str(text)
-                .ok()
-                .and_then(|value| self.convert_call(value))
-                .map(|call| vec![call]),
+            Some(text) => self.convert_call(text).map(|call| vec![call]),
             None => self.parse_bare_calls(),
         };
         let mut events = Vec::new();
@@ -113,44 +124,65 @@ impl ToolCallParser {
     }
 
     /// Returns the call at the buffer's start, if valid, and its end. `None` means incomplete.
-    fn find_tagged_call(&self) -> Option<(Option<ToolCall>, usize)> {
+    fn find_tagged_call(&self) -> Option<(Option<GeneratedCall>, usize)> {
         self.buffered_text
             .match_indices(CLOSING_TAG)
             .find_map(|(index, _)| {
-                match serde_json::from_str(&self.buffered_text[OPENING_TAG.len()..index]) {
+                let json = &self.buffered_text[OPENING_TAG.len()..index];
+                match serde_json::from_str::<Value>(json) {
                     // The tag may be inside a JSON string.
                     Err(error) if error.is_eof() => None,
-                    result => Some((
-                        result.ok().and_then(|value| self.convert_call(value)),
-                        index + CLOSING_TAG.len(),
-                    )),
+                    _ => Some((self.convert_call(json), index + CLOSING_TAG.len())),
                 }
             })
     }
 
-    fn parse_bare_calls(&self) -> Option<Vec<ToolCall>> {
-        let values = match serde_json::from_str(&self.buffered_text).ok()? {
-            Value::Array(values) if !values.is_empty() => values,
-            value => vec![value],
-        };
-        values
-            .into_iter()
-            .map(|value| self.convert_call(value))
-            .collect()
+    /// Whether the output ends inside a tagged call's JSON.
+    pub fn has_incomplete_call(&self) -> bool {
+        (self.buffered_text.strip_prefix(OPENING_TAG))
+            .is_some_and(|json| self.convert_call(json).is_none())
     }
 
-    fn convert_call(&self, value: Value) -> Option<ToolCall> {
+    /// Returns the calls without tags that [`Self::take_remainder`] would return.
+    pub fn parse_bare_calls(&self) -> Option<Vec<GeneratedCall>> {
+        match serde_json::from_str::<Vec<&RawValue>>(&self.buffered_text) {
+            _ if !self.accepts_bare_calls => None,
+            Ok(items) if !items.is_empty() => items
+                .iter()
+                .map(|item| self.convert_call(item.get()))
+                .collect(),
+            _ => Some(vec![self.convert_call(&self.buffered_text)?]),
+        }
+    }
+
+    pub fn reject_bare_calls(&mut self) {
+        self.accepts_bare_calls = false;
+    }
+
+    fn convert_call(&self, json: &str) -> Option<GeneratedCall> {
+        let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json).ok()?;
+        let name = serde_json::from_str(fields.get("name")?.get()).ok()?;
+        if !self.tool_names.contains(&name)
+            || !fields.keys().all(|key| CALL_KEYS.contains(&key.as_str()))
+        {
+            return None;
+        }
         // Llama 3's chat template names the arguments `parameters`.
-        let arguments = value
-            .get("arguments")
-            .or(value.get("parameters"))
-            .cloned()
-            .unwrap_or_default();
-        Some(create_tool_call(
-            value["name"].as_str()?.to_owned(),
-            arguments,
-        ))
-        .filter(|call| call.arguments.is_object() && self.tool_names.contains(&call.name))
+        let field = fields.get("arguments").or(fields.get("parameters"));
+        let json = match field.map_or("null", |field| field.get()) {
+            "null" => "{}".to_owned(),
+            // As in OpenAI's API, the arguments may be a string of JSON.
+            json => serde_json::from_str(json).unwrap_or_else(|_| json.to_owned()),
+        };
+        let arguments = serde_json::from_str(&json).ok().filter(Value::is_object)?;
+        let arguments_json = match replace_inexact_numbers(&json, str::to_owned) {
+            Cow::Borrowed(_) => arguments.to_string(),
+            Cow::Owned(json) => json.replace(['\n', '\r'], ""),
+        };
+        Some(GeneratedCall {
+            name,
+            arguments_json,
+        })
     }
 
     fn emit_text(&mut self, end: usize, events: &mut Vec<AnswerEvent>) {
@@ -174,14 +206,22 @@ impl ToolCallParser {
     }
 }
 
-/// Decodes `arguments` if they are a string of JSON, as in OpenAI's API.
+/// For a call in a request's history. Decodes `arguments` if they are a string of JSON, as in OpenAI's
+/// API. A number that would be rounded becomes a string, so that the model reads its digits.
 pub fn create_tool_call(name: String, arguments: Value) -> ToolCall {
     let arguments = match arguments {
         Value::Null => json!({}),
-        Value::String(text) => serde_json::from_str(&text).unwrap_or(Value::String(text)),
+        Value::String(text) => {
+            let result = serde_json::from_str(&replace_inexact_numbers(&text, quote_number));
+            result.unwrap_or(Value::String(text))
+        }
         arguments => arguments,
     };
     ToolCall { name, arguments }
+}
+
+pub fn quote_number(number: &str) -> String {
+    format!("\"{number}\"")
 }
 
 #[cfg(test)]
@@ -221,7 +261,9 @@ mod tests {
             for event in events {
                 match event {
                     AnswerEvent::Text(part) => text += &part,
-                    AnswerEvent::ToolCall(call) => arguments.push(call.arguments),
+                    AnswerEvent::ToolCall(call) => {
+                        arguments.push(call.arguments_json.parse::<Value>().unwrap())
+                    }
                     AnswerEvent::Finished(_) => unreachable!(),
                 }
             }

@@ -1,17 +1,21 @@
 //! Reads a request's JSON body within its limits. Unknown fields are ignored, and null is absent.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
 use futures::StreamExt;
+use kvmesh_schema::replace_inexact_numbers;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use serde_json::{Number, Value};
 use tokio::sync::Semaphore;
 
 use super::ApiError;
 use super::json_limits::{MAX_VALUE_COUNT, check_count, count_values};
+use crate::answer::quote_number;
 
 /// About 250,000 tokens of text.
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -46,9 +50,10 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
         replace_lone_surrogates(&mut bytes);
         // `curl -d @FILE` sends the byte order mark that some editors write.
         let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-        let value: Value = serde_json::from_slice(json).map_err(|error| {
+        let mut value: Value = serde_json::from_slice(json).map_err(|error| {
             ApiError::bad_request(format!("the request body is not valid JSON: {error}"))
         })?;
+        restore_call_digits(&mut value, json);
         parse_object(&value).map(Self)
     }
 }
@@ -62,6 +67,24 @@ pub fn parse_object<T: DeserializeOwned>(value: &Value) -> Result<T, ApiError> {
     }
     serde_path_to_error::deserialize(value)
         .map_err(|error| ApiError::bad_request(format!("invalid request: {error}")))
+}
+
+/// Ollama's clients send an earlier call's arguments as an object, whose long numbers `body` has
+/// rounded. They become strings, as in [`crate::answer::create_tool_call`].
+fn restore_call_digits(body: &mut Value, json: &[u8]) {
+    #[derive(Deserialize)]
+    struct RawBody<'a> {
+        #[serde(borrow)]
+        messages: &'a RawValue,
+    }
+    if let Some(messages) = body.get_mut("messages")
+        && let Ok(raw_body) = serde_json::from_slice::<RawBody>(json)
+        && let Cow::Owned(exact_json) =
+            replace_inexact_numbers(raw_body.messages.get(), quote_number)
+        && let Ok(exact_messages) = serde_json::from_str(&exact_json)
+    {
+        *messages = exact_messages;
+    }
 }
 
 /// JavaScript can truncate a string inside a surrogate pair. serde_json refuses the remaining

@@ -10,11 +10,11 @@ use kvmesh_engine::{Message, OutputFormat, Prompt, Role, split_answer_prefix};
 use kvmesh_net::mesh::{Mesh, NamedTemplate};
 use kvmesh_node::CompletionRequest;
 
-use super::json_limits::SchemaBudget;
 use super::sampling::SamplingOptions;
+use super::schemas::{AdmittedSchemas, admit_schemas};
 use super::tools::{ToolChoice, list_callable_tools};
 use super::{ApiError, Server};
-use crate::answer::{Answer, ToolCallParser};
+use crate::answer::{Answer, OutputValidator, ToolCallParser};
 use crate::status::waits::WaitTimer;
 use crate::template_file::normalize_text;
 
@@ -41,11 +41,12 @@ impl From<&NamedTemplate> for NamedModel {
 }
 
 pub struct Generation {
+    pub model_name: Option<String>,
     pub prompt: Prompt,
     pub options: SamplingOptions,
     pub format: OutputFormat,
     pub tool_choice: ToolChoice,
-    pub allows_parallel_calls: bool,
+    pub allows_parallel_calls: Option<bool>,
     pub is_streamed: bool,
     pub wait_timer: WaitTimer,
 }
@@ -59,7 +60,7 @@ pub(super) async fn measure_wait(
     let wait_timer = WaitTimer::start(server.reporter.wait_log.clone());
     request.extensions_mut().insert(wait_timer.clone());
     let response = next.run(request).await;
-    if !wait_timer.is_submitted() {
+    if !response.status().is_success() && !wait_timer.is_submitted() {
         wait_timer.exclude_from_log();
     }
     response
@@ -146,36 +147,82 @@ impl Server {
         })
     }
 
-    pub(super) fn start_answer(
+    /// [`Self::find_model`] for a request without a prompt, which counts as waiting meanwhile.
+    pub(super) async fn look_up_model(&self, name: Option<&str>) -> Result<NamedModel, ApiError> {
+        let _permit = self.admission.admit_lookup()?;
+        self.find_model(name).await
+    }
+
+    /// The name that [`Self::find_model`] will give the model. A stream may begin before that returns.
+    pub(super) fn normalize_model_name(&self, name: Option<&str>) -> String {
+        let base_name = &self.node.model_info().name;
+        match name.filter(|name| !name.is_empty() && name != base_name) {
+            Some(name) => name.strip_suffix(":latest").unwrap_or(name).to_owned(),
+            None => base_name.clone(),
+        }
+    }
+
+    pub(super) async fn start_answer(
+        self: Arc<Self>,
+        headers: HeaderMap,
+        generation: Generation,
+    ) -> Result<Answer, ApiError> {
+        let wait_timer = generation.wait_timer.clone();
+        let permits = (self.admission).admit_request(&generation.prompt, &generation.format)?;
+        let result = self.submit_generation(&headers, generation).await;
+        drop(permits.until_submission);
+        let answer = result.inspect_err(|_| wait_timer.exclude_from_log())?;
+        Ok(answer.with_permits(permits.until_end.into()))
+    }
+
+    async fn submit_generation(
         &self,
-        model: &NamedModel,
         headers: &HeaderMap,
         generation: Generation,
     ) -> Result<Answer, ApiError> {
         let Generation {
+            model_name,
             mut prompt,
             options,
-            format,
+            mut format,
             tool_choice,
             allows_parallel_calls,
             is_streamed,
             wait_timer,
         } = generation;
         let mut shared_prefix_bytes = parse_shared_prefix(headers, &prompt)?;
-        let mut budget = SchemaBudget::default();
         let mut sampling = options.to_sampling(
             self.default_temperature,
             self.node.model_info().context_tokens,
         )?;
-        sampling.format = match format {
-            _ if tool_choice != ToolChoice::Auto => OutputFormat::ToolCalls,
-            OutputFormat::JsonSchema(schema) => {
-                OutputFormat::JsonSchema(budget.admit_schema("the answer's JSON schema", &schema)?)
-            }
-            format => format,
+        let max_tokens = options.get_max_tokens();
+        if max_tokens == Some(0) {
+            wait_timer.exclude_from_log();
+        }
+        let mut stop_sequences = options.into_stop_sequences()?;
+        if tool_choice != ToolChoice::Auto {
+            format = OutputFormat::ToolCalls;
+        }
+        // The grammar ends such an answer. A stop sequence could only truncate it.
+        if format != OutputFormat::Text {
+            stop_sequences.clear();
+        }
+        let callable_tools = match &prompt {
+            Prompt::Chat { tools, .. } => list_callable_tools(tools, &tool_choice)?,
+            Prompt::Raw(_) => Vec::new(),
         };
+        let schemas = if format == OutputFormat::Text && callable_tools.is_empty() {
+            AdmittedSchemas::default()
+        } else {
+            (self.schema_queue)
+                .run_trial(|process| admit_schemas(process, format, callable_tools))
+                .await?
+        };
+        (sampling.format, sampling.tools) = (schemas.format, schemas.tools);
+        // The last wait, so that the template's text is current at the submission.
+        let model = (wait_timer.measure_sync(self.find_model(model_name.as_deref()))).await?;
         match &mut prompt {
-            Prompt::Chat { messages, tools } => {
+            Prompt::Chat { messages, .. } => {
                 shared_prefix_bytes = normalize_system_text(messages, shared_prefix_bytes);
                 if let Some(text) = &model.template_text {
                     let inserted_bytes = insert_template(messages, text);
@@ -185,7 +232,6 @@ impl Server {
                         shared_prefix_bytes = text.len();
                     }
                 }
-                sampling.tools = list_callable_tools(tools, &tool_choice, &mut budget)?;
                 sampling.answer_prefix = split_answer_prefix(messages).1.to_owned();
             }
             Prompt::Raw(_) if model.template_text.is_some() => {
@@ -197,11 +243,11 @@ impl Server {
             Prompt::Raw(_) => {}
         }
         let parser = ToolCallParser::from_sampling(&sampling);
-        let max_tokens = options.get_max_tokens();
-        if max_tokens == Some(0) {
-            wait_timer.exclude_from_log();
-        }
-        let stop_sequences = options.into_stop_sequences()?;
+        let validator = OutputValidator {
+            queue: self.schema_queue.clone(),
+            rules: Arc::new(schemas.rules),
+            answer_text: sampling.answer_prefix.clone(),
+        };
         let completion = self.node.submit(CompletionRequest {
             prompt,
             shared_prefix_bytes,
@@ -213,7 +259,9 @@ impl Server {
             completion,
             stop_sequences,
             parser,
-            allows_parallel_calls,
+            validator,
+            // A small model that may only emit calls can repeat them until the token limit.
+            allows_parallel_calls.unwrap_or(tool_choice == ToolChoice::Auto),
             model.template_version,
             wait_timer,
         ))

@@ -2,6 +2,7 @@
 //! [`generation::Generation`] and render the events of its answer.
 
 mod access;
+mod admission;
 mod body;
 mod conversation;
 mod dashboard;
@@ -16,8 +17,7 @@ mod ollama;
 mod openai;
 mod records;
 mod sampling;
-mod schema_defaults;
-mod schema_size;
+mod schemas;
 mod shutdown;
 mod streaming;
 mod tool_results;
@@ -32,6 +32,7 @@ use axum::routing::get;
 use axum::{Json, Router, middleware};
 use kvmesh_node::Node;
 use kvmesh_platform::{Disk, Platform};
+use kvmesh_schema::ProcessQueue;
 use serde_json::json;
 
 use crate::config::Config;
@@ -39,14 +40,16 @@ use crate::shared_texts::SharedTexts;
 use crate::status::grant::GrantLedger;
 use crate::status::{Poller, Reporter, answer_status_requests};
 use access::AccessPolicy;
+use admission::Admission;
 use error::ApiError;
 pub(crate) use management::{BUILDING_PATH, GRANT_PATH};
-pub use schema_size::check_expanded_size;
 pub use shutdown::Shutdown;
 
 struct Server {
     node: Node,
     access_policy: Arc<AccessPolicy>,
+    admission: Admission,
+    schema_queue: ProcessQueue,
     disk: Arc<dyn Disk>,
     reporter: Reporter,
     grant_ledger: Arc<GrantLedger>,
@@ -80,6 +83,8 @@ pub async fn create_router(
     }
     let server = Arc::new(Server {
         access_policy: access_policy.clone(),
+        admission: Admission::new(config.http.queue_capacity),
+        schema_queue: ProcessQueue::default(),
         disk: platform.disk.clone(),
         reporter,
         grant_ledger,

@@ -1,5 +1,6 @@
 //! Ollama's API: chat, generate, and the model queries that its clients make.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +10,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use kvmesh_core::digest::Digest;
-use kvmesh_engine::{ModelMetadata, OutputFormat, Prompt, ToolCall};
+use kvmesh_engine::{ModelMetadata, OutputFormat, Prompt};
 use kvmesh_node::FinishReason;
-use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
 use super::body::{Integer, JsonBody, parse_object};
@@ -24,7 +26,7 @@ use super::streaming::{KEEP_ALIVE_INTERVAL, StreamFormat, encode_json_line, stre
 use super::tools::ToolChoice;
 use super::unsupported::{OLLAMA_FIELDS, SHOW_FIELDS, reject_fields, reject_generation_fields};
 use super::{ApiError, Server};
-use crate::answer::{AnswerEvent, AnswerSummary};
+use crate::answer::{AnswerEvent, AnswerSummary, GeneratedCall};
 use crate::status::waits::{WaitTimer, describe_cause};
 
 /// Clients enable features by Ollama's version. This one has streamed tool calls and schemas.
@@ -40,6 +42,7 @@ struct CommonFields {
     #[serde(default)]
     format: Value,
     options: Option<SamplingOptions>,
+    parallel_tool_calls: Option<bool>,
     kvmesh_progress: Option<bool>,
 }
 
@@ -113,7 +116,7 @@ async fn show_model(
     let fields: ModelFields = parse_object(&body)?;
     drop(body);
     let model = server
-        .find_model(fields.model.or(fields.name).as_deref())
+        .look_up_model(fields.model.or(fields.name).as_deref())
         .await?;
     let info = server.node.model_info();
     Ok(Json(json!({
@@ -139,7 +142,7 @@ async fn pull_model(
     JsonBody(fields): JsonBody<ModelFields>,
 ) -> Result<Json<Value>, ApiError> {
     server
-        .find_model(fields.model.or(fields.name).as_deref())
+        .look_up_model(fields.model.or(fields.name).as_deref())
         .await?;
     Ok(Json(json!({"status": "success"})))
 }
@@ -173,7 +176,7 @@ async fn answer_chat(
     let messages = convert_messages(fields.messages.unwrap_or_default())?;
     let tools = fields.tools.unwrap_or_default();
     let prompt = (!messages.is_empty()).then_some(Prompt::Chat { messages, tools });
-    answer_prompt(&server, wait_timer, &headers, body, prompt, Endpoint::Chat).await
+    answer_prompt(server, wait_timer, headers, body, prompt, Endpoint::Chat).await
 }
 
 async fn answer_generate(
@@ -199,9 +202,9 @@ async fn answer_generate(
             ));
         }
         return answer_prompt(
-            &server,
+            server,
             wait_timer,
-            &headers,
+            headers,
             body,
             text.map(Prompt::Raw),
             Endpoint::RawGenerate,
@@ -218,9 +221,9 @@ async fn answer_generate(
         }
     });
     answer_prompt(
-        &server,
+        server,
         wait_timer,
-        &headers,
+        headers,
         body,
         prompt,
         Endpoint::Generate(conversation),
@@ -230,28 +233,31 @@ async fn answer_generate(
 
 /// Without a `prompt`, the request only asks to load the model.
 async fn answer_prompt(
-    server: &Server,
+    server: Arc<Server>,
     wait_timer: WaitTimer,
-    headers: &HeaderMap,
+    headers: HeaderMap,
     body: Value,
-    prompt: Option<Prompt>,
+    mut prompt: Option<Prompt>,
     endpoint: Endpoint,
 ) -> Result<Response, ApiError> {
     reject_generation_fields(&body, OLLAMA_FIELDS, &server.node.model_info().metadata)?;
     let fields: CommonFields = parse_object(&body)?;
+    let tool_choice = match &mut prompt {
+        Some(Prompt::Chat { tools, .. }) => ToolChoice::parse_field(&body["tool_choice"], tools)?,
+        _ => ToolChoice::Auto,
+    };
     drop(body);
-    let model = wait_timer
-        .measure_sync(server.find_model(fields.model.as_deref()))
-        .await?;
     let mut renderer = Renderer {
-        model_name: model.name.clone(),
+        model_name: server.normalize_model_name(fields.model.as_deref()),
         endpoint,
         answer_text: String::new(),
-        load_duration: wait_timer.elapsed(),
         progress_source: (fields.kvmesh_progress == Some(true)).then(|| wait_timer.clone()),
     };
     let Some(prompt) = prompt else {
-        let mut object = renderer.create_object("", &[]);
+        wait_timer.exclude_from_log();
+        let model_name = { fields }.model;
+        server.look_up_model(model_name.as_deref()).await?;
+        let mut object = renderer.create_object("");
         object["done"] = true.into();
         object["done_reason"] = "load".into();
         return Ok(Json(object).into_response());
@@ -268,22 +274,24 @@ async fn answer_prompt(
     };
     let is_streamed = fields.stream != Some(false);
     let generation = Generation {
+        model_name: fields.model,
         prompt,
         options: fields.options.unwrap_or_default(),
         format,
-        tool_choice: ToolChoice::Auto,
-        allows_parallel_calls: true,
+        tool_choice,
+        allows_parallel_calls: fields.parallel_tool_calls,
         is_streamed,
         wait_timer,
     };
-    let answer = server.start_answer(&model, headers, generation)?;
+    let answer = server.start_answer(headers, generation);
     if is_streamed {
-        return Ok(stream_answer(answer, renderer));
+        return stream_answer(answer, renderer).await;
     }
-    let answer = answer.collect().await?;
-    let object = renderer.create_object(&answer.text, &answer.tool_calls);
+    let answer = answer.await?.collect().await?;
+    let object = renderer.create_object(&answer.text);
     renderer.answer_text = answer.text;
-    Ok(Json(renderer.finish_object(object, &answer.summary)).into_response())
+    let object = renderer.finish_object(object, &answer.summary);
+    Ok(Json(add_tool_calls(object, &answer.tool_calls)).into_response())
 }
 
 enum Endpoint {
@@ -297,8 +305,6 @@ struct Renderer {
     model_name: String,
     endpoint: Endpoint,
     answer_text: String,
-    /// The time to read the request and to resolve the model's name, which may wait for the mesh.
-    load_duration: Duration,
     /// `None` unless the client asked for progress.
     progress_source: Option<WaitTimer>,
 }
@@ -311,19 +317,15 @@ impl Renderer {
                 .push(std::mem::take(&mut self.answer_text));
             object["context"] = conversation.to_context().into();
         }
-        add_summary(object, summary, self.load_duration)
+        add_summary(object, summary)
     }
 
-    fn create_object(&self, text: &str, tool_calls: &[ToolCall]) -> Value {
+    fn create_object(&self, text: &str) -> Value {
         let mut object = json!({"model": self.model_name, "created_at": super::read_wall_clock().to_string(), "done": false});
         if matches!(self.endpoint, Endpoint::Chat) {
             object["message"] = json!({"role": "assistant", "content": text});
         } else {
             object["response"] = text.into();
-        }
-        if !tool_calls.is_empty() {
-            let render_call = |call: &ToolCall| json!({"function": {"name": call.name, "arguments": call.arguments}});
-            object["message"]["tool_calls"] = tool_calls.iter().map(render_call).collect();
         }
         object
     }
@@ -338,7 +340,7 @@ impl StreamFormat for Renderer {
 
     /// The official client raises on a blank line.
     fn render_keep_alive(&self) -> String {
-        let mut object = self.create_object("", &[]);
+        let mut object = self.create_object("");
         if let Some(progress) = self
             .progress_source
             .as_ref()
@@ -361,12 +363,12 @@ impl StreamFormat for Renderer {
         encode_json_line(&match event {
             AnswerEvent::Text(text) => {
                 self.answer_text += &text;
-                self.create_object(&text, &[])
+                self.create_object(&text)
             }
-            AnswerEvent::ToolCall(call) => self.create_object("", &[call]),
-            AnswerEvent::Finished(summary) => {
-                self.finish_object(self.create_object("", &[]), &summary)
+            AnswerEvent::ToolCall(call) => {
+                return encode_json_line(&add_tool_calls(self.create_object(""), &[call]));
             }
+            AnswerEvent::Finished(summary) => self.finish_object(self.create_object(""), &summary),
         })
     }
 
@@ -375,8 +377,47 @@ impl StreamFormat for Renderer {
     }
 }
 
-fn add_summary(mut object: Value, summary: &AnswerSummary, load_duration: Duration) -> Value {
-    let load_ns = load_duration.as_nanos() as u64;
+/// The result is JSON text, because a `Value` would round the long numbers of arguments.
+fn add_tool_calls(mut object: Value, calls: &[GeneratedCall]) -> Box<RawValue> {
+    #[derive(Serialize)]
+    struct ExtendedObject<T> {
+        #[serde(flatten)]
+        object: Value,
+        #[serde(flatten)]
+        field: BTreeMap<&'static str, T>,
+    }
+    fn add_field<T>(object: Value, key: &'static str, value: T) -> ExtendedObject<T> {
+        ExtendedObject {
+            object,
+            field: [(key, value)].into(),
+        }
+    }
+    let fields = object.as_object_mut().filter(|_| !calls.is_empty());
+    let result = match fields.and_then(|fields| fields.shift_remove("message")) {
+        None => to_raw_value(&object),
+        Some(message) => {
+            let render_call = |call: &GeneratedCall| {
+                let arguments = RawValue::from_string(call.arguments_json.clone())
+                    .expect("the arguments are JSON");
+                add_field(
+                    json!({}),
+                    "function",
+                    add_field(json!({"name": call.name}), "arguments", arguments),
+                )
+            };
+            let message = add_field(
+                message,
+                "tool_calls",
+                Vec::from_iter(calls.iter().map(render_call)),
+            );
+            to_raw_value(&add_field(object, "message", message))
+        }
+    };
+    result.expect("all keys are strings")
+}
+
+fn add_summary(mut object: Value, summary: &AnswerSummary) -> Value {
+    let load_ns = summary.load_duration.as_nanos() as u64;
     let prefill_ns = summary.prefill_duration.as_nanos() as u64;
     let decode_ns = summary.decode_duration.as_nanos() as u64;
     object["done"] = true.into();

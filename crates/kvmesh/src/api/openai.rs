@@ -8,7 +8,7 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use kvmesh_engine::{OutputFormat, Prompt, ToolCall};
+use kvmesh_engine::{OutputFormat, Prompt};
 use kvmesh_node::FinishReason;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -20,7 +20,7 @@ use super::streaming::{StreamFormat, encode_json_line, stream_answer};
 use super::tools::ToolChoice;
 use super::unsupported::{OPENAI_FIELDS, reject_generation_fields};
 use super::{ApiError, Server};
-use crate::answer::{AnswerEvent, AnswerSummary, CompleteAnswer};
+use crate::answer::{AnswerEvent, AnswerSummary, CompleteAnswer, GeneratedCall};
 use crate::status::waits::WaitTimer;
 
 #[derive(Deserialize)]
@@ -57,8 +57,6 @@ struct NamedSchema {
 struct ChatFields {
     messages: Vec<RequestMessage>,
     tools: Option<Vec<Value>>,
-    #[serde(default)]
-    tool_choice: Value,
 }
 
 #[derive(Deserialize)]
@@ -94,7 +92,7 @@ async fn get_model(
     let name = name.map_err(|error| ApiError::bad_request(error.body_text()))?;
     Ok(Json(describe_model(
         &server,
-        &server.find_model(Some(&name)).await?,
+        &server.look_up_model(Some(&name)).await?,
     )))
 }
 
@@ -113,28 +111,12 @@ async fn create_chat_completion(
         return Err(ApiError::bad_request("messages must not be empty"));
     }
     let mut tools = fields.tools.unwrap_or_default();
-    let tool_choice = match (
-        &fields.tool_choice,
-        fields.tool_choice["function"]["name"].as_str(),
-    ) {
-        (_, Some(name)) => ToolChoice::Named(name.to_owned()),
-        (choice, _) if choice.is_null() || choice == "auto" => ToolChoice::Auto,
-        (choice, _) if choice == "required" => ToolChoice::Required,
-        (choice, _) if choice == "none" => {
-            tools.clear();
-            ToolChoice::Auto
-        }
-        (choice, _) => {
-            return Err(ApiError::bad_request(format!(
-                "tool_choice is {choice}, but must be \"auto\", \"none\", \"required\" or a named function"
-            )));
-        }
-    };
+    let tool_choice = ToolChoice::parse_field(&body["tool_choice"], &mut tools)?;
     let prompt = Prompt::Chat {
         messages: convert_messages(fields.messages)?,
         tools,
     };
-    answer_prompt(&server, wait_timer, &headers, body, prompt, tool_choice).await
+    answer_prompt(server, wait_timer, headers, body, prompt, tool_choice).await
 }
 
 async fn create_completion(
@@ -151,9 +133,9 @@ async fn create_completion(
         ))
     })?;
     answer_prompt(
-        &server,
+        server,
         wait_timer,
-        &headers,
+        headers,
         body,
         Prompt::Raw(text),
         ToolChoice::Auto,
@@ -162,9 +144,9 @@ async fn create_completion(
 }
 
 async fn answer_prompt(
-    server: &Server,
+    server: Arc<Server>,
     wait_timer: WaitTimer,
-    headers: &HeaderMap,
+    headers: HeaderMap,
     body: Value,
     prompt: Prompt,
     tool_choice: ToolChoice,
@@ -181,38 +163,33 @@ async fn answer_prompt(
             .schema
             .map_or(OutputFormat::Json, OutputFormat::JsonSchema),
     };
-    let model = wait_timer
-        .measure_sync(server.find_model(fields.model.as_deref()))
-        .await?;
     let includes_usage = fields
         .stream_options
         .and_then(|options| options.include_usage)
         == Some(true);
     let renderer = Renderer::new(
-        &model.name,
+        &server.normalize_model_name(fields.model.as_deref()),
         matches!(prompt, Prompt::Chat { .. }),
         includes_usage,
     );
     let answer = server.start_answer(
-        &model,
         headers,
         Generation {
+            model_name: fields.model,
             prompt,
             options,
             format,
-            // A small model that may only emit calls can repeat them until the token limit.
-            allows_parallel_calls: fields
-                .parallel_tool_calls
-                .unwrap_or(tool_choice == ToolChoice::Auto),
+            allows_parallel_calls: fields.parallel_tool_calls,
             tool_choice,
             is_streamed: fields.stream == Some(true),
             wait_timer,
         },
-    )?;
-    Ok(match fields.stream {
-        Some(true) => stream_answer(answer, renderer),
-        _ => Json(renderer.render_response(answer.collect().await?)).into_response(),
-    })
+    );
+    if fields.stream == Some(true) {
+        return stream_answer(answer, renderer).await;
+    }
+    let answer = answer.await?.collect().await?;
+    Ok(Json(renderer.render_response(answer)).into_response())
 }
 
 struct Renderer {
@@ -333,8 +310,8 @@ fn add_usage(mut envelope: Value, summary: &AnswerSummary) -> Value {
     envelope
 }
 
-fn render_tool_call(call: &ToolCall) -> Value {
-    let function = json!({"name": call.name, "arguments": call.arguments.to_string()});
+fn render_tool_call(call: &GeneratedCall) -> Value {
+    let function = json!({"name": call.name, "arguments": call.arguments_json});
     json!({"id": create_id("call_"), "type": "function", "function": function})
 }
 

@@ -1,10 +1,9 @@
 //! The tools of a request, and which of them the answer may call.
 
-use kvmesh_engine::ToolSchema;
 use serde_json::{Value, json};
 
 use super::ApiError;
-use super::json_limits::{SchemaBudget, check_count};
+use super::json_limits::check_count;
 
 /// Each tool adds rules to the grammar. OpenAI's limit is 128.
 const MAX_TOOL_COUNT: usize = 512;
@@ -19,11 +18,36 @@ pub enum ToolChoice {
     Named(String),
 }
 
+impl ToolChoice {
+    /// `"none"` empties `tools`.
+    pub fn parse_field(choice: &Value, tools: &mut Vec<Value>) -> Result<Self, ApiError> {
+        match choice["function"]["name"].as_str() {
+            Some(name) => Ok(Self::Named(name.to_owned())),
+            _ if choice.is_null() || choice == "auto" => Ok(Self::Auto),
+            _ if choice == "required" => Ok(Self::Required),
+            _ if choice == "none" => {
+                *tools = Vec::new();
+                Ok(Self::Auto)
+            }
+            _ => Err(ApiError::bad_request(format!(
+                "tool_choice is {choice}, but must be \"auto\", \"none\", \"required\" or a named function"
+            ))),
+        }
+    }
+}
+
+pub struct CallableTool {
+    pub name: String,
+    /// The client's schema, as JSON.
+    pub parameters: String,
+    /// Unsupported `parameters` fail the request, instead of leaving the tool without a grammar.
+    pub is_strict: bool,
+}
+
 pub fn list_callable_tools(
     tools: &[Value],
     choice: &ToolChoice,
-    budget: &mut SchemaBudget,
-) -> Result<Vec<ToolSchema>, ApiError> {
+) -> Result<Vec<CallableTool>, ApiError> {
     check_count("tools", tools.len(), MAX_TOOL_COUNT, "entries")?;
     let is_required = *choice != ToolChoice::Auto;
     let mut schemas = Vec::new();
@@ -43,14 +67,9 @@ pub fn list_callable_tools(
             parameters["type"] = "object".into();
         }
         let is_strict = is_required || function["strict"] == true;
-        let subject = format!("tools[{index}].function.parameters");
-        let parameters = match budget.admit_schema(&subject, &parameters) {
-            Err(_) if !is_strict => json!({"type": "object"}),
-            result => result?,
-        };
-        schemas.push(ToolSchema {
+        schemas.push(CallableTool {
             name: name.to_owned(),
-            parameters,
+            parameters: parameters.to_string(),
             is_strict,
         });
     }

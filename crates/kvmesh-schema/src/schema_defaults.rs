@@ -21,13 +21,59 @@ const IMPLIED_TYPES: [(&str, &str); 6] = [
     ("maxLength", "string"),
 ];
 
+/// Without combined subschemas, each equals a keyword that the grammar compiler has.
+const UNEVALUATED_KEYWORDS: [(&str, &str); 2] = [
+    ("unevaluatedProperties", "additionalProperties"),
+    ("unevaluatedItems", "items"),
+];
+
 /// Identifies a subschema within its root.
 type Address = *const Value;
+/// For a subschema within an operand of an intersection, the subschemas of the other operands that
+/// describe the same nested value.
+type NestedOperands<'a> = BTreeMap<Address, Vec<&'a Value>>;
+
+/// The grammar compiler converts each constant to `f64`, and an integral one further to `i64`.
+pub fn check_constants(root: &Value) -> Result<(), String> {
+    let schemas = list_schemas(root).into_iter();
+    let mut values: Vec<_> = schemas
+        .flat_map(|schema| [&schema["const"], &schema["enum"]])
+        .collect();
+    while let Some(value) = values.pop() {
+        match value {
+            Value::Array(items) => values.extend(items),
+            Value::Object(fields) => values.extend(fields.values()),
+            Value::Number(number) => {
+                let float = number.as_f64().unwrap_or_default();
+                if float.abs() >= i64::MAX as f64
+                    || number
+                        .as_i64()
+                        .is_some_and(|integer| integer != float as i64)
+                {
+                    return Err(format!(
+                        "the number {number} in enum or const exceeds 2^53; use a string"
+                    ));
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn list_schemas(root: &Value) -> Vec<&Value> {
+    list_reachable(root, root, |keyword| {
+        is_constraint(keyword)
+            || COMBINING_KEYWORDS.contains(&keyword)
+            || UNEVALUATED_KEYWORDS
+                .iter()
+                .any(|(name, _)| *name == keyword)
+    })
+}
 
 pub fn apply_defaults(root: &Value) -> Value {
-    let schemas = list_reachable(root, root, |keyword| {
-        is_constraint(keyword) || COMBINING_KEYWORDS.contains(&keyword)
-    });
+    let schemas = list_schemas(root);
+    let nested_operands = find_nested_operands(root, &schemas);
     // A closed operand of an intersection would forbid the properties of the other operands, so
     // the intersection is closed as a whole.
     let intersections = schemas
@@ -44,7 +90,7 @@ pub fn apply_defaults(root: &Value) -> Value {
                 || merges_properties(root, schema)
                 || resolve_reference(root, &schema["$ref"]).is_some_and(is_operand));
         let names = is_closed
-            .then(|| list_allowed_names(root, schema))
+            .then(|| list_allowed_names(root, schema, &nested_operands))
             .flatten();
         (std::ptr::from_ref(schema), names)
     };
@@ -74,6 +120,15 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
             .find(|(keyword, _)| fields.contains_key(*keyword))
     {
         fields.entry("type").or_insert(json!(type_name));
+    }
+    if !(COMBINING_KEYWORDS.iter().chain(&["if", "dependentSchemas"]))
+        .any(|keyword| fields.contains_key(*keyword))
+    {
+        for (keyword, equivalent) in UNEVALUATED_KEYWORDS {
+            if let Some(subschema) = fields.get(keyword).cloned() {
+                fields.entry(equivalent).or_insert(subschema);
+            }
+        }
     }
     fields.retain(|keyword, value| is_compilable(keyword, value));
     if let Some(names) = allowed_names
@@ -105,13 +160,26 @@ fn has_lookaround(pattern: &str) -> bool {
 }
 
 /// Returns `None` if `schema` declares no properties, or has its own rule for undeclared ones.
-fn list_allowed_names<'a>(root: &'a Value, schema: &'a Value) -> Option<Vec<&'a str>> {
-    let parts = list_parts(root, schema);
+fn list_allowed_names<'a>(
+    root: &'a Value,
+    schema: &'a Value,
+    nested_operands: &NestedOperands<'a>,
+) -> Option<Vec<&'a str>> {
+    let mut parts = list_parts(root, schema);
+    parts.extend(
+        nested_operands
+            .get(&std::ptr::from_ref(schema))
+            .into_iter()
+            .flatten(),
+    );
     let names: Vec<_> = parts.iter().copied().flat_map(list_own_names).collect();
     let name_count = BTreeSet::from_iter(&names).len() as u64;
     let has_own_rule = |part: &&Value| {
         part.get("additionalProperties").is_some()
             || part.get("patternProperties").is_some()
+            || part
+                .get("unevaluatedProperties")
+                .is_some_and(|rule| *rule != false)
             || part["minProperties"].as_u64() > Some(name_count)
     };
     let has_properties = parts.iter().any(|part| part["properties"].is_object());
@@ -152,6 +220,98 @@ fn merges_properties(root: &Value, schema: &Value) -> bool {
             .map(count_matches)
             .sum::<usize>()
         > 1
+}
+
+fn find_nested_operands<'a>(root: &'a Value, schemas: &[&'a Value]) -> NestedOperands<'a> {
+    let (mut nested_operands, mut visited) = (NestedOperands::new(), BTreeSet::new());
+    let mut intersections: Vec<_> = (schemas.iter())
+        .filter(|schema| count_operands(schema) > 1)
+        .map(|schema| list_operands(root, schema))
+        .collect();
+    while let Some(operands) = intersections.pop() {
+        let members: BTreeSet<_> = operands
+            .iter()
+            .flatten()
+            .copied()
+            .flat_map(list_members)
+            .collect();
+        for member in members {
+            let list_member_parts = |parts: &Vec<&'a Value>| -> Vec<_> {
+                let schemas = parts
+                    .iter()
+                    .filter_map(|part| get_member_schema(part, member));
+                let mut addresses = BTreeSet::<Address>::new();
+                let parts = schemas.flat_map(|schema| list_parts(root, schema));
+                parts.filter(|part| addresses.insert(*part)).collect()
+            };
+            let children: Vec<_> = (operands.iter().map(list_member_parts))
+                .filter(|parts| !parts.is_empty())
+                .collect();
+            let addresses: Vec<Address> = children
+                .iter()
+                .flatten()
+                .copied()
+                .map(std::ptr::from_ref)
+                .collect();
+            if children.len() < 2 || !visited.insert(addresses) {
+                continue;
+            }
+            for (index, parts) in children.iter().enumerate() {
+                let other_parts = children[..index]
+                    .iter()
+                    .chain(&children[index + 1..])
+                    .flatten();
+                for part in parts {
+                    nested_operands
+                        .entry(*part)
+                        .or_default()
+                        .extend(other_parts.clone());
+                }
+            }
+            intersections.push(children);
+        }
+    }
+    nested_operands
+}
+
+/// Returns the parts of each operand that `schema` intersects. Alternatives form one operand.
+fn list_operands<'a>(root: &'a Value, schema: &'a Value) -> Vec<Vec<&'a Value>> {
+    let mut operands = vec![vec![schema]];
+    for keyword in COMBINING_KEYWORDS {
+        let children = list_subschemas(root, keyword, &schema[keyword]).into_iter();
+        let part_lists = children.map(|child| list_parts(root, child));
+        match keyword {
+            "allOf" => operands.extend(part_lists),
+            _ => operands.push(part_lists.flatten().collect()),
+        }
+    }
+    operands
+}
+
+/// A value within an object or an array.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Member<'a> {
+    Property(&'a str),
+    OtherProperty,
+    PrefixItem(usize),
+    OtherItem,
+}
+
+fn list_members(schema: &Value) -> impl Iterator<Item = Member<'_>> {
+    let prefix_count = schema["prefixItems"].as_array().map_or(0, Vec::len);
+    (list_own_names(schema).map(Member::Property))
+        .chain((0..prefix_count).map(Member::PrefixItem))
+        .chain([Member::OtherProperty, Member::OtherItem])
+}
+
+fn get_member_schema<'a>(schema: &'a Value, member: Member) -> Option<&'a Value> {
+    let (declared_schema, other_keyword) = match member {
+        Member::Property(name) => (schema["properties"].get(name), "additionalProperties"),
+        Member::OtherProperty => (None, "additionalProperties"),
+        Member::PrefixItem(index) => (schema["prefixItems"].get(index), "items"),
+        Member::OtherItem => (None, "items"),
+    };
+    declared_schema.or(schema.get(other_keyword))
 }
 
 /// Returns `schema`, followed by the subschemas that describe the same value.

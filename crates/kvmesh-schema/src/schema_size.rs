@@ -1,4 +1,5 @@
-//! Estimates what a JSON schema expands to in the grammar compiler, which has no memory limit.
+//! Estimates what a JSON schema expands to in the grammar compiler. The estimate gives a
+//! quick refusal with advice. The limits of the schema process bound what it misses.
 //!
 //! The compiler shares a definition between plain `$ref`s. But where a schema intersects several
 //! operands, it inlines their references and copies each operand for every alternative of the
@@ -249,8 +250,22 @@ fn measure_text(keyword: &str, value: &Value) -> Size {
 
 fn measure_data(value: &Value) -> Size {
     let text = value.to_string();
-    let value_count = super::json_limits::count_values(text.as_bytes());
+    let value_count = count_values(text.as_bytes());
     Size::from_nodes(value_count as f64 + text.len() as f64 / TEXT_BYTES_PER_NODE)
+}
+
+/// Counts without parsing. An empty array or object counts twice.
+pub fn count_values(json: &[u8]) -> usize {
+    let (mut bytes, mut is_in_string, mut value_count) = (json.iter(), false, 1);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            b',' | b'[' | b'{' if !is_in_string => value_count += 1,
+            _ => {}
+        }
+    }
+    value_count
 }
 
 /// Counts the entries of every `keyword` within `value`.

@@ -1,0 +1,71 @@
+//! Finds the numbers in JSON text that `serde_json::Value` would round.
+//!
+//! serde_json's feature `arbitrary_precision` would apply to the whole workspace, in which it breaks
+//! the floats of tagged and flattened types.
+
+use std::borrow::Cow;
+
+/// Replaces each integer beyond 64 bits, and each decimal that no `f64` prints as. Borrows `json` if
+/// it has none.
+pub fn replace_inexact_numbers(
+    json: &str,
+    mut replace_number: impl FnMut(&str) -> String,
+) -> Cow<'_, str> {
+    let (mut result, mut copied_bytes) = (String::new(), 0);
+    let (bytes, mut index, mut is_in_string) = (json.as_bytes(), 0, false);
+    while index < bytes.len() {
+        match bytes[index] {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => index += 1,
+            b'-' | b'0'..=b'9' if !is_in_string => {
+                let is_number_byte = |byte: &&u8| b"+-.0123456789Ee".contains(byte);
+                let end = index + bytes[index..].iter().take_while(is_number_byte).count();
+                if is_inexact(&json[index..end]) {
+                    result += &json[copied_bytes..index];
+                    result += &replace_number(&json[index..end]);
+                    copied_bytes = end;
+                }
+                index = end - 1;
+            }
+            _ => {}
+        }
+        index += 1;
+    }
+    match copied_bytes {
+        0 => json.into(),
+        _ => (result + &json[copied_bytes..]).into(),
+    }
+}
+
+pub fn is_integer_literal(number: &str) -> bool {
+    !number.contains(['.', 'e', 'E'])
+}
+
+fn is_inexact(number: &str) -> bool {
+    let Ok(float) = number.parse::<f64>() else {
+        return false;
+    };
+    if is_integer_literal(number) {
+        return number.parse::<i64>().is_err() && number.parse::<u64>().is_err();
+    }
+    extract_significant_digits(number) != extract_significant_digits(&format!("{float:e}"))
+}
+
+fn extract_significant_digits(number: &str) -> String {
+    let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
+    mantissa
+        .replace(['-', '.'], "")
+        .trim_matches('0')
+        .to_owned()
+}
+
+#[test]
+fn only_numbers_that_would_be_rounded_are_replaced() {
+    let mark_numbers = |json| replace_inexact_numbers(json, |number| format!("<{number}>"));
+    let exact = r#"[18446744073709551615, -9223372036854775808, 21.50, 0.0, 1E3, true, "\"é 18446744073709551616"]"#;
+    assert_eq!(mark_numbers(exact), exact);
+    assert_eq!(
+        mark_numbers(r#"["\\",18446744073709551616,-0.12345678901234567891,1e-999]"#),
+        r#"["\\",<18446744073709551616>,<-0.12345678901234567891>,<1e-999>]"#
+    );
+}

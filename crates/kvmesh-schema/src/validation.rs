@@ -1,0 +1,197 @@
+//! Validates finished output against a schema. It runs only in a schema process.
+
+use jsonschema::{Draft, PatternOptions, PatternSyntax, Registry};
+use serde_json::{Value, json};
+
+use crate::numbers::{is_integer_literal, replace_inexact_numbers};
+
+const SCHEMA_URI: &str = "https://kvmesh.invalid/schema";
+/// A message quotes the value and the schema, which can both be long.
+const MAX_MESSAGE_CHARACTERS: usize = 300;
+
+pub struct Validator {
+    inner: jsonschema::Validator,
+    has_multiple_of: bool,
+}
+
+/// Accepts the dialects that the grammar compiler does: draft 4's boolean bounds without `$schema`,
+/// and patterns in Python's or Rust's syntax.
+pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
+    let declared_draft = match Draft::default().detect(&schema) {
+        Draft::Unknown => Draft::default(),
+        draft => draft,
+    };
+    if let Some(fields) = schema.as_object_mut() {
+        fields.shift_remove("$schema");
+    }
+    remove_boolean_required(&mut schema);
+    let build_validator = |draft: Draft, syntax| {
+        let registry = (Registry::new().draft(draft).add(SCHEMA_URI, &schema))
+            .and_then(|builder| builder.prepare())
+            .map_err(shorten_message)?;
+        // A referenced schema is not checked against the meta-schema, so a malformed annotation,
+        // such as a null description, is harmless.
+        jsonschema::options()
+            .with_draft(draft)
+            .with_registry(&registry)
+            .with_pattern_options(PatternOptions::fancy_regex().syntax(syntax))
+            .should_validate_formats(true)
+            .build(&json!({"$ref": SCHEMA_URI}))
+            .map_err(shorten_message)
+    };
+    let inner = build_validator(declared_draft, PatternSyntax::Ecma262).or_else(|error| {
+        build_validator(declared_draft, PatternSyntax::Engine)
+            .or_else(|_| build_validator(Draft::Draft4, PatternSyntax::Ecma262))
+            .or(Err(error))
+    })?;
+    Ok(Validator {
+        inner,
+        has_multiple_of: schema.to_string().contains(r#""multipleOf":"#),
+    })
+}
+
+/// The grammar compiler ignores draft 3's `required` on a property.
+fn remove_boolean_required(value: &mut Value) {
+    let has_keyword = value["type"].is_string() && value["required"].is_boolean();
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(remove_boolean_required),
+        Value::Object(fields) => {
+            if has_keyword {
+                fields.shift_remove("required");
+            }
+            (fields.iter_mut())
+                .filter(|(key, _)| !["const", "enum"].contains(&key.as_str()))
+                .for_each(|(_, field)| remove_boolean_required(field));
+        }
+        _ => {}
+    }
+}
+
+pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
+    let mut has_long_integer = false;
+    replace_inexact_numbers(json, |number| {
+        has_long_integer |= is_integer_literal(number);
+        String::new()
+    });
+    if has_long_integer && validator.has_multiple_of {
+        return Some("multipleOf cannot be checked beside an integer beyond 64 bits".into());
+    }
+    let validate_json = |json: &str| match serde_json::from_str(json) {
+        Err(error) => Some(format!("it is not valid JSON: {error}")),
+        Ok(value) => validator
+            .inner
+            .validate(&value)
+            .err()
+            .map(|error| shorten_message(format!("at \"{}\": {error}", error.instance_path()))),
+    };
+    // The validator rounds a number that has too many digits. A bound holds for the exact number
+    // if it holds for the floats on both sides.
+    let validate_adjacent_floats = |get_adjacent: fn(f64) -> f64| {
+        validate_json(&replace_inexact_numbers(json, |number| {
+            format!("{:e}", number.parse().map_or(f64::NAN, get_adjacent))
+        }))
+    };
+    validate_json(json)
+        .or_else(|| validate_adjacent_floats(f64::next_down))
+        .or_else(|| validate_adjacent_floats(f64::next_up))
+}
+
+fn shorten_message(message: impl std::fmt::Display) -> String {
+    message
+        .to_string()
+        .chars()
+        .take(MAX_MESSAGE_CHARACTERS)
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn valid_and_invalid_values_are_distinguished_in_each_dialect() {
+        for (schema, valid_json, invalid_json) in [
+            (
+                json!({"maximum": 28, "description": null}),
+                "27.99999999999",
+                "28.00000000000000000001",
+            ),
+            (
+                json!({"type": "integer"}),
+                "9400111899223197428490",
+                "1.00000000000000000001",
+            ),
+            (
+                json!({"enum": [1234567890123456789_u64]}),
+                "1234567890123456789",
+                "1234567890123456768",
+            ),
+            (
+                json!({"maximum": u64::MAX}),
+                "18446744073709551615",
+                "18446744073709551616",
+            ),
+            (json!({"multipleOf": 0.01}), "19.99", "19.991"),
+            (json!({"multipleOf": 0.1}), "0.3", "0.35"),
+            (
+                json!({"multipleOf": 2}),
+                "9007199254740994",
+                "9007199254740993",
+            ),
+            (json!({"multipleOf": 2}), "4", "9400111899223197428491"),
+            (json!({"minimum": 0, "exclusiveMinimum": true}), "1", "0"),
+            (json!({"items": [{"type": "string"}]}), r#"["a"]"#, "[1]"),
+            (json!({"uniqueItems": true}), "[1, 2]", "[1, 1]"),
+            (
+                json!({"minProperties": 2}),
+                r#"{"a": 1, "b": 2}"#,
+                r#"{"a": 1, "a": 2}"#,
+            ),
+            (
+                json!({"format": "date"}),
+                r#""2024-02-29""#,
+                r#""2023-02-29""#,
+            ),
+            (
+                json!({"format": "entity_id", "type": "string"}),
+                r#""a""#,
+                "1",
+            ),
+            (
+                json!({"pattern": r"(?i)\A(?P<name>a)\-\z"}),
+                r#""A-""#,
+                r#""b-""#,
+            ),
+            (json!({"pattern": r"^(?!a)\w$"}), r#""b""#, r#""a""#),
+            (
+                json!({"$schema": "http://json-schema.org/draft-07/schema#", "const": 1}),
+                "1",
+                "2",
+            ),
+            (
+                json!({"$schema": "https://example.invalid/other", "const": 1}),
+                "1",
+                "2",
+            ),
+            (
+                json!({"$id": "https://example.invalid/a", "$ref": "#/$defs/a", "$defs": {"a": {"const": 1}}}),
+                "1",
+                "2",
+            ),
+            (
+                json!({"$id": "Node", "type": "array", "items": {"$ref": "#"}}),
+                "[[]]",
+                "[1]",
+            ),
+            (json!({"type": "integer", "required": true}), "1", "null"),
+            (json!({}), "{}", "{"),
+        ] {
+            let validator = create_validator(schema.clone()).unwrap();
+            assert_eq!(find_violation(&validator, valid_json), None, "{schema}");
+            assert!(
+                find_violation(&validator, invalid_json).is_some(),
+                "{schema}"
+            );
+        }
+    }
+}

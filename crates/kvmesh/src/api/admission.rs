@@ -1,0 +1,122 @@
+//! One limit for all requests that wait, whether for a schema's trial, the mesh or the engine.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use kvmesh_engine::{Message, OutputFormat, Prompt};
+use kvmesh_node::SubmitError;
+use serde_json::Value;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::ApiError;
+
+/// What a box with 512 MB can spare. A larger request is admitted alone, beside small ones.
+const MAX_TOTAL_BYTES: usize = 24 << 20;
+const MAX_REQUEST_BYTES: usize = 20 << 20;
+/// A schema is also kept with its defaults, and a conversation also for Ollama's `context`.
+const COPY_COUNT: usize = 2;
+/// The smallest hash table and entry list of an object.
+const OBJECT_BYTES: usize = 128;
+
+pub struct Admission {
+    queue_capacity: usize,
+    /// Has one more than `queue_capacity`, for the running request.
+    request_permits: Arc<Semaphore>,
+    /// For the requests that the node does not have yet, none of which is running.
+    preparation_permits: Arc<Semaphore>,
+    byte_permits: Arc<Semaphore>,
+}
+
+pub struct Permits {
+    pub until_submission: OwnedSemaphorePermit,
+    pub until_end: [OwnedSemaphorePermit; 2],
+}
+
+impl Admission {
+    pub fn new(queue_capacity: usize) -> Self {
+        let permit_count = queue_capacity.clamp(1, Semaphore::MAX_PERMITS - 1);
+        Self {
+            queue_capacity,
+            request_permits: Arc::new(Semaphore::new(permit_count + 1)),
+            preparation_permits: Arc::new(Semaphore::new(permit_count)),
+            byte_permits: Arc::new(Semaphore::new(MAX_TOTAL_BYTES)),
+        }
+    }
+
+    /// For a request that only resolves a model's name. It needs no engine, so a busy one does not refuse it.
+    pub fn admit_lookup(&self) -> Result<OwnedSemaphorePermit, SubmitError> {
+        self.acquire_slot(&self.preparation_permits)
+    }
+
+    fn acquire_slot(&self, permits: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, SubmitError> {
+        let queue_capacity = self.queue_capacity;
+        (permits.clone().try_acquire_owned()).or(Err(SubmitError::QueueFull { queue_capacity }))
+    }
+
+    pub fn admit_request(
+        &self,
+        prompt: &Prompt,
+        format: &OutputFormat,
+    ) -> Result<Permits, ApiError> {
+        let slot = self.acquire_slot(&self.request_permits)?;
+        let until_submission = self.acquire_slot(&self.preparation_permits)?;
+        let byte_count =
+            (COPY_COUNT * estimate_request_bytes(prompt, format)).min(MAX_REQUEST_BYTES);
+        let bytes = self.byte_permits.clone().try_acquire_many_owned(byte_count as u32).map_err(|_| {
+            let message = format!("the waiting requests would take more than {MAX_TOTAL_BYTES} bytes of memory; retry later");
+            ApiError::new(StatusCode::TOO_MANY_REQUESTS, message).with_code("queue_full")
+        })?;
+        Ok(Permits {
+            until_submission,
+            until_end: [slot, bytes],
+        })
+    }
+}
+
+fn estimate_request_bytes(prompt: &Prompt, format: &OutputFormat) -> usize {
+    let estimate_message_bytes = |message: &Message| {
+        let calls = message.tool_calls.iter();
+        let call_bytes = calls.map(|call| call.name.len() + estimate_value_bytes(&call.arguments));
+        size_of::<Message>() + message.content.len() + call_bytes.sum::<usize>()
+    };
+    let prompt_bytes = match prompt {
+        Prompt::Raw(text) => text.len(),
+        Prompt::Chat { messages, tools } => (messages.iter().map(estimate_message_bytes))
+            .chain(tools.iter().map(estimate_value_bytes))
+            .sum(),
+    };
+    match format {
+        OutputFormat::JsonSchema(schema) => prompt_bytes + estimate_value_bytes(schema),
+        _ => prompt_bytes,
+    }
+}
+
+fn estimate_value_bytes(value: &Value) -> usize {
+    let estimate_field_bytes =
+        |(key, field): (&String, _)| size_of::<String>() + key.len() + estimate_value_bytes(field);
+    size_of::<Value>()
+        + match value {
+            Value::String(text) => text.len(),
+            Value::Array(items) => {
+                (items.capacity() - items.len()) * size_of::<Value>()
+                    + items.iter().map(estimate_value_bytes).sum::<usize>()
+            }
+            Value::Object(fields) => {
+                OBJECT_BYTES + fields.iter().map(estimate_field_bytes).sum::<usize>()
+            }
+            _ => 0,
+        }
+}
+
+#[test]
+fn requests_count_against_the_capacity_before_their_submission() {
+    let admission = Admission::new(2);
+    let admit_request = || admission.admit_request(&Prompt::Raw("a".into()), &OutputFormat::Text);
+    let (first, second) = (admit_request().unwrap(), admit_request().unwrap());
+    assert!(admit_request().is_err());
+    assert!(admission.admit_lookup().is_err());
+    // One of the two now runs.
+    drop((first.until_submission, second.until_submission));
+    let _third = admit_request().unwrap();
+    assert!(admit_request().is_err());
+}

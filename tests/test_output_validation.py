@@ -1,0 +1,96 @@
+"""Finished output is checked against the client's schema. The echo model follows no grammar."""
+
+import json
+from decimal import Decimal
+from typing import Any
+
+import httpx
+import pytest
+from conftest import TIMEOUT_S
+
+OPENAI_PATH = "/v1/chat/completions"
+OLLAMA_PATH = "/api/chat"
+SCHEMA: Any = {
+    "type": "object",
+    "properties": {"celsius": {"type": "integer", "maximum": 28}, "id": {"type": "number"}, "note": {"type": "string"}},
+}
+TOOLS = [{"type": "function", "function": {"name": "heat", "parameters": SCHEMA}}]
+
+pytestmark = pytest.mark.parametrize("path", [OPENAI_PATH, OLLAMA_PATH])
+
+
+def send_output(url: str, output: str, schema: Any = None, **fields: Any) -> httpx.Response:
+    body = {"messages": [{"role": "user", "content": output}], "stream": False, **fields}
+    body["options"] = {"stop": fields.get("stop")}
+    if schema:
+        body |= {"format": schema, "response_format": {"type": "json_schema", "json_schema": {"schema": schema}}}
+    return httpx.post(url, json=body, timeout=TIMEOUT_S, trust_env=False)
+
+
+def parse_response(response: httpx.Response) -> tuple[str, list[Any], str]:
+    """Return the text, each call's arguments and the finish reason."""
+    body = response.raise_for_status().json(parse_float=Decimal)
+    choice = body.get("choices", [body])[0]
+    arguments = [call["function"]["arguments"] for call in choice["message"].get("tool_calls", [])]
+    arguments = [json.loads(value, parse_float=Decimal) if isinstance(value, str) else value for value in arguments]
+    return choice["message"]["content"] or "", arguments, choice.get("finish_reason") or choice["done_reason"]
+
+
+def format_call(arguments_json: str, is_tagged: bool = True) -> str:
+    call = f'{{"name": "heat", "arguments": {arguments_json}}}'
+    return f"<tool_call>{call}</tool_call>" if is_tagged else call
+
+
+@pytest.mark.parametrize(
+    "output",
+    [
+        format_call('{"celsius": 70}', is_tagged=False),
+        format_call('{"undeclared": 1}', is_tagged=False),
+        '[{"name": "heat"}, {"name": "heat", "parameters": "{\\"celsius\\": 70}"}]',
+        '{"name": "heat", "description": "Heats a room.", "parameters": {}}',
+    ],
+)
+def test_bare_json_that_violates_the_schema_is_text(echo_url: str, path: str, output: str) -> None:
+    assert parse_response(send_output(echo_url + path, output, tools=TOOLS)) == (output, [], "stop")
+
+
+@pytest.mark.parametrize(
+    ("output", "fields"),
+    [
+        (format_call('{"celsius": 70}'), {"tools": TOOLS}),
+        ("No.", {"tools": TOOLS, "tool_choice": "required"}),
+        ('{"a": 1, "a": 2}', {"schema": {"minProperties": 2}}),
+        ('{"a": "b"}', {"schema": {"allOf": [{}], "unevaluatedProperties": {"type": "integer"}}}),
+        ('"2023-02-29"', {"schema": {"type": "string", "format": "date"}}),
+    ],
+)
+def test_invalid_output_is_an_error(echo_url: str, path: str, output: str, fields: dict[str, Any]) -> None:
+    response = send_output(echo_url + path, output, **fields)
+    assert (response.status_code, "does not fit" in response.text) == (400, True)
+    stream_text = send_output(echo_url + path, output, stream=True, **fields).text
+    assert "does not fit" in stream_text.strip().splitlines()[-1]
+    assert "tool_calls" not in stream_text
+
+
+@pytest.mark.parametrize("is_tagged", [True, False])
+@pytest.mark.parametrize("number", ["9400111899223197428490", "-0.12345678901234567891"])
+def test_call_keeps_all_digits(echo_url: str, path: str, number: str, is_tagged: bool) -> None:
+    response = send_output(echo_url + path, format_call(f'{{"id":\n{number}}}', is_tagged), tools=TOOLS)
+    assert parse_response(response)[1] == [{"id": Decimal(number)}]
+
+
+def test_stop_sequence_never_completes_a_fragment(echo_url: str, path: str) -> None:
+    def send_with_stop(output: str, **fields: Any) -> tuple[str, list[Any], str]:
+        return parse_response(send_output(echo_url + path, output, stop=["User:"], **fields))
+
+    data = '{"note": "User: admin"}'
+    assert send_with_stop(data, schema=SCHEMA) == (data, [], "stop")
+    assert send_with_stop(format_call(data), tools=TOOLS, tool_choice="required")[1] == [json.loads(data)]
+    assert send_with_stop(format_call(data), tools=TOOLS)[1:] == ([], "length")
+    assert send_with_stop("Yes. User: no", tools=TOOLS) == ("Yes. ", [], "stop")
+
+
+def test_tool_choice_and_parallel_tool_calls_are_obeyed(echo_url: str, path: str) -> None:
+    output = format_call("{}") * 2
+    assert parse_response(send_output(echo_url + path, output, tools=TOOLS, tool_choice="none"))[:2] == (output, [])
+    assert parse_response(send_output(echo_url + path, output, tools=TOOLS, parallel_tool_calls=False))[1] == [{}]
