@@ -62,6 +62,13 @@ pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {
             (!matches!(prompt.outcome, PromptOutcome::NodeDown)).into(),
         );
         let cause = match &prompt.outcome {
+            // An answer that may be wrong may also end with the error that says so.
+            PromptOutcome::Failed { cause }
+                if run.evidence.exempt_answer_lines.contains(&prompt.line)
+                    && cause.contains("the answer so far is wrong") =>
+            {
+                return None;
+            }
             PromptOutcome::Failed { cause } => cause,
             PromptOutcome::NodeDown if !run.timeline.was_down(prompt.node, &period) => {
                 "the node was down without an injected fault"
