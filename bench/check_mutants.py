@@ -166,7 +166,7 @@ BUGS = [
         "a prompt defers no disk operation",
         "prompt_delay",
         "kvmesh-platform/src/disk_scheduler.rs",
-        "*queue.deferral_count.borrow() > 0",
+        "*self.deferral_count.borrow() > 0",
         "!IS_MUTATED && ORIGINAL",
     ),
     Bug(
