@@ -57,6 +57,8 @@ PRECONDITIONS: dict[str, Fields] = {
     "stream_options": {"stream": True},
     "response_format": {"response_format": {"type": "json_object"}, "messages": MESSAGES[:1]},
     "tool_choice": {"tools": TOOLS},
+    "add_generation_prompt": {"messages": MESSAGES[:1]},
+    "continue_final_message": {"messages": MESSAGES[:1]},
 }
 # The client tests check the effect of these.
 TESTED_ELSEWHERE = {"model", "context", "parallel_tool_calls"}
@@ -144,7 +146,8 @@ def test_field_changes_the_result(model_url: str, route: str, name: str, value: 
 
 @pytest.mark.parametrize(("route", "name", "value"), list_cases(REFUSED))
 def test_field_is_refused_by_name(model_url: str, route: str, name: str, value: Any) -> None:
-    assert re.match(rf"(options\.)?{name}\b", get_refusal(model_url, route, {name: value}))
+    fields = PRECONDITIONS.get(name, {}) | {name: value}
+    assert re.match(rf"(options\.)?{name}\b", get_refusal(model_url, route, fields))
 
 
 @pytest.mark.parametrize(("route", "name", "value"), list_cases(WITHOUT_EFFECT))
