@@ -21,7 +21,7 @@ pytestmark = pytest.mark.parametrize("path", [OPENAI_PATH, OLLAMA_PATH])
 
 def send_output(url: str, output: str, schema: Any = None, **fields: Any) -> httpx.Response:
     body = {"messages": [{"role": "user", "content": output}], "stream": False, **fields}
-    body["options"] = {"stop": fields.get("stop")}
+    body.setdefault("options", {"stop": fields.get("stop")})
     if schema:
         body |= {"format": schema, "response_format": {"type": "json_schema", "json_schema": {"schema": schema}}}
     return httpx.post(url, json=body, timeout=TIMEOUT_S, trust_env=False)
@@ -73,7 +73,7 @@ def test_invalid_output_is_an_error(echo_url: str, path: str, output: str, field
 
 
 @pytest.mark.parametrize("is_tagged", [True, False])
-@pytest.mark.parametrize("number", ["9400111899223197428490", "-0.12345678901234567891"])
+@pytest.mark.parametrize("number", ["9400111899223197428490", "-0.12345678901234567891", "1e400"])
 def test_call_keeps_all_digits(echo_url: str, path: str, number: str, is_tagged: bool) -> None:
     response = send_output(echo_url + path, format_call(f'{{"id":\n{number}}}', is_tagged), tools=TOOLS)
     assert parse_response(response)[1] == [{"id": Decimal(number)}]
@@ -94,3 +94,13 @@ def test_tool_choice_and_parallel_tool_calls_are_obeyed(echo_url: str, path: str
     output = format_call("{}") * 2
     assert parse_response(send_output(echo_url + path, output, tools=TOOLS, tool_choice="none"))[:2] == (output, [])
     assert parse_response(send_output(echo_url + path, output, tools=TOOLS, parallel_tool_calls=False))[1] == [{}]
+
+
+def test_runaway_repetition_ends_early_unless_the_client_set_a_limit(echo_url: str, path: str) -> None:
+    runaway = "".join(f"{index}. Warm {'toys' if index % 2 else 'books'}\n" for index in range(400))
+    text, _, finish_reason = parse_response(send_output(echo_url + path, runaway))
+    assert (runaway.startswith(text), finish_reason) == (True, "length")
+    limit_fields: Any = {"max_tokens": 7000, "options": {"num_predict": 7000}}
+    assert parse_response(send_output(echo_url + path, runaway, **limit_fields)) == (runaway, [], "stop")
+    for output in [runaway[:2000], ",".join(map(str, range(1300))), "".join(map(hex, range(1200)))]:
+        assert parse_response(send_output(echo_url + path, output)) == (output, [], "stop")

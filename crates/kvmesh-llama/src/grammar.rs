@@ -5,7 +5,9 @@ use std::sync::Arc;
 use kvmesh_core::Token;
 use kvmesh_engine::EngineError::{self, InvalidRequest};
 use kvmesh_engine::{OutputFormat, Sampling};
-use kvmesh_schema::{SchemaError, SchemaProcess, TokenMask, format_grammar};
+use kvmesh_schema::{
+    INVALID_PREFIX_MESSAGE, SchemaError, SchemaProcess, TokenMask, format_grammar,
+};
 use parking_lot::Mutex;
 
 use crate::ffi::Weights;
@@ -71,9 +73,7 @@ impl GrammarCompiler {
             restart_count: 0,
         };
         if !grammar.run_with_restart(Grammar::start_answer)? {
-            return Err(InvalidRequest(
-                r#"the final assistant message must start the requested JSON or a call of an offered tool, with the separators ", " and ": " and no other whitespace"#.into(),
-            ));
+            return Err(InvalidRequest(INVALID_PREFIX_MESSAGE.into()));
         }
         Ok(Some(grammar))
     }

@@ -42,7 +42,7 @@ impl LlamaEngine {
         let (jobs, job_receiver) = mpsc::channel::<Job>();
         let thread = std::thread::Builder::new()
             .name("kvmesh-llama".into())
-            // The grammar compiler recurses on nested schemas.
+            // A margin for llama.cpp, which recurses on a model's graph.
             .stack_size(16 << 20)
             .spawn(move || job_receiver.into_iter().for_each(|job| job(&mut session)))?;
         Ok(Self {

@@ -12,6 +12,9 @@ use serde_json::{Value, json};
 
 use crate::SchemaError;
 
+/// For a prefix that [`crate::SchemaProcess::start_answer`] refuses.
+pub const INVALID_PREFIX_MESSAGE: &str = r#"the final assistant message must start the requested JSON or a call of an offered tool, with the separators ", " and ": " and no other whitespace"#;
+
 /// One bit per token.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TokenMask(Vec<u32>);

@@ -7,6 +7,7 @@ mod child;
 mod grammar;
 mod limits;
 mod numbers;
+mod patterns;
 mod process;
 mod protocol;
 mod queue;
@@ -16,7 +17,7 @@ mod validation;
 
 use kvmesh_engine::EngineError;
 
-pub use grammar::{TokenMask, format_grammar};
+pub use grammar::{INVALID_PREFIX_MESSAGE, TokenMask, format_grammar};
 pub use numbers::replace_inexact_numbers;
 pub use process::SchemaProcess;
 pub use protocol::PreparedSchema;

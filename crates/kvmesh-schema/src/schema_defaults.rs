@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Map, Value, json};
 
+use super::patterns::adapt_patterns;
 use super::schema_size::{count_operands, is_constraint, list_children, resolve_reference};
 
 /// Their subschemas describe the same value as the schema that has them.
@@ -131,6 +132,7 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
         }
     }
     fields.retain(|keyword, value| is_compilable(keyword, value));
+    adapt_patterns(&mut fields);
     if let Some(names) = allowed_names
         && let Value::Object(properties) = fields.entry("properties").or_insert(json!({}))
     {
@@ -145,18 +147,10 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
 /// The grammar compiler skips the keywords that it lacks, but fails on these values of others.
 fn is_compilable(keyword: &str, value: &Value) -> bool {
     match (keyword, value.as_f64()) {
-        ("pattern", _) => !value.as_str().is_some_and(has_lookaround),
         ("minimum" | "exclusiveMinimum", Some(bound)) => bound > i64::MIN as f64,
         ("maximum" | "exclusiveMaximum", Some(bound)) => bound < i64::MAX as f64,
         _ => true,
     }
-}
-
-fn has_lookaround(pattern: &str) -> bool {
-    let pattern = pattern.replace(r"\\", "_").replace(r"\(", "_");
-    ["(?=", "(?!", "(?<=", "(?<!", r"\b", r"\B"]
-        .iter()
-        .any(|syntax| pattern.contains(syntax))
 }
 
 /// Returns `None` if `schema` declares no properties, or has its own rule for undeclared ones.

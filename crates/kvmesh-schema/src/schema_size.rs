@@ -181,7 +181,12 @@ impl<'a> Estimator<'a> {
 }
 
 pub fn resolve_reference<'a>(root: &'a Value, reference: &Value) -> Option<&'a Value> {
-    root.pointer(reference.as_str()?.strip_prefix('#')?)
+    let fragment = reference.as_str()?.strip_prefix('#')?;
+    root.pointer(
+        &percent_encoding::percent_decode_str(fragment)
+            .decode_utf8()
+            .ok()?,
+    )
 }
 
 pub fn check_node_count(node_count: f64) -> Result<(), String> {

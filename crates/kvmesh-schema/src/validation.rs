@@ -4,6 +4,7 @@ use jsonschema::{Draft, PatternOptions, PatternSyntax, Registry};
 use serde_json::{Value, json};
 
 use crate::numbers::{is_integer_literal, replace_inexact_numbers};
+use crate::patterns::unescape_angle_brackets;
 
 const SCHEMA_URI: &str = "https://kvmesh.invalid/schema";
 /// A message quotes the value and the schema, which can both be long.
@@ -24,7 +25,7 @@ pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
     if let Some(fields) = schema.as_object_mut() {
         fields.shift_remove("$schema");
     }
-    remove_boolean_required(&mut schema);
+    normalize_keywords(&mut schema);
     let build_validator = |draft: Draft, syntax| {
         let registry = (Registry::new().draft(draft).add(SCHEMA_URI, &schema))
             .and_then(|builder| builder.prepare())
@@ -50,18 +51,21 @@ pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
     })
 }
 
-/// The grammar compiler ignores draft 3's `required` on a property.
-fn remove_boolean_required(value: &mut Value) {
-    let has_keyword = value["type"].is_string() && value["required"].is_boolean();
+/// Rewrites what the validator misreads: draft 3's `required` on a property, and some escapes.
+fn normalize_keywords(value: &mut Value) {
+    let has_boolean_required = value["type"].is_string() && value["required"].is_boolean();
     match value {
-        Value::Array(items) => items.iter_mut().for_each(remove_boolean_required),
+        Value::Array(items) => items.iter_mut().for_each(normalize_keywords),
         Value::Object(fields) => {
-            if has_keyword {
+            if let Some(Value::String(pattern)) = fields.get_mut("pattern") {
+                *pattern = unescape_angle_brackets(pattern);
+            }
+            if has_boolean_required {
                 fields.shift_remove("required");
             }
             (fields.iter_mut())
                 .filter(|(key, _)| !["const", "enum"].contains(&key.as_str()))
-                .for_each(|(_, field)| remove_boolean_required(field));
+                .for_each(|(_, field)| normalize_keywords(field));
         }
         _ => {}
     }
@@ -86,14 +90,14 @@ pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
     };
     // The validator rounds a number that has too many digits. A bound holds for the exact number
     // if it holds for the floats on both sides.
-    let validate_adjacent_floats = |get_adjacent: fn(f64) -> f64| {
-        validate_json(&replace_inexact_numbers(json, |number| {
-            format!("{:e}", number.parse().map_or(f64::NAN, get_adjacent))
-        }))
-    };
-    validate_json(json)
-        .or_else(|| validate_adjacent_floats(f64::next_down))
-        .or_else(|| validate_adjacent_floats(f64::next_up))
+    [f64::next_down, f64::next_up]
+        .into_iter()
+        .find_map(|get_adjacent| {
+            validate_json(&replace_inexact_numbers(json, |number| {
+                let float = number.parse().map_or(f64::NAN, get_adjacent);
+                format!("{:e}", float.clamp(f64::MIN, f64::MAX))
+            }))
+        })
 }
 
 fn shorten_message(message: impl std::fmt::Display) -> String {

@@ -126,3 +126,74 @@ fn prepared_grammar_accepts_exactly_the_declared_values() {
         assert_eq!(actual, [true, false, false], "{schema}");
     }
 }
+
+#[test]
+fn valid_patterns_and_references_keep_the_grammar() {
+    let mut process = SchemaProcess::default();
+    for (room_schema, valid_room, invalid_room) in [
+        (json!({"pattern": r"^[^[\]]+$"}), "a", "["),
+        (json!({"pattern": "^{{.*}}$"}), "{{a}}", "a"),
+        (json!({"pattern": r"^(a|b)\1$"}), "aa", "ab"),
+        (json!({"pattern": r"^\<b\>$"}), "<b>", "a"),
+        (json!({"pattern": "^[^]$"}), "a", "aa"),
+        (json!({"$ref": "#/$defs/Room%20name"}), "a", "b"),
+    ] {
+        let schema = json!({"properties": {"room": room_schema, "degrees": {"maximum": 28}}, "$defs": {"Room name": {"const": "a"}}}).to_string();
+        let prepared = process.prepare_schema(&schema).unwrap();
+        compile_schema(&mut process, prepared.json.parse().unwrap()).unwrap();
+        let format_json = |room, degrees| format!(r#"{{"room": "{room}", "degrees": {degrees}}}"#);
+        assert!(
+            process.start_answer(&format_json(valid_room, 21)).unwrap(),
+            "{schema}"
+        );
+        assert!(
+            !process.start_answer(&format_json(valid_room, 70)).unwrap(),
+            "{schema}"
+        );
+        process.load_validator(&schema).unwrap();
+        let is_valid = [valid_room, invalid_room].map(|room| {
+            process
+                .find_violation(&format_json(room, 21))
+                .unwrap()
+                .is_none()
+        });
+        assert_eq!(is_valid, [true, false], "{schema}");
+    }
+}
+
+#[test]
+fn grammar_has_no_path_to_an_impossible_key_or_date() {
+    let closed = json!({"properties": {"a": {"type": "integer"}}, "patternProperties": {"^a$": {"maximum": 5}}, "additionalProperties": false});
+    let mut process = SchemaProcess::default();
+    for (schema, valid_prefix, invalid_prefix) in [
+        (closed.clone(), r#"{"a": 1}"#, r#"{"a": 1,"#),
+        (closed, r#"{"a": 5}"#, r#"{"a": 6}"#),
+        (
+            json!({"format": "date"}),
+            r#""2024-02-29""#,
+            r#""2023-02-29"#,
+        ),
+        (
+            json!({"format": "date"}),
+            r#""2000-02-29""#,
+            r#""1900-02-29"#,
+        ),
+        (
+            json!({"format": "date-time"}),
+            r#""2023-12-29T10:00:59Z""#,
+            r#""2023-02-29"#,
+        ),
+        (
+            json!({"format": "date-time"}),
+            r#""2023-02-28T10:00:00.5+01:00""#,
+            r#""2023-01-01T10:00:6"#,
+        ),
+        (json!({"format": "time"}), r#""10:00:59Z""#, r#""10:00:6"#),
+    ] {
+        let prepared = process.prepare_schema(&schema.to_string()).unwrap();
+        compile_schema(&mut process, prepared.json.parse().unwrap()).unwrap();
+        let actual =
+            [valid_prefix, invalid_prefix].map(|prefix| process.start_answer(prefix).unwrap());
+        assert_eq!(actual, [true, false], "{schema}");
+    }
+}

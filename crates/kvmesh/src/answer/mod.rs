@@ -1,5 +1,6 @@
 //! Turns a node's token events into text and tool calls, independently of any API.
 
+mod repetition;
 mod text;
 mod tool_calls;
 mod validation;
@@ -13,6 +14,7 @@ use kvmesh_node::{Completion, CompletionEvent, FinishReason, TokenSources};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::status::waits::{Wait, WaitTimer};
+pub use repetition::RepetitionDetector;
 pub use text::TextAssembler;
 pub use tool_calls::{GeneratedCall, ToolCallParser, create_tool_call, quote_number};
 use validation::reject_output;
@@ -66,6 +68,7 @@ pub struct Answer {
     assembler: TextAssembler,
     parser: ToolCallParser,
     validator: OutputValidator,
+    repetition_detector: Option<RepetitionDetector>,
     has_call: bool,
     allows_parallel_calls: bool,
     pending_events: VecDeque<AnswerEvent>,
@@ -97,6 +100,7 @@ impl Answer {
             assembler: TextAssembler::new(stop_sequences),
             parser,
             validator,
+            repetition_detector: None,
             has_call: false,
             allows_parallel_calls,
             pending_events: VecDeque::new(),
@@ -108,6 +112,13 @@ impl Answer {
             prefill_duration: Duration::ZERO,
             wait_timer,
             permits: Vec::new(),
+        }
+    }
+
+    pub fn with_repetition_detector(self, repetition_detector: Option<RepetitionDetector>) -> Self {
+        Self {
+            repetition_detector,
+            ..self
         }
     }
 
@@ -175,6 +186,13 @@ impl Answer {
                             false => FinishReason::Stop,
                         })
                         .await?;
+                    } else if let Some(detector) = &mut self.repetition_detector {
+                        detector.push_bytes(&bytes);
+                        if detector
+                            .is_runaway(self.sources.count_prompt_tokens(), self.completion_tokens)
+                        {
+                            self.finish_generation(FinishReason::Length).await?;
+                        }
                     }
                 }
                 Some(CompletionEvent::Finished(reason)) => self.finish_generation(reason).await?,

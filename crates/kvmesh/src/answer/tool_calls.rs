@@ -174,10 +174,13 @@ impl ToolCallParser {
             // As in OpenAI's API, the arguments may be a string of JSON.
             json => serde_json::from_str(json).unwrap_or_else(|_| json.to_owned()),
         };
-        let arguments = serde_json::from_str(&json).ok().filter(Value::is_object)?;
-        let arguments_json = match replace_inexact_numbers(&json, str::to_owned) {
+        let exact_json = replace_inexact_numbers(&json, quote_number);
+        let arguments = serde_json::from_str(&exact_json)
+            .ok()
+            .filter(Value::is_object)?;
+        let arguments_json = match exact_json {
             Cow::Borrowed(_) => arguments.to_string(),
-            Cow::Owned(json) => json.replace(['\n', '\r'], ""),
+            Cow::Owned(_) => json.replace(['\n', '\r'], ""),
         };
         Some(GeneratedCall {
             name,

@@ -135,6 +135,9 @@ pub async fn enforce_access_policy(
 ) -> Result<Response, ApiError> {
     policy.check_host(request.headers())?;
     let cross_origin = policy.check_origin(request.headers())?;
+    if cross_origin.is_none() {
+        check_fetch_site(&request)?;
+    }
     let mut response = if cross_origin.is_some() && request.method() == Method::OPTIONS {
         create_preflight_response(request.headers())
     } else {
@@ -152,6 +155,18 @@ pub async fn enforce_access_policy(
             .insert(header::VARY, header::ORIGIN.into());
     }
     Ok(response)
+}
+
+/// Browsers send no `Origin` with another site's image or link. Only the page itself may be linked.
+fn check_fetch_site(request: &Request) -> Result<(), ApiError> {
+    let site = request.headers().get("Sec-Fetch-Site");
+    if site.is_none_or(|site| site == "same-origin" || site == "none")
+        || dashboard::is_file_path(request.uri().path())
+    {
+        return Ok(());
+    }
+    let message = "a request from another site needs an Origin that is in http.allowed_origins";
+    Err(ApiError::new(StatusCode::FORBIDDEN, message))
 }
 
 fn create_preflight_response(request_headers: &HeaderMap) -> Response {

@@ -14,7 +14,7 @@ use super::sampling::SamplingOptions;
 use super::schemas::{AdmittedSchemas, admit_schemas};
 use super::tools::{ToolChoice, list_callable_tools};
 use super::{ApiError, Server};
-use crate::answer::{Answer, OutputValidator, ToolCallParser};
+use crate::answer::{Answer, OutputValidator, RepetitionDetector, ToolCallParser};
 use crate::status::waits::WaitTimer;
 use crate::template_file::normalize_text;
 
@@ -67,9 +67,12 @@ pub(super) async fn measure_wait(
 }
 
 impl Server {
-    /// The base model first.
+    /// The base model first, unless a published template has its name.
     pub(super) fn list_models(&self) -> Vec<NamedModel> {
         let mut models = self.list_base_and_published_models();
+        if is_base_hidden(&models) {
+            models.remove(0);
+        }
         models.extend(self.list_named_templates().iter().map(NamedModel::from));
         models
     }
@@ -97,7 +100,7 @@ impl Server {
             .unwrap_or_default();
         let template_models = templates
             .into_iter()
-            .filter(|template| template.text.is_some() && template.name != *base_name)
+            .filter(|template| template.text.is_some())
             .map(|template| NamedModel {
                 name: template.name,
                 template_text: template.text,
@@ -122,13 +125,15 @@ impl Server {
                 || model_name == name
                 || name.strip_suffix(":latest") == Some(model_name)
         };
-        if !is_requested(&self.node.model_info().name)
-            && let Some(mesh) = self.node.mesh()
-        {
+        let mut models = self.list_base_and_published_models();
+        if name.is_empty() || is_requested(&models[0].name) && !is_base_hidden(&models) {
+            return Ok(models.swap_remove(0));
+        }
+        if let Some(mesh) = self.node.mesh() {
             mesh.wait_for_first_sync().await;
         }
-        let mut models = self.list_base_and_published_models();
-        if let Some(index) = models.iter().position(|model| is_requested(&model.name)) {
+        models = self.list_base_and_published_models();
+        if let Some(index) = models.iter().rposition(|model| is_requested(&model.name)) {
             return Ok(models.swap_remove(index));
         }
         let templates = self.list_named_templates();
@@ -208,14 +213,18 @@ impl Server {
             stop_sequences.clear();
         }
         let callable_tools = match &prompt {
-            Prompt::Chat { tools, .. } => list_callable_tools(tools, &tool_choice)?,
+            Prompt::Chat { messages, tools } => {
+                sampling.answer_prefix = split_answer_prefix(messages).1.to_owned();
+                list_callable_tools(tools, &tool_choice)?
+            }
             Prompt::Raw(_) => Vec::new(),
         };
         let schemas = if format == OutputFormat::Text && callable_tools.is_empty() {
             AdmittedSchemas::default()
         } else {
+            let prefix = sampling.answer_prefix.clone();
             (self.schema_queue)
-                .run_trial(|process| admit_schemas(process, format, callable_tools))
+                .run_trial(move |process| admit_schemas(process, format, callable_tools, &prefix))
                 .await?
         };
         (sampling.format, sampling.tools) = (schemas.format, schemas.tools);
@@ -232,7 +241,6 @@ impl Server {
                         shared_prefix_bytes = text.len();
                     }
                 }
-                sampling.answer_prefix = split_answer_prefix(messages).1.to_owned();
             }
             Prompt::Raw(_) if model.template_text.is_some() => {
                 return Err(ApiError::bad_request(format!(
@@ -248,6 +256,12 @@ impl Server {
             rules: Arc::new(schemas.rules),
             answer_text: sampling.answer_prefix.clone(),
         };
+        let repetition_detector = max_tokens.is_none().then(|| {
+            RepetitionDetector::new(
+                self.node.model_info().context_tokens,
+                sampling.format != OutputFormat::Text,
+            )
+        });
         let completion = self.node.submit(CompletionRequest {
             prompt,
             shared_prefix_bytes,
@@ -264,8 +278,14 @@ impl Server {
             allows_parallel_calls.unwrap_or(tool_choice == ToolChoice::Auto),
             model.template_version,
             wait_timer,
-        ))
+        )
+        .with_repetition_detector(repetition_detector))
     }
+}
+
+/// `models` starts with the base model. A template of the same name takes precedence.
+fn is_base_hidden(models: &[NamedModel]) -> bool {
+    models[1..].iter().any(|model| model.name == models[0].name)
 }
 
 /// Validates the header against the client's own message, before a template is inserted.

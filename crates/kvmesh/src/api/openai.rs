@@ -18,7 +18,9 @@ use super::generation::{Generation, NamedModel};
 use super::messages::{RequestMessage, convert_messages};
 use super::streaming::{StreamFormat, encode_json_line, stream_answer};
 use super::tools::ToolChoice;
-use super::unsupported::{OPENAI_FIELDS, reject_generation_fields};
+use super::unsupported::{
+    CONTINUATION_FIELDS, OPENAI_FIELDS, reject_fields, reject_generation_fields,
+};
 use super::{ApiError, Server};
 use crate::answer::{AnswerEvent, AnswerSummary, CompleteAnswer, GeneratedCall};
 use crate::status::waits::WaitTimer;
@@ -152,8 +154,27 @@ async fn answer_prompt(
     tool_choice: ToolChoice,
 ) -> Result<Response, ApiError> {
     reject_generation_fields(&body, OPENAI_FIELDS, &server.node.model_info().metadata)?;
+    let last_message = body["messages"]
+        .as_array()
+        .and_then(|messages| messages.last());
+    if last_message.is_none_or(|message| message["role"] != "assistant") {
+        reject_fields(&body, CONTINUATION_FIELDS)?;
+    }
     let fields: CommonFields = parse_object(&body)?;
     let options = parse_object(&body)?;
+    let named_schema = &body["response_format"]["json_schema"];
+    let mut keys = named_schema
+        .as_object()
+        .into_iter()
+        .flat_map(|fields| fields.keys());
+    if named_schema["schema"].is_null()
+        && let Some(key) =
+            keys.find(|key| !["name", "description", "strict", "schema"].contains(&key.as_str()))
+    {
+        return Err(ApiError::bad_request(format!(
+            "response_format.json_schema has {key:?}, but the schema must be in response_format.json_schema.schema"
+        )));
+    }
     drop(body);
     let format = match fields.response_format {
         None | Some(ResponseFormat::Text) => OutputFormat::Text,

@@ -3,7 +3,10 @@
 use std::time::{Duration, Instant};
 
 use kvmesh_engine::{OutputFormat, ToolSchema};
-use kvmesh_schema::{SchemaError, SchemaProcess, check_node_count, count_values, format_grammar};
+use kvmesh_schema::{
+    INVALID_PREFIX_MESSAGE, SchemaError, SchemaProcess, check_node_count, count_values,
+    format_grammar,
+};
 use serde_json::{Value, json};
 
 use super::ApiError;
@@ -29,6 +32,7 @@ pub fn admit_schemas(
     process: &mut SchemaProcess,
     mut format: OutputFormat,
     tools: Vec<CallableTool>,
+    answer_prefix: &str,
 ) -> Result<AdmittedSchemas, ApiError> {
     let mut budget = SchemaBudget::default();
     let answer_rule = match &mut format {
@@ -84,9 +88,11 @@ pub fn admit_schemas(
         .zip(prepared_schemas)
         .map(convert_tool)
         .unzip();
-    if !tools.is_empty() {
-        compile_grammar(process, &format, &tools)
-            .map_err(|error| error.into_engine_error("all tools together"))?;
+    let accepts_prefix = compile_grammar(process, &format, &tools)
+        .and_then(|()| process.start_answer(answer_prefix))
+        .map_err(|error| error.into_engine_error("the format and all tools together"))?;
+    if !accepts_prefix {
+        return Err(ApiError::bad_request(INVALID_PREFIX_MESSAGE));
     }
     Ok(AdmittedSchemas {
         format,

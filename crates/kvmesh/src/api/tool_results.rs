@@ -1,5 +1,7 @@
 //! Matches tool results to their calls. A model pairs them by position, whatever their IDs.
 
+use std::collections::BTreeMap;
+
 use kvmesh_engine::{Message, Role};
 
 use super::ApiError;
@@ -23,6 +25,7 @@ pub struct LabeledMessage {
 
 /// Puts each run of tool results in the order of their calls.
 pub fn order_tool_results(messages: Vec<LabeledMessage>) -> Result<Vec<Message>, ApiError> {
+    let messages = move_late_results(messages);
     let mut ordered_messages = Vec::new();
     // `None` before the first call: a client that trims its history may keep only the results.
     let mut pending_calls = None;
@@ -38,6 +41,42 @@ pub fn order_tool_results(messages: Vec<LabeledMessage>) -> Result<Vec<Message>,
         ordered_messages.extend(run.iter().map(|entry| entry.message.clone()));
     }
     Ok(ordered_messages)
+}
+
+/// Joins a result with the run that skipped its call, in which it would otherwise be empty.
+fn move_late_results(messages: Vec<LabeledMessage>) -> Vec<LabeledMessage> {
+    let mut call_indices = BTreeMap::new();
+    // The message index of each result that answered a later call than all before it, by call index.
+    let mut result_positions = BTreeMap::new();
+    let mut positions = Vec::from_iter(0..messages.len());
+    for (index, entry) in messages.iter().enumerate() {
+        if !entry.call_labels.is_empty() {
+            let ids = entry.call_labels.iter().map(|call| &call.id);
+            call_indices = ids
+                .zip(0_usize..)
+                .filter(|(id, _)| !id.is_empty())
+                .collect();
+            result_positions.clear();
+        } else if entry.message.role == Role::Tool
+            && let Some(call_index) = call_indices.remove(&entry.result_label.id)
+        {
+            match result_positions.range(call_index..).next() {
+                Some((_, position)) => positions[index] = *position,
+                None => _ = result_positions.insert(call_index, index),
+            }
+        }
+    }
+    // A chat that ends with a result must not end with an assistant message, which would be continued.
+    if let Some(&last_position) = positions.last() {
+        for (position, entry) in positions.iter_mut().zip(&messages) {
+            if *position >= last_position && entry.message.role == Role::Tool {
+                *position = usize::MAX;
+            }
+        }
+    }
+    let mut entries = Vec::from_iter(positions.into_iter().zip(messages));
+    entries.sort_by_key(|(position, _)| *position);
+    entries.into_iter().map(|(_, entry)| entry).collect()
 }
 
 /// Removes `calls` up to the last one with a result. A skipped call gets an empty result.

@@ -60,10 +60,13 @@ pub fn list_callable_tools(
             continue;
         }
         let mut parameters = match &function["parameters"] {
-            Value::Object(fields) if !fields.is_empty() => fields.clone().into(),
-            _ => json!({"properties": {}}),
+            // PHP and Lua encode an empty map as an array.
+            empty if [Value::Null, json!({}), json!([])].contains(empty) => {
+                json!({"properties": {}})
+            }
+            parameters => parameters.clone(),
         };
-        if parameters.get("$ref").is_none() {
+        if parameters.is_object() && parameters.get("$ref").is_none() {
             parameters["type"] = "object".into();
         }
         let is_strict = is_required || function["strict"] == true;

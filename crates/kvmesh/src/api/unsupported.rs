@@ -24,8 +24,6 @@ pub const OPENAI_FIELDS: Fields = &[
     ("verbosity", r#""medium""#),
     ("web_search_options", "null"),
     // llama-server's extensions.
-    ("add_generation_prompt", "true"),
-    ("continue_final_message", "false"),
     ("dry_multiplier", "0"),
     ("dynatemp_range", "0"),
     ("generation_prompt", "null"),
@@ -44,6 +42,12 @@ pub const OPENAI_FIELDS: Fields = &[
     ("samplers", "null"),
     ("t_max_predict_ms", "0"),
     ("xtc_probability", "0"),
+];
+
+/// Their other value asks to continue the final message, as a box does if that is the assistant's.
+pub const CONTINUATION_FIELDS: Fields = &[
+    ("add_generation_prompt", "true"),
+    ("continue_final_message", "false"),
 ];
 
 pub const OLLAMA_FIELDS: Fields = &[

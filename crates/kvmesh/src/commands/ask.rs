@@ -119,7 +119,7 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
     if !output.is_json {
         if event["done_reason"] == "length" {
             eprintln!(
-                "warning: the answer is cut off: it reached --max-tokens or the end of the context."
+                "warning: the answer is cut off: it reached --max-tokens or the end of the context, or kept repeating itself."
             );
         }
         let saving = (wait.filter(|wait| wait.saved_time_s >= 0.05))

@@ -63,3 +63,18 @@ fn disconnect_cancels_a_request_with_trailing_bytes() {
             .find(|event| matches!(event, Event::PromptFinished { .. }))
     });
 }
+
+#[test]
+fn request_of_another_site_without_an_origin_is_refused() {
+    let test_box = TestBox::start_default();
+    for (path, site, expected_status) in [
+        ("/status?probe=true", "cross-site", 403),
+        ("/status?probe=true", "same-site", 403),
+        ("/status", "same-origin", 200),
+        ("/status", "none", 200),
+        ("/", "cross-site", 200),
+    ] {
+        let response = test_box.send_request("GET", path, &[("Sec-Fetch-Site", site)], "");
+        assert_eq!(response.status, expected_status, "{path} {site}");
+    }
+}

@@ -138,3 +138,66 @@ fn context_of_generate_holds_the_conversation() {
         );
     }
 }
+
+#[test]
+fn late_tool_result_takes_the_position_of_its_call() {
+    let test_box = TestBox::start_default();
+    let mut messages = create_door_chat("tool_call_id", &[("back", "locked"), ("front", "open")]);
+    messages.push(json!({"role": "assistant", "content": "One moment."}));
+    messages.push(json!({"role": "user", "content": "Well?"}));
+    let expected_text = get_answer(&test_box, &messages, ANSWER_TOKENS);
+    messages.swap(3, 4);
+    assert_eq!(
+        get_answer(&test_box, &messages, ANSWER_TOKENS),
+        expected_text
+    );
+    // A final result must start a new answer, instead of a continuation of the message before it.
+    let new_answer = get_answer(&test_box, &messages[..5], ANSWER_TOKENS);
+    messages.swap(3, 4);
+    assert_ne!(
+        get_answer(&test_box, &messages[..5], ANSWER_TOKENS),
+        new_answer
+    );
+}
+
+#[test]
+fn fields_that_request_a_continuation_need_a_final_assistant_message() {
+    let test_box = TestBox::start_default();
+    for (field, value) in [
+        ("continue_final_message", true),
+        ("add_generation_prompt", false),
+    ] {
+        for (role, expected_status) in [("assistant", 200), ("user", 400)] {
+            let request = json!({"messages": [{"role": role, "content": "Hello"}], field: value, "max_tokens": 1});
+            assert_eq!(
+                test_box.post_json(CHAT_PATH, &request).status,
+                expected_status,
+                "{request}"
+            );
+        }
+    }
+}
+
+#[test]
+fn template_with_the_name_of_the_base_model_is_inserted() {
+    let mut test_box = TestBox::start_member("1A", None);
+    test_box.publish_text("Be brief.", &[&test_box.write_operator_key()]);
+    test_box.stop_process(rustix::process::Signal::TERM);
+    test_box.config.model.name = Some("house".into());
+    test_box.start_process();
+    let send_chat = |model: Value| {
+        let request = json!({"model": model, "messages": [{"role": "user", "content": "Hello"}], "max_tokens": ANSWER_TOKENS});
+        test_box.post_json(CHAT_PATH, &request).parse_json()["choices"][0]["message"]["content"]
+            .clone()
+    };
+    let expected_text = test_box.compute_expected_answer("Be brief.", "Hello");
+    assert_eq!(send_chat("house".into()), expected_text);
+    assert_ne!(send_chat(Value::Null).as_str().unwrap(), expected_text);
+    assert_eq!(
+        test_box.get_json("/v1/models")["data"]
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
+}

@@ -127,3 +127,34 @@ fn all_digits_of_an_earlier_call_reach_the_model() {
         assert_ne!(first, second, "{template}");
     }
 }
+
+#[test]
+fn malformed_schemas_and_prefixes_get_a_400_even_if_streamed() {
+    let test_box = TestBox::start_default();
+    for (mut fields, expected_text) in [
+        (
+            json!({"tools": [{"function": {"name": "a", "parameters": "{\"type\": \"object\"}", "strict": true}}]}),
+            "not an object",
+        ),
+        (
+            json!({"response_format": {"type": "json_schema", "json_schema": {"type": "object"}}}),
+            "json_schema.schema",
+        ),
+        (
+            create_format_fields(json!({"type": "str"})),
+            "unsupported JSON schema",
+        ),
+        (
+            json!({"response_format": {"type": "json_object"}, "messages": [{"role": "assistant", "content": "Hi"}]}),
+            "final assistant message",
+        ),
+    ] {
+        fields["stream"] = true.into();
+        let response = send_chat(&test_box, fields);
+        assert!(
+            response.status == 400 && response.text.contains(expected_text),
+            "{}",
+            response.text
+        );
+    }
+}

@@ -1,0 +1,65 @@
+//! Detects an answer that would repeat itself until the context is full, so that no turn could follow.
+
+/// Shorter repetitions are ordinary.
+const MIN_REPEATED_BYTES: usize = 256;
+const MIN_PERIOD_COUNT: usize = 3;
+/// Excludes operators and hexadecimal digits.
+const MIN_WORD_BYTES: usize = 3;
+const CHECK_INTERVAL_TOKENS: usize = 16;
+
+pub struct RepetitionDetector {
+    context_tokens: usize,
+    text: Vec<u8>,
+    /// With each run of digits as one zero, because a runaway list still counts its items. `None`
+    /// for JSON, in which numbers are the content.
+    text_without_numbers: Option<Vec<u8>>,
+}
+
+impl RepetitionDetector {
+    pub fn new(context_tokens: usize, is_json: bool) -> Self {
+        Self {
+            context_tokens,
+            text: Vec::new(),
+            text_without_numbers: (!is_json).then(Vec::new),
+        }
+    }
+
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.text.extend(bytes);
+        let Some(text) = &mut self.text_without_numbers else {
+            return;
+        };
+        for byte in bytes {
+            match byte {
+                b'0'..=b'9' if text.ends_with(b"0") => {}
+                b'0'..=b'9' => text.push(b'0'),
+                _ => text.push(*byte),
+            }
+        }
+    }
+
+    /// Never true within half of the context that the prompt left, because a repetition may end.
+    pub fn is_runaway(&self, prompt_tokens: usize, answer_tokens: usize) -> bool {
+        // Mere counting is no repetition.
+        let has_words = |period: &[u8]| {
+            (String::from_utf8_lossy(period).split(|character: char| !character.is_alphabetic()))
+                .any(|word| word.len() >= MIN_WORD_BYTES)
+        };
+        prompt_tokens + 2 * answer_tokens >= self.context_tokens
+            && answer_tokens.is_multiple_of(CHECK_INTERVAL_TOKENS)
+            && (find_period(&self.text).is_some()
+                || (self.text_without_numbers.as_deref().and_then(find_period))
+                    .is_some_and(has_words))
+    }
+}
+
+/// Returns the shortest part that repeats throughout at least the last quarter of `text`.
+fn find_period(text: &[u8]) -> Option<&[u8]> {
+    let min_bytes = MIN_REPEATED_BYTES.max(text.len() / 4);
+    (1..=text.len() / MIN_PERIOD_COUNT).find_map(|period| {
+        let tail = &text[text
+            .len()
+            .checked_sub(min_bytes.max(period * MIN_PERIOD_COUNT))?..];
+        tail.starts_with(&tail[period..]).then_some(&tail[..period])
+    })
+}
