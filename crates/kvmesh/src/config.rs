@@ -171,8 +171,28 @@ impl Default for MeshSettings {
 impl Config {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let text = read_text_file(path, MAX_CONFIG_BYTES)?;
-        toml::from_str(&text)
-            .with_context(|| format!("invalid configuration file {}", path.display()))
+        Self::parse(&text).with_context(|| format!("invalid configuration file {}", path.display()))
+    }
+
+    /// The error quotes no value and no line, because any of them could be a misplaced API key.
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        let describe_error = |error: &toml::de::Error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line_number = text
+                .bytes()
+                .take(offset)
+                .filter(|byte| *byte == b'\n')
+                .count()
+                + 1;
+            format!(
+                "line {line_number}: {}",
+                remove_quoted_value(error.message())
+            )
+        };
+        let deserializer =
+            toml::Deserializer::parse(text).map_err(|error| anyhow!(describe_error(&error)))?;
+        serde_path_to_error::deserialize(deserializer)
+            .map_err(|error| anyhow!("{} in {}", error.path(), describe_error(error.inner())))
     }
 
     pub fn to_toml(&self) -> anyhow::Result<String> {
@@ -249,6 +269,16 @@ impl Config {
             }
         }
         Ok(())
+    }
+}
+
+/// Turns serde's "invalid type: integer `7`, expected a string" into "invalid type, expected a string".
+fn remove_quoted_value(message: &str) -> String {
+    match (message.split_once(':'), message.rfind(", expected ")) {
+        (Some((kind @ ("invalid type" | "invalid value"), _)), Some(index)) => {
+            format!("{kind}{}", &message[index..])
+        }
+        _ => message.to_owned(),
     }
 }
 

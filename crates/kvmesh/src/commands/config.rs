@@ -1,5 +1,9 @@
 //! `kvmesh config`: shows and edits the configuration file.
 
+use std::fs::File;
+use std::io::IsTerminal;
+use std::path::Path;
+
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Subcommand;
 use serde_json::json;
@@ -17,7 +21,7 @@ pub enum Command {
     /// Change keys of the configuration file; an invalid change leaves the file as it is
     #[command(after_help = "Example: sudo kvmesh config set mesh.sharing=false")]
     Set {
-        /// Such as mesh.sharing=false or mesh.join_addresses=192.0.2.1,192.0.2.2
+        /// Such as mesh.sharing=false or mesh.join_addresses=192.0.2.1,192.0.2.2; http.api_key=- reads the key from standard input
         #[arg(required = true, value_name = "KEY=VALUE")]
         assignments: Vec<String>,
         #[command(flatten)]
@@ -39,17 +43,22 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
             config_options,
         } => {
             let path = config_options.config.unwrap_or(DEFAULT_CONFIG_PATH.into());
+            let assignments: Vec<_> = (assignments.into_iter())
+                .map(complete_assignment)
+                .collect::<anyhow::Result<_>>()?;
+            let describe_failure = || {
+                format!(
+                    "cannot write {} (use sudo, or pass --config)",
+                    path.display()
+                )
+            };
+            let _lock = lock_parent_directory(&path).with_context(describe_failure)?;
             let text = match path.try_exists() {
                 Ok(false) => String::new(),
                 _ => read_text_file(&path, MAX_CONFIG_BYTES)?,
             };
             let text = apply_assignments(&text, &assignments).context("nothing was changed")?;
-            replace_text_file(&path, &text).with_context(|| {
-                format!(
-                    "cannot write {} (use sudo, or pass --config)",
-                    path.display()
-                )
-            })?;
+            replace_text_file(&path, &text).with_context(describe_failure)?;
             let message = format!(
                 "Changed {}. It takes effect when the box restarts: sudo systemctl restart kvmesh",
                 path.display()
@@ -59,14 +68,42 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     }
 }
 
+/// Reads the value `-` from standard input, because sudo logs a command's arguments.
+fn complete_assignment(assignment: String) -> anyhow::Result<String> {
+    let Some((key, "-")) = assignment.split_once('=') else {
+        return Ok(assignment);
+    };
+    if std::io::stdin().is_terminal() {
+        eprint!("{key}: ");
+    }
+    let line = (std::io::stdin().lines().next())
+        .with_context(|| format!("nothing was changed: standard input has no line for {key}"))??;
+    Ok(format!("{key}={line}"))
+}
+
+/// Excludes concurrent updates. A lock on the file itself would not outlast its replacement.
+fn lock_parent_directory(path: &Path) -> std::io::Result<File> {
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let directory = File::open(path.parent().unwrap_or(&path))?;
+    directory.lock()?;
+    Ok(directory)
+}
+
 /// Keeps the comments and the order of `text`.
 pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<String> {
-    let mut document: DocumentMut = text.parse()?;
+    let mut document: DocumentMut = text
+        .parse()
+        .or_else(|_| Config::parse(text).and(Err(anyhow!("the file is not valid TOML"))))?;
+    let defaults = serde_json::to_value(Config::default())?;
     for assignment in assignments {
         let Some((key, value)) = assignment.split_once('=') else {
             bail!("expected KEY=VALUE, but {assignment:?} has no '='");
         };
         let (key, value) = (key.trim(), value.trim());
+        if let Some(table) = defaults[key].as_object() {
+            let names = Vec::from_iter(table.keys().map(|name| format!("{key}.{name}")));
+            bail!("{key} is a table; set one of {}", names.join(", "));
+        }
         // The shell removes quotes, so a value is a string, or a comma-separated list, unless its key takes another type.
         let items = value
             .split(',')
@@ -99,7 +136,7 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
         *item = Item::Value(value);
     }
     let text = document.to_string();
-    toml::from_str::<Config>(&text)?.validate()?;
+    Config::parse(&text)?.validate()?;
     Ok(text)
 }
 
@@ -164,6 +201,12 @@ mod tests {
             ("model.name=", "empty"),
             ("http.allowed_origins=chat.example", "no scheme"),
             ("http.allowed_hosts=box.local:11435", "or a port"),
+            ("mesh=127.0.0.1:1", "is a table"),
+            ("mesh={neighbor_count=3}", "is a table"),
+            ("http=127.0.0.1:1", "is a table"),
+            ("model=Cargo.toml", "model.path"),
+            ("cache=", "is a table"),
+            ("lab=", "is a table"),
             ("mesh.sharing", "KEY=VALUE"),
             ("http.listen_address=0.0.0.0:11435", "http.api_key"),
             ("model.path=absent.gguf", "not a file"),
