@@ -129,7 +129,7 @@ fn create_invitation(path: &Path, options: &InviteOptions, output: Output) -> an
 }
 
 /// Returns the number of boxes of each invitation that `view` or `journal` knows.
-fn count_boxes(view: &MeshView, journal: &Journal) -> BTreeMap<PublicKey, usize> {
+pub fn count_boxes(view: &MeshView, journal: &Journal) -> BTreeMap<PublicKey, usize> {
     let mut counts: BTreeMap<_, _> = journal
         .load_invitations()
         .into_keys()
@@ -139,6 +139,16 @@ fn count_boxes(view: &MeshView, journal: &Journal) -> BTreeMap<PublicKey, usize>
         *counts.entry(member.invitation).or_default() += 1;
     }
     counts
+}
+
+/// Keeps each invitation of `view` known after the revocation of its last box.
+pub fn record_invitations(journal: &Journal, view: &MeshView) {
+    let known_invitations = journal.load_invitations();
+    for id in count_boxes(view, journal).into_keys() {
+        if !known_invitations.contains_key(&id) {
+            warn_if_unsaved(journal.save_invitation(id, Path::new("")));
+        }
+    }
 }
 
 fn list_invitations(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {

@@ -8,6 +8,7 @@ use kvmesh_core::identity::PublicKey;
 use kvmesh_net::mesh::{Member, MeshView, ViewScope};
 use serde_json::json;
 
+use super::invitation::{count_boxes, record_invitations};
 use super::requests::fetch_view;
 use super::session::{ChangeOptions, OperatorSession, record_members};
 use crate::label::{create_sort_key, find_duplicates};
@@ -22,6 +23,9 @@ pub struct RevokeOptions {
     /// The box's label or ID, as `kvmesh members` lists them
     #[arg(value_name = "LABEL_OR_ID")]
     target: String,
+    /// Revoke a whole ID that `kvmesh members` does not list, such as that of a box that has not joined yet
+    #[arg(long)]
+    allow_unlisted: bool,
     #[command(flatten)]
     change_options: ChangeOptions,
 }
@@ -121,6 +125,16 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         (Err(_), Some(id)) => (id, None),
         (Err(error), None) => return Err(error),
     };
+    let invitations = count_boxes(view, &session.journal);
+    ensure!(
+        member.is_some() || !invitations.contains_key(&id),
+        "nothing was changed: {id} is an invitation, not a box; run `kvmesh invite --close {id}`"
+    );
+    ensure!(
+        member.is_some() || revoked_id.is_some() || options.allow_unlisted,
+        "nothing was changed: no listed box has the ID {id}; compare it with `kvmesh members --json`, \
+         or pass --allow-unlisted for a box that has not joined"
+    );
     ensure!(
         id != view.box_id,
         "a box cannot spread its own revocation; pass the --url of another box"
@@ -145,6 +159,7 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         .change_options
         .confirmation
         .require_answer(&question)?;
+    record_invitations(&session.journal, view);
     session
         .submit_change(&session.operator.sign_revocation(id)?, None)
         .map_err(|error| anyhow!("{error:#}; to repeat it, run `kvmesh revoke {id}`"))?;
@@ -153,7 +168,7 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         .filter(|member| !view.is_invitation_closed(&member.invitation))
     {
         eprintln!(
-            "warning: a copy of its invitation can enrol it again until you run `kvmesh invite --close {:?}`",
+            "warning: a copy of its invitation can enrol it again until you run `kvmesh invite --close {}`",
             member.invitation
         );
     }
