@@ -79,6 +79,11 @@ impl Digest {
     pub fn compute(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())
     }
+
+    pub fn compute_from_reader(reader: impl std::io::Read) -> std::io::Result<Self> {
+        let hash = blake3::Hasher::new().update_reader(reader)?.finalize();
+        Ok(Self(hash.into()))
+    }
 }
 
 define_identifier! {

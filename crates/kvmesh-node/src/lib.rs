@@ -46,4 +46,5 @@ pub use request::{
 pub use startup::NodeConfig;
 pub use status::{NodeStatus, TemplateStatus};
 pub use templates::library::TEMPLATE_DIRECTORY;
+pub use trust::blocklist::BLOCKLIST_PATHS;
 pub use trust::evidence::Evidence;

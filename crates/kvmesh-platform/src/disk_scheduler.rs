@@ -3,6 +3,7 @@
 //! An SD card serves one operation at a time and has no priorities. So the queue is kept here,
 //! where it can be paused, and the card gets at most one background operation and one read for a peer.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -65,6 +66,8 @@ pub struct DiskScheduler {
     upload_queue: Queue,
     background_queue: Queue,
     directory_locks: LockMap<String>,
+    /// Those whose last read or listing failed, and that were neither replaced nor removed since.
+    unreadable_paths: parking_lot::Mutex<BTreeSet<String>>,
 }
 
 #[derive(Default)]
@@ -94,7 +97,27 @@ impl DiskScheduler {
             upload_queue: Queue::default(),
             background_queue: Queue::default(),
             directory_locks: LockMap::default(),
+            unreadable_paths: Default::default(),
         }
+    }
+
+    /// Omits file names, because those of private blocks must not leave the box.
+    pub fn list_unreadable_directories(&self) -> BTreeSet<String> {
+        (self.unreadable_paths.lock().iter())
+            .filter_map(|path| path.split('/').next().map(str::to_owned))
+            .collect()
+    }
+
+    pub fn mark_unreadable(&self, path: &str) {
+        self.unreadable_paths.lock().insert(path.to_owned());
+    }
+
+    fn record_read<T>(&self, path: &str, result: io::Result<T>) -> io::Result<T> {
+        match &result {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => self.mark_unreadable(path),
+            _ => drop(self.unreadable_paths.lock().take(path)),
+        }
+        result
     }
 
     pub fn defer_queued_operations(&self) -> DiskDeferral {
@@ -123,11 +146,11 @@ impl DiskScheduler {
             ReadPriority::Upload => Some(&self.upload_queue),
             ReadPriority::Prompt => None,
         };
-        let (disk, path) = (self.device.clone(), path.to_owned());
-        let accesses = vec![Access::Read(path.clone())];
-        let operation = async move { disk.read(&path).await }.boxed();
-        self.run_queued(queue, accesses, read_timeout, operation)
-            .await
+        let (disk, owned_path) = (self.device.clone(), path.to_owned());
+        let accesses = vec![Access::Read(path.to_owned())];
+        let operation = async move { disk.read(&owned_path).await }.boxed();
+        let read = self.run_queued(queue, accesses, read_timeout, operation);
+        self.record_read(path, read.await)
     }
 
     /// Runs a background operation that changes `paths`, and passes it the first of them.
@@ -140,7 +163,11 @@ impl DiskScheduler {
         let operation = create_operation(self.device.clone(), paths[0].to_owned()).boxed();
         let queue = Some(&self.background_queue);
         self.run_queued(queue, accesses, WRITE_TIMEOUT, operation)
-            .await
+            .await?;
+        for path in paths {
+            self.unreadable_paths.lock().remove(*path);
+        }
+        Ok(())
     }
 
     async fn run_queued<T: Send + 'static>(
@@ -251,12 +278,12 @@ impl Disk for DiskScheduler {
     }
 
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
-        let (disk, directory) = (self.device.clone(), directory.to_owned());
-        let accesses = vec![Access::Read(directory.clone())];
-        let operation = async move { disk.list(&directory).await }.boxed();
+        let (disk, path) = (self.device.clone(), directory.to_owned());
+        let accesses = vec![Access::Read(path.clone())];
+        let operation = async move { disk.list(&path).await }.boxed();
         let queue = Some(&self.background_queue);
-        self.run_queued(queue, accesses, LIST_TIMEOUT, operation)
-            .await
+        let listing = self.run_queued(queue, accesses, LIST_TIMEOUT, operation);
+        self.record_read(directory, listing.await)
     }
 
     async fn lock_directory(&self, directory: &str) -> Option<OwnedMutexGuard<()>> {

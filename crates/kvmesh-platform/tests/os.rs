@@ -134,3 +134,23 @@ async fn a_hung_read_blocks_neither_commits_nor_uploads() {
     let (_, result) = join(hung_reads, other_operations).await;
     result.expect("the operations timed out").unwrap();
 }
+
+#[tokio::test]
+async fn panic_of_a_task_ends_the_process() {
+    use std::os::unix::process::ExitStatusExt;
+
+    const CHILD_VARIABLE: &str = "KVMESH_TEST_PANICS";
+    const SIGABRT: i32 = 6;
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        let platform = create_platform(create_config(Path::new("."))).unwrap();
+        platform.spawn(async { panic!("injected panic") });
+        return tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let output = std::process::Command::new(std::env::current_exe().unwrap())
+        .arg("panic_of_a_task_ends_the_process")
+        .env(CHILD_VARIABLE, "1")
+        .current_dir(&directory)
+        .output();
+    assert_eq!(output.unwrap().status.signal(), Some(SIGABRT));
+}

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use kvmesh_core::identity::{NodeId, PublicKey};
-use kvmesh_platform::Disk;
+use kvmesh_platform::{Disk, read_optional_file};
 
 use crate::record::Record;
 use crate::record_file::{commit_record_file, decode_record_file};
@@ -22,11 +22,11 @@ const SEED_MEMBERS_PATH: &str = "identity/seed-members";
 pub struct SeedMembers(pub Vec<Arc<Record>>);
 
 impl SeedMembers {
-    pub async fn load(disk: &dyn Disk, operator: &PublicKey) -> Self {
-        let content = disk.read(SEED_MEMBERS_PATH).await.ok();
+    pub async fn load(disk: &dyn Disk, operator: &PublicKey) -> io::Result<Self> {
+        let content = read_optional_file(disk, SEED_MEMBERS_PATH).await?;
         let file =
             content.and_then(|content| decode_record_file(SEED_MEMBERS_PATH, &content, operator));
-        Self(file.map(|(records, _)| records).unwrap_or_default())
+        Ok(Self(file.map(|(records, _)| records).unwrap_or_default()))
     }
 
     /// Returns the next value, if one of these records is outdated or more are available.

@@ -64,7 +64,7 @@ impl Storage {
                 }
             }
         }
-        storage.seed_members = SeedMembers::load(disk, operator).await;
+        storage.seed_members = SeedMembers::load(disk, operator).await?;
         records.extend(storage.seed_members.0.iter().cloned());
         records.sort_by_key(|record| (record.header.key, std::cmp::Reverse(record.header.version)));
         Ok((storage, records))

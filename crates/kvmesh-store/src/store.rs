@@ -12,8 +12,8 @@ use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash, PrivateSalt, Scope};
 use kvmesh_core::trace::Event;
 use kvmesh_platform::{
-    Deferral, Disk, LockMap, Platform, READ_TIMEOUT, ReadPriority, StateFile, commit_file,
-    read_optional_file, retry_until_success,
+    Deferral, Disk, DiskScheduler, LockMap, Platform, READ_TIMEOUT, ReadPriority, StateFile,
+    commit_file, read_optional_file, retry_until_success,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -168,6 +168,10 @@ impl Store {
             )
             .await
         })
+    }
+
+    pub fn disk(&self) -> &DiskScheduler {
+        &self.0.platform.disk
     }
 
     /// Returns `None` for a suspended block.

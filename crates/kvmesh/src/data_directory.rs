@@ -3,23 +3,24 @@
 use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{ErrorKind, Read, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use kvmesh_core::key::Scope;
 use kvmesh_platform::os::overwrite_file;
-use kvmesh_store::ENCRYPTED_MAGIC;
 use kvmesh_store::format::FileName;
+use kvmesh_store::{BLOCK_DIRECTORY, ENCRYPTED_MAGIC};
 use serde::{Deserialize, Serialize};
 
+use crate::config::StateFormat;
 use crate::text_file::read_text_file;
 
 /// Neighbors and statistics.
 pub(crate) const STATE_DIRECTORY: &str = "state";
 const LOCK_FILE_NAME: &str = "kvmesh.lock";
-const ENDPOINT_FILE_NAME: &str = "endpoint.json";
+pub(crate) const ENDPOINT_FILE_NAME: &str = "endpoint.json";
 const MAX_ENDPOINT_BYTES: u64 = 4096;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -27,6 +28,8 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// Excludes other processes from the data directory until it is dropped or the process ends.
 pub struct DirectoryLock {
     _file: File,
+    /// Set if a power cut could remove the data directory itself.
+    pub sync_error: Option<anyhow::Error>,
 }
 
 impl DirectoryLock {
@@ -68,10 +71,10 @@ impl DirectoryLock {
             }
         };
         match result {
-            Ok(()) => {
-                sync_ancestors(data_directory);
-                Ok(Self { _file: file })
-            }
+            Ok(()) => Ok(Self {
+                _file: file,
+                sync_error: sync_ancestors(data_directory).err(),
+            }),
             Err(TryLockError::WouldBlock) => bail!(
                 "another kvmesh process is using the data directory {}; stop it first, as with `sudo systemctl stop kvmesh`",
                 data_directory.display()
@@ -96,6 +99,8 @@ pub struct Endpoint {
     pub owner_token: String,
     /// As it was when the server started.
     pub model_file: Option<ModelFile>,
+    /// A second copy of the choice in `defaults/`.
+    pub default_state_format: Option<StateFormat>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -130,44 +135,76 @@ impl Endpoint {
     }
 }
 
-/// Durably overwrites and deletes the subdirectories `names`. The caller holds the [`DirectoryLock`].
+/// Durably overwrites and deletes the subdirectories `names`, except for the blocklist. After an error,
+/// it erases the rest and then fails. The caller holds the [`DirectoryLock`].
 pub(crate) fn erase_directories(data_directory: &Path, names: &[&str]) -> anyhow::Result<()> {
+    let mut result = Ok(());
     for name in names {
-        let path = data_directory.join(name);
-        match overwrite_files(&path).and_then(|()| std::fs::remove_dir_all(&path)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            result => result.with_context(|| format!("cannot delete {}", path.display()))?,
-        }
+        let describe_failure = || format!("cannot delete {}", data_directory.join(name).display());
+        result = result.and(erase_directory(data_directory, name).with_context(describe_failure));
     }
-    Ok(File::open(data_directory)?.sync_all()?)
+    File::open(data_directory)?.sync_all()?;
+    result
 }
 
-/// Skips shared blocks and encrypted files, which can be gigabytes.
-fn overwrite_files(directory: &Path) -> std::io::Result<()> {
-    for entry in std::fs::read_dir(directory)? {
+/// Empties a symbolic link's target or a mount point, and deletes any other directory.
+fn erase_directory(data_directory: &Path, name: &str) -> std::io::Result<()> {
+    let directory = data_directory.join(name);
+    let metadata = match directory.symlink_metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    let is_relocated = metadata.is_symlink() || metadata.dev() != data_directory.metadata()?.dev();
+    let mut result = Ok(());
+    for entry in std::fs::read_dir(&directory)? {
         let entry = entry?;
-        let name = FileName::parse(&entry.file_name().to_string_lossy());
-        if !entry.file_type()?.is_file() || name.is_some_and(|name| name.id.scope == Scope::Shared)
-        {
-            continue;
+        let file_name = entry.file_name().to_string_lossy().into_owned();
+        // The drive that holds the cache may have other files.
+        let is_foreign = name == BLOCK_DIRECTORY && is_relocated && !file_name.contains(".block");
+        let is_blocklist = kvmesh_node::BLOCKLIST_PATHS.contains(&&*format!("{name}/{file_name}"));
+        if !(is_foreign || is_blocklist || file_name == "lost+found") {
+            result = result.and(erase_entry(&entry));
         }
-        let mut magic = Vec::new();
-        File::open(entry.path())?
-            .take(ENCRYPTED_MAGIC.len() as u64)
-            .read_to_end(&mut magic)?;
-        if magic != ENCRYPTED_MAGIC {
-            overwrite_file(OpenOptions::new().write(true).open(entry.path())?)?;
+    }
+    File::open(&directory)?.sync_all()?;
+    result?;
+    std::fs::remove_dir(&directory).or_else(|error| match error.kind() {
+        ErrorKind::DirectoryNotEmpty | ErrorKind::NotADirectory | ErrorKind::ResourceBusy => Ok(()),
+        _ => Err(error),
+    })
+}
+
+/// Does not overwrite shared blocks and encrypted files, which can be gigabytes.
+fn erase_entry(entry: &std::fs::DirEntry) -> std::io::Result<()> {
+    let (path, file_type) = (entry.path(), entry.file_type()?);
+    if file_type.is_dir() {
+        return std::fs::remove_dir_all(path);
+    }
+    let is_encrypted = || {
+        let mut magic = [0; ENCRYPTED_MAGIC.len()];
+        let result = File::open(&path).and_then(|mut file| file.read_exact(&mut magic));
+        result.is_ok() && magic == ENCRYPTED_MAGIC
+    };
+    let name = FileName::parse(&entry.file_name().to_string_lossy());
+    let is_shared = name.is_some_and(|name| name.id.scope == Scope::Shared);
+    if file_type.is_file() && !is_shared && !is_encrypted() {
+        overwrite_file(OpenOptions::new().write(true).open(&path)?)?;
+    }
+    std::fs::remove_file(path)
+}
+
+/// Makes the name of `path` and of each directory above it durable.
+pub(crate) fn sync_ancestors(path: &Path) -> anyhow::Result<()> {
+    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    for ancestor in path.canonicalize()?.ancestors().skip(1) {
+        let result = File::open(ancestor).and_then(|file| file.sync_all());
+        match result.as_ref().map_err(std::io::Error::kind) {
+            // This process did not write to such a directory, or its file system has no fsync.
+            Err(PermissionDenied | ReadOnlyFilesystem | InvalidInput | Unsupported) => {}
+            _ => result.with_context(|| format!("cannot sync {}", ancestor.display()))?,
         }
     }
     Ok(())
-}
-
-/// Makes the path to `directory` durable. An ancestor that cannot be opened was not written either.
-fn sync_ancestors(directory: &Path) {
-    let path = directory.canonicalize().unwrap_or_default();
-    for ancestor in path.ancestors().skip(1) {
-        let _ = File::open(ancestor).and_then(|file| file.sync_all());
-    }
 }
 
 fn create_private_file(path: &Path) -> std::io::Result<File> {

@@ -1,5 +1,7 @@
 //! The model that the configuration names.
 
+pub mod integrity;
+
 use std::time::Duration;
 
 use anyhow::{bail, ensure};

@@ -1,6 +1,7 @@
 //! `kvmesh serve`: starts the node and its HTTP server, and stops them on a signal.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,13 +12,13 @@ use clap::Args;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::Model;
-use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig};
+use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, MeshView};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Node, NodeConfig, Policy};
 use kvmesh_platform::os::{
-    DEFAULT_MAX_FILE_BYTES, OsConfig, OsDisk, create_platform_with_file_limit,
+    DEFAULT_MAX_FILE_BYTES, OsConfig, create_platform_with_file_limit, open_disk,
 };
-use kvmesh_platform::{Disk, Platform, commit_file};
+use kvmesh_platform::{Disk, Platform, commit_file, read_optional_file};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag::register_conditional_shutdown;
 use tokio::net::TcpListener;
@@ -25,9 +26,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::api;
 use crate::cli::ConfigOptions;
-use crate::config::{Config, parse_join_address};
+use crate::config::{Config, StateFormat, parse_join_address};
 use crate::data_directory::{DirectoryLock, Endpoint, ModelFile};
 use crate::http_server::serve_connections;
+use crate::model::integrity::verify_model_files;
 use crate::model::load_model;
 use crate::operator::{enrol_from_image, load_join_addresses};
 use crate::state_format::load_default_state_format;
@@ -36,6 +38,10 @@ use crate::terminal::Output;
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
 const LOCAL_KEY_PATH: &str = "state/local-key.v1";
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
+const START_ATTEMPT_COUNT: u32 = 3;
+const START_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Between the reads of an identity or of records that were unreadable at the start.
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// Exceeds what a block file holds besides its state.
 const BLOCK_FILE_MARGIN_BYTES: u64 = 16 << 20;
 
@@ -107,32 +113,43 @@ pub async fn run_server(
     // The embedding program may have installed a subscriber already.
     let _ = tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
+        // It would report a failed write with `eprintln!`, which panics.
+        .log_internal_errors(false)
         .with_max_level(options.log_level)
         .try_init();
     let mut config = options.into_config()?;
-    let _lock = DirectoryLock::acquire(&config.data_directory)?;
+    let lock = DirectoryLock::acquire(&config.data_directory)?;
+    if let Some(error) = &lock.sync_error {
+        tracing::warn!("a new data directory may not survive a power cut: {error:#}");
+    }
     if let Err(error) = enrol_from_image(&config.data_directory).await {
         tracing::warn!("cannot use the invitation in the data directory: {error:#}");
     }
-    let disk = OsDisk::new(config.data_directory.clone());
-    config
-        .mesh
-        .join_addresses
-        .extend(load_join_addresses(&disk).await);
+    let disk = open_disk(&config.data_directory);
+    let identity = retry_at_start(async || load_identity(&disk).await).await;
+    let expects_mesh = !matches!(identity, Ok((None, _)));
+    let (credentials, join_addresses) =
+        identity.inspect_err(warn_of_local_mode).unwrap_or_default();
+    config.mesh.join_addresses.extend(join_addresses);
     let default_state_format = load_default_state_format(&config.data_directory).await;
     config
         .model
         .state_format
         .get_or_insert(default_state_format);
     tracing::info!("loading and checking the model");
+    verify_model_files(&config, &disk).await?;
     let model = load_model(&config)?;
     let listener = bind_http_listener(&config).await?;
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
     is_loading.store(false, Ordering::SeqCst);
-    let (node, platform) = start_node(&config, model, customization).await?;
+    let (node, platform) = start_node(&config, model, credentials, customization).await?;
+    let lacks_mesh = expects_mesh && node.mesh().is_none();
+    if lacks_mesh && platform.disk.list_unreadable_directories().is_empty() {
+        platform.disk.mark_unreadable("identity/");
+    }
 
-    let endpoint = create_endpoint(&config, listener.local_addr()?);
+    let endpoint = create_endpoint(&config, listener.local_addr()?, default_state_format);
     let router = api::create_router(
         node.clone(),
         platform,
@@ -157,31 +174,68 @@ pub async fn run_server(
     }
     let shutdown = api::Shutdown::default();
     let router = shutdown.wrap_router(router);
+    let mut should_restart = false;
     tokio::select! {
         biased;
         _ = terminate_signal.recv() => tracing::info!("stopping after SIGTERM"),
         _ = interrupt_signal.recv() => tracing::info!("stopping after SIGINT"),
+        () = wait_for_mesh_files(&disk, &shutdown), if lacks_mesh => should_restart = true,
         _ = serve_connections(listener, router) => {}
     }
     shutdown.fail_open_requests().await;
     tokio::time::timeout(FLUSH_TIMEOUT, node.flush())
         .await
-        .with_context(|| format!("the node's state was not written within {FLUSH_TIMEOUT:?}"))
+        .with_context(|| format!("the node's state was not written within {FLUSH_TIMEOUT:?}"))?;
+    if should_restart {
+        tracing::info!("restarting to join the mesh, because its files are readable again");
+        let mut command = std::process::Command::new(std::env::current_exe()?);
+        return Err(command.args(std::env::args_os().skip(1)).exec()).context("cannot restart");
+    }
+    Ok(())
+}
+
+/// Returns the credentials and the join addresses of their invitation.
+async fn load_identity(disk: &dyn Disk) -> std::io::Result<(Option<Credentials>, Vec<SocketAddr>)> {
+    Ok((
+        Credentials::load(disk).await?,
+        load_join_addresses(disk).await?,
+    ))
+}
+
+/// Keeps a brief disk error from costing a restart.
+async fn retry_at_start<T, E>(operation: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
+    for _ in 1..START_ATTEMPT_COUNT {
+        if let Ok(value) = operation().await {
+            return Ok(value);
+        }
+        tokio::time::sleep(START_RETRY_DELAY).await;
+    }
+    operation().await
+}
+
+fn warn_of_local_mode(error: &impl std::fmt::Display) {
+    tracing::warn!("answering without the mesh and its templates until this is fixed: {error}");
+}
+
+/// Resolves once the mesh could start, and a restart would cut off no answer.
+async fn wait_for_mesh_files(disk: &dyn Disk, shutdown: &api::Shutdown) {
+    loop {
+        tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
+        if let Ok((Some(credentials), _)) = load_identity(disk).await
+            && MeshView::load(disk, &credentials).await.is_ok()
+            && !shutdown.has_open_requests()
+        {
+            return;
+        }
+    }
 }
 
 async fn start_node(
     config: &Config,
     model: Model,
+    credentials: Option<Credentials>,
     customization: Customization,
 ) -> anyhow::Result<(Node, Platform)> {
-    let credentials = Credentials::load(&OsDisk::new(config.data_directory.clone()))
-        .await
-        .with_context(|| {
-            format!(
-                "cannot load the identity in {}",
-                config.data_directory.display()
-            )
-        })?;
     let listen_address = match credentials {
         Some(_) => config.mesh.listen_address,
         None => (Ipv4Addr::LOCALHOST, 0).into(),
@@ -209,7 +263,12 @@ async fn start_node(
                 join_addresses: config.mesh.join_addresses.clone(),
                 fingerprint: model.info.fingerprint,
             };
-            (key_pair, Some(Mesh::start(&platform, mesh_config).await?))
+            let mesh = retry_at_start(async || Mesh::start(&platform, mesh_config.clone()).await);
+            match mesh.await.inspect_err(warn_of_local_mode) {
+                Ok(mesh) => (key_pair, Some(mesh)),
+                // Without a mesh, a node trusts the blocks of 0.4.0 that its key has signed.
+                Err(_) => (KeyPair::from_seed(rand::random()), None),
+            }
         }
         None => {
             tracing::info!(
@@ -247,13 +306,18 @@ async fn start_node(
 
 /// Losing this key only costs the private cache, so a disk error is not fatal.
 async fn load_local_key(disk: &dyn Disk) -> KeyPair {
-    if let Ok(bytes) = disk.read(LOCAL_KEY_PATH).await
+    let content = retry_at_start(async || read_optional_file(disk, LOCAL_KEY_PATH).await).await;
+    if let Ok(Some(bytes)) = &content
         && let Ok(seed) = bytes[..].try_into()
     {
         return KeyPair::from_seed(seed);
     }
     let seed: [u8; 32] = rand::random();
-    if let Err(error) = commit_file(disk, LOCAL_KEY_PATH, vec![seed.to_vec().into()]).await {
+    if let Err(error) = content {
+        tracing::warn!(
+            "cannot read {LOCAL_KEY_PATH}; using another key until the next start: {error}"
+        );
+    } else if let Err(error) = commit_file(disk, LOCAL_KEY_PATH, vec![seed.to_vec().into()]).await {
         tracing::warn!(
             "cannot save {LOCAL_KEY_PATH}, so the private cache will not survive a restart: {error}"
         );
@@ -274,7 +338,11 @@ async fn bind_http_listener(config: &Config) -> anyhow::Result<TcpListener> {
         .with_context(|| format!("cannot listen on http.listen_address {address} (if another program uses it, pass --http-address)"))
 }
 
-fn create_endpoint(config: &Config, mut address: SocketAddr) -> Endpoint {
+fn create_endpoint(
+    config: &Config,
+    mut address: SocketAddr,
+    default_state_format: StateFormat,
+) -> Endpoint {
     match address.ip() {
         IpAddr::V4(ip) if ip.is_unspecified() => address.set_ip(Ipv4Addr::LOCALHOST.into()),
         IpAddr::V6(ip) if ip.is_unspecified() => address.set_ip(Ipv6Addr::LOCALHOST.into()),
@@ -285,6 +353,7 @@ fn create_endpoint(config: &Config, mut address: SocketAddr) -> Endpoint {
         address,
         pid: std::process::id(),
         model_file: (config.model.path.as_deref()).and_then(ModelFile::inspect_path),
+        default_state_format: Some(default_state_format),
         owner_token: hex::encode(rand::random::<[u8; 32]>()),
     }
 }

@@ -108,7 +108,7 @@ pub fn check_local_files(input: &[u8]) {
             write_file(&directory, "endpoint.json", content);
             write_file(&directory, "identity/join-addresses.json", content);
             let _ = Endpoint::load(directory.path());
-            RUNTIME.block_on(load_join_addresses(&disk));
+            RUNTIME.block_on(load_join_addresses(&disk)).unwrap();
         }
     }
 }

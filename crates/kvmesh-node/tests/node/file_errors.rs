@@ -147,3 +147,27 @@ fn fault_on_the_blocklist_neither_unblocks_signers_nor_deletes_blocks() {
         });
     }
 }
+
+#[test]
+fn block_of_an_unknown_signer_keeps_its_file() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::NO_REPLICATION,
+            ..Settings::default()
+        };
+        let mut mesh = TestMesh::start(3, settings).await;
+        let disk = mesh.network.get_disk(2);
+        let request = create_marked_request(&create_text_with_verifier(1, 1200));
+        mesh.ask(0, request.clone()).await;
+        sleep_seconds(120).await;
+        assert!(mesh.ask(2, request.clone()).await.sources.fetched_tokens > 0);
+        sleep_seconds(2).await;
+        let saved_paths = disk.list_paths("blocks/");
+        (0..2).for_each(|index| mesh.network.kill_node(index));
+        disk.set_read_fault("records/", Some(ReadFault::Error));
+        mesh.restart_node(2).await;
+        let _completion = mesh.nodes[2].submit(request).unwrap();
+        sleep_seconds(3).await;
+        assert_eq!(disk.list_paths("blocks/"), saved_paths);
+    });
+}

@@ -6,9 +6,11 @@ mod trace_file;
 
 use std::io;
 use std::net::SocketAddr;
+use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -66,9 +68,14 @@ pub fn open_disk(data_directory: &std::path::Path) -> DiskScheduler {
     DiskScheduler::new(device, Arc::new(Handle::current()))
 }
 
+/// A panic ends the process. Without the task, a node would look healthy, and nothing would restart it.
 impl Spawner for Handle {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        Handle::spawn(self, task);
+        Handle::spawn(self, async {
+            if AssertUnwindSafe(task).catch_unwind().await.is_err() {
+                std::process::abort();
+            }
+        });
     }
 }
 

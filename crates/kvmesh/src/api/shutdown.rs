@@ -36,6 +36,10 @@ impl Shutdown {
             .layer(middleware::from_fn(translate_ollama_errors))
     }
 
+    pub fn has_open_requests(&self) -> bool {
+        !self.open_requests.is_empty()
+    }
+
     /// Also fails all later requests.
     pub async fn fail_open_requests(self) {
         self.cancellation.cancel();

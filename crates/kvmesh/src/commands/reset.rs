@@ -45,7 +45,7 @@ pub fn reset_box(options: ResetOptions, output: Output) -> anyhow::Result<()> {
     })?;
     if config.http.api_key.is_some() {
         eprintln!(
-            "warning: the former resident may know the API key; replace it with `kvmesh config set http.api_key=NEW_KEY`"
+            "warning: the former resident may know the API key; replace it with `kvmesh config set http.api_key=-`"
         );
     }
     output.print_result(

@@ -1,5 +1,6 @@
 //! `kvmesh join`, and the enrolment of a box that starts from an SD image.
 
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -7,24 +8,28 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::{KeyPair, PublicKey};
 use kvmesh_net::mesh::{Credentials, MeshView};
-use kvmesh_platform::os::OsDisk;
-use kvmesh_platform::{Disk, commit_file};
+use kvmesh_platform::os::{OsDisk, open_disk};
+use kvmesh_platform::{Disk, commit_file, read_optional_file};
 use serde_json::json;
 
 use super::invitation::InvitationFile;
 use crate::cli::ConfigOptions;
 use crate::data_directory::{DirectoryLock, STATE_DIRECTORY, erase_directories};
 use crate::label::parse_label;
+use crate::shared_texts::RESIDENT_DIRECTORY;
 use crate::terminal::Output;
 use crate::text_file::read_text_file;
 
 const IDENTITY_DIRECTORY: &str = "identity";
 const FORMER_OPERATORS_PATH: &str = "identity/former-operators.json";
+/// Identifies the current operator if the credentials are damaged or deleted.
+const OPERATOR_PATH: &str = "identity/operator.json";
 const JOIN_ADDRESSES_PATH: &str = "identity/join-addresses.json";
 /// In the data directory of an SD image.
 const IMAGE_INVITATION_FILE_NAME: &str = "invitation";
 const IMAGE_LABEL_FILE_NAME: &str = "label";
 const MAX_LABEL_FILE_BYTES: u64 = 1024;
+const UNSHARED_TEXTS_NOTICE: &str = "Texts that were shared with the former building are private again; `kvmesh template share` shares them with this one.";
 
 #[derive(Args)]
 #[command(
@@ -49,14 +54,19 @@ pub struct JoinOptions {
 pub async fn join_mesh(options: JoinOptions, output: Output) -> anyhow::Result<()> {
     let file = InvitationFile::load(&options.file)?;
     let data_directory = options.config_options.load_config()?.data_directory;
-    let _lock = DirectoryLock::acquire(&data_directory)?;
+    let mut lock = DirectoryLock::acquire(&data_directory)?;
+    if let Some(error) = lock.sync_error.take() {
+        return Err(error.context("nothing was changed"));
+    }
     let disk = OsDisk::new(&data_directory);
     let earlier_credentials = match Credentials::load(&disk).await {
         Ok(Some(credentials)) if !options.replace => bail!(
             "this box is already enrolled as {:?}; run `kvmesh relabel` to change that, or pass --replace to enrol it with a new key",
             credentials.label()
         ),
-        Err(error) if !options.replace => return Err(error.into()),
+        Err(error) if !options.replace || error.kind() != ErrorKind::InvalidData => {
+            return Err(error.into());
+        }
         result => result.ok().flatten(),
     };
     if let Some(credentials) = &earlier_credentials {
@@ -77,6 +87,9 @@ pub async fn join_mesh(options: JoinOptions, output: Output) -> anyhow::Result<(
         "Enrolled the box {id:?} as {label:?}. It joins the mesh when it starts from {}.",
         data_directory.display()
     );
+    if (earlier_credentials.iter()).any(|earlier| earlier.operator() != credentials.operator()) {
+        text += &format!("\n{UNSHARED_TEXTS_NOTICE}");
+    }
     if let Some(earlier) =
         earlier_credentials.filter(|earlier| earlier.operator() == credentials.operator())
     {
@@ -101,42 +114,32 @@ pub async fn join_mesh(options: JoinOptions, output: Output) -> anyhow::Result<(
 /// An enrolled box keeps its key, unless the invitation is another operator's.
 pub async fn enrol_from_image(data_directory: &Path) -> anyhow::Result<()> {
     let invitation_path = data_directory.join(IMAGE_INVITATION_FILE_NAME);
-    if !invitation_path.exists() {
+    if !invitation_path.try_exists()? {
         return Ok(());
     }
     let file = InvitationFile::load(&invitation_path)?;
-    let disk = OsDisk::new(data_directory);
+    let disk = open_disk(data_directory);
     let label_path = data_directory.join(IMAGE_LABEL_FILE_NAME);
+    let new_operator = file.invitation.operator();
     let label = match Credentials::load(&disk).await? {
-        Some(credentials) if credentials.operator() == file.invitation.operator() => {
+        Some(credentials) if credentials.operator() == new_operator => {
             tracing::warn!(
                 "ignoring the invitation, because the box is enrolled; `kvmesh relabel` changes its label, and `kvmesh join --replace` its key"
             );
             return delete_invitation(&invitation_path);
         }
+        // A key is replaced because it was lost or leaked, so an old invitation is a mistake.
+        _ if is_former_operator(&disk, new_operator).await? => bail!(
+            "it is from the former operator {new_operator:?}; delete it, or run `kvmesh join --replace` to return to that mesh"
+        ),
         Some(credentials) => {
-            let (old_operator, new_operator) = (credentials.operator(), file.invitation.operator());
-            let content = disk.read(FORMER_OPERATORS_PATH).await.unwrap_or_default();
-            let mut former_operators: Vec<PublicKey> =
-                serde_json::from_slice(&content).unwrap_or_default();
-            // A key is replaced because it was lost or leaked, so an old invitation is a mistake.
-            ensure!(
-                !former_operators.contains(&new_operator),
-                "it is from the former operator {new_operator:?}; delete it, or run `kvmesh join --replace` to return to that mesh"
-            );
-            former_operators.push(old_operator);
-            commit_file(
-                &disk,
-                FORMER_OPERATORS_PATH,
-                vec![serde_json::to_vec(&former_operators)?.into()],
-            )
-            .await?;
+            let old_operator = credentials.operator();
             tracing::warn!(
-                "leaving the mesh of the operator {old_operator:?} for that of {new_operator:?}, and erasing the cache"
+                "leaving the mesh of the operator {old_operator:?} for that of {new_operator:?}, and erasing the cache. {UNSHARED_TEXTS_NOTICE}"
             );
             Some(credentials.label().to_owned())
         }
-        None if label_path.exists() => Some(read_label_file(&label_path)?),
+        None if label_path.try_exists()? => Some(read_label_file(&label_path)?),
         None => {
             tracing::warn!(
                 "{} does not exist, so the box is named after its ID",
@@ -182,29 +185,73 @@ async fn enrol_box(
     let key_pair = KeyPair::from_seed(rand::random());
     let label = label.unwrap_or_else(|| format!("box-{:?}", key_pair.public_key()));
     let label = parse_label(&label)?;
-    // Whoever had a leaked operator key could have enrolled the signers of wrong state.
-    // The saved neighbors are those of the old key.
-    if data_directory.join(IDENTITY_DIRECTORY).exists() {
-        erase_directories(
-            data_directory,
-            &[
-                kvmesh_store::KEY_DIRECTORY,
-                kvmesh_store::BLOCK_DIRECTORY,
-                kvmesh_node::TEMPLATE_DIRECTORY,
-                STATE_DIRECTORY,
-            ],
-        )?;
+    let (disk, operator) = (&open_disk(data_directory), file.invitation.operator());
+    if data_directory.join(IDENTITY_DIRECTORY).try_exists()? {
+        let earlier_operator = load_operator(disk).await?;
+        update_former_operators(disk, earlier_operator, operator).await?;
+        // Whoever had a leaked operator key could have enrolled the signers of wrong state.
+        // The saved neighbors are those of the old key.
+        let mut names = vec![
+            kvmesh_store::KEY_DIRECTORY,
+            kvmesh_store::BLOCK_DIRECTORY,
+            kvmesh_node::TEMPLATE_DIRECTORY,
+            STATE_DIRECTORY,
+        ];
+        // The resident chose to share texts with one building only.
+        names.extend((earlier_operator != Some(operator)).then_some(RESIDENT_DIRECTORY));
+        erase_directories(data_directory, &names)?;
     }
-    let disk = &OsDisk::new(data_directory);
-    commit_file(
-        disk,
-        JOIN_ADDRESSES_PATH,
-        vec![serde_json::to_vec(&file.join_addresses)?.into()],
-    )
-    .await?;
+    save_json_file(disk, JOIN_ADDRESSES_PATH, &file.join_addresses).await?;
+    save_json_file(disk, OPERATOR_PATH, &operator).await?;
     let credentials = Credentials::enrol(&file.invitation, key_pair, label);
     credentials.save(disk).await?;
     Ok(credentials)
+}
+
+/// Returns `None` if no intact file names the box's operator.
+async fn load_operator(disk: &dyn Disk) -> io::Result<Option<PublicKey>> {
+    match Credentials::load(disk).await {
+        Ok(Some(credentials)) => Ok(Some(credentials.operator())),
+        Err(error) if error.kind() != ErrorKind::InvalidData => Err(error),
+        _ => {
+            let content = read_optional_file(disk, OPERATOR_PATH).await?;
+            Ok(content.and_then(|content| serde_json::from_slice(&content).ok()))
+        }
+    }
+}
+
+/// Returns `None` if the file is damaged.
+async fn load_former_operators(disk: &dyn Disk) -> io::Result<Option<Vec<PublicKey>>> {
+    let content = read_optional_file(disk, FORMER_OPERATORS_PATH).await?;
+    Ok(serde_json::from_slice(content.as_deref().unwrap_or(b"[]")).ok())
+}
+
+async fn is_former_operator(disk: &dyn Disk, operator: PublicKey) -> anyhow::Result<bool> {
+    let former_operators = load_former_operators(disk).await?.with_context(|| {
+        format!(
+            "{FORMER_OPERATORS_PATH} is damaged, so {operator:?} may be a former operator; run `kvmesh join --replace` to join its mesh"
+        )
+    })?;
+    Ok(former_operators.contains(&operator))
+}
+
+async fn update_former_operators(
+    disk: &dyn Disk,
+    earlier_operator: Option<PublicKey>,
+    new_operator: PublicKey,
+) -> io::Result<()> {
+    let mut former_operators = load_former_operators(disk).await?.unwrap_or_default();
+    former_operators.extend(earlier_operator);
+    former_operators.retain(|operator| *operator != new_operator);
+    save_json_file(disk, FORMER_OPERATORS_PATH, &former_operators).await
+}
+
+async fn save_json_file(
+    disk: &dyn Disk,
+    path: &str,
+    value: &impl serde::Serialize,
+) -> io::Result<()> {
+    commit_file(disk, path, vec![serde_json::to_vec(value)?.into()]).await
 }
 
 fn delete_invitation(path: &Path) -> anyhow::Result<()> {
@@ -213,11 +260,9 @@ fn delete_invitation(path: &Path) -> anyhow::Result<()> {
 }
 
 /// The addresses of the invitation that enrolled this box. A box that has joined needs none.
-pub async fn load_join_addresses(disk: &dyn Disk) -> Vec<SocketAddr> {
-    let Ok(content) = disk.read(JOIN_ADDRESSES_PATH).await else {
-        return Vec::new();
-    };
-    serde_json::from_slice(&content)
+pub async fn load_join_addresses(disk: &dyn Disk) -> io::Result<Vec<SocketAddr>> {
+    let content = read_optional_file(disk, JOIN_ADDRESSES_PATH).await?;
+    Ok(serde_json::from_slice(content.as_deref().unwrap_or(b"[]"))
         .inspect_err(|error| tracing::warn!("ignoring {JOIN_ADDRESSES_PATH}: {error}"))
-        .unwrap_or_default()
+        .unwrap_or_default())
 }

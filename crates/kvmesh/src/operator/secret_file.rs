@@ -1,6 +1,6 @@
 //! The one-line text files that hold the operator's key and invitations.
 
-use std::fs::{DirBuilder, File, OpenOptions};
+use std::fs::{DirBuilder, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
@@ -11,6 +11,7 @@ use kvmesh_core::digest::Digest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::data_directory::sync_ancestors;
 use crate::text_file::read_text_file;
 
 pub const KEY_HEADER: &str = "kvmesh-operator-key-1";
@@ -37,7 +38,7 @@ pub fn write_secret_file(path: &Path, header: &str, value: &impl Serialize) -> a
             .open(path)?;
         writeln!(file, "{header} {}", hex::encode(content))?;
         file.sync_all()?;
-        File::open(directory)?.sync_all()
+        sync_ancestors(path)
     };
     write().with_context(|| format!("cannot create {}", path.display()))
 }

@@ -108,6 +108,12 @@ impl LocalStatus {
             // The neighbors refuse this box, so the network is not the cause.
             problems.retain(|problem| problem.code != ProblemKind::UnreachableNeighbors);
         }
+        let directories = node.store().disk().list_unreadable_directories();
+        if !directories.is_empty() {
+            let summary = format!("Files in {directories:?} are unreadable or damaged");
+            problems.retain(|problem| problem.code != ProblemKind::NotEnrolled);
+            problems.push(Problem::new(ProblemKind::UnreadableFiles, summary));
+        }
         problems.sort_by_key(|problem| problem.code);
         let neighbors = neighbors.into_iter().filter_map(|neighbor| {
             let member = find_member(neighbor.id)?;

@@ -16,6 +16,7 @@ const DISCOVERY_TIME_S: u64 = 60;
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
     NotRunning,
+    UnreadableFiles,
     NotEnrolled,
     NotAdmitted,
     NotJoined,
@@ -43,6 +44,8 @@ impl ProblemKind {
         match self {
             Self::NotRunning => ("Not running",
                 "Start it with `sudo systemctl start kvmesh` or `kvmesh serve`; `sudo journalctl -u kvmesh` shows why it stopped. To check another box, pass --data-directory or --url."),
+            Self::UnreadableFiles => ("Cannot read from flash",
+                "The box answers without them, and keeps retrying. If this lasts, `sudo journalctl -u kvmesh` names the cause, and the SD card may need replacing."),
             Self::NotEnrolled => ("Not enrolled",
                 "Stop it, and run `kvmesh join` with the operator's invitation."),
             Self::NotAdmitted => ("Not admitted",

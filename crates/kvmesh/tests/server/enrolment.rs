@@ -1,1 +1,229 @@
 //! Keys, invitations and labels stay as the operator set them.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::*;
+
+/// Returns a new operator's public key, and the path of its invitation.
+fn create_operator_with_invitation(test_box: &TestBox, name: &str) -> (Value, String) {
+    let path = test_box.directory.path().join(name).display().to_string();
+    let key_option = format!("--operator-key={path}.key");
+    let operator = test_box.run_json_command(&["init", &key_option])["operator"].take();
+    test_box.run_json_command(&["invite", &path, &key_option]);
+    (operator, path)
+}
+
+fn replace_enrolment(test_box: &TestBox, invitation_path: &str) {
+    test_box.run_json_command(&["join", invitation_path, "--replace", "--keep-invitation"]);
+}
+
+#[test]
+fn only_join_returns_a_box_to_a_former_operator() {
+    let mut test_box = TestBox::new();
+    let directory = test_box.config.data_directory.clone();
+    let [(old_operator, old_path), (new_operator, new_path)] =
+        ["old", "new"].map(|name| create_operator_with_invitation(&test_box, name));
+    let start_with_invitation = |test_box: &mut TestBox, path: &str| {
+        fs::copy(path, directory.join("invitation")).unwrap();
+        test_box.start_process();
+        let mut status = test_box.get_json("/status");
+        test_box.stop_process(Signal::TERM);
+        status["membership"]["operator"].take()
+    };
+    replace_enrolment(&test_box, &old_path);
+    replace_enrolment(&test_box, &new_path);
+    assert_eq!(
+        start_with_invitation(&mut test_box, &old_path),
+        new_operator
+    );
+    fs::write(directory.join("identity/former-operators.json"), "[").unwrap();
+    assert_eq!(
+        start_with_invitation(&mut test_box, &old_path),
+        new_operator
+    );
+
+    fs::write(directory.join("identity/credentials"), "damaged").unwrap();
+    replace_enrolment(&test_box, &old_path);
+    assert_eq!(
+        start_with_invitation(&mut test_box, &new_path),
+        old_operator
+    );
+    fs::remove_file(directory.join("identity/credentials")).unwrap();
+    assert_eq!(start_with_invitation(&mut test_box, &new_path), Value::Null);
+    assert_eq!(
+        start_with_invitation(&mut test_box, &old_path),
+        old_operator
+    );
+}
+
+#[test]
+fn reset_and_a_new_enrolment_keep_the_blocklist() {
+    let test_box = TestBox::new();
+    let directory = test_box.config.data_directory.join("state");
+    let (_, path) = create_operator_with_invitation(&test_box, "invitation");
+    replace_enrolment(&test_box, &path);
+    fs::create_dir(&directory).unwrap();
+    fs::write(directory.join("blocklist"), "signers").unwrap();
+    for arguments in [&["reset", "--yes"][..], &["join", &path, "--replace"]] {
+        fs::write(directory.join("node"), "statistics").unwrap();
+        test_box.run_json_command(arguments);
+        assert_eq!(fs::read(directory.join("blocklist")).unwrap(), b"signers");
+        assert!(!directory.join("node").exists());
+    }
+}
+
+#[test]
+fn only_a_change_of_operator_erases_the_shared_texts() {
+    let test_box = TestBox::new();
+    let directory = test_box.config.data_directory.join("resident");
+    let [old_path, new_path] =
+        ["old", "new"].map(|name| create_operator_with_invitation(&test_box, name).1);
+    replace_enrolment(&test_box, &old_path);
+    fs::create_dir(&directory).unwrap();
+    let texts_path = directory.join("shared-texts.v1.json");
+    fs::write(&texts_path, r#"{"name": "text"}"#).unwrap();
+    for (path, is_kept) in [(old_path, true), (new_path, false)] {
+        replace_enrolment(&test_box, &path);
+        assert_eq!(texts_path.exists(), is_kept);
+    }
+}
+
+#[test]
+fn join_keeps_the_invitation_if_the_data_directory_is_not_durable() {
+    // Fails the fsync of the directory that contains the invitation and the data directory.
+    const SOURCE: &str = r#"
+        #include <errno.h>
+        #include <unistd.h>
+        int fsync(int descriptor) {
+            if (faccessat(descriptor, "invitation", F_OK, 0) != 0) return 0;
+            errno = EIO;
+            return -1;
+        }"#;
+    let test_box = TestBox::new();
+    let (_, path) = create_operator_with_invitation(&test_box, "invitation");
+    let source_path = test_box.write_file("fsync.c", SOURCE);
+    let library_path = format!("{source_path}.so");
+    let arguments = ["-shared", "-fPIC", &source_path, "-o", &library_path];
+    assert!(
+        Command::new("cc")
+            .args(arguments)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut command = test_box.create_command(&["join", &path]);
+    let output = command.env("LD_PRELOAD", library_path).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot sync"));
+    assert!(!output.status.success() && fs::exists(path).unwrap());
+}
+
+#[test]
+fn revoke_refuses_unlisted_ids_and_keeps_the_invitation_closable() {
+    let office_box = TestBox::start_member("office", None);
+    office_box.close_invitation(&["office"]);
+    let mut other_box = TestBox::new();
+    let path = other_box
+        .directory
+        .path()
+        .join("invitation")
+        .display()
+        .to_string();
+    let address_option = format!("--join-address={}", office_box.config.mesh.listen_address);
+    let result = office_box.run_json_command(&[
+        "invite",
+        &path,
+        &address_option,
+        &office_box.write_operator_key(),
+    ]);
+    let invitation_id = result["invitation"].as_str().unwrap();
+    other_box.run_json_command(&["join", &path, "--label=1B"]);
+    other_box.start_process();
+    office_box.wait_for_members(2);
+
+    let key_option = &office_box.write_operator_key_as("restored.key");
+    let unlisted_id = create_credentials("unlisted")
+        .key_pair
+        .public_key()
+        .to_string();
+    office_box.assert_failure(
+        &["revoke", &unlisted_id, "--yes", key_option],
+        "no listed box",
+    );
+    office_box.assert_failure(
+        &["revoke", invitation_id, "--yes", key_option],
+        "is an invitation",
+    );
+    office_box.run_json_command(&[
+        "revoke",
+        &unlisted_id,
+        "--allow-unlisted",
+        "--yes",
+        key_option,
+    ]);
+    let (_, stderr) = office_box.run_text_command(&["revoke", "1B", "--yes", key_option]);
+    assert!(
+        stderr.contains(&format!("--close {invitation_id}")),
+        "{stderr}"
+    );
+    let arguments = [
+        "invite",
+        "--close",
+        &invitation_id[..8],
+        "--allow-empty",
+        "--yes",
+        key_option,
+    ];
+    assert_eq!(
+        office_box.run_json_command(&arguments)["invitation"],
+        invitation_id
+    );
+}
+
+/// Runs the service's preparation script in `root`. Each of `failing_commands` fails.
+fn prepare_data_directory(root: &std::path::Path, failing_commands: &[&str]) {
+    let script = include_str!("../../../../packaging/debian/prepare-data-directory")
+        .replace("=/var/lib/kvmesh", "=data")
+        .replace(" /boot", " boot");
+    let functions = failing_commands
+        .iter()
+        .map(|name| format!("{name}() {{ false; }}\n"));
+    let script = String::from_iter(functions) + &script;
+    let output = Command::new("sh")
+        .args(["-c", &script])
+        .current_dir(root)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn invitation_on_a_read_only_boot_partition_is_imported_once() {
+    const READ_ONLY: &[&str] = &["touch", "rm", "find"];
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    let [boot_path, path] = ["boot/kvmesh-invitation", "data/invitation"].map(|path| {
+        fs::create_dir(root.join(path).parent().unwrap()).unwrap();
+        root.join(path)
+    });
+    fs::write(&boot_path, "leaked").unwrap();
+    // A full card and a damaged inode.
+    prepare_data_directory(root, &["install", "find"]);
+    assert!(boot_path.exists() && !path.exists());
+    prepare_data_directory(root, READ_ONLY);
+    assert_eq!(fs::read(&path).unwrap(), b"leaked");
+
+    // Release 0.6.0 recorded no import.
+    fs::remove_file(root.join("data/imported-boot-files")).unwrap();
+    fs::write(&path, "new").unwrap();
+    prepare_data_directory(root, READ_ONLY);
+    assert_eq!(fs::read(&path).unwrap(), b"new");
+    fs::remove_file(&path).unwrap();
+    prepare_data_directory(root, READ_ONLY);
+    assert!(!path.exists());
+    prepare_data_directory(root, &["find"]);
+    assert!(!boot_path.exists() && path.exists());
+}

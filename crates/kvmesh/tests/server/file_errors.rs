@@ -1,1 +1,130 @@
 //! A file that cannot be read or written costs no data.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::Stdio;
+
+use kvmesh::config::Config;
+use rustix::process::Signal;
+
+use crate::harness::*;
+
+const API_KEY: &str = "1234567890123456";
+
+#[test]
+fn unwritable_log_stops_no_task() {
+    let mut test_box = TestBox::new();
+    let mut command = test_box.create_command(&["serve"]);
+    command.stderr(File::options().write(true).open("/dev/full").unwrap());
+    test_box.start_command(command);
+    test_box.check_answer(&create_text("word", 300), "question", false);
+    test_box.wait_until_saved(300);
+    test_box.stop_process(Signal::TERM);
+}
+
+#[test]
+fn box_answers_without_its_identity_or_records_and_joins_once_they_return() {
+    for name in ["identity", "records"] {
+        let mut test_box = TestBox::start_member("1A", None);
+        test_box.stop_process(Signal::TERM);
+        let endpoint_path = test_box.config.data_directory.join("endpoint.json");
+        let mut endpoint = Vec::new();
+        test_box.run_without_directory(name, |test_box| {
+            test_box.start_process();
+            test_box.check_answer("text", "question", false);
+            let status = test_box.get_json("/status");
+            assert_eq!(status["problems"][0]["code"], "unreadable_files");
+            endpoint = fs::read(&endpoint_path).unwrap();
+        });
+        wait_until("the box has restarted", || {
+            (fs::read(&endpoint_path).unwrap() != endpoint).then_some(())
+        });
+        let data_directory = &test_box.config.data_directory;
+        test_box.url = kvmesh::data_directory::Endpoint::load(data_directory)
+            .unwrap()
+            .url;
+        assert_eq!(test_box.get_json("/status")["membership"]["label"], "1A");
+    }
+}
+
+#[test]
+fn reset_empties_a_relocated_cache_and_continues_after_an_error() {
+    let mut test_box = TestBox::new();
+    let data_directory = test_box.config.data_directory.clone();
+    let [drive_path, unmounted_path] =
+        ["drive", "unmounted"].map(|name| test_box.directory.path().join(name));
+    for path in [&data_directory, &drive_path] {
+        fs::create_dir(path).unwrap();
+    }
+    std::os::unix::fs::symlink(&drive_path, data_directory.join("blocks")).unwrap();
+    fs::write(drive_path.join("notes.txt"), "not the cache's").unwrap();
+    test_box.start_process();
+    test_box.check_answer(&create_text("word", 300), "question", true);
+    test_box.wait_until_saved(300);
+    test_box.stop_process(Signal::TERM);
+
+    fs::rename(&drive_path, &unmounted_path).unwrap();
+    test_box.assert_failure(&["reset", "--yes"], "cannot delete");
+    assert!(!data_directory.join("state").exists());
+    fs::rename(&unmounted_path, &drive_path).unwrap();
+    test_box.run_json_command(&["reset", "--yes"]);
+    assert_eq!(
+        test_box.list_block_files(),
+        [data_directory.join("blocks/notes.txt")]
+    );
+}
+
+#[test]
+fn configuration_errors_omit_the_api_key() {
+    let test_box = TestBox::new();
+    for text in [
+        format!("[http]\napi_key = {API_KEY}"),
+        format!("[http]\napi_key = x{API_KEY}"),
+        format!("[http]\napi_key = \"{API_KEY}"),
+        format!("[http]\napi_key {API_KEY}"),
+        format!("[mesh]\napi_key = \"{API_KEY}\""),
+        format!("\nhttp = \"{API_KEY}\""),
+    ] {
+        let option = format!("--config={}", test_box.write_file("invalid.toml", &text));
+        for arguments in [
+            &["serve"][..],
+            &["config", "show"],
+            &["config", "set", "model.name=a"],
+        ] {
+            let output = test_box.run_command(&[arguments, &[&option]].concat());
+            let stderr = String::from_utf8(output.stderr).unwrap();
+            assert!(
+                stderr.contains("line 2") && !stderr.contains(API_KEY),
+                "{stderr}"
+            );
+        }
+    }
+}
+
+#[test]
+fn concurrent_configuration_changes_are_all_kept() {
+    let test_box = TestBox::new();
+    for _ in 0..10 {
+        let path = test_box.write_file("changed.toml", "");
+        let mut processes =
+            ["mesh.sharing=-", "model.name=-", "http.api_key=-"].map(|assignment| {
+                let mut command =
+                    test_box.create_command(&["config", "set", assignment, "--config", &path]);
+                command
+                    .stdin(Stdio::piped())
+                    .stdout(Stdio::null())
+                    .spawn()
+                    .unwrap()
+            });
+        for (process, value) in processes.iter_mut().zip(["false", "assistant", API_KEY]) {
+            writeln!(process.stdin.take().unwrap(), "{value}").unwrap();
+        }
+        for mut process in processes {
+            assert!(process.wait().unwrap().success());
+        }
+        let config = Config::load(path.as_ref()).unwrap();
+        assert!(!config.mesh.sharing);
+        assert_eq!(config.model.name.as_deref(), Some("assistant"));
+        assert_eq!(config.http.api_key.as_deref(), Some(API_KEY));
+    }
+}

@@ -1,0 +1,112 @@
+//! Distinguishes a damaged model or calibration from a replaced one. Either changes the fingerprint,
+//! which discards the cache and changes answers.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use kvmesh_core::digest::Digest;
+use kvmesh_platform::{Disk, HeaderOrder, StateFile};
+use serde::{Deserialize, Serialize};
+
+use crate::config::{Config, StateFormat};
+
+const RECORD_FILE: StateFile = StateFile {
+    path: "checksums/model-files",
+    header_order: HeaderOrder::ChecksumFirst,
+    max_read_count: 3,
+};
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct FileRecord {
+    size_bytes: u64,
+    /// Seconds and nanoseconds. It is only compared with itself, so the clock need not be right.
+    modification_time: (i64, i64),
+    digest: Digest,
+}
+
+impl FileRecord {
+    fn inspect_file(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let metadata = file.metadata()?;
+        Ok(Self {
+            size_bytes: metadata.len(),
+            modification_time: (metadata.mtime(), metadata.mtime_nsec()),
+            digest: Digest::compute_from_reader(file)?,
+        })
+    }
+
+    fn is_damaged_copy_of(&self, earlier: &Self) -> bool {
+        (self.size_bytes, self.modification_time) == (earlier.size_bytes, earlier.modification_time)
+            && self.digest != earlier.digest
+    }
+}
+
+/// Fails if a file's content has changed since the last call although nothing wrote to it.
+pub async fn verify_model_files(config: &Config, disk: &dyn Disk) -> anyhow::Result<()> {
+    let (None, Some(model_path)) = (&config.lab.stand_in, &config.model.path) else {
+        return Ok(());
+    };
+    let mut paths = vec![std::path::absolute(model_path)?];
+    if config.model.state_format.unwrap_or_default() == StateFormat::Coded {
+        paths.push(paths[0].with_added_extension("calibration"));
+    }
+    let saved_records: BTreeMap<String, FileRecord> = match RECORD_FILE.try_load(disk).await {
+        Ok(records) => records.unwrap_or_default(),
+        Err(error) => {
+            tracing::warn!("cannot check the model file for damage: {error}");
+            return Ok(());
+        }
+    };
+    let mut records = BTreeMap::new();
+    for path in paths {
+        let name = path.display().to_string();
+        let record = match FileRecord::inspect_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            result => result.with_context(|| format!("cannot read the model file {name}"))?,
+        };
+        ensure!(
+            !(saved_records.get(&name)).is_some_and(|saved| record.is_damaged_copy_of(saved)),
+            "{name} is damaged: its content has changed, but not its size or modification time; \
+             copy it again, or run `touch` on it if you replaced it on purpose"
+        );
+        records.insert(name, record);
+    }
+    if !records.is_empty()
+        && records != saved_records
+        && let Err(error) = RECORD_FILE.save(disk, &records).await
+    {
+        tracing::warn!("cannot save {}: {error}", RECORD_FILE.path);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn changed_content_is_refused_unless_the_file_was_written() {
+    use std::time::{Duration, UNIX_EPOCH};
+
+    for name in ["model.gguf", "model.gguf.calibration"] {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = kvmesh_platform::os::OsDisk::new(directory.path());
+        let mut config = Config::default();
+        config.model.path = Some(directory.path().join("model.gguf"));
+        for (content, time_s, is_accepted) in [
+            ("first", 1, true),
+            ("firsu", 1, false),
+            ("first", 1, true),
+            ("other", 2, true),
+            ("first", 2, false),
+        ] {
+            let path = directory.path().join(name);
+            std::fs::write(&path, content).unwrap();
+            let time = UNIX_EPOCH + Duration::from_secs(time_s);
+            File::open(path).unwrap().set_modified(time).unwrap();
+            let result = verify_model_files(&config, &disk).await;
+            assert_eq!(result.is_ok(), is_accepted, "{name}: {content} {time_s}");
+        }
+    }
+}
