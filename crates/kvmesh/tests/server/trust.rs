@@ -196,7 +196,9 @@ fn wrong_state_of_a_marked_template_changes_no_answer_and_is_shown_to_the_operat
     office.restart_without_peers();
     // It found the office's state wrong in turn, and would not send that box's signature.
     dishonest.stop_process(Signal::TERM);
-    let _ = std::fs::remove_file(dishonest.config.data_directory.join("state/blocklist"));
+    for path in kvmesh_node::BLOCKLIST_PATHS {
+        let _ = std::fs::remove_file(dishonest.config.data_directory.join(path));
+    }
     dishonest.start_process();
     let victim = start_member("victim", Some(&office), Policy::NO_REPLICATION);
     victim.wait_for_summary(DISHONEST_LABEL, &blocks);
