@@ -16,6 +16,7 @@ use crate::named_template::is_name_byte;
 use crate::record::{
     COMPATIBILITY_CLOSURE_VERSION, Header, MAX_TEMPLATE_BYTES, Record, derive_slot,
 };
+use crate::template_history::{SeenRevisions, TemplateHistory};
 use crate::topic::{RecordKey, Topic, Urgency};
 use crate::view::{MeshView, SignedChange, ViewScope};
 
@@ -135,6 +136,27 @@ impl Operator {
         };
         let encoded = self.sign_record(Topic::Template, slot, version, &template)?;
         Ok(SignedChange { encoded, version })
+    }
+
+    /// Adds the revisions that `view` has seen to `change`, an edit of the template `name`.
+    /// With `resolves_conflicts`, its concurrent edits cease to be flagged and retained.
+    pub fn sign_seen_revisions(
+        &self,
+        view: &MeshView,
+        name: &str,
+        mut change: SignedChange,
+        resolves_conflicts: bool,
+    ) -> Result<SignedChange, MeshError> {
+        if let Some(list) = TemplateHistory::new(view, name).list_seen_revisions(resolves_conflicts)
+        {
+            let (slot, body) = (
+                SeenRevisions::derive_slot(name),
+                list.create_body(name, change.version),
+            );
+            let encoded = self.sign_record(Topic::TemplateHistory, slot, change.version, &body)?;
+            change.encoded = [encoded, change.encoded].concat().into();
+        }
+        Ok(change)
     }
 
     /// A revocation is permanent. The box can enrol again under a new key.

@@ -14,6 +14,7 @@ use crate::named_template::BODY_PREFIX;
 use crate::quota::Quota;
 use crate::record::{MAX_MEMBER_COUNT, Record, RecordId, derive_slot};
 use crate::superseded::SupersededRecords;
+use crate::template_history::SeenRevisions;
 use crate::topic::{MemberTopic, NAMED_TEMPLATE_LIMITS, RecordKey, Topic, is_named_slot};
 
 /// The boxes that must have an operator change on flash before it is confirmed.
@@ -63,7 +64,10 @@ impl RecordSet {
     /// `stored_records` are in key order, and may include outdated ones.
     pub fn from_stored(operator: PublicKey, stored_records: &[Arc<Record>]) -> Self {
         let mut records = Self::new(operator);
-        for record in stored_records {
+        // The lists of seen revisions decide which revisions are retained.
+        let (histories, others): (Vec<_>, Vec<_>) = (stored_records.iter())
+            .partition(|record| record.header.key.topic == Topic::TemplateHistory);
+        for record in histories.into_iter().chain(others) {
             let _ = records.insert(record);
         }
         records
@@ -105,6 +109,13 @@ impl RecordSet {
         if let Some(template) = record.decode_template() {
             self.apply_template(key.slot, template, &mut removed);
         }
+        if let Some(name) = SeenRevisions::get_template_name(record)
+            && let Some(latest) = self
+                .get_operator_record(Topic::Template, derive_slot(name))
+                .cloned()
+        {
+            removed.extend(self.evict_superseded(&latest));
+        }
         Ok(removed)
     }
 
@@ -129,7 +140,13 @@ impl RecordSet {
 
     /// Returns the evicted records.
     fn retain_superseded(&mut self, record: Arc<Record>, latest: &Record) -> Vec<Arc<Record>> {
-        let evicted = self.superseded.insert(record, latest);
+        self.superseded.insert(record);
+        self.evict_superseded(latest)
+    }
+
+    fn evict_superseded(&mut self, latest: &Record) -> Vec<Arc<Record>> {
+        let seen_revisions = SeenRevisions::load_for_record(self, latest);
+        let evicted = self.superseded.evict_records(latest, &seen_revisions);
         for record in &evicted {
             self.removed_bytes += record.encoded.len() as u64;
         }

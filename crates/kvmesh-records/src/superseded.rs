@@ -11,6 +11,7 @@ use std::sync::Arc;
 use crate::buckets::{BUCKET_COUNT, get_bucket_index, is_in_buckets};
 use crate::content::Content;
 use crate::record::{COMPATIBILITY_CLOSURE_VERSION, Record, RecordId};
+use crate::template_history::SeenRevisions;
 use crate::topic::RecordKey;
 
 /// Boxes retain this many earlier revisions of each template, and this many earlier texts.
@@ -32,18 +33,25 @@ impl SupersededRecords {
         }
     }
 
-    /// Adds `record`, which `latest` supersedes. Returns the records of that key that are not
-    /// retained, which may include `record`.
-    ///
-    /// Whether a record is retained depends only on the newer ones, and no further record can
-    /// make it retained again. So the result is independent of the order of arrival.
-    pub fn insert(&mut self, record: Arc<Record>, latest: &Record) -> Vec<Arc<Record>> {
+    /// Call [`Self::evict_records`] afterwards.
+    pub(crate) fn insert(&mut self, record: Arc<Record>) {
         self.bucket_digests[get_bucket_index(record.id)] ^= u64::from_le_bytes(record.id.0);
         self.records_by_id.insert(record.id, record.clone());
         let records = self.records_by_key.entry(record.header.key).or_default();
         records.push(record);
         records.sort_by_key(|record| Reverse((record.header.version, record.id)));
+    }
 
+    /// Removes and returns the records that `latest` supersedes and that are not retained.
+    ///
+    /// Whether a record is retained depends only on the newer ones and on `seen_revisions`. So boxes
+    /// that exchange their records retain the same ones, whatever the order of arrival.
+    pub(crate) fn evict_records(
+        &mut self,
+        latest: &Record,
+        seen_revisions: &SeenRevisions,
+    ) -> Vec<Arc<Record>> {
+        let records = self.records_by_key.entry(latest.header.key).or_default();
         let max_count = usize::from(HISTORY_LENGTH) + 1;
         let (mut revision_count, mut text_digests) = (0, BTreeSet::new());
         let mut is_retained = |record: &Record| match &record.content {
@@ -58,7 +66,9 @@ impl SupersededRecords {
         };
         is_retained(latest);
         let evicted: Vec<_> = records
-            .extract_if(.., |record| !is_retained(record))
+            .extract_if(.., |record| {
+                !is_retained(record) && !seen_revisions.is_unresolved(record)
+            })
             .collect();
         for record in &evicted {
             self.bucket_digests[get_bucket_index(record.id)] ^= u64::from_le_bytes(record.id.0);

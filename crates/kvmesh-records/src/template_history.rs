@@ -5,6 +5,7 @@
 
 mod legacy;
 mod revision;
+mod seen_revisions;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use crate::topic::Topic;
 use crate::view::{MeshView, ViewScope};
 use legacy::{LegacyHistory, format_index_name};
 pub use revision::{Revision, RevisionId};
+pub(crate) use seen_revisions::SeenRevisions;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum HistoryError {
@@ -54,6 +56,7 @@ pub struct TemplateHistory {
     unchanged_versions: BTreeSet<u64>,
     /// The versions whose text is known to have been replaced, even if the next is not stored.
     replaced_versions: BTreeSet<u64>,
+    seen_revisions: SeenRevisions,
 }
 
 impl TemplateHistory {
@@ -101,6 +104,7 @@ impl TemplateHistory {
             revisions,
             unchanged_versions,
             replaced_versions,
+            seen_revisions: SeenRevisions::load(&view.records, name),
         }
     }
 
@@ -112,13 +116,45 @@ impl TemplateHistory {
     /// Yields the revisions that differ from another of the same version, oldest first.
     pub fn iter_concurrent_edits(&self) -> impl Iterator<Item = &Revision> {
         self.iter_versions()
-            .filter(|revisions| has_conflict(revisions))
+            .filter(|revisions| has_conflict(revisions) || self.is_unresolved(revisions))
             .flatten()
     }
 
-    /// Whether the version in effect has concurrent edits. Any later edit resolves them.
+    /// Whether there are concurrent edits that no later edit has seen.
     pub fn has_conflict(&self) -> bool {
-        self.iter_versions().next_back().is_some_and(has_conflict)
+        !self.list_unresolved_ids().is_empty()
+    }
+
+    pub fn list_unresolved_ids(&self) -> Vec<RevisionId> {
+        let versions = (self.iter_versions()).filter(|revisions| self.is_unresolved(revisions));
+        versions.flatten().map(|revision| revision.id).collect()
+    }
+
+    /// `revisions` are those of one version.
+    fn is_unresolved(&self, revisions: &[Revision]) -> bool {
+        let seen_ids = &self.seen_revisions.0;
+        let is_evicted = |id: &RevisionId| {
+            id.version == revisions[0].id.version && revisions.iter().all(|other| other.id != *id)
+        };
+        (revisions.iter()).any(|revision| !seen_ids.contains(&revision.id))
+            && (has_conflict(revisions) || seen_ids.iter().any(is_evicted))
+    }
+
+    /// Returns the list that must accompany the next edit, if that resolves a conflict or can evict a revision.
+    pub(crate) fn list_seen_revisions(&self, resolves_conflicts: bool) -> Option<SeenRevisions> {
+        let unresolved_ids = self.list_unresolved_ids();
+        if unresolved_ids.is_empty() && self.revisions.len() <= usize::from(HISTORY_LENGTH) {
+            return None;
+        }
+        let mut seen_revisions = self.seen_revisions.clone();
+        for Revision { id, .. } in &self.revisions {
+            // The bare version equals none of its revisions, so they all stay unresolved.
+            let is_seen = resolves_conflicts || !unresolved_ids.contains(id);
+            seen_revisions
+                .0
+                .push(if is_seen { *id } else { id.version.into() });
+        }
+        Some(seen_revisions)
     }
 
     /// Returns the texts that were replaced, newest first.

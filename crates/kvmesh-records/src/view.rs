@@ -13,6 +13,7 @@ use crate::error::{MeshError, RecordError};
 use crate::record::{Record, derive_slot};
 use crate::record_set::RecordSet;
 use crate::storage::Storage;
+use crate::template_history::SeenRevisions;
 use crate::topic::Topic;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,7 +21,7 @@ use crate::topic::Topic;
 pub enum ViewScope {
     /// Members, revocations and closed invitations.
     Members,
-    /// All templates, with the concurrent edits of their latest version but no history.
+    /// All templates, with their concurrent edits but no other history.
     Templates,
     /// The template of this name, with its history.
     Template(String),
@@ -36,6 +37,7 @@ impl ViewScope {
             | (Self::Templates, Content::Template(_)) => true,
             (Self::Template(name), Content::Template(template)) => *name == template.name,
             (Self::Template(name), Content::TemplateHistory(revision)) => *name == revision.name,
+            (Self::Templates, _) => SeenRevisions::get_template_name(record).is_some(),
             _ => false,
         }
     }
@@ -44,10 +46,15 @@ impl ViewScope {
 pub fn encode_view(box_id: NodeId, records: &RecordSet, scope: &ViewScope) -> Bytes {
     let mut encoded = box_id.0.to_vec();
     for latest in (records.iter_after(None)).filter(|record| scope.contains(record)) {
+        let seen_revisions = SeenRevisions::load_for_record(records, latest);
         // Oldest first, because commands before 0.5.0 reject a record after a newer one.
         for record in records.iter_versions(latest) {
             if !matches!(scope, ViewScope::Templates)
-                || record.header.version == latest.header.version
+                || record.id == latest.id
+                || seen_revisions.is_unresolved(record)
+                || (records.iter_versions(latest)).any(|other| {
+                    other.id != record.id && other.header.version == record.header.version
+                })
             {
                 encoded.extend_from_slice(&record.encoded);
             }

@@ -150,10 +150,12 @@ impl Mesh {
 
     fn check_current(&self, records: &[Arc<Record>]) -> Result<(), MeshError> {
         let state = self.lock_state();
-        // Closures take effect together, so none replaces another.
+        // Closures take effect together, so none replaces another. A list of seen revisions only accompanies an edit.
         let is_current = |record: &Arc<Record>| {
-            record.header.key.topic == Topic::InvitationClosure
-                || state.records.is_in_effect(&record.id)
+            matches!(
+                record.header.key.topic,
+                Topic::InvitationClosure | Topic::TemplateHistory
+            ) || state.records.is_in_effect(&record.id)
         };
         if records.iter().all(is_current) {
             Ok(())

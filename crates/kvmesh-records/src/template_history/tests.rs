@@ -3,7 +3,7 @@ use kvmesh_core::identity::KeyPair;
 use proptest::prelude::*;
 
 use super::*;
-use crate::{Operator, Record, TemplateEdit};
+use crate::{Operator, Record, RecordSet, TemplateEdit, encode_view};
 
 const NAME: &str = "house";
 
@@ -213,4 +213,61 @@ fn staging_evicts_none_of_the_last_eight_texts() {
             .eq(expected_texts),
         "{texts:?}"
     );
+}
+
+/// Appends an edit to `records`, as a command does that sees them.
+fn append_edit(records: &mut Vec<Bytes>, text: &str, resolves_conflicts: bool) {
+    let (operator, view) = (create_operator(), decode_view(records));
+    let change = operator.sign_template_edit(&view, NAME, TemplateEdit::Publish(text.into()), 0);
+    let change = operator.sign_seen_revisions(&view, NAME, change.unwrap(), resolves_conflicts);
+    records.push(change.unwrap().encoded);
+}
+
+/// Returns the history that a command gets for `scopes` from a box that has loaded `records`.
+fn load_history(records: &[Bytes], scopes: &[ViewScope]) -> TemplateHistory {
+    let operator = create_operator().public_key();
+    let mut stored: Vec<_> = Record::verify_all(&operator, &records.concat())
+        .flatten()
+        .collect();
+    stored.sort_by_key(|record| record.header.key);
+    let records = RecordSet::from_stored(operator, &stored);
+    let encoded = MeshView::concatenate(
+        scopes
+            .iter()
+            .map(|scope| encode_view(operator, &records, scope)),
+    );
+    TemplateHistory::new(&MeshView::decode(operator, &encoded).unwrap(), NAME)
+}
+
+#[test]
+fn losing_edit_stays_stored_and_flagged_until_an_edit_has_seen_it() {
+    for edit_count in [1, 2, 8, 9, 10, 30] {
+        let mut records = Vec::new();
+        append_edit(&mut records, "first", true);
+        let mut other_records = records.clone();
+        append_edit(&mut other_records, "urgent", true);
+        for index in 0..edit_count {
+            append_edit(&mut records, &format!("text {index}"), true);
+        }
+        let is_flagged =
+            |records: &[Bytes]| load_history(records, &[ViewScope::Templates]).has_conflict();
+        assert!(!is_flagged(&records));
+        records.extend(other_records);
+        for index in 0..12 {
+            let history = load_history(&records, &TemplateHistory::get_scopes(NAME));
+            assert!(
+                is_flagged(&records) && history.has_conflict(),
+                "{edit_count} edits"
+            );
+            assert!(
+                (history.iter_concurrent_edits())
+                    .any(|revision| revision.text.as_deref() == Some("urgent"))
+            );
+            append_edit(&mut records, &format!("later text {index}"), false);
+        }
+        for _ in 0..12 {
+            append_edit(&mut records, "resolution", true);
+            assert!(!is_flagged(&records));
+        }
+    }
 }

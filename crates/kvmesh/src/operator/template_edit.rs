@@ -180,13 +180,15 @@ fn apply_action(
         edit.clone(),
         latest_version,
     )?;
+    let is_republication = matches!(action, Action::Republish);
+    let change =
+        (session.operator).sign_seen_revisions(&view.mesh_view, name, change, !is_republication)?;
     let version = change.version;
     let (verb, action_name, outcome) = match &edit {
         TemplateEdit::Publish(_) => ("Publish", "publish", "in effect"),
         TemplateEdit::Stage(_) => ("Stage", "stage", "staged"),
         TemplateEdit::Remove => ("Remove", "remove", "removed"),
     };
-    let is_republication = matches!(action, Action::Republish);
     let (preview, adoption) = match is_republication {
         true => (None, None),
         false => preview_edit(session, &view, &edit, options)?,
@@ -211,7 +213,7 @@ fn apply_action(
         let current = session.fetch_template(name)?.history;
         view.get_version().check_current(current.version)?;
         ensure!(
-            current.has_conflict() == view.history.has_conflict(),
+            current.list_unresolved_ids() == view.history.list_unresolved_ids(),
             "nothing was changed: another command has changed {name:?} concurrently; check `kvmesh template show {name}`"
         );
     }

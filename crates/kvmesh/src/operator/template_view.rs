@@ -104,5 +104,8 @@ impl TemplateView {
             let suffix = if is_current { " (in effect)" } else { "" };
             eprintln!("  {} {action}{suffix}", revision.id);
         }
+        if self.history.has_conflict() {
+            eprintln!("Any edit resolves this. To keep the text in effect, publish it again.");
+        }
     }
 }

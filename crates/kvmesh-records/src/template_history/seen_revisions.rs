@@ -1,0 +1,71 @@
+//! Lists the revisions that the signer of an edit had seen. A concurrent edit that the list lacks is
+//! unresolved, so boxes retain it and commands warn of it.
+//!
+//! The list is a record of [`Topic::TemplateHistory`], which every release stores and forwards.
+
+use super::legacy::format_index_name;
+use super::revision::RevisionId;
+use crate::content::{Content, TemplateRevision};
+use crate::record::{Record, derive_slot};
+use crate::record_set::RecordSet;
+use crate::topic::Topic;
+
+/// A partition may last for this many edits. The list then has about 1.3 KB.
+const MAX_REVISION_COUNT: usize = 100;
+
+#[derive(Clone, Default)]
+pub(crate) struct SeenRevisions(pub Vec<RevisionId>);
+
+impl SeenRevisions {
+    pub fn derive_slot(name: &str) -> u128 {
+        derive_slot(&(name, "seen"))
+    }
+
+    pub fn load(records: &RecordSet, name: &str) -> Self {
+        let record = records.get_operator_record(Topic::TemplateHistory, Self::derive_slot(name));
+        match record.map(|record| &record.content) {
+            Some(Content::TemplateHistory(body)) => {
+                Self(body.text.split(' ').flat_map(str::parse).collect())
+            }
+            _ => Self::default(),
+        }
+    }
+
+    /// Returns the list for the template of `record`, which is empty for any other topic.
+    pub fn load_for_record(records: &RecordSet, record: &Record) -> Self {
+        match &record.content {
+            Content::Template(template) => Self::load(records, &template.name),
+            _ => Self::default(),
+        }
+    }
+
+    /// Returns the name of the template whose list `record` is.
+    pub fn get_template_name(record: &Record) -> Option<&str> {
+        let Content::TemplateHistory(body) = &record.content else {
+            return None;
+        };
+        (body.name.strip_suffix(&format_index_name("")))
+            .filter(|name| Self::derive_slot(name) == record.header.key.slot)
+    }
+
+    /// Returns the body of the record that accompanies `version` of the template `name`.
+    pub fn create_body(mut self, name: &str, version: u64) -> TemplateRevision {
+        self.0.sort_by_key(|id| (id.version, id.record_id_prefix));
+        self.0.dedup();
+        let ids = self.0.iter().rev().take(MAX_REVISION_COUNT);
+        TemplateRevision {
+            // Commands of every release fetch this scope with a template.
+            name: format_index_name(name),
+            version,
+            text: Vec::from_iter(ids.map(RevisionId::to_string))
+                .join(" ")
+                .into(),
+        }
+    }
+
+    /// Whether the list lacks `record`, but has another revision of its version.
+    pub fn is_unresolved(&self, record: &Record) -> bool {
+        let id = RevisionId::new(record.header.version, record);
+        !self.0.contains(&id) && self.0.iter().any(|other| other.version == id.version)
+    }
+}
