@@ -45,6 +45,7 @@ fn receive_full_quota(mesh: &Mesh, index: usize) {
         key_pair,
         operator,
         certificate,
+        ..
     } = create_credentials(index);
     let signer = key_pair.public_key();
     let receive_record = |topic, slot, body: Vec<u8>| {
