@@ -7,9 +7,15 @@ use kvmesh_core::identity::{KeyPair, NodeId, PublicKey, Signature};
 use kvmesh_platform::{Disk, commit_file};
 use serde::{Deserialize, Serialize};
 
+use crate::own_records::{MIN_DATED_GENERATION, get_generation};
+use crate::relabeling::Relabeling;
+use crate::view::MeshView;
+
 pub const MAX_LABEL_BYTES: usize = 64;
 
 const CREDENTIALS_PATH: &str = "identity/credentials";
+/// The year 2096, which leaves room for increments within 32 bits.
+const MAX_DATED_GENERATION: u64 = 4_000_000_000;
 const FORMAT_VERSION: u8 = 1;
 const INVITATION_CONTEXT: &str = "invitation";
 const ADMISSION_CONTEXT: &str = "admission";
@@ -82,6 +88,7 @@ pub struct Credentials {
     pub key_pair: KeyPair,
     pub operator: PublicKey,
     pub certificate: Certificate,
+    pub(crate) relabeling: Option<Box<Relabeling>>,
 }
 
 impl Credentials {
@@ -101,7 +108,44 @@ impl Credentials {
                 operator_signature: invitation.operator_signature,
                 invitation_signature,
             },
+            relabeling: None,
         }
+    }
+
+    /// Gives the stopped box of `view` another label. `unix_time_s` orders this relabeling against
+    /// those that an old disk lacks. On a current disk, a wrong clock has no effect.
+    pub async fn relabel_box(
+        self,
+        disk: &dyn Disk,
+        view: &MeshView,
+        invitation: &Invitation,
+        label: &str,
+        unix_time_s: u64,
+    ) -> io::Result<()> {
+        let stored = view.records.get_membership_record(view.box_id);
+        let (last_generation, mut former_certificates) = (self.relabeling)
+            .map_or_else(Default::default, |last| {
+                (last.generation, last.former_certificates)
+            });
+        former_certificates.retain(|former| former.invitation != self.certificate.invitation);
+        former_certificates.insert(0, self.certificate);
+        let last_generation =
+            last_generation.max(stored.map_or(0, |stored| get_generation(stored)));
+        let credentials = Self::enrol(invitation, self.key_pair, label);
+        let relabeling = Relabeling {
+            certificate: credentials.certificate.clone(),
+            generation: (last_generation + 1)
+                .max(unix_time_s.clamp(MIN_DATED_GENERATION, MAX_DATED_GENERATION)),
+            former_certificates,
+        };
+        // After a crash in between, the box keeps its label.
+        (relabeling.save(disk, &credentials.key_pair, &credentials.operator)).await?;
+        credentials.save(disk).await
+    }
+
+    /// Returns the label of the last relabeling, if a closure or a later relabeling overrode it.
+    pub fn get_overridden_label(&self) -> Option<&str> {
+        Some(&*self.relabeling.as_ref()?.certificate.label).filter(|label| *label != self.label())
     }
 
     pub fn operator(&self) -> PublicKey {
@@ -129,7 +173,9 @@ impl Credentials {
         {
             let key_pair = KeyPair::from_seed(seed);
             if certificate.is_valid(&operator, &key_pair.public_key()) {
+                let relabeling = Relabeling::load(disk, &key_pair.public_key(), &operator).await?;
                 return Ok(Some(Self {
+                    relabeling: relabeling.map(Box::new),
                     key_pair,
                     operator,
                     certificate,

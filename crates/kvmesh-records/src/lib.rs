@@ -16,6 +16,7 @@ mod quota;
 mod record;
 mod record_file;
 mod record_set;
+mod relabeling;
 mod seed_members;
 mod storage;
 mod superseded;

@@ -13,6 +13,7 @@ use crate::content::{InvitationClosure, Member, PublishedTemplate};
 use crate::credentials::Invitation;
 use crate::error::{MeshError, RecordError};
 use crate::named_template::is_name_byte;
+use crate::own_records::get_generation;
 use crate::record::{
     COMPATIBILITY_CLOSURE_VERSION, Header, MAX_TEMPLATE_BYTES, Record, derive_slot,
 };
@@ -198,7 +199,20 @@ impl Operator {
             (members.get(id))
                 .is_none_or(|member| member.invitation != invitation || is_kept(member))
         });
-        self.sign_closure_with_boxes(invitation, admitted_boxes)
+        let mut change = self.sign_closure_with_boxes(invitation, admitted_boxes)?;
+        // A relabeled box may hold a certificate of another invitation, which would readmit it.
+        for member in members.values() {
+            let record = view.records.get_membership_record(member.id);
+            if member.invitation == invitation
+                && !is_kept(member)
+                && (record.is_some_and(|record| get_generation(record) > 0)
+                    || view.records.is_in_other_closure(&member.id, &invitation))
+            {
+                let revocation = self.sign_revocation(member.id)?;
+                change.encoded = [revocation.encoded, change.encoded].concat().into();
+            }
+        }
+        Ok(change)
     }
 
     /// `admitted_boxes` need not have joined yet.

@@ -2,7 +2,7 @@
 //!
 //! That also keeps an old disk, which has a box's former certificate, from undoing a relabeling.
 //! The high 32 bits of a membership record's version are its *generation*, which each new
-//! certificate increments. So a new address or model never supersedes a later label.
+//! certificate raises. So a new address or model never supersedes a later label.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +18,8 @@ use crate::record_set::RecordSet;
 use crate::topic::{RecordKey, Topic, Urgency, is_named_slot};
 
 const GENERATION_SHIFT: u32 = 32;
+/// `relabel` stores its time as the generation. Up to 0.6.0, generations counted from 0.
+pub(crate) const MIN_DATED_GENERATION: u64 = 1 << 24;
 /// Above the version of any advertisement that a release before 0.5.0 left in the slot.
 const MIN_NAMED_SLOT_VERSION: u64 = 1 << 27;
 /// Bounds the conflict between two boxes with a copy of one key.
@@ -26,21 +28,17 @@ const MAX_REPUBLISH_COUNT: u32 = 3;
 /// Where the certificate of this process came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CertificateSource {
-    /// An enrolment or relabeling that no stored record has published. It supersedes any other.
+    /// Possibly a relabeling by a release up to 0.6.0, which no stored record has published. It
+    /// supersedes any other that has no dated generation.
     Enrolment,
-    /// The box's stored membership record has it too, so it may be outdated.
+    /// The credentials file. Its generation is known, so it may be outdated.
     StoredRecord,
-    /// A membership record of a later generation. The credentials file has an earlier one.
+    /// A membership record or an earlier relabeling. The credentials file has another one.
     ReceivedRecord,
 }
 
-impl CertificateSource {
-    fn new(certificate: &Certificate, stored_record: Option<&Record>) -> Self {
-        match stored_record.and_then(|record| decode_certificate(&record.body)) {
-            Some(stored) if stored == *certificate => Self::StoredRecord,
-            _ => Self::Enrolment,
-        }
-    }
+pub(crate) fn get_generation(membership: &Record) -> u64 {
+    membership.header.version >> GENERATION_SHIFT
 }
 
 fn decode_certificate(body: &[u8]) -> Option<Certificate> {
@@ -68,15 +66,69 @@ pub struct OwnRecords {
 
 impl OwnRecords {
     pub fn new(credentials: Credentials, records: &RecordSet) -> Self {
-        let stored_record = records.get_membership_record(credentials.key_pair.public_key());
-        Self {
-            certificate_source: CertificateSource::new(
-                &credentials.certificate,
-                stored_record.map(Arc::as_ref),
-            ),
+        let mut own_records = Self {
+            certificate_source: CertificateSource::StoredRecord,
             credentials,
             published: BTreeMap::new(),
+        };
+        if let Some(stored) = records.get_by_key(&own_records.get_membership_key())
+            && let Some(certificate) = decode_certificate(&stored.body)
+            && certificate != own_records.credentials.certificate
+        {
+            let generation = own_records.get_relabeling_generation();
+            if get_generation(stored) >= generation.unwrap_or(MIN_DATED_GENERATION) {
+                own_records.adopt_certificate(certificate);
+            } else if generation.is_none() {
+                own_records.certificate_source = CertificateSource::Enrolment;
+            }
         }
+        own_records.restore_admitted_certificate(records);
+        own_records
+    }
+
+    fn get_membership_key(&self) -> RecordKey {
+        RecordKey {
+            topic: Topic::Membership,
+            signer: self.credentials.key_pair.public_key(),
+            slot: 0,
+        }
+    }
+
+    /// Returns `None` unless the current certificate is that of the last relabeling.
+    fn get_relabeling_generation(&self) -> Option<u64> {
+        let relabeling = self.credentials.relabeling.as_ref()?;
+        (relabeling.certificate == self.credentials.certificate).then_some(relabeling.generation)
+    }
+
+    /// Returns the new body of the membership record, if this process has published one.
+    fn adopt_certificate(&mut self, certificate: Certificate) -> Option<Bytes> {
+        self.credentials.certificate = certificate.clone();
+        self.certificate_source = CertificateSource::ReceivedRecord;
+        let (own, _) = self.published.get(&self.get_membership_key())?;
+        let body = decode(&own.body).ok()?;
+        Some(
+            encode(&MembershipBody {
+                certificate,
+                ..body
+            })
+            .into(),
+        )
+    }
+
+    /// Returns to a former certificate if the invitation of a relabeling was closed without this
+    /// box. Returns the membership record's body if that must be published again.
+    pub fn restore_admitted_certificate(&mut self, records: &RecordSet) -> Option<Bytes> {
+        let key = self.get_membership_key();
+        let is_admitted =
+            |certificate: &Certificate| records.is_admitted(&key.signer, &certificate.invitation);
+        if is_admitted(&self.credentials.certificate) {
+            return None;
+        }
+        let stored = (records.get_by_key(&key)).and_then(|record| decode_certificate(&record.body));
+        let former = (self.credentials.relabeling.iter())
+            .flat_map(|relabeling| relabeling.former_certificates.clone());
+        let certificate = stored.into_iter().chain(former).find(is_admitted)?;
+        self.adopt_certificate(certificate)
     }
 
     /// Signs the next version of `key`. Returns the stored record if it has `body` already.
@@ -96,6 +148,10 @@ impl OwnRecords {
         let mut version = previous.map_or(1, |previous| compute_next_version(previous, &body));
         if is_named_slot(&key) {
             version = version.max(MIN_NAMED_SLOT_VERSION);
+        } else if key.topic == Topic::Membership
+            && let Some(generation) = self.get_relabeling_generation()
+        {
+            version = version.max(generation << GENERATION_SHIFT);
         }
         let header = Header {
             key,
@@ -140,18 +196,13 @@ impl OwnRecords {
             .filter(|(_, count)| *count < MAX_REPUBLISH_COUNT)?;
         *republish_count += 1;
         if own.header.key.topic == Topic::Membership
-            && self.certificate_source != CertificateSource::Enrolment
-            && received.header.version >> GENERATION_SHIFT > own.header.version >> GENERATION_SHIFT
+            && (self.certificate_source != CertificateSource::Enrolment
+                || get_generation(received) >= MIN_DATED_GENERATION)
+            && get_generation(received) > get_generation(own)
             && let Some(certificate) = decode_certificate(&received.body)
-            && let Ok(body) = decode::<MembershipBody>(&own.body)
         {
-            self.credentials.certificate = certificate.clone();
-            self.certificate_source = CertificateSource::ReceivedRecord;
-            let body = encode(&MembershipBody {
-                certificate,
-                ..body
-            });
-            return Some((body.into(), own.header.urgency));
+            let urgency = own.header.urgency;
+            return Some((self.adopt_certificate(certificate)?, urgency));
         }
         Some((own.body.clone(), own.header.urgency))
     }

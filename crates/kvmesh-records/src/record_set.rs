@@ -61,14 +61,21 @@ impl RecordSet {
         }
     }
 
-    /// `stored_records` are in key order, and may include outdated ones.
+    /// `stored_records` are in key order, newest first, and may include outdated ones.
     pub fn from_stored(operator: PublicKey, stored_records: &[Arc<Record>]) -> Self {
         let mut records = Self::new(operator);
         // The lists of seen revisions decide which revisions are retained.
         let (histories, others): (Vec<_>, Vec<_>) = (stored_records.iter())
             .partition(|record| record.header.key.topic == Topic::TemplateHistory);
+        let mut unauthorized_key = None;
         for record in histories.into_iter().chain(others) {
-            let _ = records.insert(record);
+            // An earlier certificate of an expelled box must not list it again.
+            let key = Some(record.header.key);
+            if key != unauthorized_key
+                && matches!(records.insert(record), Err(InsertError::Unauthorized))
+            {
+                unauthorized_key = key;
+            }
         }
         records
     }
@@ -290,6 +297,12 @@ impl RecordSet {
     /// Returns `None` if `invitation` is open.
     pub fn get_admitted_boxes(&self, invitation: &PublicKey) -> Option<&[NodeId]> {
         self.admitted_boxes.get(invitation).map(Vec::as_slice)
+    }
+
+    /// Whether a closed invitation other than `invitation` admits the box `id`.
+    pub(crate) fn is_in_other_closure(&self, id: &NodeId, invitation: &PublicKey) -> bool {
+        (self.admitted_boxes.keys())
+            .any(|other| other != invitation && !self.is_excluded(id, other))
     }
 
     pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {

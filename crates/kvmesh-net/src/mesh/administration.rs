@@ -81,6 +81,16 @@ impl Mesh {
         self.call_peer::<()>(peer, &request, policy).await.is_some()
     }
 
+    /// Returns the label of this box's last relabeling, if that is not in effect.
+    pub fn get_overridden_label(&self) -> Option<String> {
+        (self
+            .lock_state()
+            .own_records
+            .credentials
+            .get_overridden_label())
+        .map(str::to_owned)
+    }
+
     /// Encodes the records in `scope` for [`super::MeshView::decode`].
     pub fn export_view(&self, scope: &ViewScope) -> Bytes {
         encode_view(self.local_id(), &self.lock_state().records, scope)

@@ -180,6 +180,11 @@ impl State {
                 self.deferred_records.push_back(record);
             }
         }
+        if let Some(body) = self.own_records.restore_admitted_certificate(&self.records)
+            && let Err(error) = self.publish(Topic::Membership, 0, body, Urgency::Normal, false)
+        {
+            tracing::warn!(%error, "cannot publish the former certificate of this box");
+        }
     }
 
     fn defer_record(&mut self, record: Arc<Record>) {

@@ -1,5 +1,7 @@
 //! A confirmed record is kept, and later commands see it.
 
+mod relabeling;
+
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use tokio::time::Instant;
 

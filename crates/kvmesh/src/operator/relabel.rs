@@ -1,6 +1,7 @@
 //! `kvmesh relabel`: has an invitation sign another label for the box's key.
 
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use clap::Args;
@@ -50,9 +51,12 @@ pub async fn relabel_box(options: RelabelOptions, output: Output) -> anyhow::Res
         "nothing was changed: {path} was closed without this box, or the box is revoked; ask the operator for a new invitation"
     );
     let old_label = credentials.label().to_owned();
-    Credentials::enrol(&invitation, credentials.key_pair, label)
-        .save(&disk)
-        .await?;
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "only orders relabelings on an old disk"
+    )]
+    let unix_time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    (credentials.relabel_box(&disk, &view, &invitation, label, unix_time_s)).await?;
     output.print_result(
         json!({"id": id, "label": label}),
         &format!("Relabeled the box {id:?} from {old_label:?} to {label:?}. The others learn it when it starts."),

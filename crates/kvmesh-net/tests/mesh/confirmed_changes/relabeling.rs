@@ -1,0 +1,157 @@
+//! Relabelings of one box, against old disks and closures.
+
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_net::mesh::{Credentials, Invitation, Mesh, MeshConfig, MeshView, ViewScope};
+use kvmesh_sim::{LinkConfig, get_node_address, run_simulation};
+
+use crate::cluster::{Cluster, create_key_pair, sleep_seconds};
+
+/// The relabeled box, which is the last of the mesh.
+const BOX_INDEX: usize = 3;
+const UNIX_TIME_S: u64 = 1_800_000_000;
+
+async fn start_cluster() -> Cluster {
+    let cluster = Cluster::start(LinkConfig::flat(BOX_INDEX + 1), BOX_INDEX + 1).await;
+    let credentials = Credentials::enrol(&cluster.invitation, create_key_pair(BOX_INDEX), "flat 3");
+    credentials
+        .save(&cluster.network.get_disk(BOX_INDEX))
+        .await
+        .unwrap();
+    cluster.close_invitation().await;
+    sleep_seconds(20).await;
+    cluster
+}
+
+async fn relabel_box(cluster: &Cluster, invitation: &Invitation, label: &str, unix_time_s: u64) {
+    cluster.network.kill_node(BOX_INDEX);
+    let disk = cluster.network.get_disk(BOX_INDEX);
+    let credentials = Credentials::load(&disk).await.unwrap().unwrap();
+    let view = MeshView::load(&disk, &credentials).await.unwrap();
+    (credentials
+        .relabel_box(&disk, &view, invitation, label, unix_time_s)
+        .await)
+        .unwrap();
+}
+
+/// Starts the box with a new `model_index`, and asserts that all list that and `expected_label`.
+async fn assert_label_after_start(cluster: &mut Cluster, model_index: u8, expected_label: &str) {
+    let (platform, fingerprint) = (
+        cluster.network.start_node(BOX_INDEX),
+        Fingerprint([model_index; 32]),
+    );
+    let config = MeshConfig {
+        credentials: Credentials::load(&*platform.disk).await.unwrap().unwrap(),
+        join_addresses: vec![get_node_address(0)],
+        fingerprint,
+    };
+    cluster.meshes[BOX_INDEX] = Mesh::start(&platform, config).await.unwrap();
+    sleep_seconds(120).await;
+    for mesh in &cluster.meshes {
+        let member = mesh.get_member(&cluster.get_id(BOX_INDEX)).unwrap();
+        assert_eq!(
+            (&*member.label, member.fingerprint),
+            (expected_label, fingerprint)
+        );
+    }
+}
+
+#[test]
+fn no_restored_backup_undoes_a_later_relabeling() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        let disk = cluster.network.get_disk(BOX_INDEX);
+        let first_backup = disk.copy_files("");
+        relabel_box(&cluster, &cluster.invitation, "2A", UNIX_TIME_S).await;
+        let unpublished_backup = disk.copy_files("");
+        assert_label_after_start(&mut cluster, 1, "2A").await;
+        // The clock was reset.
+        relabel_box(&cluster, &cluster.invitation, "7C", 0).await;
+        assert_label_after_start(&mut cluster, 2, "7C").await;
+        for backup in [first_backup, unpublished_backup] {
+            for (is_erased, prefix, model_index) in
+                [(false, "", 3), (true, "identity/", 4), (true, "", 5)]
+            {
+                cluster.network.kill_node(BOX_INDEX);
+                if is_erased {
+                    disk.delete_files("");
+                }
+                for (path, content) in backup.iter().filter(|(path, _)| path.starts_with(prefix)) {
+                    disk.set_file(path, content.clone());
+                }
+                assert_label_after_start(&mut cluster, model_index, "7C").await;
+            }
+        }
+    });
+}
+
+#[test]
+fn relabeling_on_an_old_disk_supersedes_those_that_it_lacks() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        let disk = cluster.network.get_disk(BOX_INDEX);
+        let backup = disk.copy_files("");
+        for (index, label) in (1..).zip(["2A", "3A"]) {
+            cluster.network.kill_node(BOX_INDEX);
+            disk.delete_files("");
+            for (path, content) in &backup {
+                disk.set_file(path, content.clone());
+            }
+            relabel_box(
+                &cluster,
+                &cluster.invitation,
+                label,
+                UNIX_TIME_S + u64::from(index),
+            )
+            .await;
+            assert_label_after_start(&mut cluster, index, label).await;
+            assert_eq!(cluster.meshes[BOX_INDEX].get_overridden_label(), None);
+        }
+    });
+}
+
+#[test]
+fn box_returns_to_its_former_label_if_a_closure_omits_its_relabeling() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        let invitation = cluster.operator.create_invitation([4; 32]);
+        let closure = (cluster.operator).sign_closure_with_boxes(invitation.id(), Vec::new());
+        relabel_box(&cluster, &invitation, "2C", UNIX_TIME_S).await;
+        (cluster.meshes[0]
+            .submit_change(&closure.unwrap().encoded)
+            .await)
+            .unwrap();
+        for model_index in [2, 3] {
+            assert_label_after_start(&mut cluster, model_index, "flat 3").await;
+            assert_eq!(
+                cluster.meshes[BOX_INDEX].get_overridden_label().as_deref(),
+                Some("2C")
+            );
+        }
+    });
+}
+
+#[test]
+fn expelled_box_does_not_return_with_its_former_certificate() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        let (invitation, id) = (
+            cluster.operator.create_invitation([4; 32]),
+            cluster.get_id(BOX_INDEX),
+        );
+        relabel_box(&cluster, &invitation, "stranger", UNIX_TIME_S).await;
+        assert_label_after_start(&mut cluster, 1, "stranger").await;
+        let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
+        let view = operator.get_view(mesh, &ViewScope::Members).await.unwrap();
+        let closure = operator.sign_selective_closure(&view, invitation.id(), |_| false);
+        mesh.submit_change(&closure.unwrap().encoded).await.unwrap();
+        cluster.network.kill_node(BOX_INDEX);
+        cluster.network.get_disk(BOX_INDEX).delete_files("");
+        for index in [1, BOX_INDEX] {
+            cluster.start_box(index).await;
+            sleep_seconds(120).await;
+            assert!(
+                (cluster.meshes[..BOX_INDEX].iter()).all(|mesh| mesh.get_member(&id).is_none())
+            );
+        }
+    });
+}
