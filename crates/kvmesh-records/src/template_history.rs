@@ -172,6 +172,12 @@ impl TemplateHistory {
             .collect()
     }
 
+    /// Whether the stored revisions from `version` on all have the same texts.
+    pub fn is_unchanged_since(&self, version: u64) -> bool {
+        let index = (self.revisions).partition_point(|revision| revision.id.version < version);
+        !has_conflict(&self.revisions[index..])
+    }
+
     /// Returns the staged text that the last change dropped, if it left the text in effect alone.
     pub fn find_dropped_staged_text(&self) -> Result<Option<Arc<str>>, HistoryError> {
         let mut versions = self.iter_versions().rev();

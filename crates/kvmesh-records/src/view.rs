@@ -70,6 +70,14 @@ pub struct SignedChange {
     pub version: u64,
 }
 
+impl SignedChange {
+    /// Whether it has a revocation or a closure.
+    pub fn has_revocation(&self, operator: &PublicKey) -> bool {
+        (Record::verify_all(operator, &self.encoded).flatten())
+            .any(|record| record.header.key.topic.is_revocation_topic())
+    }
+}
+
 pub struct MeshView {
     /// The box that exported the view.
     pub box_id: NodeId,
@@ -114,8 +122,12 @@ impl MeshView {
         })
     }
 
-    pub fn has_operator_records(&self) -> bool {
-        (self.records.iter_after(None)).any(|record| record.header.key.topic.is_operator_topic())
+    /// Adds the valid records of `encoded`. Returns the encoding of those that the view lacked.
+    pub fn merge_records(&mut self, encoded: &[u8]) -> Vec<u8> {
+        (Record::verify_all(&self.operator, encoded).flatten())
+            .filter(|record| self.records.insert(record).is_ok())
+            .flat_map(|record| record.encoded.clone())
+            .collect()
     }
 
     pub fn get_revoked_boxes(&self) -> Vec<NodeId> {

@@ -71,6 +71,15 @@ async fn submit_change(
     let records = hex::decode(request.records_hex)
         .map_err(|error| ApiError::bad_request(format!("records_hex: {error}")))?;
     let mesh = get_mesh(&server)?;
+    if request.base.is_some() {
+        // This box may have been paused since it exported the view.
+        mesh.catch_up().await.map_err(|error| {
+            ApiError::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("{UNCHANGED_PREFIX}: {error}"),
+            )
+        })?;
+    }
     if request.base.as_ref().is_some_and(|base| base.version > 0) {
         mesh.check_revision_quorum().await.map_err(|error| {
             let message = format!(

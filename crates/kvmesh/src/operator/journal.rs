@@ -1,18 +1,19 @@
 //! What this computer has signed and seen, in files beside the operator's key. They are a second
 //! source besides the box, which may have an old disk or be in a partition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use kvmesh_core::identity::PublicKey;
-use kvmesh_net::mesh::KnownMembers;
+use kvmesh_core::identity::{KeyPair, PublicKey};
+use kvmesh_net::mesh::{KnownMembers, SignedChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::secret_file::{KEY_HEADER, read_secret_file};
 use crate::text_file::{read_text_file, replace_text_file};
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -20,6 +21,9 @@ const VERSIONS_EXTENSION: &str = "versions";
 const UNCONFIRMED_EXTENSION: &str = "unconfirmed";
 const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
+const REVOCATIONS_EXTENSION: &str = "revocations";
+/// Has the public key to which the other files belong.
+const OWNER_EXTENSION: &str = "owner";
 
 /// An edit that was submitted, and may or may not have taken effect.
 #[derive(Serialize, Deserialize)]
@@ -38,12 +42,16 @@ pub struct UnconfirmedEdit {
 
 pub struct Journal {
     key_path: PathBuf,
+    /// `None` if the key cannot be read.
+    operator: Option<PublicKey>,
 }
 
 impl Journal {
     pub fn new(key_path: &Path) -> Self {
         Self {
             key_path: key_path.to_owned(),
+            operator: (read_secret_file(key_path, KEY_HEADER).ok())
+                .map(|seed| KeyPair::from_seed(seed).public_key()),
         }
     }
 
@@ -54,15 +62,17 @@ impl Journal {
             UNCONFIRMED_EXTENSION,
             INVITATIONS_EXTENSION,
         ] {
-            let _ = std::fs::remove_file(self.key_path.with_added_extension(extension));
+            let _ = std::fs::remove_file(self.resolve_path(extension)?);
         }
         self.write_file(MEMBERS_EXTENSION, &KnownMembers::default())
     }
 
     /// For a restored key. An unused key that was at its path must not make its mesh count as new.
     pub fn forget_new_mesh(&self) {
-        if self.load_known_members().ok().flatten() == Some(KnownMembers::default()) {
-            let _ = std::fs::remove_file(self.key_path.with_added_extension(MEMBERS_EXTENSION));
+        if self.load_known_members().ok().flatten() == Some(KnownMembers::default())
+            && let Ok(path) = self.resolve_path(MEMBERS_EXTENSION)
+        {
+            let _ = std::fs::remove_file(path);
         }
     }
 
@@ -114,21 +124,41 @@ impl Journal {
         self.update_file(MEMBERS_EXTENSION, update)
     }
 
-    /// Returns `None` if the file is absent or damaged. A file that cannot be read may be intact.
-    fn load_file<T: DeserializeOwned>(&self, extension: &str) -> anyhow::Result<Option<T>> {
-        let path = self.key_path.with_added_extension(extension);
-        let error = match read_text_file(&path, MAX_FILE_BYTES)
-            .and_then(|text| Ok(serde_json::from_str(&text)?))
+    /// Returns the records of the revocations and closures that this computer knows to be in effect.
+    pub fn load_revocations(&self) -> anyhow::Result<Vec<u8>> {
+        let changes: Vec<String> = self.load_file(REVOCATIONS_EXTENSION)?.unwrap_or_default();
+        Ok(changes.iter().flat_map(hex::decode).flatten().collect())
+    }
+
+    pub fn save_revocations<'a>(
+        &self,
+        changes: impl IntoIterator<Item = &'a SignedChange>,
+    ) -> anyhow::Result<()> {
+        self.update_file(REVOCATIONS_EXTENSION, |stored: &mut BTreeSet<String>| {
+            stored.extend(
+                changes
+                    .into_iter()
+                    .map(|change| hex::encode(&change.encoded)),
+            );
+        })
+    }
+
+    /// A key that replaces another at the same path has its ID in the names of its files.
+    fn resolve_path(&self, extension: &str) -> anyhow::Result<PathBuf> {
+        let owner: Option<PublicKey> =
+            read_json_file(&self.key_path.with_added_extension(OWNER_EXTENSION))?;
+        let mut path = self.key_path.clone();
+        if let Some(operator) = self
+            .operator
+            .filter(|operator| owner.is_some_and(|owner| owner != *operator))
         {
-            Ok(value) => return Ok(Some(value)),
-            Err(error) => error,
-        };
-        match error.downcast_ref::<io::Error>().map(io::Error::kind) {
-            Some(io::ErrorKind::NotFound) => {}
-            Some(_) => return Err(error),
-            None => eprintln!("warning: ignoring {}: {error:#}", path.display()),
+            path.add_extension(format!("{operator:?}"));
         }
-        Ok(None)
+        Ok(path.with_added_extension(extension))
+    }
+
+    fn load_file<T: DeserializeOwned>(&self, extension: &str) -> anyhow::Result<Option<T>> {
+        read_json_file(&self.resolve_path(extension)?)
     }
 
     fn update_file<T: Serialize + DeserializeOwned + Default>(
@@ -144,9 +174,13 @@ impl Journal {
     }
 
     fn write_file(&self, extension: &str, value: &impl Serialize) -> anyhow::Result<()> {
-        let path = self.key_path.with_added_extension(extension);
-        replace_text_file(&path, &serde_json::to_string(value)?)
-            .with_context(|| format!("cannot write {}", path.display()))
+        let owner_path = self.key_path.with_added_extension(OWNER_EXTENSION);
+        if let Some(operator) = self.operator
+            && read_json_file::<PublicKey>(&owner_path)?.is_none()
+        {
+            write_json_file(&owner_path, &operator)?;
+        }
+        write_json_file(&self.resolve_path(extension)?, value)
     }
 
     fn load_entry<T: DeserializeOwned>(
@@ -170,6 +204,27 @@ impl Journal {
             entries.extend(value.map(|value| (name.to_owned(), value)));
         })
     }
+}
+
+/// Returns `None` if the file is absent or damaged. A file that cannot be read may be intact.
+fn read_json_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> {
+    let error = match read_text_file(path, MAX_FILE_BYTES)
+        .and_then(|text| Ok(serde_json::from_str(&text)?))
+    {
+        Ok(value) => return Ok(Some(value)),
+        Err(error) => error,
+    };
+    match error.downcast_ref::<io::Error>().map(io::Error::kind) {
+        Some(io::ErrorKind::NotFound) => {}
+        Some(_) => return Err(error),
+        None => eprintln!("warning: ignoring {}: {error:#}", path.display()),
+    }
+    Ok(None)
+}
+
+fn write_json_file(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    replace_text_file(path, &serde_json::to_string(value)?)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// A key on a read-only drive must stay usable.

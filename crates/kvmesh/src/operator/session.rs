@@ -45,6 +45,8 @@ pub struct OperatorSession {
     pub members_view: MeshView,
     known_members: KnownMembers,
     accepts_members: bool,
+    /// The records that the box lacks. They precede each change, so that no revoked box receives or confirms it.
+    missing_revocations: Vec<u8>,
     start_time: Instant,
     viewer_options: ViewerOptions,
 }
@@ -57,10 +59,22 @@ impl OperatorSession {
         let journal = viewer_options.key_options.open_journal()?;
         let client = viewer_options.client_options.connect()?;
         let start_time = Instant::now();
-        let (view, _) = wait_for_quorum(&viewer_options, CATCH_UP_MESSAGE, || {
+        let (mut view, _) = wait_for_quorum(&viewer_options, CATCH_UP_MESSAGE, || {
             fetch_records(&client, [ViewScope::Members], requires_catch_up)
         })?;
         check_operator(view.operator, &operator)?;
+        let missing_revocations = view.merge_records(&journal.load_revocations()?);
+        ensure!(
+            (view.get_members().iter()).any(|member| member.id == view.box_id),
+            "the box at {} is revoked or expelled; pass the --url of a member",
+            client.url
+        );
+        let revocations: Vec<_> = (view.get_revoked_boxes().into_iter())
+            .map(|id| operator.sign_revocation(id))
+            .collect::<Result<_, _>>()?;
+        if !revocations.is_empty() {
+            warn_if_unsaved(journal.save_revocations(&revocations));
+        }
         let known_members = if options.accept_members {
             KnownMembers::default()
         } else {
@@ -83,6 +97,7 @@ impl OperatorSession {
             members_view: view,
             known_members,
             accepts_members: options.accept_members,
+            missing_revocations,
             start_time,
             viewer_options,
         })
@@ -132,9 +147,18 @@ impl OperatorSession {
         change: &SignedChange,
         base: Option<TemplateVersion>,
     ) -> anyhow::Result<()> {
+        let complete_change = SignedChange {
+            encoded: [&self.missing_revocations, &change.encoded[..]]
+                .concat()
+                .into(),
+            version: change.version,
+        };
         wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
-            submit_change(&self.client, change, base)
+            submit_change(&self.client, &complete_change, base)
         })?;
+        if change.has_revocation(&self.operator.public_key()) {
+            warn_if_unsaved(self.journal.save_revocations([change]));
+        }
         if self.accepts_members {
             warn_if_unsaved(self.journal.update_known_members(|members| {
                 *members = KnownMembers::default();

@@ -206,7 +206,7 @@ fn apply_action(
     if options.dry_run {
         return Ok(result);
     }
-    if !is_republication {
+    if !is_republication && !options.change_options.confirmation.is_given {
         let question = format!("{verb} {name:?} as version {version}?");
         (options.change_options.confirmation).require_answer(&question)?;
         // Another computer may have edited the template while the question was open.
@@ -218,6 +218,13 @@ fn apply_action(
         );
     }
     submit_edit(session, &view, action, edit, &change)?;
+    // Of two edits that passed their checks at the same time, the later one sees both.
+    if let Ok(current) = session.fetch_template(name) {
+        ensure!(
+            (current.history.list_unresolved_ids().iter()).all(|id| id.version != version),
+            "another command has also signed version {version} of {name:?}. Both edits are stored; check `kvmesh template show {name}`"
+        );
+    }
     result.message = format!("{name:?} is {outcome} as of version {version}.");
     if matches!(action, Action::Stage(_)) {
         let minutes = kvmesh_node::REBUILD_ALLOWANCE.as_secs().div_ceil(60);
@@ -293,7 +300,18 @@ fn submit_edit(
             TemplateEdit::Remove => None,
         },
     };
-    let result = journal.save_unconfirmed_edit(name, Some(edit));
+    // A republication must leave another command repeatable.
+    let keeps_entry = matches!(action, Action::Republish)
+        && (journal.load_unconfirmed_edit(name)?)
+            .is_some_and(|other| other.command != edit.command);
+    let save_entry = |edit| {
+        if keeps_entry {
+            Ok(())
+        } else {
+            journal.save_unconfirmed_edit(name, edit)
+        }
+    };
+    let result = save_entry(Some(edit));
     // Without the entry, repeating any other command can at worst fail.
     if matches!(action, Action::Rollback(None)) {
         result
@@ -301,7 +319,7 @@ fn submit_edit(
     }
     warn_if_unsaved(journal.save_signed_version(name, change.version));
     session.submit_change(change, Some(view.get_version()))?;
-    warn_if_unsaved(journal.save_unconfirmed_edit(name, None));
+    warn_if_unsaved(save_entry(None));
     Ok(())
 }
 

@@ -69,7 +69,10 @@ impl Action {
     ) -> anyhow::Result<TemplateEdit> {
         let (name, version) = (&view.name, view.history.version);
         let repeated_edit = unconfirmed_edit.filter(|edit| {
-            edit.command == self.get_command_name() && edit.version >= latest_version
+            // A republication changes no text, so it does not end an unconfirmed rollback.
+            let is_latest = edit.version >= latest_version
+                || (version == latest_version && view.history.is_unchanged_since(edit.version));
+            edit.command == self.get_command_name() && is_latest
         });
         // The box need not have the edit that this one repeats, which may be lost.
         let required_version =

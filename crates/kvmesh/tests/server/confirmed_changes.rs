@@ -1,5 +1,7 @@
 //! A command reports success only for a change that the mesh keeps.
 
+use kvmesh_net::mesh::TemplateEdit;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{SAVE_MESSAGE, TestBox};
@@ -137,4 +139,96 @@ fn neither_a_dry_run_nor_a_read_error_erases_the_known_members() {
     std::os::unix::fs::symlink(&members_path, &members_path).unwrap();
     isolated_box.assert_failure(&publish, "operator.key.members");
     assert!(members_path.is_symlink());
+}
+
+fn start_boxes(box_count: usize) -> Vec<TestBox> {
+    let mut boxes = Vec::new();
+    for index in 0..box_count {
+        boxes.push(TestBox::start_member(&format!("{index}A"), boxes.first()));
+    }
+    (boxes.iter()).for_each(|test_box| test_box.wait_for_members(box_count));
+    boxes
+}
+
+#[test]
+fn change_is_refused_through_a_box_that_the_computer_has_revoked() {
+    let mut boxes = start_boxes(2);
+    let key_option = boxes[0].write_operator_key();
+    let first_id = boxes[0].run_json_command(&["status"])["membership"]["id"].clone();
+    boxes[1].stop_process(Signal::TERM);
+    boxes[0].run_json_command(&["revoke", "1A", "--yes", &key_option]);
+    boxes[0].stop_process(Signal::TERM);
+    boxes[1].start_process();
+    let revoke = ["revoke", first_id.as_str().unwrap(), "--yes", &key_option];
+    boxes[1].assert_failure(&revoke, "is revoked or expelled");
+}
+
+#[test]
+fn change_carries_the_revocations_that_its_box_has_lost() {
+    let mut boxes = start_boxes(2);
+    let key_option = boxes[0].write_operator_key();
+    boxes[1].stop_process(Signal::TERM);
+    boxes[0].run_json_command(&["revoke", "1A", "--yes", &key_option]);
+    boxes[0].stop_process(Signal::TERM);
+    std::fs::remove_dir_all(boxes[0].config.data_directory.join("records")).unwrap();
+    boxes.iter_mut().for_each(TestBox::start_process);
+    boxes[0].wait_for_members(2);
+    boxes[0].publish_text("secret", &[&key_option]);
+    assert_eq!(boxes[1].run_json_command(&["template", "list"]), json!([]));
+}
+
+#[test]
+fn box_catches_up_before_it_compares_the_base_version() {
+    let mut boxes = start_boxes(4);
+    let key_option = boxes[0].write_operator_key();
+    let edit = boxes[3].sign_edit(TemplateEdit::Publish("outdated".into()));
+    boxes[3].send_signal(Signal::STOP);
+    boxes[0].publish_text(&"confirmed ".repeat(2000), &[&key_option]);
+    boxes[3].stop_process(Signal::KILL);
+    boxes[3].start_process();
+    let response = boxes[3].submit_change(&edit, json!({"name": "house", "version": 0}));
+    assert!(
+        response.text.contains("another command has changed"),
+        "{}",
+        response.text
+    );
+}
+
+#[test]
+fn unconfirmed_rollback_can_be_repeated_after_a_republication() {
+    let [first_box, second_box] = &mut start_boxes(2)[..] else {
+        unreachable!()
+    };
+    let key_options = ["first.key", "second.key"].map(|name| first_box.write_operator_key_as(name));
+    for text in ["good", "bad"] {
+        first_box.publish_text(text, &[&key_options[0]]);
+    }
+    let rollback = ["template", "rollback", "house", "--yes", &key_options[0]];
+    second_box.run_without_directory("records", |_| {
+        first_box.abort_command(&rollback, SAVE_MESSAGE)
+    });
+    for key_option in &key_options {
+        first_box.run_json_command(&["template", "republish", "--yes", key_option]);
+    }
+    first_box.run_json_command(&rollback);
+    assert_eq!(get_texts(first_box)[0], "good");
+}
+
+#[test]
+fn restored_key_does_not_use_the_journal_of_the_former_key() {
+    let test_box = TestBox::start_member("1A", None);
+    let get_path = |name| test_box.directory.path().join(name).display().to_string();
+    let key_option = format!("--operator-key={}", get_path("laptop.key"));
+    test_box.run_json_command(&["init", &key_option]);
+    let former = test_box.run_json_command(&["invite", &get_path("invitation"), &key_option]);
+    std::fs::remove_file(get_path("laptop.key")).unwrap();
+    test_box.write_operator_key_as("backup.key");
+    test_box.run_json_command(&["init", "--restore", &get_path("backup.key"), &key_option]);
+    let list = test_box.run_json_command(&["invite", "--list", &key_option]);
+    assert!(
+        !list
+            .to_string()
+            .contains(former["invitation"].as_str().unwrap()),
+        "{list}"
+    );
 }

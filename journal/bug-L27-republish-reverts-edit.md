@@ -1,0 +1,11 @@
+# L27: A republication reverted another computer's edit
+
+**Found** by a model that tested 0.6.0, with `operator/republish_reverts_confirmed_edit`.
+
+**Cause.** The box compared the base version with its own records, although it had just been paused.
+
+**Fix.** It catches up with a quorum first. Two edits can still pass that check together, so a command also reads the template after its confirmation, and fails if its version has a concurrent edit.
+
+**Test.** `box_catches_up_before_it_compares_the_base_version`.
+
+**Cost.** One more catch-up per edit with `--yes`, and two otherwise.
