@@ -56,4 +56,5 @@ def forge_shared_blocks(node_directory: Path, node_id: str) -> None:
         if "-shared-" in path.name:
             path.write_bytes(forge_block(path.read_bytes(), key))
     # The node finds the honest signers wrong, and would not send their signatures.
-    (node_directory / "data/state/blocklist").unlink(missing_ok=True)
+    for path in node_directory.glob("data/state/blocklist*"):
+        path.unlink()

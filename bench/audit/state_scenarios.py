@@ -84,7 +84,8 @@ def run_forgery_scenario(scenario: Scenario) -> None:
         with scenario.stop_nodes(scenario.indices):
             scenario.write_policy(scenario.indices, POLICY_WITHOUT_COPIES | {"attests": not is_injected})
             for node in scenario.nodes:
-                (node.data_directory / "state/blocklist").unlink(missing_ok=True)
+                for path in node.data_directory.glob("state/blocklist*"):
+                    path.unlink()
                 shutil.rmtree(node.data_directory / "blocks", ignore_errors=True)
         time.sleep(SAVE_DELAY_S)
         signs_forgery = case in ("before_signing", "published")
