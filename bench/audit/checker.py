@@ -6,7 +6,7 @@ from audit.file_checks import check_block_state, check_files
 from audit.findings import Findings
 from audit.packet_checks import check_packets, check_socket_calls
 from audit.record import ERASING_ACTIONS, Record
-from audit.trace_checks import check_traces, read_trace
+from audit.trace_checks import check_removals, check_traces, read_trace
 
 COPY_COUNT = 3
 
@@ -32,6 +32,8 @@ def check_record(record: Record) -> Findings:
         check_block_state(record, node_seeds, findings)
     traces = [read_trace(directory) for directory in record.node_directories]
     check_traces(record, traces, findings)
+    for node, trace in enumerate(traces):
+        check_removals(record, node, trace, findings)
     check_summaries(record, traces, findings)
     check_packets(record, findings)
     check_socket_calls(record, findings)

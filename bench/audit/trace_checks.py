@@ -6,10 +6,16 @@ from pathlib import Path
 
 from audit.file_checks import get_block_key
 from audit.findings import Findings
-from audit.record import ERASING_ACTIONS, STOPPING_ACTIONS, Fault, Record, Trace, TraceEvent
+from audit.record import ERASING_ACTIONS, NEVER, STOPPING_ACTIONS, Fault, Record, Trace, TraceEvent
 
 MAX_CONTACT_COUNT = 3
 FALLBACK_LIMIT_S = 2.0
+# The saves that an eviction makes room for follow within this time.
+SAVE_GROUP_DURATION_S = 10.0
+# Upper bounds, of the stand-in's state, of the default model's, and of the rest of a block file.
+STAND_IN_BYTES_PER_TOKEN = 4096
+REAL_MODEL_BYTES_PER_TOKEN = 23_040
+FILE_OVERHEAD_BYTES = 2048
 
 
 def read_trace(node_directory: Path) -> Trace:
@@ -68,3 +74,41 @@ def check_durability(record: Record, node: int, trace: Trace, findings: Findings
             # Saves that were reported between the start of the kill and the end of the process.
             if item.action in ERASING_ACTIONS:
                 deleted_keys |= file_keys
+
+
+def check_removals(record: Record, node: int, trace: Trace, findings: Findings) -> None:
+    """The node removes a saved block only after injected damage, a loss of trust, or if its cache is full."""
+    bytes_per_token = STAND_IN_BYTES_PER_TOKEN if record.is_stand_in else REAL_MODEL_BYTES_PER_TOKEN
+    trust_lost_at = min(
+        [fault.started_at for fault in record.faults if fault.action == "forge"]
+        + [change.started_at for change in record.changes if "revoke" in change.arguments],
+        default=NEVER,
+    )
+    faults = [fault for fault in record.faults if fault.node == node]
+    damaged_keys = {get_block_key(fault.file_names[0]) for fault in faults if fault.action in ("corrupt", "delete")}
+    saves = [
+        (event["unix_time_s"], event["id"]["key"], event["id"].get("token_count", 0) * bytes_per_token)
+        for event in trace
+        if event["event"] == "block_saved"
+    ]
+    removal_times: dict[str, float] = {}
+    for event in trace:
+        if event["event"] != "block_removed":
+            continue
+        key, removed_at = event["key"], event["unix_time_s"]
+        started_at, ended_at = removed_at - SAVE_GROUP_DURATION_S, removed_at + SAVE_GROUP_DURATION_S
+        sizes_bytes = {
+            saved_key: size_bytes + FILE_OVERHEAD_BYTES
+            for saved_at, saved_key, size_bytes in saves
+            if saved_at <= ended_at and not saved_at < removal_times.get(saved_key, NEVER) < started_at
+        }
+        removal_times[key] = removed_at
+        is_justified = (
+            key in damaged_keys
+            or removed_at >= trust_lost_at
+            or sum(sizes_bytes.values()) > record.cache_budget_bytes
+            # A stop can separate an eviction from its saves, and an old disk has files that the trace lacks.
+            or record.has_fault(node, STOPPING_ACTIONS | {"pause"}, removed_at, ended_at)
+            or record.has_fault(node, {"restore"}, 0.0, removed_at)
+        )
+        findings.add_trial("durability", is_justified, f"node {node}: removed the saved block {key} without a cause")

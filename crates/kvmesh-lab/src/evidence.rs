@@ -25,6 +25,9 @@ pub struct Evidence {
     pub prompts: Vec<PromptEvidence>,
     /// The lines of the prompts whose answers may be wrong, such as those of a dishonest node.
     pub exempt_answer_lines: BTreeSet<usize>,
+    /// The nodes and periods in which an injection justifies removing a saved block: a read error
+    /// suspends it, a write error follows its eviction, or its signer loses trust.
+    pub removal_cause_periods: Vec<(usize, std::ops::Range<f64>)>,
     /// Each with the time at which it began.
     pub publications: Vec<Timed<Publication>>,
     /// Each with the time at which it began.

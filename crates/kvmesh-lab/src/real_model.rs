@@ -26,6 +26,8 @@ pub struct RealModel {
     pub tokenizer: Arc<dyn Tokenizer>,
     /// Of one engine: its weights, and the state of a full context.
     pub memory_bytes: u64,
+    /// An upper bound, because the size of coded state varies.
+    pub state_bytes_per_token: usize,
 }
 
 impl fmt::Debug for RealModel {
@@ -47,6 +49,7 @@ impl RealModel {
         Ok(Self {
             config,
             memory_bytes: std::fs::metadata(path)?.len() + state_bytes as u64,
+            state_bytes_per_token: 2 * info.state_bytes_per_token,
             fingerprint: info.fingerprint,
             tokenizer,
         })

@@ -27,6 +27,7 @@ mod holdings;
 mod intervals;
 mod lookups;
 mod privacy;
+mod removals;
 mod summary_bits;
 #[cfg(test)]
 mod tests;
@@ -113,7 +114,14 @@ pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> CheckR
             ViolationKind::SlowFallback => answers::find_slow_fallbacks(run),
             ViolationKind::PeerLimit => lookups::find_excess_contacts(run),
             ViolationKind::Broadcast => lookups::find_broadcasts(run),
-            ViolationKind::Durability => durability::find_lost_blocks(run),
+            ViolationKind::Durability => [
+                durability::find_lost_blocks(run),
+                removals::find_unjustified_removals(
+                    run,
+                    settings.scenario.get_cache_budget_bytes(),
+                ),
+            ]
+            .concat(),
             // Its nodes keep no catalogs after the history.
             ViolationKind::CatalogDelay if settings.policy == LabPolicy::Flood => Vec::new(),
             ViolationKind::CatalogDelay => catalog::find_late_summaries(run),

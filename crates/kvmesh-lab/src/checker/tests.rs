@@ -106,6 +106,11 @@ impl Fixture {
         trace.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
     }
 
+    fn evict_block(&mut self, time_s: f64, key: BlockKey) {
+        self.settings.scenario.flash_mb = 0.01;
+        self.add_event(time_s, HOLDER, Event::BlockRemoved { key });
+    }
+
     fn add_neighbor(&mut self, time_s: f64, node: usize, neighbor: usize) {
         let neighbors = vec![self.evidence.node_ids[neighbor]];
         self.add_event(time_s, node, Event::NeighborsChanged { neighbors });
@@ -374,6 +379,14 @@ fn a_missing_file_is_reported_unless_it_was_removed_or_wiped() {
     let mut fixture = create_fixture();
     let key = derive_block(MARKED_TEXT).key;
     fixture.add_event(200.0, HOLDER, Event::BlockRemoved { key });
+    fixture.assert_violations(&[Durability]);
+    fixture.evidence.removal_cause_periods = vec![(HOLDER, 100.0..190.0), (REQUESTER, 0.0..300.0)];
+    fixture.assert_violations(&[Durability]);
+    fixture.evidence.removal_cause_periods = vec![(HOLDER, 100.0..210.0)];
+    fixture.assert_violations(&[]);
+
+    let mut fixture = create_fixture();
+    fixture.evict_block(200.0, key);
     fixture.assert_violations(&[]);
 
     let mut fixture = create_fixture();
@@ -503,7 +516,7 @@ fn private_bits_in_a_summary_are_reported() {
 fn a_stale_summary_entry_is_allowed() {
     let mut fixture = Fixture::new();
     let id = derive_block(MARKED_TEXT);
-    fixture.add_event(50.0, HOLDER, Event::BlockRemoved { key: id.key });
+    fixture.evict_block(50.0, id.key);
     fixture.add_summary(250.0, &[id]);
     fixture.assert_violations(&[]);
 }
@@ -523,7 +536,7 @@ fn a_block_that_leaves_a_summary_is_reported_unless_it_was_removed() {
     fixture.add_summary(200.0, &[]);
     fixture.assert_violations(&[CatalogDelay]);
     let key = derive_block(MARKED_TEXT).key;
-    fixture.add_event(199.0, HOLDER, Event::BlockRemoved { key });
+    fixture.evict_block(199.0, key);
     fixture.assert_violations(&[]);
 }
 

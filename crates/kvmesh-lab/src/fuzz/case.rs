@@ -159,6 +159,49 @@ impl Case {
         start_times_s
     }
 
+    /// When a signer can first be revoked or caught.
+    pub fn find_trust_loss_time_s(&self) -> Option<f64> {
+        let injection = self.injections.iter().find(|injection| {
+            matches!(
+                injection.action,
+                Action::Revoke { .. } | Action::FalsifyState { .. } | Action::ForgeBlocks { .. }
+            )
+        });
+        injection.map(|injection| injection.at_s)
+    }
+
+    /// See [`crate::evidence::Evidence::removal_cause_periods`].
+    pub fn list_removal_cause_periods(&self) -> Vec<(usize, std::ops::Range<f64>)> {
+        /// A disk operation that began under a fault can end this much later.
+        const MAX_OPERATION_DURATION_S: f64 = 5.0;
+        let (mut periods, mut fault_start_times_s) = (Vec::new(), BTreeMap::new());
+        for injection in &self.injections {
+            if let Action::DiskFaults {
+                node,
+                read_error_share,
+                write_error_share,
+                capacity_bytes,
+                ..
+            } = injection.action
+            {
+                if read_error_share + write_error_share > 0.0 || capacity_bytes.is_some() {
+                    fault_start_times_s
+                        .entry(node)
+                        .or_insert(injection.at_s - MAX_OPERATION_DURATION_S);
+                } else if let Some(start_s) = fault_start_times_s.remove(&node) {
+                    periods.push((node, start_s..injection.at_s + MAX_OPERATION_DURATION_S));
+                }
+            }
+        }
+        let trust_losses = (0..self.workload.scenario.node_count)
+            .filter_map(|node| Some((node, self.find_trust_loss_time_s()?)));
+        periods.extend(
+            (fault_start_times_s.into_iter().chain(trust_losses))
+                .map(|(node, start_s)| (node, start_s..f64::INFINITY)),
+        );
+        periods
+    }
+
     pub fn list_late_nodes(&self) -> Vec<usize> {
         let select_node = |injection: &Injection| match injection.action {
             Action::LateJoin { node } => Some(node),

@@ -1,0 +1,61 @@
+//! Promise 4: a node removes a saved block only for a cause that the lab can confirm.
+
+use kvmesh_core::trace::Event;
+
+use super::Run;
+use super::holdings::{Holding, MAX_FAULT_DURATION_S};
+
+/// The saves that an eviction makes room for follow within this time.
+const SAVE_GROUP_DURATION_S: f64 = 30.0;
+/// Upper bound of a file's header, provenance and encryption overhead.
+const FILE_OVERHEAD_BYTES: u64 = 2048;
+
+pub(super) fn find_unjustified_removals(run: &Run, budget_bytes: u64) -> Vec<String> {
+    let mut descriptions = Vec::new();
+    for (node, trace) in run.evidence.traces.iter().enumerate() {
+        for event in trace {
+            let (Event::BlockRemoved { key }, time_s) = (&event.value, event.time_s) else {
+                continue;
+            };
+            run.count_cases("durability", 1);
+            // A block without a holding was never reported as saved, or a reset has erased it.
+            let is_intact = run.holdings[node].iter().any(|holding| {
+                holding.period.end == time_s && holding.id.key == *key && !holding.may_be_damaged
+            });
+            let has_injected_cause = (run.evidence.removal_cause_periods.iter())
+                .any(|(index, period)| *index == node && period.contains(&time_s));
+            if is_intact && !has_injected_cause && !is_cache_full(run, node, time_s, budget_bytes) {
+                descriptions.push(format!(
+                    "node {node} removed the saved block {key:?} at {time_s:.1} s, although it \
+                     was intact, trusted and within the budget of {budget_bytes} bytes"
+                ));
+            }
+        }
+    }
+    descriptions
+}
+
+/// Whether the blocks that `node` had at `time_s` and those that it saved next exceed `budget_bytes`.
+fn is_cache_full(run: &Run, node: usize, time_s: f64, budget_bytes: u64) -> bool {
+    let bytes_per_token = (run.evidence.real_model.as_ref())
+        .map_or(run.engine_profile.state_bytes_per_token, |model| {
+            model.state_bytes_per_token
+        });
+    // The earlier evictions of the group count, because a large one can leave room for a small one.
+    let period = time_s - MAX_FAULT_DURATION_S..time_s + SAVE_GROUP_DURATION_S;
+    let is_counted = |holding: &&Holding| {
+        holding.period.start <= period.end && period.start <= holding.period.end
+    };
+    let ids = run.holdings[node]
+        .iter()
+        .filter(is_counted)
+        .map(|holding| holding.id);
+    let size_bytes: u64 = (std::collections::BTreeSet::from_iter(ids).iter())
+        .map(|id| u64::from(id.token_count) * bytes_per_token as u64 + FILE_OVERHEAD_BYTES)
+        .sum();
+    // A stop or a pause can separate an eviction from its saves.
+    let save_period = time_s..time_s + MAX_FAULT_DURATION_S;
+    size_bytes > budget_bytes
+        || run.timeline.was_down(node, &save_period)
+        || save_period.end > run.evidence.end_s
+}
