@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use derive_new::new;
 use kvmesh_core::attestation::DigestList;
+use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::EngineError;
@@ -119,8 +120,8 @@ impl JobRunner {
             .await
     }
 
-    /// Call this when `sequence` holds `layout`, computed without fetched state. Removes the cached blocks
-    /// that rest on other boxes, so that the engine's replace them, and reports those that differ.
+    /// Call this when `sequence` holds `layout`, computed without fetched state. Replaces the cached blocks
+    /// that rest on other boxes with the engine's, and reports those that differ.
     /// Returns the digests of all blocks, or `None` if `interrupt` was cancelled.
     async fn audit_cached_blocks(
         &self,
@@ -143,12 +144,18 @@ impl JobRunner {
             digests.push((id.key, digest));
             if let Some(cached) = cached.filter(|cached| !cached.provenance().is_local()) {
                 self.env.lock_status().audited_block_count += 1;
-                if cached.header().compute_payload_digest() != digest {
+                let is_correct = cached.header().compute_payload_digest() == digest;
+                if !is_correct {
                     self.trust
                         .report_wrong_state(cached.header(), digest, cached.provenance());
                 }
-                let removal = self.cache.remove_cached_block(&id);
-                if interrupt.run_until_cancelled(removal).await.is_none() {
+                let replacement = async {
+                    match is_correct {
+                        true => self.replace_block(&block).await,
+                        false => self.cache.remove_cached_block(&id).await,
+                    }
+                };
+                if interrupt.run_until_cancelled(replacement).await.is_none() {
                     return Ok(None);
                 }
             }
@@ -157,5 +164,20 @@ impl JobRunner {
             }
         }
         Ok(Some(digests))
+    }
+
+    /// Replaces the equal copies of `block`. A saved one is on flash throughout.
+    async fn replace_block(&self, block: &VerifiedBlock) {
+        let (key, store) = (block.id().key, &self.env.store);
+        if store.get(&key).is_none() {
+            return self.cache.lock_memory_tier().insert(block.clone());
+        }
+        let size_bytes = store.compute_size_bytes(block);
+        self.budgets.charge_write(size_bytes);
+        self.env.lock_status().flash_written_bytes += size_bytes;
+        if let Err(error) = store.replace(block).await {
+            tracing::warn!("cannot replace block {key:?}: {error}");
+            self.env.lock_status().failed_save_count += 1;
+        }
     }
 }

@@ -360,3 +360,29 @@ fn background_job_starts_without_the_overflow_of_fetched_state() {
         mesh.ask(victim, create_request("private text", 0)).await;
     });
 }
+
+#[test]
+fn recomputation_keeps_the_saved_blocks_of_a_fetch() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (verifiers, others) = split_by_rank(&text);
+        let mut mesh = TestMesh::start(NODE_COUNT, Settings::default()).await;
+        mesh.ask(others[0], create_marked_request(&text)).await;
+        sleep_seconds(3).await;
+        let answer = mesh.ask(others[1], create_marked_request(&text)).await;
+        assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
+        sleep_seconds(3).await;
+        let advertisement = create_advertisement(&text, true);
+        publish_advertisement(mesh.get_mesh(verifiers[0]), 5, &advertisement);
+        for _ in 0..600 {
+            assert_eq!(mesh.nodes[others[1]].get_status().shared_block_count, 5);
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        assert!(mesh.nodes[others[1]].get_status().audited_block_count > 0);
+        // The replacements rest on no other box.
+        mesh.revoke_node(verifiers[0], others[1]).await;
+        mesh.restart_node(others[1]).await;
+        let answer = mesh.ask(others[1], create_marked_request(&text)).await;
+        assert!(answer.sources.local_tokens >= 1200, "{answer:?}");
+    });
+}
