@@ -39,7 +39,7 @@ pub enum Event {
     PromptFinished { lookup_id: LookupId },
     /// The prompt left the engine to another one.
     PromptSuspended { lookup_id: LookupId },
-    /// Two signers of a suspended prompt's state were revoked or caught, so all its runs so far are void.
+    /// A signer of a prompt's state was revoked or caught, so all its runs so far are void.
     PromptRestarted {
         lookup_id: LookupId,
         discarded_time_s: f64,

@@ -40,6 +40,14 @@ pub enum Outcome {
     Preempted(LookupId),
 }
 
+/// Why a prefill or an answer stopped before its end.
+enum Interruption {
+    /// In favor of this waiting prompt.
+    Preemption(LookupId),
+    /// A signer of the engine's state was revoked, expelled or caught.
+    UntrustedState,
+}
+
 #[derive(new)]
 pub struct PromptRunner {
     env: Arc<Environment>,
@@ -90,13 +98,23 @@ impl PromptRunner {
         job: &mut PromptJob,
         started_at: Instant,
     ) -> Result<Option<LookupId>, EngineError> {
-        if job.cancellation.is_cancelled() {
-            return Ok(None);
-        }
-        let preemptor = match self.prefill_prompt(sequence, job, started_at).await? {
-            Some(preemptor) => Some(preemptor),
-            None if job.cancellation.is_cancelled() => None,
-            None => self.generate_answer(sequence, job, started_at).await?,
+        let preemptor = loop {
+            if job.cancellation.is_cancelled() {
+                return Ok(None);
+            }
+            let interruption = match self.prefill_prompt(sequence, job, started_at).await? {
+                Some(interruption) => Some(interruption),
+                None if job.cancellation.is_cancelled() => None,
+                None => self.generate_answer(sequence, job, started_at).await?,
+            };
+            match interruption {
+                None => break None,
+                Some(Interruption::Preemption(preemptor)) => break Some(preemptor),
+                Some(Interruption::UntrustedState) => {
+                    self.record_restart(job, started_at);
+                    sequence.erase_state().await?;
+                }
+            }
         };
         // A job that was interrupted before it had resumed keeps its earlier snapshot.
         if preemptor.is_some() && job.state.suspended.is_none() {
@@ -106,25 +124,26 @@ impl PromptRunner {
         Ok(preemptor)
     }
 
-    /// Brings the engine to the end of the prompt, or to where its answer was suspended. Returns the
-    /// waiting prompt that interrupted this, if any.
+    fn record_restart(&self, job: &PromptJob, started_at: Instant) {
+        self.env.record_event(Event::PromptRestarted {
+            lookup_id: job.lookup_id,
+            discarded_time_s: (job.state.run_time + started_at.elapsed()).as_secs_f64(),
+        });
+    }
+
+    /// Brings the engine to the end of the prompt, or to where its answer was suspended.
     async fn prefill_prompt(
         &self,
         sequence: &mut EngineSequence,
         job: &mut PromptJob,
         started_at: Instant,
-    ) -> Result<Option<LookupId>, EngineError> {
+    ) -> Result<Option<Interruption>, EngineError> {
         let is_answering = job.state.generated_tokens > 0;
-        // An answer that has begun cannot start again, and continues as an uninterrupted one would.
         let mut suspended = job.state.suspended.take();
-        let is_untrusted = |sequence: &mut SuspendedSequence| {
-            !is_answering && !self.trust.may_resume(&sequence.provenance)
-        };
+        let is_untrusted =
+            |sequence: &mut SuspendedSequence| !self.trust.is_trusted(&sequence.provenance);
         if suspended.take_if(is_untrusted).is_some() {
-            self.env.record_event(Event::PromptRestarted {
-                lookup_id: job.lookup_id,
-                discarded_time_s: job.state.run_time.as_secs_f64(),
-            });
+            self.record_restart(job, started_at);
         }
         if suspended.is_none() {
             job.state.sources = TokenSources::default();
@@ -187,6 +206,9 @@ impl PromptRunner {
         let is_complete = suspended.is_none() && sequence.tokens().len() >= tokens.len();
         let preemptor = preemptor.filter(|_| !is_complete && !job.cancellation.is_cancelled());
         (job.state.sources, job.state.suspended) = (sources, suspended);
+        if !sequence.is_trusted() {
+            return Ok(Some(Interruption::UntrustedState));
+        }
         if preemptor.is_some() {
             job.buffer.set_suspended(true);
         } else {
@@ -196,7 +218,7 @@ impl PromptRunner {
             self.queue_audit(job, sequence);
         }
         if preemptor.is_some() || is_answering {
-            return Ok(preemptor);
+            return Ok(preemptor.map(Interruption::Preemption));
         }
         self.cache.lock_usage().start_prompt();
         if job.cancellation.is_cancelled() {
@@ -209,13 +231,22 @@ impl PromptRunner {
         Ok(None)
     }
 
-    /// Returns the waiting prompt that interrupted the answer, if any.
     async fn generate_answer(
         &self,
         sequence: &mut EngineSequence,
         job: &mut PromptJob,
         started_at: Instant,
-    ) -> Result<Option<LookupId>, EngineError> {
+    ) -> Result<Option<Interruption>, EngineError> {
+        if !sequence.is_generating() && !regenerate_sent_tokens(sequence, job).await? {
+            return match sequence.is_trusted() {
+                true => Err(EngineError::Internal(
+                    "the answer so far is wrong, because it used the state of a box that was just \
+                     revoked or caught; send the request again"
+                        .into(),
+                )),
+                false => Ok(Some(Interruption::UntrustedState)),
+            };
+        }
         let mut finish_reason = FinishReason::Length;
         while job.state.generated_tokens < job.max_tokens && !job.cancellation.is_cancelled() {
             if job.state.generated_tokens > 0 {
@@ -229,11 +260,15 @@ impl PromptRunner {
                     snapshot_tokens,
                     started_at,
                 );
-                if preemptor.is_some() {
-                    return Ok(preemptor);
+                if let Some(preemptor) = preemptor {
+                    return Ok(Some(Interruption::Preemption(preemptor)));
                 }
             }
-            let Some(generated) = sequence.generate_token().await? else {
+            let generated = sequence.generate_token().await?;
+            if !sequence.is_trusted() {
+                return Ok(Some(Interruption::UntrustedState));
+            }
+            let Some(generated) = generated else {
                 finish_reason = FinishReason::Stop;
                 break;
             };
@@ -245,6 +280,9 @@ impl PromptRunner {
                 tokio::task::yield_now().await;
                 self.cache_prompt(sequence, job).await?;
             }
+        }
+        if !sequence.is_trusted() {
+            return Ok(Some(Interruption::UntrustedState));
         }
         job.send_event(CompletionEvent::Finished(finish_reason));
 
@@ -338,4 +376,24 @@ impl PromptRunner {
         status.saved_time_s += saved_time_s;
         job.monitor.finish_prefill(saved_time_s);
     }
+}
+
+/// After a restart of `job`, generates the tokens that its client already has. Returns whether
+/// they are unchanged.
+async fn regenerate_sent_tokens(
+    sequence: &mut EngineSequence,
+    job: &PromptJob,
+) -> Result<bool, EngineError> {
+    let mut expected_text = &job.state.answer[..];
+    for _ in 0..job.state.generated_tokens {
+        if job.cancellation.is_cancelled() {
+            return Ok(true);
+        }
+        let generated = sequence.generate_token().await?;
+        match generated.and_then(|generated| expected_text.strip_prefix(&generated.text[..])) {
+            Some(remainder) => expected_text = remainder,
+            None => return Ok(false),
+        }
+    }
+    Ok(expected_text.is_empty())
 }

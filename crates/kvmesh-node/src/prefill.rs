@@ -191,6 +191,10 @@ impl<'a> Prefill<'a> {
     async fn advance_to_end(&mut self, buffer: &ReorderBuffer) -> Result<(), EngineError> {
         let mut is_computing = false;
         while self.get_position() < self.layout.tokens().len() && !self.interrupt.is_cancelled() {
+            // The prompt starts again, so further work would be discarded.
+            if self.goal.as_prompt().is_some() && !self.sequence.is_trusted() {
+                break;
+            }
             // Inside a block that is being computed, the cache has nothing new.
             let may_be_cached = !is_computing || self.get_position().is_multiple_of(BLOCK_TOKENS);
             if (may_be_cached && self.import_cached_blocks(usize::MAX).await?)

@@ -210,6 +210,16 @@ impl EngineSequence {
         provenance
     }
 
+    /// Whether no signer that the engine's state rests on was revoked, expelled or caught since.
+    pub fn is_trusted(&self) -> bool {
+        (self.imports.iter()).all(|(_, provenance)| self.trust.is_trusted(provenance))
+    }
+
+    /// Whether the engine has generated a token since its last prefill.
+    pub fn is_generating(&self) -> bool {
+        self.pending_token.is_some()
+    }
+
     /// Keeps the state that is a prefix of `layout`, and still trusted. A background job keeps only
     /// what this box computed alone.
     ///

@@ -80,17 +80,6 @@ impl Trust {
             && (!provenance.has_unrecorded_source || self.has_only_own_legacy_state())
     }
 
-    /// Whether a prompt that has begun may continue on its state after a suspension, as it would
-    /// have without one. With one signer lost, each block keeps a valid signature. An audit that
-    /// finds wrong state blocks both.
-    pub fn may_resume(&self, provenance: &Provenance) -> bool {
-        let mut remainder = provenance.clone();
-        if let Some(id) = (provenance.signers.iter()).find(|id| !self.is_valid_signer(id)) {
-            remainder.signers.remove(id);
-        }
-        self.is_trusted(&remainder)
-    }
-
     /// The boxes that the operator trusts as origins of the text that `certificate` covers, or
     /// `None` if that text is not published.
     fn find_trusted_origins(&self, certificate: &Certificate) -> Option<(KeyHash, Vec<NodeId>)> {

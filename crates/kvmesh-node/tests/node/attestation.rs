@@ -1,6 +1,6 @@
 //! Failing verifiers and colluding signers.
 
-use kvmesh_node::{CompletionRequest, Policy};
+use kvmesh_node::{CompletionEvent, CompletionRequest, Policy};
 use kvmesh_sim::run_simulation;
 
 use crate::harness::*;
@@ -384,5 +384,77 @@ fn recomputation_keeps_the_saved_blocks_of_a_fetch() {
         mesh.restart_node(others[1]).await;
         let answer = mesh.ask(others[1], create_marked_request(&text)).await;
         assert!(answer.sources.local_tokens >= 1200, "{answer:?}");
+    });
+}
+
+#[test]
+fn running_prefill_starts_again_when_a_signer_is_revoked() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (mesh, colluders, victim) = start_with_collusion(&text, create_settings()).await;
+        let request = create_request(&(text.clone() + &create_text("device", 1200)), text.len());
+        let revoke_signer = async {
+            sleep_seconds(20).await;
+            assert!(mesh.nodes[victim].get_status().fetched_bytes > 0);
+            mesh.revoke_node(colluders[0], victim).await;
+        };
+        futures::join!(mesh.ask(victim, request), revoke_signer);
+    });
+}
+
+fn create_request_with_long_answer(text: &str) -> CompletionRequest {
+    CompletionRequest {
+        max_tokens: Some(400),
+        ..create_marked_request(text)
+    }
+}
+
+#[test]
+fn answer_on_wrong_state_fails_when_a_signer_is_revoked() {
+    for is_suspended in [false, true] {
+        run_simulation(async {
+            let text = create_text("word", 1200);
+            let (mesh, colluders, victim) = start_with_collusion(&text, create_settings()).await;
+            let request = create_request_with_long_answer(&text);
+            let mut completion = mesh.nodes[victim].submit(request.clone()).unwrap();
+            while !matches!(
+                completion.next_event().await.unwrap(),
+                CompletionEvent::Token(_)
+            ) {}
+            let short_request = create_request(&create_text("short", 200), 0);
+            let _completion = is_suspended.then(|| mesh.nodes[victim].submit(short_request));
+            sleep_seconds(1).await;
+            mesh.revoke_node(colluders[1], victim).await;
+            let mut last_event = None;
+            while let Some(event) = completion.next_event().await {
+                last_event = Some(event);
+            }
+            assert!(
+                matches!(last_event, Some(CompletionEvent::Failed(_))),
+                "{last_event:?}"
+            );
+            mesh.ask(victim, request).await;
+        });
+    }
+}
+
+#[test]
+fn answer_on_correct_state_continues_after_its_recomputation() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (verifiers, others) = split_by_rank(&text);
+        let mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+        let mut request = create_request_with_long_answer(&text);
+        request.sampling.temperature = 1.0;
+        let computed_answer = mesh.ask(others[0], request.clone()).await;
+        let revoke_signer = async {
+            sleep_seconds(15).await;
+            mesh.revoke_node(verifiers[0], others[1]).await;
+        };
+        let (answer, ()) = futures::join!(mesh.ask(others[1], request), revoke_signer);
+        assert!(
+            answer.ttft_s < 15.0 && answer.duration_s > computed_answer.duration_s,
+            "{answer:?}"
+        );
     });
 }
