@@ -10,19 +10,17 @@ use crate::evidence::Evidence;
 /// A prompt without a fetch would also wait for slow flash: to read each block, and to remove each
 /// damaged one.
 ///
-/// A dishonest node finds honest signers wrong, and cannot tell that from their collusion. So it must
-/// restart a suspended prompt that rests on two of them, and only the discarded runs are excused.
+/// A prompt must restart if a signer of its state is revoked or caught. Only the discarded runs are
+/// excused, and only after an injection that can cause this.
 pub fn check_prompt_delays(
     case: &Case,
     evidence: &Evidence,
     delays: &[PromptDelay],
     findings: &Findings,
 ) {
-    let dishonesty_start_times_s = case.list_dishonest_nodes();
+    let trust_loss_time_s = case.find_trust_loss_time_s();
     for delay in delays {
-        let is_dishonest = (dishonesty_start_times_s.get(&delay.node))
-            .is_some_and(|start_s| *start_s <= delay.period.end);
-        let excused_s = if is_dishonest {
+        let excused_s = if trust_loss_time_s.is_some_and(|time_s| time_s <= delay.period.end) {
             delay.discarded_time_s
         } else {
             0.0

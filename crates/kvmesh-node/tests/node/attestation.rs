@@ -200,18 +200,14 @@ fn boxes_of_an_open_invitation_change_no_answer_and_count_after_its_closure() {
 }
 
 #[test]
-fn suspended_prefill_starts_again_only_if_both_signers_are_lost() {
+fn suspended_prefill_starts_again_if_a_signer_is_lost() {
     for revoked_count in [1, 2] {
         run_simulation(async {
             let text = create_text("word", 1200);
             let (verifiers, others) = split_by_rank(&text);
             let (signers, index) = ([others[0], verifiers[0]], others[1]);
             let settings = Settings {
-                dishonest_indexes: if revoked_count == 2 {
-                    signers.into()
-                } else {
-                    Vec::new()
-                },
+                dishonest_indexes: signers.into(),
                 ..create_settings()
             };
             let mesh = TestMesh::start(NODE_COUNT, settings).await;
@@ -234,11 +230,7 @@ fn suspended_prefill_starts_again_only_if_both_signers_are_lost() {
             let (answer, short_answer) =
                 futures::join!(mesh.ask(index, long_request), interrupt_prefill);
             assert!(short_answer.ttft_s < 6.0, "{short_answer:?}");
-            assert_eq!(
-                answer.sources.fetched_tokens > 0,
-                revoked_count == 1,
-                "{answer:?}"
-            );
+            assert_eq!(answer.sources.fetched_tokens, 0, "{answer:?}");
         });
     }
 }
