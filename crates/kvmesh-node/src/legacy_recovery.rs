@@ -36,7 +36,19 @@ impl LegacyRecovery {
             .filter_map(|text| self.templates.resolve_published(text.get_anchor()));
         let marked_templates = (self.templates.list_own_texts().into_iter())
             .filter_map(|text| self.templates.resolve_template(text))
-            .filter(|template| self.trust.is_any_quarantined(&template.chain));
+            .filter(|template| {
+                // A registered text that no prompt has used has leading blocks in common with its base.
+                let is_marked = self
+                    .templates
+                    .library()
+                    .is_marked_here(&template.version.id);
+                let start = if is_marked {
+                    0
+                } else {
+                    template.chain.len() - 1
+                };
+                self.trust.is_any_quarantined(&template.chain[start..])
+            });
         published_templates.chain(marked_templates).collect()
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, Scope};
+use kvmesh_core::template::TemplateText;
 use kvmesh_engine::{Model, ModelInfo, PromptError, Tokenizer};
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::Neighbors;
@@ -57,25 +58,34 @@ impl Node {
         self.0.withdrawer.withdraw_text(text);
     }
 
-    /// Returns whether the texts, certificates and withdrawals of this box are on flash.
+    /// Writes the texts, certificates and withdrawals of this box. Returns whether the withdrawals are on flash.
     pub async fn save_templates(&self) -> bool {
-        self.0
-            .templates
-            .library()
-            .save_changes(&*self.0.env.platform.disk)
-            .await
+        let library = self.0.templates.library();
+        library.save_changes(&*self.0.env.platform.disk).await || !library.has_unsaved_withdrawal()
     }
 
     /// The texts that this box marked, by a header or by registration, and still serves.
-    pub fn list_marked_texts(&self) -> Vec<Arc<str>> {
-        (self.0.templates.library().list_marked_texts().iter())
-            .map(|(_, text)| {
-                self.0
-                    .templates
-                    .join_text(text)
-                    .map_or_else(|| text.suffix.clone(), |(text, _)| text)
-                    .into()
-            })
+    /// Omits those that would reveal one of `hidden_texts`.
+    pub fn list_marked_texts(&self, hidden_texts: &[String]) -> Vec<Arc<str>> {
+        let templates = &self.0.templates;
+        let hidden_ids: Vec<_> = hidden_texts
+            .iter()
+            .map(|text| templates.derive_whole_text_id(text))
+            .collect();
+        let join_visible_text = |(id, text): (_, Arc<TemplateText>)| {
+            let joined_text =
+                (templates.join_text(&text)).map_or_else(|| text.suffix.clone(), |(text, _)| text);
+            let is_hidden = hidden_texts
+                .iter()
+                .zip(&hidden_ids)
+                .any(|(hidden, hidden_id)| {
+                    joined_text.contains(hidden)
+                        || templates.library().is_marking_of(&id, *hidden_id, hidden)
+                });
+            (!is_hidden).then(|| joined_text.into())
+        };
+        (templates.library().list_marked_texts().into_iter())
+            .filter_map(join_visible_text)
             .collect()
     }
 

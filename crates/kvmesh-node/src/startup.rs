@@ -187,7 +187,6 @@ impl NodeState {
             templates.clone(),
             advertisements.clone(),
             pacer.clone(),
-            advertiser.clone(),
         ));
         let verifier = Arc::new(Verifier::new(
             env.clone(),
@@ -212,7 +211,6 @@ impl NodeState {
             cache.clone(),
             advertisements.clone(),
             advertiser.clone(),
-            texts.clone(),
             rendezvous_server.clone(),
         ));
         let certifier = Arc::new(Certifier::new(
@@ -324,6 +322,7 @@ impl NodeState {
             templates.clone(),
             cache.clone(),
             work.clone(),
+            advertiser.clone(),
             rendezvous.clone(),
         ));
         let record_follower = Arc::new(RecordFollower::new(

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use derive_new::new;
+use kvmesh_net::mesh::Urgency;
 use kvmesh_platform::Disk;
 
 use crate::cache::BlockCache;
+use crate::demand::advertiser::Advertiser;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
@@ -17,6 +19,7 @@ pub struct Withdrawer {
     templates: Arc<TemplateRegistry>,
     cache: Arc<BlockCache>,
     work: Arc<WorkQueue>,
+    advertiser: Arc<Advertiser>,
     rendezvous: Arc<RendezvousClient>,
 }
 
@@ -26,12 +29,27 @@ impl Withdrawer {
         let template = self
             .templates
             .resolve_template(self.templates.split_marked_text(text));
-        let Some(template) = template.filter(|template| !template.is_published()) else {
+        let template = template.filter(|template| !template.is_published());
+        // A report would be the first that any box hears of an unused text.
+        let is_used = (template.iter()).any(|template| {
+            self.templates
+                .library()
+                .get_text(&template.version.id)
+                .is_some()
+        });
+        self.templates.library().withdraw_text(
+            template.as_ref().map(|template| template.version.id),
+            self.templates.derive_whole_text_id(text),
+            text,
+        );
+        let Some(template) = template else {
             return;
         };
-        self.templates
-            .library()
-            .withdraw_text(template.version.id, text);
+        let slot = self
+            .advertiser
+            .lock_table()
+            .end_advertisement(&template.version.id);
+        self.advertiser.clear_slots(slot, Urgency::Normal);
         let withdrawer = self.clone();
         self.env.platform.spawn(async move {
             // The queued prompts and the running job would cache the blocks again.
@@ -54,10 +72,12 @@ impl Withdrawer {
                 .disk
                 .sync_directory(kvmesh_store::BLOCK_DIRECTORY)
                 .await;
-            withdrawer
-                .rendezvous
-                .report_withdrawal(template.version)
-                .await;
+            if is_used {
+                withdrawer
+                    .rendezvous
+                    .report_withdrawal(template.version)
+                    .await;
+            }
         });
     }
 }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use kvmesh_core::template::MAX_TEMPLATE_TEXT_BYTES;
 use kvmesh_node::Node;
 use kvmesh_platform::{Disk, commit_file};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
 
 use crate::model::check_context;
 
@@ -18,6 +19,7 @@ pub const RESIDENT_DIRECTORY: &str = "resident";
 const MAX_TEXT_COUNT: usize = 16;
 const MAX_NAME_BYTES: usize = 128;
 const FILE_PATH: &str = "resident/shared-texts.v1.json";
+const READ_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub type TextsByName = BTreeMap<String, String>;
 
@@ -28,55 +30,104 @@ pub struct SharedTextChange {
     pub text: Option<String>,
 }
 
+/// The effect of removing a text.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TextRemoval {
+    /// All names that the text had.
+    pub removed_names: Vec<String>,
+    /// The shared and named texts of this box through which the text, or its start, still leaves it.
+    pub overlapping_names: Vec<String>,
+}
+
+#[derive(Clone)]
 pub struct SharedTexts {
     node: Node,
     disk: Arc<dyn Disk>,
-    /// `None` after a read error, when a change must not overwrite the file.
-    texts: Mutex<Option<TextsByName>>,
+    /// `None` until the file is read.
+    texts: Arc<Mutex<Option<TextsByName>>>,
+    /// Held during disk operations, which a reader of `texts` must not wait for.
+    writer: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl SharedTexts {
-    /// An unreadable file shares nothing, which is the safe outcome.
+    /// An unreadable file shares nothing until a retry succeeds.
     pub async fn load(node: Node, disk: Arc<dyn Disk>) -> Self {
-        let texts = (read_texts(&*disk).await)
-            .inspect(|texts| apply_texts(&node, texts))
-            .inspect_err(|error| tracing::warn!("no text is shared: {error:#}"));
-        Self {
+        let shared_texts = Self {
             node,
             disk,
-            texts: Mutex::new(texts.ok()),
-        }
-    }
-
-    pub async fn get_texts(&self) -> TextsByName {
-        self.texts.lock().await.clone().unwrap_or_default()
-    }
-
-    /// Adds or replaces the text of `name`, or removes it if `text` is `None`. The change is durable.
-    pub async fn set_text(&self, name: String, text: Option<String>) -> anyhow::Result<()> {
-        let mut current_texts = self.texts.lock().await;
-        let mut texts = match &*current_texts {
-            Some(texts) => texts.clone(),
-            None => read_texts(&*self.disk).await?,
+            texts: Arc::default(),
+            writer: Arc::default(),
         };
-        match text {
-            Some(text) => {
-                ensure!(
-                    (1..=MAX_NAME_BYTES).contains(&name.len()),
-                    "the name must have 1 to {MAX_NAME_BYTES} bytes"
-                );
-                check_shareable_text(&self.node, &text)?;
-                texts.insert(name, text);
-                ensure!(
-                    texts.len() <= MAX_TEXT_COUNT,
-                    "a box shares at most {MAX_TEXT_COUNT} texts; run `kvmesh template unshare` first"
-                );
-            }
-            None => ensure!(
-                texts.remove(&name).is_some(),
-                "no shared text is named {name:?}; `kvmesh template list` lists them"
-            ),
+        if let Err(error) = shared_texts.load_texts().await {
+            tracing::warn!("no text is shared until a retry succeeds: {error:#}");
+            let shared_texts = shared_texts.clone();
+            tokio::spawn(async move {
+                while shared_texts.load_texts().await.is_err() {
+                    tokio::time::sleep(READ_RETRY_INTERVAL).await;
+                }
+            });
         }
+        shared_texts
+    }
+
+    /// Reads the file, unless that has succeeded before.
+    pub async fn load_texts(&self) -> anyhow::Result<TextsByName> {
+        if let Some(texts) = self.get_loaded_texts() {
+            return Ok(texts);
+        }
+        let stored_texts = read_texts(&*self.disk).await?;
+        let mut texts = self.texts.lock();
+        let texts = texts.get_or_insert_with(|| {
+            apply_texts(&self.node, &stored_texts);
+            stored_texts
+        });
+        Ok(texts.clone())
+    }
+
+    pub fn get_loaded_texts(&self) -> Option<TextsByName> {
+        self.texts.lock().clone()
+    }
+
+    /// Returns none while the file is unreadable.
+    pub async fn get_texts(&self) -> TextsByName {
+        self.load_texts().await.unwrap_or_default()
+    }
+
+    /// Adds or replaces the text of `name`, or removes it with all its names if `text` is `None`.
+    /// The change is durable.
+    pub async fn set_text(
+        &self,
+        name: String,
+        text: Option<String>,
+    ) -> anyhow::Result<TextRemoval> {
+        let _writer = self.writer.lock().await;
+        let previous_texts = self.load_texts().await?;
+        let (mut texts, mut removal) = (previous_texts.clone(), TextRemoval::default());
+        if let Some(text) = text {
+            ensure!(
+                (1..=MAX_NAME_BYTES).contains(&name.len()),
+                "the name must have 1 to {MAX_NAME_BYTES} bytes"
+            );
+            check_shareable_text(&self.node, &text)?;
+            texts.insert(name, text);
+            ensure!(
+                texts.len() <= MAX_TEXT_COUNT,
+                "a box shares at most {MAX_TEXT_COUNT} texts; run `kvmesh template unshare` first"
+            );
+        } else {
+            let text = previous_texts.get(&name).with_context(|| {
+                format!("no shared text is named {name:?}; `kvmesh template list` lists them")
+            })?;
+            let removed_texts = texts.extract_if(.., |_, other| other == text);
+            removal.removed_names = removed_texts.map(|(name, _)| name).collect();
+            removal.overlapping_names = self.list_overlapping_names(text, &texts);
+        }
+        // The withdrawals go first: after a failure or a crash, the name remains for a repetition.
+        let mut kept_texts = previous_texts.clone();
+        kept_texts.retain(|_, kept| texts.values().any(|text| text == kept));
+        apply_texts(&self.node, &kept_texts);
+        save_withdrawals(&self.node).await?;
         commit_file(
             &*self.disk,
             FILE_PATH,
@@ -84,8 +135,22 @@ impl SharedTexts {
         )
         .await
         .with_context(|| format!("cannot save {FILE_PATH}"))?;
-        apply_texts(&self.node, current_texts.insert(texts));
-        save_withdrawals(&self.node).await
+        apply_texts(&self.node, self.texts.lock().insert(texts));
+        Ok(removal)
+    }
+
+    fn list_overlapping_names(&self, text: &str, other_texts: &TextsByName) -> Vec<String> {
+        let mut names: Vec<_> = (other_texts.iter())
+            .filter(|(_, other)| other.contains(text.trim()) || text.starts_with(*other))
+            .map(|(name, _)| name.clone())
+            .collect();
+        if let Some(mesh) = self.node.mesh() {
+            let entries = mesh.list_named_templates().into_iter().filter(|entry| {
+                entry.author.id == mesh.local_id() && entry.template.text().contains(text.trim())
+            });
+            names.extend(entries.map(|entry| entry.template.name().to_owned()));
+        }
+        names
     }
 }
 

@@ -179,11 +179,11 @@ impl Certifier {
                 self.certify_published_text(&text);
             }
         }
-        let mut texts = self.templates.list_own_texts();
+        // A registered text stays on the box until a prompt marks it.
+        let mut texts = self.templates.library().list_marked_texts();
         texts.shuffle(&mut *self.env.lock_rng());
         let previous_versions = std::mem::take(&mut *self.attested_versions.lock());
-        let resolve_unattested = |text: Arc<TemplateText>| {
-            let id = text.derive_id(&self.env.key_space.fingerprint);
+        let resolve_unattested = |(id, text): (TemplateId, Arc<TemplateText>)| {
             let mut version = previous_versions.get(&id).copied();
             if !version.is_some_and(|version| self.trust.is_attested(version)) {
                 let template = self.templates.resolve_template(text)?;

@@ -21,7 +21,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::advertisements::Advertisements;
-use super::advertiser::Advertiser;
 use super::pacing::Pacer;
 use crate::environment::Environment;
 use crate::templates::{Template, TemplateRegistry};
@@ -61,22 +60,11 @@ pub struct TextExchange {
     templates: Arc<TemplateRegistry>,
     advertisements: Arc<Advertisements>,
     pacer: Arc<Pacer>,
-    advertiser: Arc<Advertiser>,
     #[new(default)]
     pushed_chunks: Mutex<PushedChunks>,
 }
 
 impl TextExchange {
-    pub fn find_text(&self, template_id: &TemplateId) -> Option<Arc<TemplateText>> {
-        let find_advertised = || self.advertiser.lock_table().get_text(template_id);
-        (self
-            .templates
-            .library()
-            .get_text(template_id)
-            .or_else(find_advertised))
-        .filter(|_| !self.templates.library().is_withdrawn(template_id))
-    }
-
     /// Resolves the template with its text from this box or from `source`, and keeps that text. The
     /// anchors differ while an edit of the base has reached only one of the two boxes.
     pub async fn obtain_template(
@@ -86,7 +74,7 @@ impl TextExchange {
     ) -> Option<Arc<Template>> {
         let template = match (
             self.templates.resolve_published(version.anchor),
-            self.find_text(&version.id),
+            self.templates.library().get_text(&version.id),
         ) {
             (Some(template), _) => template,
             (None, Some(text)) => self.templates.resolve_template(text)?,
@@ -95,12 +83,7 @@ impl TextExchange {
                 .resolve_template(Arc::new(self.pull_text(source, version.id).await?))?,
         };
         (template.version == version).then_some(())?;
-        (self.templates.library()).insert_text(
-            version.id,
-            &template.text,
-            false,
-            self.env.get_uptime_s(),
-        );
+        (self.templates.library()).insert_text(version.id, &template.text, self.env.get_uptime_s());
         Some(template)
     }
 
@@ -223,7 +206,12 @@ impl TextExchange {
                     Some(responder),
                     Some(mesh),
                 ) => {
-                    let text = self.find_text(&template_id);
+                    let library = self.templates.library();
+                    let text = library.get_text(&template_id);
+                    if text.is_some() && !library.may_send_text(&template_id) {
+                        // The requester retransmits.
+                        continue;
+                    }
                     if text != last_text.0 {
                         let bytes = text.as_deref().map(compress_text).unwrap_or_default();
                         last_text = (text, bytes);

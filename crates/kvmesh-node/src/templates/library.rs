@@ -10,7 +10,7 @@ use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -23,6 +23,10 @@ const ENTRY_OVERHEAD_BYTES: usize = 1024;
 const UNUSED_LIFETIME_S: f64 = 2.0 * 86_400.0;
 /// Lets a template's text and its signatures share one write.
 const WRITE_DELAY: Duration = Duration::from_secs(3);
+/// After a failed read or write.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// Each failed write is logged.
+const MAX_WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Entry {
@@ -32,18 +36,46 @@ struct Entry {
     /// With the anchor of the version that it covers.
     certificate: Option<(KeyHash, Certificate)>,
     used_at_s: f64,
+    /// For a marked text with a base: the ID, without a base, of the text that was marked last.
+    /// It identifies that text after an edit of the base. Files of 0.6.0 end before this field.
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "deserialize_trailing_id"
+    )]
+    whole_text_id: Option<TemplateId>,
+}
+
+fn deserialize_trailing_id<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<TemplateId>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or(None))
 }
 
 #[derive(Default)]
 struct State {
     entries: BTreeMap<TemplateId, Entry>,
     unsaved_ids: BTreeSet<TemplateId>,
+    /// The entries whose `is_marked_here` is not on flash yet.
+    unsaved_mark_ids: BTreeSet<TemplateId>,
+    /// The files that are not read yet. `None` until the directory is listed.
+    unread_ids: Option<BTreeSet<TemplateId>>,
+}
+
+impl State {
+    fn is_withdrawn(&self, id: &TemplateId) -> bool {
+        (self.entries.get(id)).is_some_and(|entry| entry.text.is_none())
+    }
+
+    fn is_unread(&self, id: &TemplateId) -> bool {
+        self.unread_ids.as_ref().is_none_or(|ids| ids.contains(id))
+    }
 }
 
 #[derive(Default)]
 pub struct Library {
     state: Mutex<State>,
     changed: Notify,
+    text_marked: Notify,
     loaded: CancellationToken,
     writer: tokio::sync::Mutex<()>,
 }
@@ -57,33 +89,89 @@ impl Library {
             state.unsaved_ids.insert(id);
             self.changed.notify_one();
         }
+        if entry.as_ref().is_none_or(|entry| !entry.is_marked_here) {
+            state.unsaved_mark_ids.remove(&id);
+        }
         state.entries.extend(entry.map(|entry| (id, entry)));
     }
 
-    /// Only a prompt of this box, which `is_marked_here` stands for, undoes a withdrawal.
-    pub fn insert_text(
+    /// Keeps a text that is published, or that another box has shared. Does nothing after a withdrawal.
+    pub fn insert_text(&self, id: TemplateId, text: &Arc<TemplateText>, now_s: f64) {
+        self.update_entry(id, |entry| {
+            if entry.as_ref().is_none_or(|entry| entry.text.is_some()) {
+                let entry = entry.get_or_insert_default();
+                (entry.text, entry.used_at_s) = (Some(text.clone()), now_s);
+            }
+            false
+        });
+    }
+
+    /// Keeps a text that a prompt of this box has marked, and undoes its withdrawal.
+    /// `whole_text_id` is its ID without a base.
+    pub fn mark_text(
         &self,
         id: TemplateId,
+        whole_text_id: TemplateId,
         text: &Arc<TemplateText>,
-        is_marked_here: bool,
         now_s: f64,
     ) {
-        self.update_entry(id, |entry| {
-            if !is_marked_here && entry.as_ref().is_some_and(|entry| entry.text.is_none()) {
-                return false;
-            }
-            let entry = entry.get_or_insert_default();
-            (entry.text, entry.used_at_s) = (Some(text.clone()), now_s);
-            is_marked_here && !std::mem::replace(&mut entry.is_marked_here, true)
+        self.update_entry(whole_text_id, |entry| {
+            entry.take_if(|entry| entry.text.is_none()).is_some()
         });
+        if !self.is_marked_here(&id) {
+            self.state.lock().unsaved_mark_ids.insert(id);
+            self.text_marked.notify_one();
+        }
+        self.update_entry(id, |entry| {
+            let entry = entry.get_or_insert_default();
+            let mark = (true, (whole_text_id != id).then_some(whole_text_id));
+            let has_changed = (entry.is_marked_here, entry.whole_text_id) != mark;
+            (entry.is_marked_here, entry.whole_text_id) = mark;
+            (entry.text, entry.used_at_s) = (Some(text.clone()), now_s);
+            has_changed
+        });
+    }
+
+    pub fn is_marked_here(&self, id: &TemplateId) -> bool {
+        (self.state.lock().entries.get(id)).is_some_and(|entry| entry.is_marked_here)
+    }
+
+    /// Whether the entry `id` stems from `whole_text`, whose base may have been edited since.
+    pub fn is_marking_of(
+        &self,
+        id: &TemplateId,
+        whole_text_id: TemplateId,
+        whole_text: &str,
+    ) -> bool {
+        (self.state.lock().entries.get(id)).is_some_and(|entry| {
+            match (entry.whole_text_id, &entry.text) {
+                (Some(id), _) => id == whole_text_id,
+                (None, Some(text)) => {
+                    text.base_name.is_some()
+                        && whole_text
+                            .strip_suffix(&text.suffix)
+                            .is_some_and(|prefix| !prefix.is_empty())
+                }
+                (None, None) => false,
+            }
+        })
     }
 
     pub fn get_text(&self, id: &TemplateId) -> Option<Arc<TemplateText>> {
         self.state.lock().entries.get(id)?.text.clone()
     }
 
+    /// A text leaves the box only if no unread file can withdraw it, and once a restart would list it.
+    pub fn may_send_text(&self, id: &TemplateId) -> bool {
+        let state = self.state.lock();
+        let whole_text_id = state.entries.get(id).and_then(|entry| entry.whole_text_id);
+        !(state.is_unread(id)
+            || whole_text_id.is_some_and(|id| state.is_unread(&id) || state.is_withdrawn(&id))
+            || state.unsaved_mark_ids.contains(id))
+    }
+
     pub fn is_withdrawn(&self, id: &TemplateId) -> bool {
-        (self.state.lock().entries.get(id)).is_some_and(|entry| entry.text.is_none())
+        self.state.lock().is_withdrawn(id)
     }
 
     pub fn list_marked_texts(&self) -> Vec<(TemplateId, Arc<TemplateText>)> {
@@ -93,19 +181,41 @@ impl Library {
             .collect()
     }
 
-    /// Also withdraws the IDs that `whole_text` had before its base was published or edited.
-    pub fn withdraw_text(&self, id: TemplateId, whole_text: &str) {
-        let mut texts = self.list_marked_texts();
-        texts.retain(|(_, text)| {
-            (whole_text.strip_suffix(&text.suffix))
-                .is_some_and(|prefix| prefix.is_empty() == text.base_name.is_none())
+    /// Withdraws `whole_text` under its current `id`, if it has one, and under the IDs that it had
+    /// before its base was published or edited.
+    pub fn withdraw_text(
+        &self,
+        id: Option<TemplateId>,
+        whole_text_id: TemplateId,
+        whole_text: &str,
+    ) {
+        let marked_ids = self.list_marked_texts().into_iter().map(|(id, _)| id);
+        (marked_ids.filter(|id| self.is_marking_of(id, whole_text_id, whole_text)))
+            .chain(id)
+            .chain([whole_text_id])
+            .for_each(|id| self.withdraw_entry(id));
+    }
+
+    fn withdraw_entry(&self, id: TemplateId) {
+        self.update_entry(id, |entry| {
+            *entry = Some(Entry::default());
+            true
         });
-        for id in texts.into_iter().map(|(id, _)| id).chain([id]) {
-            self.update_entry(id, |entry| {
-                *entry = Some(Entry::default());
-                true
-            });
-        }
+    }
+
+    /// Withdraws the marked texts whose files were unreadable when their whole text was withdrawn.
+    fn propagate_withdrawals(&self) {
+        let state = self.state.lock();
+        let ids: Vec<_> = (state.entries.iter())
+            .filter(|(_, entry)| {
+                entry
+                    .whole_text_id
+                    .is_some_and(|id| state.is_withdrawn(&id))
+            })
+            .map(|(id, _)| *id)
+            .collect();
+        drop(state);
+        ids.into_iter().for_each(|id| self.withdraw_entry(id));
     }
 
     pub fn has_certificate(&self, version: TemplateVersion) -> bool {
@@ -186,22 +296,74 @@ impl Library {
         self.loaded.cancelled().await;
     }
 
-    /// Loads the files, which a start does not wait for, and then writes each change.
+    /// Loads the files, which a start does not wait for, and writes each change.
     pub async fn run_storage(&self, disk: &dyn Disk) {
-        for file in disk.list(TEMPLATE_DIRECTORY).await.unwrap_or_default() {
-            let path = format!("{TEMPLATE_DIRECTORY}/{}", file.name);
-            match (file.name.parse(), open_file(&path).try_load(disk).await) {
-                (Ok(id), Ok(Some(stored))) => self.merge_stored_entry(id, stored),
-                (Ok(_), Err(error)) => tracing::warn!("cannot read {path}: {error}"),
-                _ => drop(disk.remove(&path).await),
+        let load_files = async {
+            while let Err(error) = self.load_unread_files(disk).await {
+                if !self.loaded.is_cancelled() {
+                    tracing::warn!("cannot read all of {TEMPLATE_DIRECTORY}; retrying: {error}");
+                }
+                self.loaded.cancel();
+                tokio::time::sleep(RETRY_INTERVAL).await;
             }
+            self.loaded.cancel();
+        };
+        let save_files = async {
+            loop {
+                self.changed.notified().await;
+                // A verifier is waiting for a newly marked text.
+                let _ = tokio::time::timeout(WRITE_DELAY, self.text_marked.notified()).await;
+                let mut interval = RETRY_INTERVAL;
+                while !self.save_changes(disk).await {
+                    let _ = tokio::time::timeout(interval, self.changed.notified()).await;
+                    interval = (2 * interval).min(MAX_WRITE_RETRY_INTERVAL);
+                }
+            }
+        };
+        futures::join!(load_files, save_files);
+    }
+
+    /// Returns the last error, after trying every file.
+    async fn load_unread_files(&self, disk: &dyn Disk) -> std::io::Result<()> {
+        let mut invalid_names = Vec::new();
+        if self.state.lock().unread_ids.is_none() {
+            let mut ids = BTreeSet::new();
+            for file in disk.list(TEMPLATE_DIRECTORY).await? {
+                match file.name.parse() {
+                    Ok(id) => drop(ids.insert(id)),
+                    Err(_) => invalid_names.push(file.name),
+                }
+            }
+            self.state.lock().unread_ids = Some(ids);
         }
-        self.loaded.cancel();
-        loop {
-            self.changed.notified().await;
-            tokio::time::sleep(WRITE_DELAY).await;
-            self.save_changes(disk).await;
+        let ids = self.state.lock().unread_ids.clone();
+        let mut result = Ok(());
+        for id in ids.into_iter().flatten() {
+            match open_file(&format!("{TEMPLATE_DIRECTORY}/{id}"))
+                .try_load(disk)
+                .await
+            {
+                Ok(Some(stored)) => self.merge_stored_entry(id, stored),
+                // Replaces or removes the damaged file.
+                Ok(None) => self.update_entry(id, |_| true),
+                Err(error) => {
+                    result = Err(error);
+                    continue;
+                }
+            }
+            self.state
+                .lock()
+                .unread_ids
+                .get_or_insert_default()
+                .remove(&id);
         }
+        self.propagate_withdrawals();
+        for name in invalid_names {
+            // The temporary file of a save in progress has such a name too.
+            let _writer = self.writer.lock().await;
+            let _ = disk.remove(&format!("{TEMPLATE_DIRECTORY}/{name}")).await;
+        }
+        result
     }
 
     fn merge_stored_entry(&self, id: TemplateId, stored: Entry) {
@@ -211,6 +373,7 @@ impl Library {
                 *entry = stored;
             } else if entry.text.is_some() {
                 entry.is_marked_here |= stored.is_marked_here;
+                entry.whole_text_id = entry.whole_text_id.or(stored.whole_text_id);
                 entry.certificate = entry.certificate.take().or(stored.certificate);
             }
             false
@@ -219,27 +382,45 @@ impl Library {
 
     /// Returns whether all changes are durable. The next call repeats the others.
     pub async fn save_changes(&self, disk: &dyn Disk) -> bool {
-        self.wait_until_loaded().await;
         let _writer = self.writer.lock().await;
         let ids = std::mem::take(&mut self.state.lock().unsaved_ids);
         let mut is_saved = true;
         for id in ids {
-            let path = format!("{TEMPLATE_DIRECTORY}/{id}");
-            let entry = self.state.lock().entries.get(&id).cloned();
-            let Some(entry) = entry else {
-                let result = disk.remove(&path).await;
-                if result.is_err_and(|error| error.kind() != std::io::ErrorKind::NotFound) {
-                    self.state.lock().unsaved_ids.insert(id);
-                }
-                continue;
-            };
-            if let Err(error) = open_file(&path).save(disk, &entry).await {
-                tracing::warn!("cannot save {path}: {error}");
+            if !self.save_entry(disk, id).await {
                 self.state.lock().unsaved_ids.insert(id);
                 is_saved = false;
             }
         }
         is_saved
+    }
+
+    pub fn has_unsaved_withdrawal(&self) -> bool {
+        let state = self.state.lock();
+        state.unsaved_ids.iter().any(|id| state.is_withdrawn(id))
+    }
+
+    /// Only a withdrawal overwrites a file that is not read yet.
+    async fn save_entry(&self, disk: &dyn Disk, id: TemplateId) -> bool {
+        let entry = {
+            let state = self.state.lock();
+            if state.is_unread(&id) && !state.is_withdrawn(&id) {
+                return false;
+            }
+            state.entries.get(&id).cloned()
+        };
+        let path = format!("{TEMPLATE_DIRECTORY}/{id}");
+        let Some(entry) = entry else {
+            let result = disk.remove(&path).await;
+            return !result.is_err_and(|error| error.kind() != std::io::ErrorKind::NotFound);
+        };
+        if let Err(error) = open_file(&path).save(disk, &entry).await {
+            tracing::warn!("cannot save {path}: {error}");
+            return false;
+        }
+        if entry.is_marked_here {
+            self.state.lock().unsaved_mark_ids.remove(&id);
+        }
+        true
     }
 }
 
@@ -257,12 +438,13 @@ fn failed_removal_of_an_expired_text_is_repeated() {
 
     run_simulation(async {
         let (library, disk) = (Library::default(), SimDisk::new(0));
-        library.loaded.cancel();
+        library.load_unread_files(&disk).await.unwrap();
         let text = Arc::new(TemplateText {
             base_name: None,
             suffix: "text".into(),
         });
-        library.insert_text(kvmesh_core::digest::Digest([1; 32]), &text, true, 0.0);
+        let id = kvmesh_core::digest::Digest([1; 32]);
+        library.mark_text(id, id, &text, 0.0);
         assert!(library.save_changes(&disk).await);
         library.remove_expired(UNUSED_LIFETIME_S, |_| false);
         for (write_error_share, expected_file_count) in [(1.0, 1), (0.0, 0)] {

@@ -13,7 +13,7 @@ use itertools::{EitherOrBoth, Itertools};
 use kvmesh_core::Token;
 use kvmesh_core::key::{BlockId, KeyHash, derive_shared_chain};
 use kvmesh_core::layout::{Boundaries, Layout};
-use kvmesh_core::template::{TemplateText, TemplateVersion};
+use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_net::mesh::{Mesh, PublishedTemplate};
 use parking_lot::Mutex;
 
@@ -129,6 +129,15 @@ impl TemplateRegistry {
             suffix: text[base.as_ref().map_or(0, |base| base.text.len())..].to_owned(),
             base_name: base.map(|base| base.name.clone()),
         })
+    }
+
+    /// The ID of `text` without a base, which no publication changes.
+    pub fn derive_whole_text_id(&self, text: &str) -> TemplateId {
+        let text = TemplateText {
+            base_name: None,
+            suffix: text.to_owned(),
+        };
+        text.derive_id(&self.env.key_space.fingerprint)
     }
 
     /// Returns `text` after the current text of its base, and that base.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
 use kvmesh_engine::{Prompt, Role};
+use kvmesh_net::mesh::Mesh;
 
 use super::published::PublishedText;
 use super::{Template, TemplateRegistry};
@@ -88,17 +89,33 @@ impl TemplateRegistry {
         } else {
             self.resolve_published(layout.get_anchor()?)?
         };
-        let is_new = self.library.get_text(&template.version.id).is_none();
-        (self.library).insert_text(
-            template.version.id,
-            &template.text,
-            is_marked,
-            self.env.get_uptime_s(),
-        );
+        let (id, now_s) = (template.version.id, self.env.get_uptime_s());
+        let is_new = self.library.get_text(&id).is_none();
+        let is_own = || {
+            self.library.is_marked_here(&id)
+                || self.library.is_withdrawn(&id)
+                || !self.is_named_by_other_box(marked_text)
+        };
+        if is_marked && is_own() {
+            let whole_text_id = self.derive_whole_text_id(marked_text);
+            self.library
+                .mark_text(id, whole_text_id, &template.text, now_s);
+        } else {
+            self.library.insert_text(id, &template.text, now_s);
+        }
         if is_new {
             self.remove_expired_texts();
         }
         Some(template)
+    }
+
+    /// Every box has such a text already, and only its author can withdraw it.
+    fn is_named_by_other_box(&self, text: &str) -> bool {
+        (self.env.mesh.iter().flat_map(Mesh::list_named_templates)).any(|entry| {
+            !entry.is_removed
+                && entry.author.id != self.env.local_id()
+                && entry.template.text() == text
+        })
     }
 
     /// The start of the first system message that the request or the resident marked as shareable.

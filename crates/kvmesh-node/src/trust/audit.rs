@@ -49,7 +49,11 @@ impl Trust {
             .filter(|record| record.signer == self.env.local_id())
             .filter_map(|record| Some(decode::<Evidence>(&record.body).ok()?.header.producer))
             .collect();
-        if producer != self.env.local_id() && !accused_ids.contains(&producer) {
+        // On a box that does not share, the record would reveal the time of a prompt.
+        if self.env.peers.is_some()
+            && producer != self.env.local_id()
+            && !accused_ids.contains(&producer)
+        {
             let evidence = Evidence {
                 header: (**header).clone(),
                 expected_digest,

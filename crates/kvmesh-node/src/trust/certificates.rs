@@ -50,7 +50,7 @@ impl Trust {
         let mut certificate = Certificate::new(digests);
         certificate.sign(&self.env.key_pair);
         let (version, now_s) = (template.version, self.env.get_uptime_s());
-        (self.templates.library()).insert_text(version.id, &template.text, false, now_s);
+        (self.templates.library()).insert_text(version.id, &template.text, now_s);
         self.store_certificate(version, certificate);
     }
 
@@ -119,7 +119,7 @@ impl Trust {
         let (_, certificate) = (library.list_certificates(text.get_last_block()).into_iter())
             .find(|(_, certificate)| certificate.digests().len() == text.blocks.len())?;
         let text = Arc::new(TemplateText::from_name(text.name.clone()));
-        library.insert_text(version.id, &text, false, self.env.get_uptime_s());
+        library.insert_text(version.id, &text, self.env.get_uptime_s());
         self.store_certificate(version, certificate);
         Some(())
     }

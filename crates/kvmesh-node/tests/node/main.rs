@@ -15,5 +15,6 @@ mod link_limit;
 mod preemption;
 mod privacy;
 mod replication;
+mod shared_texts;
 mod upgrade;
 mod wrong_state;

@@ -13,6 +13,7 @@ use kvmesh_net::mesh::Mesh;
 
 use super::management::{BUILDING_PATH, GRANT_PATH};
 use super::{ApiError, dashboard};
+use crate::commands::dashboard::derive_link_token;
 use crate::config::HttpConfig;
 use crate::status::grant::Grant;
 
@@ -21,6 +22,8 @@ pub enum Caller {
     Anonymous,
     /// Has the API key.
     Client,
+    /// Has the link that the owner made for a browser. It cannot change the shared texts.
+    Resident,
     /// Can read the data directory.
     Owner,
     Operator(Grant),
@@ -51,6 +54,8 @@ impl AccessPolicy {
         };
         if is_token(&self.owner_token) {
             Caller::Owner
+        } else if is_token(&derive_link_token(&self.owner_token)) {
+            Caller::Resident
         } else if self.config.api_key.as_ref().is_some_and(is_token) {
             Caller::Client
         } else {
@@ -118,7 +123,7 @@ impl AccessPolicy {
             return Ok(());
         }
         match self.identify_caller(request.headers()) {
-            Caller::Client | Caller::Owner => return Ok(()),
+            Caller::Client | Caller::Resident | Caller::Owner => return Ok(()),
             // The operator may not send prompts: their timing would reveal the private cache.
             Caller::Operator(_) if [BUILDING_PATH, GRANT_PATH].contains(&path) => return Ok(()),
             Caller::Operator(_) | Caller::Anonymous => {}

@@ -48,6 +48,7 @@ fn parse_query<T>(query: Result<Query<T>, QueryRejection>) -> Result<T, ApiError
 
 async fn get_local_status(
     State(server): State<Arc<Server>>,
+    headers: HeaderMap,
     query: Result<Query<StatusQuery>, QueryRejection>,
 ) -> Result<Json<LocalStatus>, ApiError> {
     let probe = match parse_query(query)?.probe {
@@ -56,10 +57,19 @@ async fn get_local_status(
         }
         false => None,
     };
-    let shared_texts = server.shared_texts.get_texts().await.into_keys().collect();
+    let texts = server.shared_texts.get_loaded_texts();
+    // Any client can mark a text, and so may read those that clients marked.
+    let marked_texts = match (server.access_policy.identify_caller(&headers), &texts) {
+        (Caller::Owner | Caller::Resident, _) => server.node.list_marked_texts(&[]),
+        (_, Some(texts)) => server
+            .node
+            .list_marked_texts(&Vec::from_iter(texts.values().cloned())),
+        (_, None) => Vec::new(),
+    };
     Ok(Json(LocalStatus::collect(
         &server.reporter,
-        shared_texts,
+        texts.unwrap_or_default().into_keys().collect(),
+        marked_texts,
         &server.join_addresses,
         probe,
     )))
@@ -71,7 +81,7 @@ async fn authorize_viewer(
     headers: &HeaderMap,
 ) -> Result<Option<PollGrant>, ApiError> {
     let message = match server.access_policy.identify_caller(headers) {
-        Caller::Owner => return Ok(None),
+        Caller::Owner | Caller::Resident => return Ok(None),
         Caller::Operator(grant) => match server.grant_ledger.admit_grant(&grant.poll_grant).await {
             Ok(true) => return Ok(Some(grant.poll_grant)),
             Ok(false) => "this link has expired; run `kvmesh dashboard` for a new one",
@@ -131,7 +141,8 @@ async fn get_shared_texts(
     headers: HeaderMap,
 ) -> Result<Json<TextsByName>, ApiError> {
     require_owner(&server, &headers)?;
-    Ok(Json(server.shared_texts.get_texts().await))
+    (server.shared_texts.load_texts().await.map(Json))
+        .map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))
 }
 
 async fn change_shared_text(
@@ -144,7 +155,11 @@ async fn change_shared_text(
     let task =
         tokio::spawn(async move { server.shared_texts.set_text(change.name, change.text).await });
     match task.await.unwrap_or_else(|error| Err(error.into())) {
-        Ok(()) => Ok(Json(json!({"status": "ok"}))),
+        Ok(removal) => {
+            let mut response = json!(removal);
+            response["status"] = json!("ok");
+            Ok(Json(response))
+        }
         Err(error) if error.is::<std::io::Error>() => Err(ApiError::new(
             StatusCode::INTERNAL_SERVER_ERROR,
             format!("{error:#}"),

@@ -1,16 +1,30 @@
 //! `kvmesh dashboard`: prints a link that signs the browser in.
 
+use kvmesh_core::digest::Digest;
 use serde_json::json;
 
 use crate::status::grant::GRANT_LIFETIME;
 use crate::terminal::Output;
 use crate::viewer::ViewerOptions;
 
+/// A link stays in a browser's history, so it must not contain `owner_token` itself.
+pub fn derive_link_token(owner_token: &str) -> String {
+    hex::encode(Digest::compute(format!("kvmesh dashboard link {owner_token}").as_bytes()).0)
+}
+
 pub fn print_link(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
     let (client, has_grant) = options.connect()?;
     let view = if has_grant { "building" } else { "box" };
+    let is_owner = !has_grant && options.client_options.url.is_none();
     let token = client
         .token
+        .map(|token| {
+            if is_owner {
+                derive_link_token(&token)
+            } else {
+                token
+            }
+        })
         .map(|token| format!("&token={token}"))
         .unwrap_or_default();
     let link = format!("{}/#{view}{token}", client.url);

@@ -6,7 +6,7 @@ use clap::Args;
 use serde_json::json;
 
 use crate::client::ClientOptions;
-use crate::shared_texts::{SHARED_TEXTS_PATH, SharedTextChange, TextsByName};
+use crate::shared_texts::{SHARED_TEXTS_PATH, SharedTextChange, TextRemoval, TextsByName};
 use crate::template_file::{choose_template_name, read_template_file};
 use crate::terminal::{Confirmation, Output, sanitize_line};
 
@@ -65,24 +65,51 @@ pub(super) fn confirm_sharing(text: &str, confirmation: Confirmation) -> anyhow:
     confirmation.require_answer("Share this text?")
 }
 
+/// A file is matched by its content, because its stem may be the name of another text.
+fn find_shared_name(argument: &str, texts: TextsByName) -> Option<String> {
+    if texts.contains_key(argument) {
+        return Some(argument.to_owned());
+    }
+    let file_text = read_template_file(argument.as_ref()).ok()?;
+    texts
+        .into_iter()
+        .find_map(|(name, text)| (text == file_text).then_some(name))
+}
+
 pub fn unshare_text(options: UnshareOptions, output: Output) -> anyhow::Result<()> {
-    let name = match fetch_shared_texts(&options.client_options)?.contains_key(&options.name) {
-        true => options.name,
-        false => choose_template_name(None, options.name.as_ref()),
-    };
+    let texts = fetch_shared_texts(&options.client_options)?;
+    let name = find_shared_name(&options.name, texts).unwrap_or(options.name);
     let change = SharedTextChange {
         name: name.clone(),
         text: None,
     };
-    options
+    let mut response = options
         .client_options
         .connect()?
         .post_json(SHARED_TEXTS_PATH, &change)?;
-    output.print_result(
-        json!({"name": name, "is_shared": false}),
-        &format!(
-            "Later prompts treat {name:?} as private. What was already shared cannot be recalled."
+    let TextRemoval {
+        removed_names,
+        overlapping_names,
+    } = response.read_json()?;
+    let mut message = match overlapping_names.is_empty() {
+        true => {
+            format!("Later prompts treat {name:?} as private, unless your application marks it.")
+        }
+        false => format!(
+            "Removed {name:?}, but its text, or the start of it, is still shared as {overlapping_names:?}."
         ),
+    };
+    if removed_names.len() > 1 {
+        message += &format!(" All names of that text were removed: {removed_names:?}.");
+    }
+    output.print_result(
+        json!({
+            "name": name,
+            "is_shared": !overlapping_names.is_empty(),
+            "removed_names": removed_names,
+            "overlapping_names": overlapping_names,
+        }),
+        &format!("{message} What was already shared cannot be recalled."),
     )
 }
 

@@ -39,6 +39,9 @@ pub struct LocalStatus {
     /// Every text that this box marked, by a header or by registration, and still serves.
     #[serde(default)]
     pub marked_texts: Vec<Arc<str>>,
+    /// The resident's texts that `marked_texts` omits, because the caller may not read them.
+    #[serde(default)]
+    pub hidden_text_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +68,7 @@ impl LocalStatus {
     pub fn collect(
         reporter: &Reporter,
         shared_texts: Vec<String>,
+        mut marked_texts: Vec<Arc<str>>,
         join_addresses: &[SocketAddr],
         probe: Option<ProbeResult>,
     ) -> Self {
@@ -125,11 +129,13 @@ impl LocalStatus {
                 round_trip_time_s: neighbor.path.round_trip_time.as_secs_f64(),
             })
         });
-        let marked_texts = if report.is_sharing {
-            node.list_marked_texts()
-        } else {
-            Vec::new()
-        };
+        let mut hidden_text_count = node
+            .list_marked_texts(&[])
+            .len()
+            .saturating_sub(marked_texts.len());
+        if !report.is_sharing {
+            (marked_texts, hidden_text_count) = (Vec::new(), 0);
+        }
         Self {
             membership: node.mesh().map(|mesh| Membership {
                 id: mesh.local_id(),
@@ -153,6 +159,7 @@ impl LocalStatus {
             waits: WaitSummary::pool_reports(&reporter.report_waits()),
             shared_texts,
             marked_texts,
+            hidden_text_count,
         }
     }
 }

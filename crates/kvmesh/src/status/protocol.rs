@@ -90,6 +90,7 @@ pub async fn answer_status_requests(mesh: Mesh, reporter: Reporter, ledger: Arc<
             _ => Ok(false),
         };
         let mut report = reporter.create_report(&reporter.node.get_status());
+        report.redact_prompt_effects();
         report.failed_save_count += u64::from(is_authorized.is_err());
         report.redact_usage(is_authorized.unwrap_or(false));
         responder.respond(&encode_report(report, reporter.report_waits(), query));

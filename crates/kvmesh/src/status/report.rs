@@ -57,6 +57,22 @@ impl BoxReport {
         self.failed_audit_count = self.failed_audit_count.min(1);
     }
 
+    /// For a box that does not share, also removes the flags that a prompt can change: it caches a
+    /// template, fills the card, fails a save, or recomputes a block of an earlier release.
+    pub fn redact_prompt_effects(&mut self) {
+        if self.is_sharing {
+            return;
+        }
+        for template in &mut self.templates {
+            template.is_cached = false;
+        }
+        (
+            self.flash_free_bytes,
+            self.failed_save_count,
+            self.failed_audit_count,
+        ) = (None, 0, 0);
+    }
+
     /// Whether the report of another box is fit to be summed and shown.
     pub fn is_well_formed(&self) -> bool {
         self.version.len().max(self.model_name.len()) <= MAX_NAME_BYTES

@@ -10,7 +10,7 @@ use derive_new::new;
 use kvmesh_core::attestation::Attestation;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::key::BLOCK_TOKENS;
-use kvmesh_core::template::{Advertisement, TemplateVersion};
+use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
 use kvmesh_net::mesh::{MemberTopic, Urgency};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -91,6 +91,10 @@ impl Advertiser {
         // A box that is alone values its blocks by its own uses, which an advertisement would replace.
         (self.env.count_members() > 1 && self.table.lock().contains(&version.id)).then_some(())?;
         let text = self.templates.library().get_text(&version.id)?;
+        self.templates
+            .library()
+            .may_send_text(&version.id)
+            .then_some(())?;
         let attestations = self.list_advertised_attestations(version);
         let certificate = self.templates.library().get_certificate(version);
         let current = self.advertisements.get_index().get(&version);
@@ -114,7 +118,8 @@ impl Advertiser {
         (template.version == version && !self.is_transient_variant(&description)).then_some(())?;
         let assignment = (self.table.lock()).assign_slot(&version.id, &template.text, now_s)?;
         let advertisement = Advertisement {
-            use_count: assignment.use_count as f32,
+            // A decayed count below 1 would reveal the time of a sole user's last prompt.
+            use_count: assignment.use_count.max(1.0) as f32,
             sponsor: assignment.sole_user.filter(|_| !template.is_published()),
             attestations: attestations.unwrap_or_default(),
             trending_text: (urgency == Urgency::Immediate).then(|| (*template.text).clone()),
@@ -130,7 +135,26 @@ impl Advertiser {
         Some(())
     }
 
+    /// Returns the advertised texts that the library has, and postpones their expiry there. The table's
+    /// own copies may be older than a withdrawal, and so are never served.
+    pub fn retain_advertised_texts(&self) -> Vec<Arc<TemplateText>> {
+        let (library, mut texts) = (
+            self.templates.library(),
+            self.table.lock().list_advertised(),
+        );
+        texts.retain(|text| {
+            let id = text.derive_id(&self.env.key_space.fingerprint);
+            let is_known = library.get_text(&id).is_some();
+            if is_known {
+                library.insert_text(id, text, self.env.get_uptime_s());
+            }
+            is_known
+        });
+        texts
+    }
+
     pub fn withdraw_expired_advertisements(&self) {
+        self.retain_advertised_texts();
         let slots = (self.table.lock()).remove_expired(self.env.get_uptime_s());
         self.clear_slots(slots, Urgency::Lazy);
         self.remove_trending_texts();

@@ -250,10 +250,6 @@ impl RendezvousTable {
         })
     }
 
-    pub fn get_text(&self, template_id: &TemplateId) -> Option<Arc<TemplateText>> {
-        self.0.get(template_id)?.text.clone()
-    }
-
     pub fn list_advertised(&self) -> Vec<Arc<TemplateText>> {
         self.0
             .values()

@@ -41,7 +41,12 @@ impl UseCounter {
         // One member's uses stop counting until another box uses the template, so that it cannot
         // make a rare template popular.
         let increment = weight * f64::from(own_use_count < RECENT_USE_COUNT);
-        (self.use_count, self.updated_at_s) = (self.get_count(now_s) + increment, now_s);
+        // An advertisement names a sole user, whose number of prompts is private.
+        self.use_count = match self.has_several_users {
+            true => self.get_count(now_s) + increment,
+            false => self.get_count(now_s).max(1.0),
+        };
+        self.updated_at_s = now_s;
         if self.recent_uses.len() == RECENT_USE_COUNT {
             self.recent_uses.pop_front();
         }

@@ -21,7 +21,6 @@ use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
 use crate::demand::advertiser::Advertiser;
 use crate::demand::advertiser::holders::Hint;
-use crate::demand::texts::TextExchange;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
@@ -52,7 +51,6 @@ pub struct RendezvousClient {
     cache: Arc<BlockCache>,
     advertisements: Arc<Advertisements>,
     advertiser: Arc<Advertiser>,
-    texts: Arc<TextExchange>,
     rendezvous_server: Arc<RendezvousServer>,
     /// Staged, and known to their rendezvous boxes.
     #[new(default)]
@@ -109,8 +107,9 @@ impl RendezvousClient {
             return;
         }
         let template = self
-            .texts
-            .find_text(&version.id)
+            .templates
+            .library()
+            .get_text(&version.id)
             .and_then(|text| self.templates.resolve_template(text));
         let is_holder = template.is_some_and(|template| {
             self.is_holder(&Advertisement::new(
@@ -240,6 +239,12 @@ impl RendezvousClient {
         kind: RequestKind,
     ) -> Option<Reply> {
         let peers = self.env.peers.as_ref()?;
+        // A request names the text by its hash, which confirms a guess.
+        if self.templates.library().is_withdrawn(&version.id)
+            && !matches!(kind, RequestKind::Withdraw)
+        {
+            return None;
+        }
         let is_lookup = matches!(kind, RequestKind::Lookup { .. });
         let request = Request {
             version,
@@ -282,7 +287,7 @@ impl RendezvousClient {
     /// Passes on the advertised templates whose base is among `edited_names`. Without names, passes
     /// on all that an earlier edit or a change of the members moved to another box.
     pub fn hand_over_templates(self: &Arc<Self>, edited_names: Option<&BTreeSet<String>>) {
-        let mut texts = self.advertiser.lock_table().list_advertised();
+        let mut texts = self.advertiser.retain_advertised_texts();
         texts.retain(|text| {
             edited_names.is_none_or(|names| text.base_name.iter().any(|name| names.contains(name)))
         });
@@ -320,13 +325,6 @@ impl RendezvousClient {
                         continue;
                     }
                     if verifier != client.env.local_id() {
-                        let now_s = client.env.get_uptime_s();
-                        (client.templates.library()).insert_text(
-                            version.id,
-                            &template.text,
-                            false,
-                            now_s,
-                        );
                         let slot = client
                             .advertiser
                             .lock_table()

@@ -18,13 +18,14 @@ function listDisclosures({ membership, report, node }) {
   if (!membership) return [];
   const memberDisclosures = [
     ["Membership: its label, network address, public key and invitation", "Every box"],
-    ["Health: version, model, uptime, cache limit, whether it shares and can reuse state, neighbor count, cached published templates, and whether its card is full or a save or audit has failed", "Any box that asks"],
+    ["Health: version, model, uptime, cache limit, whether it shares and can reuse state, neighbor count, and which published templates it has received", "Any box that asks"],
     ["Copies of the member list, the operator's records and residents' templates, including yours until you withdraw them", "Every box"],
   ];
   if (!report.is_sharing) return memberDisclosures;
   return [
     ...memberDisclosures,
     ["Texts that you or your applications marked as shareable, from their first use, with this box as their source while no other uses them", "Every box"],
+    ["Whether its card is full, or a save or audit has failed", "Any box that asks"],
     ["Its nearest boxes, and the speed of its links to them", "Any box that asks"],
     [`Which templates it holds, and their state (${formatBytes(node.shared_bytes)})`, "Any box that asks"],
     ["Which template a prompt uses or you select on this page, and when", "Boxes that supply, verify or count that template"],
@@ -54,7 +55,10 @@ export async function refreshBox() {
   ]);
   getElement("sharing").textContent = describeSharing(status);
   renderTable("disclosures", ["What leaves this box", "Who receives it"], listDisclosures(status));
-  renderChildren("marked-texts", status.marked_texts.map(createMarkedTextElement));
+  renderChildren("marked-texts", [
+    ...status.marked_texts.map(createMarkedTextElement),
+    ...(status.hidden_text_count ? [createElement("p", "muted", `Shared texts that have left this box and are hidden here: ${status.hidden_text_count}. To read them, open the link that "sudo kvmesh dashboard" prints on the box.`)] : []),
+  ]);
   renderTable("box-templates", ["Template", "Shared by", "Cached here"], [
     ...node.published_templates.map((template) => [
       formatTemplateName(template),
