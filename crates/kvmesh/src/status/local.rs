@@ -105,6 +105,12 @@ impl LocalStatus {
             join_addresses,
             is_refused,
         ));
+        if let Some(label) = node.mesh().and_then(Mesh::get_overridden_label) {
+            let summary = format!(
+                "The relabeling to {label:?} was overridden by the closure of its invitation or by a later relabeling"
+            );
+            problems.push(Problem::new(ProblemKind::LabelNotApplied, summary));
+        }
         if problems
             .iter()
             .any(|problem| problem.code == ProblemKind::NotAdmitted)
