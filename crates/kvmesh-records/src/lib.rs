@@ -45,5 +45,5 @@ pub use record_set::{REPLICA_COUNT, RecordSet};
 pub use storage::{Storage, format_segment_path};
 pub use superseded::HISTORY_LENGTH;
 pub use template_history::{HistoryError, Revision, RevisionId, TemplateHistory};
-pub use topic::{MemberTopic, NAMED_TEMPLATE_TOPIC, RecordKey, Topic, Urgency};
+pub use topic::{CONTEXT_SIZE_SLOT, MemberTopic, NAMED_TEMPLATE_TOPIC, RecordKey, Topic, Urgency};
 pub use view::{MeshView, SignedChange, ViewScope, encode_view};

@@ -23,6 +23,10 @@ use crate::view::{MeshView, SignedChange, ViewScope};
 
 pub const MAX_TEMPLATE_NAME_BYTES: usize = 64;
 const MAX_TRUSTED_BOX_COUNT: usize = 4;
+/// Two, so that one may be off.
+const SUBSTITUTE_ORIGIN_COUNT: usize = 2;
+/// An origin, a verifier and a box that fetches.
+const MIN_FETCHING_BOX_COUNT: usize = 3;
 
 #[derive(Clone, Debug)]
 pub enum TemplateEdit {
@@ -104,6 +108,19 @@ impl Operator {
         edit: TemplateEdit,
         last_signed_version: u64,
     ) -> Result<SignedChange, MeshError> {
+        self.sign_edit_with_origins(view, name, edit, last_signed_version, None)
+    }
+
+    /// Like [`Self::sign_template_edit`]. If no trusted box can sign the state of most boxes of
+    /// `members_view`, the edit also trusts some of those.
+    pub fn sign_edit_with_origins(
+        &self,
+        view: &MeshView,
+        name: &str,
+        edit: TemplateEdit,
+        last_signed_version: u64,
+        members_view: Option<&MeshView>,
+    ) -> Result<SignedChange, MeshError> {
         validate_edit(name, &edit)?;
         let slot = derive_slot(name);
         let mut signed_versions = self.signed_versions.lock();
@@ -128,6 +145,13 @@ impl Operator {
                 .filter(|id| **id != view.box_id)
                 .take(MAX_TRUSTED_BOX_COUNT - 1),
         );
+        if let Some(members_view) = members_view {
+            trusted_boxes.splice(
+                1..1,
+                self.select_substitute_origins(members_view, &trusted_boxes),
+            );
+            trusted_boxes.truncate(MAX_TRUSTED_BOX_COUNT);
+        }
         let template = PublishedTemplate {
             name: name.into(),
             version,
@@ -137,6 +161,41 @@ impl Operator {
         };
         let encoded = self.sign_record(Topic::Template, slot, version, &template)?;
         Ok(SignedChange { encoded, version })
+    }
+
+    /// Returns members with the most common fingerprint, unless one of `trusted_boxes` has it.
+    /// A box with sharing off has a fingerprint of its own.
+    fn select_substitute_origins(&self, view: &MeshView, trusted_boxes: &[NodeId]) -> Vec<NodeId> {
+        let mut groups = BTreeMap::<_, Vec<NodeId>>::new();
+        // The holder of an open invitation can enrol any number of boxes.
+        for member in (view.records.members().values())
+            .filter(|member| view.is_invitation_closed(&member.invitation))
+        {
+            groups
+                .entry(member.fingerprint)
+                .or_default()
+                .push(member.id);
+        }
+        let has_origin = |fingerprint| {
+            (trusted_boxes
+                .iter()
+                .filter_map(|id| view.records.members().get(id)))
+            .any(|member| member.fingerprint == fingerprint)
+        };
+        match groups
+            .into_iter()
+            .max_by_key(|(fingerprint, ids)| (ids.len(), has_origin(*fingerprint)))
+        {
+            Some((fingerprint, mut ids))
+                if ids.len() >= MIN_FETCHING_BOX_COUNT && !has_origin(fingerprint) =>
+            {
+                // No member can predict this order, and choose its ID accordingly.
+                ids.sort_by_cached_key(|id| derive_slot(&self.key_pair.sign("origin rank", id)));
+                ids.truncate(SUBSTITUTE_ORIGIN_COUNT);
+                ids
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Adds the revisions that `view` has seen to `change`, an edit of the template `name`.

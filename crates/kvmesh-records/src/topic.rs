@@ -46,7 +46,8 @@ impl MemberTopic {
     pub const fn get_slot_count(self) -> u16 {
         match self {
             Self::TemplateAdvertisement => NAMED_TEMPLATE_SLOTS.start as u16,
-            _ => self.get_limits().slot_count as u16,
+            Self::Evidence => CONTEXT_SIZE_SLOT,
+            Self::DigestList => self.get_limits().slot_count as u16,
         }
     }
 
@@ -90,7 +91,7 @@ pub enum MemberTopic {
     /// A marked template that several boxes have used. 24 slots of 64 KB, 128 KB in all. Each
     /// [`crate::NamedTemplate`] has one of 8 further slots.
     TemplateAdvertisement,
-    /// Proof that a box signed wrong state. 4 slots of 2 KB.
+    /// Proof that a box signed wrong state. 3 slots of 2 KB, and [`CONTEXT_SIZE_SLOT`].
     Evidence,
 }
 
@@ -115,6 +116,9 @@ pub enum Urgency {
     /// About an hour.
     Lazy,
 }
+
+/// The slot of [`MemberTopic::Evidence`] with a box's context size. Every release forwards it.
+pub const CONTEXT_SIZE_SLOT: u16 = 3;
 
 pub const NAMED_TEMPLATE_TOPIC: Topic = Topic::Member(MemberTopic::TemplateAdvertisement);
 pub(crate) const NAMED_TEMPLATE_SLOTS: Range<u128> = 24..32;

@@ -1,5 +1,6 @@
 //! A box's part in an operator change: it shows the current records, and confirms new ones.
 
+mod context_sizes;
 mod quorum;
 
 use std::sync::Arc;

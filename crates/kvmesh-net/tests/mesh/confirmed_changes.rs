@@ -47,3 +47,32 @@ fn change_finds_the_few_running_boxes_of_a_large_mesh() {
         }
     });
 }
+
+#[test]
+fn context_size_of_a_stopped_box_is_known_and_follows_its_configuration() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        for context_tokens in [4096, 8192] {
+            cluster.start_box(2).await;
+            let task = tokio::spawn(
+                cluster.meshes[2]
+                    .clone()
+                    .publish_context_size(context_tokens),
+            );
+            sleep_seconds(60).await;
+            task.abort();
+            cluster.meshes[2].flush().await;
+            cluster.network.kill_node(2);
+            for (member, actual_tokens) in cluster.meshes[0].list_context_sizes() {
+                assert_eq!(
+                    actual_tokens,
+                    if member.id == cluster.get_id(2) {
+                        context_tokens
+                    } else {
+                        8192
+                    }
+                );
+            }
+        }
+    });
+}

@@ -19,6 +19,11 @@ use crate::operator::messages::{
     ViewRequest, ViewResponse,
 };
 
+/// Room for the chat format, a short question and a short answer.
+const MIN_CHAT_TOKENS: usize = 32;
+/// The labels in one error message.
+const MAX_LISTED_LABEL_COUNT: usize = 10;
+
 pub fn create_router() -> Router<Arc<Server>> {
     Router::new()
         .route(VIEW_PATH, post(export_view))
@@ -123,6 +128,12 @@ async fn preview_edit(
         .map(encode_text)
         .transpose()?
         .unwrap_or_default();
+    check_member_contexts(
+        &server,
+        tokens.len(),
+        old_tokens.len(),
+        request.ignores_small_contexts,
+    )?;
     let block_pairs = tokens
         .chunks(BLOCK_TOKENS)
         .zip(old_tokens.chunks(BLOCK_TOKENS));
@@ -139,6 +150,37 @@ async fn preview_edit(
                 / server.node.get_status().prefill_tokens_per_s,
         ),
     }))
+}
+
+/// Fails if a box could chat with a text of `old_token_count` tokens, but not with one of `token_count`.
+fn check_member_contexts(
+    server: &Server,
+    token_count: usize,
+    old_token_count: usize,
+    ignores_other_boxes: bool,
+) -> Result<(), ApiError> {
+    let Some(mesh) = server.node.mesh() else {
+        return Ok(());
+    };
+    let mut members = mesh.list_context_sizes();
+    members.retain(|(member, context_tokens)| {
+        (old_token_count..token_count).contains(&context_tokens.saturating_sub(MIN_CHAT_TOKENS))
+            && (!ignores_other_boxes || member.id == mesh.local_id())
+    });
+    let Some(min_tokens) = members
+        .iter()
+        .map(|(_, context_tokens)| context_tokens)
+        .min()
+    else {
+        return Ok(());
+    };
+    let labels = members.iter().map(|(member, _)| &member.label);
+    Err(ApiError::bad_request(format!(
+        "the text has {token_count} tokens, which leaves no room for a question in model.context_tokens ({min_tokens}) on {} of the boxes, such as {:?}; \
+         shorten it, or pass --ignore-small-contexts if only other boxes are affected",
+        members.len(),
+        Vec::from_iter(labels.take(MAX_LISTED_LABEL_COUNT))
+    )))
 }
 
 #[cfg(test)]

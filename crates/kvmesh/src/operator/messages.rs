@@ -60,6 +60,9 @@ pub struct PreviewRequest {
     pub name: Option<String>,
     pub old_text: Option<String>,
     pub new_text: String,
+    /// Whether the text may exceed the context of other boxes.
+    #[serde(default)]
+    pub ignores_small_contexts: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -27,6 +27,9 @@ pub struct EditOptions {
     /// Print the preview, and change nothing
     #[arg(long)]
     dry_run: bool,
+    /// Accept a text that exceeds the context of other boxes, which then refuse prompts with it
+    #[arg(long)]
+    ignore_small_contexts: bool,
     #[command(flatten)]
     change_options: ChangeOptions,
 }
@@ -174,11 +177,12 @@ fn apply_action(
              if it was confirmed, it appears in the history when its boxes reconnect"
         );
     }
-    let change = (session.operator).sign_template_edit(
+    let change = (session.operator).sign_edit_with_origins(
         &view.mesh_view,
         name,
         edit.clone(),
         latest_version,
+        Some(&session.members_view),
     )?;
     let is_republication = matches!(action, Action::Republish);
     let change =
@@ -257,6 +261,7 @@ fn preview_edit(
             old_text,
             text,
             is_staged,
+            options.ignore_small_contexts,
         )?);
     } else {
         eprintln!(

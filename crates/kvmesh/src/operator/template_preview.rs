@@ -42,11 +42,13 @@ pub fn preview_cost(
     old_text: Option<&str>,
     new_text: &str,
     is_staged: bool,
+    ignores_small_contexts: bool,
 ) -> anyhow::Result<Preview> {
     let request = PreviewRequest {
         name: Some(name.to_owned()),
         old_text: old_text.map(str::to_owned),
         new_text: new_text.to_owned(),
+        ignores_small_contexts,
     };
     let preview: Preview = client.exchange_json(PREVIEW_PATH, &request)?;
     let comparison = match old_text {

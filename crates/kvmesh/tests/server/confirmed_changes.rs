@@ -4,7 +4,7 @@ use kvmesh_net::mesh::TemplateEdit;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{SAVE_MESSAGE, TestBox};
+use crate::harness::{SAVE_MESSAGE, TestBox, create_text, wait_until};
 
 fn get_texts(test_box: &TestBox) -> Value {
     let template = test_box.run_json_command(&["template", "show", "house"]);
@@ -231,4 +231,77 @@ fn restored_key_does_not_use_the_journal_of_the_former_key() {
             .contains(former["invitation"].as_str().unwrap()),
         "{list}"
     );
+}
+
+#[test]
+fn text_that_leaves_no_room_for_a_chat_is_refused() {
+    let test_box = TestBox::start_member("1A", None);
+    let path = test_box.write_file("house.txt", &"a ".repeat(8180));
+    test_box.assert_failure(
+        &[
+            "template",
+            "publish",
+            &path,
+            "--yes",
+            &test_box.write_operator_key(),
+        ],
+        "on 1 of the boxes",
+    );
+}
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_model_refuses_a_text_that_exceeds_the_context_of_another_box() {
+    let office_box = TestBox::start_member("office", None);
+    let _flat_box = TestBox::start_with(|test_box| {
+        test_box.use_real_model();
+        test_box.config.model.context_tokens = Some(512);
+        test_box.enrol_box("1A", Some(&office_box));
+    });
+    let (path, key_option) = (
+        office_box.write_file("house.txt", &create_text("rules", 600)),
+        office_box.write_operator_key(),
+    );
+    let publish = ["template", "publish", &path, "--yes", &key_option];
+    wait_until("the context size has arrived", || {
+        let output = office_box.run_command(&[&publish[..], &["--dry-run"]].concat());
+        (!output.status.success()).then_some(())
+    });
+    office_box.assert_failure(&publish, "1A");
+    office_box.run_json_command(&[&publish[..], &["--ignore-small-contexts"]].concat());
+}
+
+#[test]
+fn edit_through_a_box_with_another_model_trusts_boxes_that_can_sign() {
+    let office_box = TestBox::start_with(|test_box| {
+        test_box.get_stand_in().model_version = Some(99);
+        test_box.enrol_box("office", None);
+    });
+    let boxes = ["1A", "1B", "1C"].map(|label| TestBox::start_member(label, Some(&office_box)));
+    (boxes.iter().chain([&office_box])).for_each(|test_box| test_box.wait_for_members(4));
+    office_box.close_invitation(&["office", "1A", "1B", "1C"]);
+    let (path, key_option) = (
+        office_box.write_file("house.txt", "text"),
+        office_box.write_operator_key(),
+    );
+    for (test_box, name, expected_count) in [
+        (&office_box, "house", 3),
+        (&office_box, "house", 3),
+        (&boxes[0], "garage", 1),
+    ] {
+        test_box.run_json_command(&[
+            "template",
+            "publish",
+            &path,
+            "--name",
+            name,
+            "--yes",
+            &key_option,
+        ]);
+        let template = test_box.run_json_command(&["template", "show", name]);
+        assert_eq!(
+            template["trusted_boxes"].as_array().unwrap().len(),
+            expected_count
+        );
+    }
 }

@@ -1,0 +1,13 @@
+# P34: Nothing was fetched if the office box had sharing off or another model
+
+**Found** by a model that tested 0.6.0, with `core/office_box_cannot_sign`.
+
+**Cause.** The box of the command was a template's only origin, whether or not it could sign the other boxes' state.
+
+**Fix.** If no trusted box has the most common fingerprint, the edit also trusts two boxes of closed invitations that have it. The operator's key determines which, so no member can volunteer.
+
+**Test.** `edit_through_a_box_with_another_model_trusts_boxes_that_can_sign`.
+
+**Limits.** If the office box changes later, or no invitation was closed yet, `template republish` is needed. Smaller groups with another model get no origin.
+
+**Cost.** In that configuration, one of two residents' boxes and a colluding verifier can change a published template's state.
