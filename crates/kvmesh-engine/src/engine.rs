@@ -53,6 +53,7 @@ pub struct ModelMetadata {
     pub quantization: String,
     pub license: String,
     pub chat_template: String,
+    pub vocabulary_size: Option<usize>,
 }
 
 /// Where a prefill can resume with bit-identical results.
@@ -111,6 +112,15 @@ pub struct Sampling {
 }
 
 impl Sampling {
+    pub fn check_biased_tokens(&self, vocabulary_size: usize) -> Result<(), EngineError> {
+        match self.logit_bias.range(vocabulary_size as Token..).next() {
+            Some((token, _)) => Err(EngineError::InvalidRequest(format!(
+                "logit_bias has the token {token}, but the vocabulary has {vocabulary_size} tokens"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Fails with [`EngineError::InvalidRequest`] if a parameter is outside its range.
     pub fn validate(&self) -> Result<(), EngineError> {
         let biases = self

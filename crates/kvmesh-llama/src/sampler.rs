@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kvmesh_core::Token;
-use kvmesh_engine::EngineError::{self, Internal, InvalidRequest};
+use kvmesh_engine::EngineError::{self, Internal};
 use kvmesh_engine::Sampling;
 
 use crate::ffi::{SamplerChain, Weights};
@@ -25,11 +25,7 @@ impl Sampler {
     ) -> Result<Self, EngineError> {
         sampling.validate()?;
         let vocabulary_size = weights.vocabulary_size();
-        if let Some((token, _)) = sampling.logit_bias.range(vocabulary_size as Token..).next() {
-            return Err(InvalidRequest(format!(
-                "logit_bias has the token {token}, but the vocabulary has {vocabulary_size} tokens"
-            )));
-        }
+        sampling.check_biased_tokens(vocabulary_size)?;
         let chain = SamplerChain::new(sampling, vocabulary_size);
         Ok(Self {
             weights,

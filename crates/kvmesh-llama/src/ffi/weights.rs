@@ -154,6 +154,7 @@ impl Weights {
                     .unwrap_or_default(),
                 license: self.read_metadata_value("general.license"),
                 chat_template: self.get_chat_template().unwrap_or_default(),
+                vocabulary_size: Some(self.vocabulary_size()),
             }
         }
     }

@@ -200,6 +200,9 @@ impl Server {
             self.default_temperature,
             self.node.model_info().context_tokens,
         )?;
+        if let Some(vocabulary_size) = self.node.model_info().metadata.vocabulary_size {
+            sampling.check_biased_tokens(vocabulary_size)?;
+        }
         let max_tokens = options.get_max_tokens();
         if max_tokens == Some(0) {
             wait_timer.exclude_from_log();

@@ -158,3 +158,11 @@ fn malformed_schemas_and_prefixes_get_a_400_even_if_streamed() {
         );
     }
 }
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_model_refuses_an_unknown_token_before_the_stream() {
+    let test_box = TestBox::start_with(TestBox::use_real_model);
+    let fields = json!({"logit_bias": {"999999": 1}, "stream": true});
+    assert_eq!(send_chat(&test_box, fields).status, 400);
+}
