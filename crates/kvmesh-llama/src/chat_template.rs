@@ -22,6 +22,7 @@ const CHATML_TEMPLATE: &str = "{% for message in messages %}<|im_start|>{{ messa
     {{ message.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n";
 const TOOL_INSTRUCTIONS: &str = "To call a function, reply with \
     <tool_call>{\"name\": \"function name\", \"arguments\": {\"parameter\": \"value\"}}</tool_call>";
+const REASONING_START_TAG: &str = "<think>";
 const REASONING_END_TAG: &str = "</think>";
 /// Friday, 26 July 2024, the default of Llama 3's templates. The real date would change the start
 /// of every prompt each day.
@@ -76,6 +77,8 @@ pub struct ChatTemplate {
     supports_tools: bool,
     /// The template omits the reasoning of earlier turns, but cannot find its end in escaped text.
     omits_reasoning: bool,
+    /// The template ends with an open reasoning element, although `enable_thinking` is false.
+    opens_reasoning: bool,
 }
 
 impl ChatTemplate {
@@ -120,6 +123,7 @@ impl ChatTemplate {
             supports_repeated_roles: true,
             supports_tools: true,
             omits_reasoning: false,
+            opens_reasoning: false,
         };
         let system_text = "probe_system_text";
         let messages = [
@@ -134,6 +138,7 @@ impl ChatTemplate {
         let system_end = without_tools
             .find(system_text)
             .map(|start| start + system_text.len());
+        template.opens_reasoning = without_tools.trim_end().ends_with(REASONING_START_TAG);
         template.supports_system_role = system_end.is_some();
         template.supports_tools = system_end
             .is_some_and(|end| with_tools.starts_with(&without_tools[..end]))
@@ -218,7 +223,11 @@ impl ChatTemplate {
             let text = render_chat(&marked.messages, &marked.tools, rewrites);
             first_error.get_or_insert(match text.map(|text| marked.find_omitted_part(&text)) {
                 Ok(None) => {
-                    return Ok(render_chat(&messages, &tools, rewrites)? + &escape(answer_prefix));
+                    let mut text = render_chat(&messages, &tools, rewrites)?;
+                    if self.opens_reasoning && text.trim_end().ends_with(REASONING_START_TAG) {
+                        text += &format!("\n{REASONING_END_TAG}\n\n");
+                    }
+                    return Ok(text + &escape(answer_prefix));
                 }
                 Ok(Some(part)) => {
                     Error::new(ErrorKind::InvalidOperation, format!("it omits {part}"))

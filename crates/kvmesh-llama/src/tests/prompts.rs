@@ -391,3 +391,19 @@ fn inlined_tools_become_signatures_if_the_conversation_needs_their_room() {
     let text = render_prompt(None, &prompt);
     assert!(text.contains("<tools>\nend(): More.\n</tools>"), "{text}");
 }
+
+#[test]
+fn reasoning_that_the_template_opens_is_closed() {
+    let template =
+        "{% for message in messages %}{{ message.content }}|{% endfor %}{{ '<think>\\n' }}";
+    let prompt = create_conversation(&[Role::User, Role::Assistant]);
+    assert_eq!(
+        render_prompt(Some(template), &prompt),
+        "[1]A|<think>\n\n</think>\n\nB"
+    );
+    let template = "{% for message in messages %}{{ message.content }}{% endfor %}";
+    assert_eq!(
+        render_prompt(Some(template), &create_chat("", "<think>")),
+        "[1]<think>"
+    );
+}
