@@ -39,6 +39,15 @@ struct QueueState {
     drained: CancellationToken,
 }
 
+impl QueueState {
+    /// A prompt that does not run next must not keep other disk operations waiting.
+    fn release_disk(&mut self) {
+        for job in &mut self.prompts {
+            job.disk_deferral = None;
+        }
+    }
+}
+
 /// `Preparation` is a step of the household's idle work.
 pub enum Work<Preparation> {
     Prompt(Box<PromptJob>),
@@ -213,6 +222,7 @@ impl WorkQueue {
             && let Some(token_count) = self.count_deferrable_tokens(&state, engine_prefix)
             && let Some(preparation) = find_urgent_preparation(token_count)
         {
+            state.release_disk();
             state.preparation = Some(interrupt.clone());
             return Work::Preparation(preparation, interrupt);
         }
@@ -227,6 +237,7 @@ impl WorkQueue {
             index => index,
         };
         if let Some(job) = state.prompts.remove(index.unwrap_or(0)) {
+            state.release_disk();
             return Work::Prompt(Box::new(job));
         }
         std::mem::take(&mut state.drained).cancel();

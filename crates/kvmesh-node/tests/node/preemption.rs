@@ -373,3 +373,29 @@ fn streamed_prompt_does_not_wait_for_the_preparation_of_a_next_turn() {
         assert!(answer.ttft_s < 8.0, "{answer:?}");
     });
 }
+
+/// The first prompt reserves the disk for its reads while a background job yields.
+#[test]
+fn overtaken_prompt_does_not_defer_the_disk_while_it_waits() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        mesh.ask(0, create_request(&create_text("saved", 300), 0))
+            .await;
+        mesh.publish_template("house", &create_text("house", 4000))
+            .await;
+        sleep_seconds(30).await;
+        let store = mesh.nodes[0].store();
+        let read_block = async {
+            sleep_seconds(10).await;
+            let started_at = tokio::time::Instant::now();
+            store.read(&store.list_blocks()[0].id.key).await.unwrap();
+            started_at.elapsed()
+        };
+        let (_, _, read_time) = futures::join!(
+            mesh.ask(0, create_request(&create_text("longer", 3000), 0)),
+            mesh.ask(0, create_request(&create_text("shorter", 2500), 0)),
+            read_block,
+        );
+        assert!(read_time < Duration::from_secs(1), "{read_time:?}");
+    });
+}
