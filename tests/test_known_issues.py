@@ -17,7 +17,7 @@ from harness.lab_mesh import MODEL_PATH
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 QUICK_CASES: dict[str, str] = {}
 SLOW_CASES = {
-    "P22": "snapshot_blocks_preemption.py",
+    "P7": "one_way_traffic.py",
 }
 CASES = QUICK_CASES | SLOW_CASES
 
