@@ -206,6 +206,11 @@ pub trait Engine: Send {
     /// Continues a suspended sequence. The engine holds exactly the tokens before `snapshot`.
     async fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError>;
 
+    /// Appends a generated token again that `truncate` discarded, with the same state and logits.
+    async fn replay_token(&mut self, token: Token) -> Result<(), EngineError> {
+        self.prefill(&[token], &CancellationToken::new()).await
+    }
+
     /// Copies the state of `token_range`, which is within the prefilled tokens.
     async fn copy_state(&mut self, token_range: Range<usize>) -> Result<StateCopy, EngineError>;
 

@@ -164,6 +164,13 @@ impl Engine for ThrottledEngine {
         Ok(())
     }
 
+    async fn replay_token(&mut self, token: Token) -> Result<(), EngineError> {
+        let start_time = Instant::now();
+        self.inner.replay_token(token).await?;
+        (self.pacer.finish_step(start_time, self.pace.decode_time)).await;
+        Ok(())
+    }
+
     async fn copy_state(&mut self, token_range: Range<usize>) -> Result<StateCopy, EngineError> {
         let start_time = Instant::now();
         let duration = self.pace.snapshot_time * token_range.len() as u32;

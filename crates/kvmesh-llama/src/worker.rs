@@ -132,6 +132,11 @@ impl Engine for LlamaEngine {
         self.run_job(|session| session.resume(snapshot)).await
     }
 
+    async fn replay_token(&mut self, token: Token) -> Result<(), EngineError> {
+        self.run_job(move |session| session.append_generated_token(token))
+            .await
+    }
+
     async fn copy_state(&mut self, token_range: Range<usize>) -> Result<StateCopy, EngineError> {
         self.run_job(move |session| session.copy_state(token_range))
             .await

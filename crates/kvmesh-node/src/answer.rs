@@ -1,7 +1,6 @@
 //! One prompt, from its first use of the engine to its last token.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,9 +20,7 @@ use crate::jobs::{BackgroundJob, PromptJob, Purpose};
 use crate::prefill::{Goal, Prefill, Prefiller, PromptGoal};
 use crate::prompt_monitor::WaitCause;
 use crate::request::{CompletionEvent, FinishReason, TokenSources};
-use crate::sequence::{
-    EngineSequence, ReusablePrefix, SuspendedSequence, count_min_snapshot_tokens,
-};
+use crate::sequence::{EngineSequence, ReusablePrefix, SuspendedSequence};
 use crate::trust::Trust;
 use crate::work_queue::WorkQueue;
 
@@ -179,14 +176,12 @@ impl PromptRunner {
                 let position = (range.start + computed_tokens as usize).min(range.end);
                 let progress =
                     job.measure_progress(&self.cache, position, snapshot_range.clone(), started_at);
-                let snapshot_tokens = snapshot_range.as_ref().map_or(0, Range::len);
                 preemptor = self.work.find_preemptor(
                     ReusablePrefix {
                         tokens: &tokens[..position],
                         shared_token_count: job.layout.boundaries().count_shared_tokens(),
                     },
                     progress,
-                    snapshot_tokens,
                     started_at,
                 );
                 if preemptor.is_none() {
@@ -252,17 +247,15 @@ impl PromptRunner {
             if job.state.generated_tokens > 0 {
                 let progress =
                     job.measure_progress(&self.cache, sequence.tokens().len(), None, started_at);
-                let snapshot_tokens =
-                    count_min_snapshot_tokens(&self.env.key_space) + job.state.generated_tokens;
-                let preemptor = self.work.find_preemptor(
-                    sequence.get_reusable_prefix(),
-                    progress,
-                    snapshot_tokens,
-                    started_at,
-                );
+                let preemptor =
+                    self.work
+                        .find_preemptor(sequence.get_reusable_prefix(), progress, started_at);
                 if let Some(preemptor) = preemptor {
                     return Ok(Some(Interruption::Preemption(preemptor)));
                 }
+            }
+            if sequence.replay_token().await? {
+                continue;
             }
             let generated = sequence.generate_token().await?;
             if !sequence.is_trusted() {

@@ -103,9 +103,13 @@ impl PromptJob {
         }
     }
 
-    /// The position at which the job's next run continues.
+    /// The position from which the job's next run does new work.
     pub fn get_resume_position(&self) -> usize {
-        (self.state.suspended.as_ref()).map_or(0, |sequence| sequence.token_range().end)
+        match (self.state.generated_tokens, &self.state.suspended) {
+            (0, None) => 0,
+            (0, Some(sequence)) => sequence.token_range().end,
+            (token_count, _) => self.layout.tokens().len() + token_count,
+        }
     }
 
     pub fn send_event(&self, event: CompletionEvent) {

@@ -43,13 +43,22 @@ pub struct EngineSequence {
     is_background: bool,
     /// The start of each import that rests on other boxes. All later state does so too.
     imports: Vec<(usize, Provenance)>,
-    /// Sampled, but not yet appended by the engine.
-    pending_token: Option<Token>,
+    answer: AnswerTokens,
     /// Of the current job. They name the producers of the blocks that it caches.
     pub fetched_headers: Vec<Arc<AcceptedHeader>>,
     /// Blocks that are not exported yet, because a copy of a whole context would double its memory.
     deferred_blocks: Vec<BlockId>,
     decoded_tier: DecodedTier,
+}
+
+/// What the engine has generated since its last prefill.
+#[derive(Default)]
+struct AnswerTokens {
+    start_position: usize,
+    /// The last one is sampled, but not yet appended by the engine.
+    tokens: Vec<Token>,
+    /// A snapshot had no room for all of them, so the engine must get the others again.
+    needs_replay: bool,
 }
 
 /// The tokens that the engine holds for the next prompt.
@@ -76,7 +85,7 @@ impl ReusablePrefix<'_> {
 pub struct SuspendedSequence {
     snapshot: Snapshot,
     tokens: Vec<Token>,
-    pending_token: Option<Token>,
+    answer: AnswerTokens,
     /// Of the whole sequence, because the snapshot's state was computed from the prefix.
     pub provenance: Provenance,
     fetched_headers: Vec<Arc<AcceptedHeader>>,
@@ -109,7 +118,7 @@ impl EngineSequence {
             boundaries: Boundaries::default(),
             is_background: false,
             imports: Vec::new(),
-            pending_token: None,
+            answer: AnswerTokens::default(),
             fetched_headers: Vec::new(),
             deferred_blocks: Vec::new(),
             decoded_tier: DecodedTier::default(),
@@ -144,13 +153,20 @@ impl EngineSequence {
         !self.is_background && self.cache.count_missing_tokens(&layout, 0..end) >= BLOCK_TOKENS
     }
 
-    /// Suspends the prompt with `layout`. The snapshot omits leading tokens beyond `max_tokens`.
+    /// Suspends the prompt with `layout`. Beyond `max_tokens`, the snapshot omits the prompt's
+    /// leading tokens, and then the answer's last ones.
     pub async fn suspend(
         &mut self,
         layout: &Layout,
         max_tokens: usize,
     ) -> Result<SuspendedSequence, EngineError> {
         let unit = count_min_snapshot_tokens(&self.env.key_space);
+        let mut answer = std::mem::take(&mut self.answer);
+        let max_end = answer.start_position + max_tokens.saturating_sub(unit);
+        if !answer.tokens.is_empty() && self.engine.token_count() > max_end {
+            self.truncate(max_end).await?;
+            answer.needs_replay = true;
+        }
         let min_start = self
             .engine
             .token_count()
@@ -164,7 +180,7 @@ impl EngineSequence {
         }
         // Flash can lose its blocks, so a client that still waits relies on them only as far as
         // needed to leave half of `max_tokens` for further snapshots.
-        let max_omitted_tokens = match self.pending_token {
+        let max_omitted_tokens = match answer.tokens.last() {
             Some(_) => usize::MAX,
             None => self.tokens.len().saturating_sub(max_tokens / 2),
         };
@@ -183,7 +199,7 @@ impl EngineSequence {
             provenance: self.get_provenance(usize::MAX),
             fetched_headers: self.fetched_headers.clone(),
             tokens: self.tokens.clone(),
-            pending_token: self.pending_token.take(),
+            answer,
         })
     }
 
@@ -196,7 +212,7 @@ impl EngineSequence {
         );
         self.start_import(start, &suspended.provenance).await?;
         self.engine.resume(suspended.snapshot).await?;
-        (self.tokens, self.pending_token) = (suspended.tokens, suspended.pending_token);
+        (self.tokens, self.answer) = (suspended.tokens, suspended.answer);
         self.fetched_headers = suspended.fetched_headers;
         Ok(())
     }
@@ -217,7 +233,7 @@ impl EngineSequence {
 
     /// Whether the engine has generated a token since its last prefill.
     pub fn is_generating(&self) -> bool {
-        self.pending_token.is_some()
+        !self.answer.tokens.is_empty()
     }
 
     /// Keeps the state that is a prefix of `layout`, and still trusted. A background job keeps only
@@ -259,7 +275,7 @@ impl EngineSequence {
     pub async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
         self.imports.retain(|(start, _)| *start < token_count);
         self.tokens.truncate(token_count);
-        self.pending_token = None;
+        self.answer = AnswerTokens::default();
         self.discard_deferred_blocks();
         self.engine.truncate(token_count).await
     }
@@ -373,15 +389,42 @@ impl EngineSequence {
 
     pub async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
         self.write_deferred_blocks().await?;
+        let pending_token = self.answer.tokens.last().copied();
+        match pending_token {
+            None => self.answer.start_position = self.engine.token_count(),
+            Some(token) if self.answer.needs_replay => {
+                while self.replay_token().await? {}
+                self.engine.replay_token(token).await?;
+                self.answer.needs_replay = false;
+            }
+            Some(_) => {}
+        }
         let generated = self.engine.generate_token().await?;
-        let appended_token = std::mem::replace(
-            &mut self.pending_token,
-            generated.as_ref().map(|generated| generated.token),
-        );
-        if self.env.model_info.state_reuse == StateReuse::AnyPosition {
-            self.tokens.extend(appended_token);
+        match &generated {
+            Some(generated) => self.answer.tokens.push(generated.token),
+            None => self.answer.tokens.clear(),
+        }
+        if let Some(token) = pending_token {
+            self.record_appended_token(token);
         }
         Ok(generated)
+    }
+
+    /// Appends the next token that the answer's snapshot omitted. Returns whether there was one.
+    pub async fn replay_token(&mut self) -> Result<bool, EngineError> {
+        let index = self.engine.token_count() - self.answer.start_position;
+        let Some(&[token, _, ..]) = self.answer.tokens.get(index..) else {
+            return Ok(false);
+        };
+        self.engine.replay_token(token).await?;
+        self.record_appended_token(token);
+        Ok(true)
+    }
+
+    fn record_appended_token(&mut self, token: Token) {
+        if self.env.model_info.state_reuse == StateReuse::AnyPosition {
+            self.tokens.push(token);
+        }
     }
 
     pub async fn export_block(&mut self, id: BlockId) -> Result<VerifiedBlock, EngineError> {

@@ -169,19 +169,26 @@ impl WorkQueue {
     }
 
     /// The waiting prompt that should interrupt the `running` one, which got the engine at
-    /// `started_at` and needs a snapshot of at least `snapshot_tokens`.
+    /// `started_at`.
     pub fn find_preemptor(
         &self,
         engine_prefix: ReusablePrefix,
         running: Progress,
-        snapshot_tokens: usize,
         started_at: Instant,
     ) -> Option<LookupId> {
-        let required_tokens = snapshot_tokens.max(count_min_snapshot_tokens(&self.env.key_space));
-        if !self.env.policy.preempts || self.count_free_snapshot_tokens() < required_tokens {
+        // An answer replays what its snapshot omits, but a prefill would lose all its work.
+        let snapshot_tokens = match running.generated_tokens {
+            0 => self.count_free_snapshot_tokens(),
+            _ => self.env.model_info.max_snapshot_tokens,
+        };
+        let state = self.state.lock();
+        let suspended_jobs = (state.prompts.iter()).filter(|job| job.state.suspended.is_some());
+        if !self.env.policy.preempts
+            || snapshot_tokens < count_min_snapshot_tokens(&self.env.key_space)
+            || suspended_jobs.count() >= MAX_SUSPENDED_PROMPT_COUNT
+        {
             return None;
         }
-        let state = self.state.lock();
         let is_eligible = |job: &PromptJob, progress: &Progress| {
             !job.cancellation.is_cancelled() && progress.may_preempt(&running, started_at.elapsed())
         };

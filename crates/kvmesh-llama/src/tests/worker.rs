@@ -8,6 +8,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::generated_model::ModelSpec;
 use super::load_test_model;
+use crate::probe::hash_logits;
 use crate::worker::LlamaEngine;
 
 fn spawn_engine() -> LlamaEngine {
@@ -42,4 +43,31 @@ async fn panic_fails_only_its_own_operation() {
         .await
         .unwrap();
     assert_eq!(engine.token_count(), 2);
+}
+
+#[tokio::test]
+async fn replayed_tokens_give_the_logits_of_the_uninterrupted_answer() {
+    let mut engine = spawn_engine();
+    let (prompt, interrupt) = ([1, 50], CancellationToken::new());
+    engine.set_sampling(&Default::default()).await.unwrap();
+    engine.prefill(&prompt, &interrupt).await.unwrap();
+    let mut tokens = Vec::new();
+    for _ in 0..8 {
+        tokens.push(engine.generate_token().await.unwrap().unwrap().token);
+    }
+    let expected_logits = engine.run_job(hash_logits).await.unwrap();
+    for kept_count in [3, 0] {
+        engine.truncate(prompt.len() + kept_count).await.unwrap();
+        let snapshot = engine.suspend(0).await.unwrap();
+        engine.truncate(0).await.unwrap();
+        engine.resume(snapshot).await.unwrap();
+        for &token in &tokens[kept_count..7] {
+            engine.replay_token(token).await.unwrap();
+        }
+        assert_eq!(engine.run_job(hash_logits).await.unwrap(), expected_logits);
+        assert!(
+            engine.copy_state(0..3).await.is_err(),
+            "the state counts as prefilled"
+        );
+    }
 }

@@ -399,3 +399,26 @@ fn overtaken_prompt_does_not_defer_the_disk_while_it_waits() {
         assert!(read_time < Duration::from_secs(1), "{read_time:?}");
     });
 }
+
+#[test]
+fn command_interrupts_an_answer_that_exceeds_the_free_snapshot_memory() {
+    for mut settings in [Settings::default(), Settings::with_realistic_engine()] {
+        (
+            settings.engine.profile.max_snapshot_tokens,
+            settings.queue_capacity,
+        ) = (256, 16);
+        run_simulation(async move {
+            let mesh = TestMesh::start(1, settings).await;
+            let (_, second, first_command, second_command) = futures::join!(
+                mesh.ask(0, create_long_request("first", 500)),
+                ask_after(&mesh, 0, 30.0, create_long_request("second", 500)),
+                ask_after(&mesh, 0, 40.0, create_request("lights", 0)),
+                // The second answer is still restoring its tokens.
+                ask_after(&mesh, 0, 42.0, create_request("heating", 0)),
+            );
+            for answer in [second, first_command, second_command] {
+                assert!(answer.ttft_s < 0.6, "ttft_s is {}", answer.ttft_s);
+            }
+        });
+    }
+}
