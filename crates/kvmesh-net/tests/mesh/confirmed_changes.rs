@@ -3,7 +3,6 @@
 mod relabeling;
 
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
-use tokio::time::Instant;
 
 use crate::cluster::{Cluster, sleep_seconds};
 use crate::scale::set_nearest_peers;
@@ -36,15 +35,15 @@ fn change_finds_the_few_running_boxes_of_a_large_mesh() {
     const BOX_COUNT: usize = 202;
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(BOX_COUNT), BOX_COUNT).await;
+        cluster.set_nearby_groups(20);
         sleep_seconds(60).await;
-        for running_count in [10, 3] {
-            for index in running_count..BOX_COUNT {
-                cluster.network.kill_node(index);
-            }
-            let (text, start_time) = (running_count.to_string(), Instant::now());
-            cluster.publish_template(0, &text).await.unwrap();
-            println!("{running_count} running boxes: {:?}", start_time.elapsed());
+        // Neither is nearby, and they are the last in ID order.
+        let mut indices: Vec<_> = (1..BOX_COUNT).collect();
+        indices.sort_by_key(|index| (*index >= 20, cluster.get_id(*index)));
+        for index in &indices[..BOX_COUNT - 3] {
+            cluster.network.kill_node(*index);
         }
+        cluster.publish_template(0, "text").await.unwrap();
     });
 }
 

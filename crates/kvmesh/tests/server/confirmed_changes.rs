@@ -1,5 +1,7 @@
 //! A command reports success only for a change that the mesh keeps.
 
+use std::time::Duration;
+
 use kvmesh_net::mesh::TemplateEdit;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -182,11 +184,20 @@ fn box_catches_up_before_it_compares_the_base_version() {
     let mut boxes = start_boxes(4);
     let key_option = boxes[0].write_operator_key();
     let edit = boxes[3].sign_edit(TemplateEdit::Publish("outdated".into()));
-    boxes[3].send_signal(Signal::STOP);
-    boxes[0].publish_text(&"confirmed ".repeat(2000), &[&key_option]);
-    boxes[3].stop_process(Signal::KILL);
-    boxes[3].start_process();
-    let response = boxes[3].submit_change(&edit, json!({"name": "house", "version": 0}));
+    let (outdated_box, others) = boxes.split_last_mut().unwrap();
+    outdated_box.stop_process(Signal::TERM);
+    others[0].publish_text("confirmed", &[&key_option]);
+    let send_signals = |signal| others.iter().for_each(|other| other.send_signal(signal));
+    send_signals(Signal::STOP);
+    outdated_box.start_process();
+    let response = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // Lets the request arrive first. The expected response does not depend on that.
+            std::thread::sleep(Duration::from_millis(500));
+            send_signals(Signal::CONT);
+        });
+        outdated_box.submit_change(&edit, json!({"name": "house", "version": 0}))
+    });
     assert!(
         response.text.contains("another command has changed"),
         "{}",
