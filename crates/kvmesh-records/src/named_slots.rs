@@ -7,7 +7,7 @@ use kvmesh_core::identity::NodeId;
 use crate::content::{Content, Member};
 use crate::error::MeshError;
 use crate::named_template::NamedTemplate;
-use crate::record_set::RecordSet;
+use crate::record_set::{REPLICA_COUNT, RecordSet};
 use crate::topic::{
     MAX_NAMED_TOTAL_BYTES, NAMED_TEMPLATE_LIMITS, NAMED_TEMPLATE_SLOTS, NAMED_TEMPLATE_TOPIC,
     RecordKey,
@@ -66,9 +66,13 @@ impl RecordSet {
             + NAMED_TEMPLATE_SLOTS
                 .map(|slot| get_body(slot).len())
                 .sum::<usize>();
-        let free_slot = NAMED_TEMPLATE_SLOTS
-            .into_iter()
-            .find(|slot| get_body(*slot).is_empty());
+        let mut free_slots = NAMED_TEMPLATE_SLOTS.filter(|slot| get_body(*slot).is_empty());
+        // An old disk that lists too few members for a quorum may lack the names in the first slots.
+        let free_slot = if self.members().len() < REPLICA_COUNT {
+            free_slots.next_back()
+        } else {
+            free_slots.next()
+        };
         let Some(slot) = free_slot.filter(|_| required_bytes <= NAMED_TEMPLATE_LIMITS.member_bytes)
         else {
             return Err(MeshError::Naming(format!(

@@ -506,3 +506,24 @@ fn concurrent_namings_at_the_limit_of_the_building_evict_no_name() {
         assert_eq!(records.iter_named_templates().count(), TEXT_COUNT);
     });
 }
+
+#[test]
+fn name_on_an_old_disk_that_lists_no_other_box_replaces_no_name() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(4), 1).await;
+        let disk = cluster.network.get_disk(0);
+        for index in 1..4 {
+            cluster.start_box(index).await;
+        }
+        sleep_seconds(60).await;
+        name_text(&cluster.meshes[0], "recipes", "soup").await;
+        cluster.network.kill_node(0);
+        disk.delete_files("");
+        cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
+        cluster.start_box(0).await;
+        name_text(&cluster.meshes[0], "homework", "sums").await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(3600).await;
+        wait_for_entries(&cluster, 2).await;
+    });
+}
