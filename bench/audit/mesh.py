@@ -20,8 +20,6 @@ from audit.relay import Relay
 SOCKET_CALLS = "connect,sendto,sendmsg,sendmmsg,setsockopt"
 # strace slows a node down, so only this one runs under it.
 TRACED_NODE = 1
-# In a larger mesh, that node's long round trips can leave it with too few neighbors to start the run.
-MAX_TRACED_MESH_SIZE = 100
 
 
 def run_kvmesh(binary: Path, *arguments: object) -> Any:
@@ -93,7 +91,7 @@ class Mesh:
         self.nodes = []
         for index, ip in enumerate(node_ips):
             binary = self.binaries[index % len(self.binaries)]
-            is_traced = index == TRACED_NODE and options.nodes <= MAX_TRACED_MESH_SIZE and bool(shutil.which("strace"))
+            is_traced = index == TRACED_NODE and bool(shutil.which("strace"))
             node = Node(directory / f"node-{index}", f"http://{ip}:{http_port}", binary, is_traced, exit_stack)
             self.write_config(node, f"{ip}:{mesh_port}", options.model)
             arguments = ("--config", node.config_path, "--label", index, "--keep-invitation")
