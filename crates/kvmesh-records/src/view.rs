@@ -130,6 +130,14 @@ impl MeshView {
             .collect()
     }
 
+    /// Omits the names that the operator has removed.
+    pub fn list_own_named_templates(&self) -> Vec<crate::NamedTemplate> {
+        (self.records.iter_named_templates())
+            .filter(|entry| entry.author.id == self.box_id && !entry.is_removed)
+            .map(|entry| entry.template)
+            .collect()
+    }
+
     pub fn get_revoked_boxes(&self) -> Vec<NodeId> {
         let get_id = |record: &Arc<Record>| match record.content {
             Content::Revocation(id) => Some(id),

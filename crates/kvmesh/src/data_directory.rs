@@ -19,6 +19,8 @@ use crate::text_file::read_text_file;
 
 /// Neighbors and statistics.
 pub(crate) const STATE_DIRECTORY: &str = "state";
+/// The texts that the box had named before a new enrolment.
+pub(crate) const FORMER_NAMES_DIRECTORY: &str = "former-names";
 const LOCK_FILE_NAME: &str = "kvmesh.lock";
 pub(crate) const ENDPOINT_FILE_NAME: &str = "endpoint.json";
 const MAX_ENDPOINT_BYTES: u64 = 4096;
@@ -193,10 +195,10 @@ fn erase_entry(entry: &std::fs::DirEntry) -> std::io::Result<()> {
     std::fs::remove_file(path)
 }
 
-/// Makes the name of `path` and of each directory above it durable.
+/// Makes `path` and each directory above it durable.
 pub(crate) fn sync_ancestors(path: &Path) -> anyhow::Result<()> {
     use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
-    for ancestor in path.canonicalize()?.ancestors().skip(1) {
+    for ancestor in path.canonicalize()?.ancestors() {
         let result = File::open(ancestor).and_then(|file| file.sync_all());
         match result.as_ref().map_err(std::io::Error::kind) {
             // This process did not write to such a directory, or its file system has no fsync.

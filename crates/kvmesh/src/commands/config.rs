@@ -114,6 +114,12 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
             toml::from_str::<Config>(&format!("{key} = {typed_value}")).is_ok()
         });
         let mut value = typed_value.unwrap_or_else(|| value.into());
+        // The service has another working directory.
+        if let ("model.path" | "data_directory", Some(path)) = (key, value.as_str()) {
+            let path =
+                std::path::absolute(path).with_context(|| format!("{key} must be a path"))?;
+            value = path.display().to_string().into();
+        }
         let change = toml::from_str::<Config>(&format!("{key} = {value}")).map_err(|error| {
             anyhow!(
                 "{key}: {} (a switch is true or false, a size is a number of bytes, and an address is an IP address)",
@@ -190,6 +196,17 @@ mod tests {
         assert_eq!(config.mesh.join_addresses.len(), 2);
         assert_eq!(config.http.api_key.unwrap(), "1234567890123456");
         assert_eq!(config.cache.budget_bytes, 2000);
+    }
+
+    #[test]
+    fn relative_paths_become_absolute() {
+        let text = apply_to_text(&["model.path=Cargo.toml", "data_directory='data'"]).unwrap();
+        let (config, directory) = (
+            Config::parse(&text).unwrap(),
+            std::env::current_dir().unwrap(),
+        );
+        assert_eq!(config.model.path, Some(directory.join("Cargo.toml")));
+        assert_eq!(config.data_directory, directory.join("data"));
     }
 
     #[test]

@@ -4,17 +4,20 @@ use anyhow::ensure;
 use clap::Args;
 
 use crate::cli::ConfigOptions;
-use crate::data_directory::{DirectoryLock, STATE_DIRECTORY, erase_directories};
+use crate::data_directory::{
+    DirectoryLock, FORMER_NAMES_DIRECTORY, STATE_DIRECTORY, erase_directories,
+};
 use crate::shared_texts::RESIDENT_DIRECTORY;
 use crate::terminal::{Confirmation, Output, run_with_progress};
 
 /// Shared blocks and statistics are included, because they reveal which templates were used.
-const ERASED_DIRECTORIES: [&str; 5] = [
+const ERASED_DIRECTORIES: [&str; 6] = [
     kvmesh_store::KEY_DIRECTORY,
     kvmesh_store::BLOCK_DIRECTORY,
     kvmesh_node::TEMPLATE_DIRECTORY,
     STATE_DIRECTORY,
     RESIDENT_DIRECTORY,
+    FORMER_NAMES_DIRECTORY,
 ];
 
 #[derive(Args)]

@@ -1,6 +1,6 @@
 //! `kvmesh join`, and the enrolment of a box that starts from an SD image.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -14,7 +14,9 @@ use serde_json::json;
 
 use super::invitation::InvitationFile;
 use crate::cli::ConfigOptions;
-use crate::data_directory::{DirectoryLock, STATE_DIRECTORY, erase_directories};
+use crate::data_directory::{
+    DirectoryLock, FORMER_NAMES_DIRECTORY, STATE_DIRECTORY, erase_directories,
+};
 use crate::label::parse_label;
 use crate::shared_texts::RESIDENT_DIRECTORY;
 use crate::terminal::Output;
@@ -188,6 +190,7 @@ async fn enrol_box(
     let (disk, operator) = (&open_disk(data_directory), file.invitation.operator());
     if data_directory.join(IDENTITY_DIRECTORY).try_exists()? {
         let earlier_operator = load_operator(disk).await?;
+        export_named_templates(disk, data_directory).await?;
         update_former_operators(disk, earlier_operator, operator).await?;
         // Whoever had a leaked operator key could have enrolled the signers of wrong state.
         // The saved neighbors are those of the old key.
@@ -206,6 +209,29 @@ async fn enrol_box(
     let credentials = Credentials::enrol(&file.invitation, key_pair, label);
     credentials.save(disk).await?;
     Ok(credentials)
+}
+
+/// Keeps the texts that the box has named, whose records belong to its old key. They are not named
+/// again, because the new mesh may be another building.
+async fn export_named_templates(disk: &dyn Disk, data_directory: &Path) -> anyhow::Result<()> {
+    let credentials = match Credentials::load(disk).await {
+        Ok(Some(credentials)) => credentials,
+        Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
+        _ => return Ok(()),
+    };
+    for template in (MeshView::load(disk, &credentials).await?).list_own_named_templates() {
+        let path = format!("{FORMER_NAMES_DIRECTORY}/{}.txt", template.name());
+        commit_file(disk, &path, vec![template.text().to_owned().into()]).await?;
+        let title = template.name().split(':').next().unwrap_or_default();
+        // The log of a starting box may be unwritable, and `eprintln!` would then panic.
+        let _ = writeln!(
+            io::stderr(),
+            "warning: to keep offering {}, run `kvmesh template name --name {title} {}` once the box has joined",
+            template.name(),
+            data_directory.join(path).display()
+        );
+    }
+    Ok(())
 }
 
 /// Returns `None` if no intact file names the box's operator.

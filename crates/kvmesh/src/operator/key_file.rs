@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::journal::{Journal, warn_if_unsaved};
 use super::secret_file::{KEY_HEADER, read_secret_file, write_secret_file};
+use crate::data_directory::sync_ancestors;
 use crate::terminal::Output;
 
 #[derive(Args, Clone)]
@@ -61,7 +62,7 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
     let path = key_options.get_path()?;
     let seed: [u8; 32] = match &restore {
         Some(source) => read_secret_file(source, KEY_HEADER)?,
-        None if path.exists() && backup.is_some() => read_secret_file(&path, KEY_HEADER)?,
+        None if path.try_exists()? && backup.is_some() => read_secret_file(&path, KEY_HEADER)?,
         None => rand::random(),
     };
     if let Some(backup) = &backup {
@@ -73,7 +74,7 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
             backup.display()
         );
     }
-    let had_key = path.exists();
+    let had_key = path.try_exists()?;
     // The backup comes first, so that the command can be repeated if its path is wrong.
     let paths: Vec<_> = backup.iter().chain([&path]).collect();
     for file in &paths {
@@ -83,6 +84,8 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
     let mut text = String::new();
     for path in paths {
         if path.exists() {
+            // An earlier command may have been killed before its fsync.
+            sync_ancestors(path)?;
             text += &format!(
                 "The key of the operator {operator:?} is in {}.\n",
                 path.display()

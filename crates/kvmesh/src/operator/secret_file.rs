@@ -36,9 +36,13 @@ pub fn write_secret_file(path: &Path, header: &str, value: &impl Serialize) -> a
             .create_new(true)
             .mode(0o600)
             .open(path)?;
-        writeln!(file, "{header} {}", hex::encode(content))?;
-        file.sync_all()?;
-        sync_ancestors(path)
+        let mut fill_file = || {
+            writeln!(file, "{header} {}", hex::encode(&content))?;
+            file.sync_all()?;
+            sync_ancestors(path)
+        };
+        // After a failed fsync, the file reads as intact, and no later fsync writes it.
+        fill_file().inspect_err(|_| drop(std::fs::remove_file(path)))
     };
     write().with_context(|| format!("cannot create {}", path.display()))
 }

@@ -1,7 +1,8 @@
 //! Keys, invitations and labels stay as the operator set them.
 
 use std::fs;
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -92,33 +93,104 @@ fn only_a_change_of_operator_erases_the_shared_texts() {
     }
 }
 
+/// Runs a command whose fsync fails if the C expression `condition` of `descriptor` holds.
+fn assert_fsync_failure(test_box: &TestBox, condition: &str, arguments: &[&str]) {
+    let source = format!(
+        "#include <errno.h>\n#include <unistd.h>\n\
+         int fsync(int descriptor) {{ if (!({condition})) return 0; errno = EIO; return -1; }}"
+    );
+    let source_path = test_box.write_file("fsync.c", &source);
+    let library_path = format!("{source_path}.so");
+    let options = ["-shared", "-fPIC", &source_path, "-o", &library_path];
+    assert!(Command::new("cc").args(options).status().unwrap().success());
+    let mut command = test_box.create_command(arguments);
+    let output = command.env("LD_PRELOAD", library_path).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && stderr.contains("os error 5"),
+        "{stderr}"
+    );
+}
+
 #[test]
 fn join_keeps_the_invitation_if_the_data_directory_is_not_durable() {
-    // Fails the fsync of the directory that contains the invitation and the data directory.
-    const SOURCE: &str = r#"
-        #include <errno.h>
-        #include <unistd.h>
-        int fsync(int descriptor) {
-            if (faccessat(descriptor, "invitation", F_OK, 0) != 0) return 0;
-            errno = EIO;
-            return -1;
-        }"#;
     let test_box = TestBox::new();
     let (_, path) = create_operator_with_invitation(&test_box, "invitation");
-    let source_path = test_box.write_file("fsync.c", SOURCE);
-    let library_path = format!("{source_path}.so");
-    let arguments = ["-shared", "-fPIC", &source_path, "-o", &library_path];
-    assert!(
-        Command::new("cc")
-            .args(arguments)
-            .status()
-            .unwrap()
-            .success()
+    // The invitation is beside the data directory.
+    let condition = r#"faccessat(descriptor, "invitation", F_OK, 0) == 0"#;
+    assert_fsync_failure(&test_box, condition, &["join", &path]);
+    assert!(fs::exists(path).unwrap());
+}
+
+#[test]
+fn backup_is_reported_only_after_a_successful_fsync() {
+    let test_box = TestBox::new();
+    let path = test_box
+        .directory
+        .path()
+        .join("backup")
+        .display()
+        .to_string();
+    let arguments = ["init", "--backup", &path, &test_box.write_operator_key()];
+    assert_fsync_failure(&test_box, "1", &arguments);
+    assert!(!fs::exists(&path).unwrap());
+    test_box.run_json_command(&arguments);
+    assert_fsync_failure(&test_box, "1", &arguments);
+}
+
+#[test]
+fn named_text_regains_its_name_after_a_change_of_operator() {
+    let mut test_box = TestBox::start_member("1A", None);
+    let name_text = |test_box: &TestBox, path: &str| {
+        let arguments = ["template", "name", "--name=recipes", "--yes", path];
+        test_box.run_json_command(&arguments)["name"].take()
+    };
+    let name = name_text(&test_box, &test_box.write_file("text", "Suggest recipes."));
+    test_box.stop_process(Signal::TERM);
+    replace_enrolment(
+        &test_box,
+        &create_operator_with_invitation(&test_box, "new").1,
     );
-    let mut command = test_box.create_command(&["join", &path]);
-    let output = command.env("LD_PRELOAD", library_path).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot sync"));
-    assert!(!output.status.success() && fs::exists(path).unwrap());
+    test_box.start_process();
+    let directory = test_box.config.data_directory.display();
+    let path = format!("{directory}/former-names/{}.txt", name.as_str().unwrap());
+    assert_eq!(name_text(&test_box, &path), name);
+}
+
+#[test]
+fn revoke_resolves_a_label_after_a_catch_up() {
+    let mut office_box = TestBox::start_member("office", None);
+    let [mut moved_box, other_box] =
+        ["1A", "1B"].map(|label| TestBox::start_member(label, Some(&office_box)));
+    for test_box in [&office_box, &moved_box, &other_box] {
+        test_box.wait_for_members(3);
+    }
+    let key_option = &office_box.write_operator_key();
+    let path = &office_box
+        .directory
+        .path()
+        .join("invitation")
+        .display()
+        .to_string();
+    office_box.run_json_command(&["invite", path, key_option]);
+    office_box.stop_process(Signal::TERM);
+    moved_box.stop_process(Signal::TERM);
+    moved_box.run_json_command(&["relabel", "2A", "--invitation", path]);
+    moved_box.start_process();
+    wait_until("the label has spread", || {
+        (other_box.run_json_command(&["members"])[1]["label"] == "2A").then_some(())
+    });
+    moved_box.stop_process(Signal::TERM);
+    other_box.send_signal(Signal::STOP);
+    office_box.start_process();
+
+    let mut command = office_box.create_command(&["revoke", "1A", "--yes", key_option]);
+    let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("Waiting")));
+    other_box.send_signal(Signal::CONT);
+    assert!(lines.any(|line| line.unwrap().contains("no box has the label")));
+    assert!(!process.wait().unwrap().success());
 }
 
 #[test]
