@@ -287,7 +287,9 @@ impl PromptRunner {
             sequence.tokens().to_vec(),
             job.layout.boundaries(),
         );
-        self.cache.lock_usage().record_blocks(&conversation);
+        self.cache
+            .lock_usage()
+            .record_conversation_blocks(&conversation);
         let blocks = sequence.cache_blocks(&conversation).await?;
         self.cache.request_write(WriteRequest {
             blocks,

@@ -6,6 +6,7 @@ use derive_new::new;
 use kvmesh_core::budget::{Budget, BudgetLimit, DailyTotal};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use crate::environment::Environment;
 
@@ -26,6 +27,8 @@ const REPLICA_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
 };
 /// In any 24 hours. The rest of 1 GB is left to published templates and to the staged copies.
 const MAX_DAILY_REPLICA_BYTES: f64 = 900e6;
+/// The spending is saved whenever it has grown by this share of a limit, so a crash forgets little.
+const MAX_UNSAVED_SHARE: f64 = 0.02;
 
 /// What background work has spent. It survives a restart.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,6 +52,10 @@ pub struct BackgroundBudgets {
     env: Arc<Environment>,
     #[new(into)]
     spending: Mutex<Spending>,
+    #[new(default)]
+    unsaved_share: Mutex<f64>,
+    #[new(default)]
+    save_request: Notify,
 }
 
 impl BackgroundBudgets {
@@ -77,10 +84,25 @@ impl BackgroundBudgets {
 
     pub fn charge_compute(&self, duration_s: f64) {
         (self.spending.lock().compute).spend(COMPUTE_LIMIT, duration_s, self.env.get_uptime_s());
+        self.add_unsaved_share(duration_s / COMPUTE_LIMIT.burst);
     }
 
     pub fn charge_write(&self, size_bytes: u64) {
         (self.spending.lock().writes).add_amount(size_bytes as f64, self.env.get_uptime_s());
+        self.add_unsaved_share(size_bytes as f64 / MAX_DAILY_REPLICA_BYTES);
+    }
+
+    fn add_unsaved_share(&self, share: f64) {
+        let mut unsaved_share = self.unsaved_share.lock();
+        *unsaved_share += share;
+        if *unsaved_share >= MAX_UNSAVED_SHARE {
+            *unsaved_share = 0.0;
+            self.save_request.notify_one();
+        }
+    }
+
+    pub async fn wait_for_save_request(&self) {
+        self.save_request.notified().await;
     }
 
     pub fn get_spending(&self) -> Spending {

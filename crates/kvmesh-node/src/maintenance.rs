@@ -29,6 +29,8 @@ const STATE_FILE: StateFile = StateFile {
 };
 /// A crash loses at most this much of the usage statistics, and none of the blocks.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1800);
+/// Between the saves that a newly popular block or the spending of a budget requests.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// Keeps requests to verifiers out of the first minutes after a power cut.
 const START_DELAY_RANGE_S: std::ops::Range<u64> = 120..600;
 
@@ -101,7 +103,9 @@ impl Maintenance {
         let shared = self.clone();
         self.env.platform.spawn(async move {
             retry_until_success("read the statistics", || shared.merge_unread_state()).await;
+            shared.save_on_request().await;
         });
+        self.env.platform.spawn(self.clone().enforce_budget());
         self.env
             .platform
             .spawn(self.clone().supervise_verification());
@@ -118,6 +122,32 @@ impl Maintenance {
             self.advertiser.withdraw_expired_advertisements();
             self.templates.remove_expired_texts();
             self.save_node_state().await;
+        }
+    }
+
+    async fn save_on_request(&self) {
+        let usage_request = self.cache.lock_usage().save_request.clone();
+        loop {
+            tokio::select! {
+                biased;
+                () = usage_request.notified() => {}
+                () = self.budgets.wait_for_save_request() => {}
+            }
+            self.save_node_state().await;
+            tokio::time::sleep(MIN_SAVE_INTERVAL).await;
+        }
+    }
+
+    /// Evicts blocks after the operator has lowered the budget, or other files have filled the disk.
+    async fn enforce_budget(self: Arc<Self>) {
+        loop {
+            self.env.store.wait_for_exceeded_budget().await;
+            let keys = self.evictor.plan_admission(&[]).evicted_keys;
+            let holdings = self.rendezvous.list_holdings(keys.iter());
+            for key in &keys {
+                self.env.store.remove(key).await;
+            }
+            self.rendezvous.report_changed_holdings(holdings);
         }
     }
 

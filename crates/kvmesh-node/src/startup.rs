@@ -150,8 +150,7 @@ impl NodeState {
         // Each component depends only on those above it.
         let templates = Arc::new(TemplateRegistry::new(env.clone()));
         let trust = Arc::new(Trust::new(env.clone(), templates.clone(), blocklist));
-        let (cache, write_requests) =
-            BlockCache::new(env.clone(), trust.clone(), cache_budget_bytes, usage);
+        let (cache, write_requests) = BlockCache::new(env.clone(), trust.clone(), usage);
         let cache = Arc::new(cache);
         let budgets = Arc::new(BackgroundBudgets::new(env.clone(), spending));
         let work = Arc::new(WorkQueue::new(env.clone(), cache.clone(), queue_capacity));

@@ -46,6 +46,11 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
 
+    /// The free space of the file system that holds `directory`, or `None` if the disk does not know it.
+    async fn count_free_bytes(&self, _directory: &str) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
+
     /// Excludes other commits in `directory`. A disk without concurrent users needs no lock.
     async fn lock_directory(&self, _directory: &str) -> Option<OwnedMutexGuard<()>> {
         None

@@ -286,6 +286,14 @@ impl Disk for DiskScheduler {
         self.record_read(directory, listing.await)
     }
 
+    async fn count_free_bytes(&self, directory: &str) -> io::Result<Option<u64>> {
+        let (disk, path) = (self.device.clone(), directory.to_owned());
+        let accesses = vec![Access::Read(format!("{directory}/"))];
+        let operation = async move { disk.count_free_bytes(&path).await }.boxed();
+        self.run_queued(None, accesses, READ_TIMEOUT, operation)
+            .await
+    }
+
     async fn lock_directory(&self, directory: &str) -> Option<OwnedMutexGuard<()>> {
         Some(self.directory_locks.lock_key(directory.to_owned()).await)
     }

@@ -68,6 +68,10 @@ impl<F: Fn(&str) -> usize + Send + Sync> Disk for ThrottledDisk<F> {
         self.device.sync_directory(directory).await
     }
 
+    async fn count_free_bytes(&self, directory: &str) -> io::Result<Option<u64>> {
+        self.device.count_free_bytes(directory).await
+    }
+
     async fn list(&self, directory: &str) -> io::Result<Vec<FileEntry>> {
         self.device.list(directory).await
     }

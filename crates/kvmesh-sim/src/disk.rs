@@ -83,6 +83,9 @@ struct State {
     /// When the last queued operation will end.
     queue_end_time: Option<Instant>,
     is_node_starting: bool,
+    /// Of the file system, from which `count_free_bytes` subtracts the files.
+    reported_size_bytes: Option<u64>,
+    fails_removals: bool,
     pool: Option<PartPool>,
     written_bytes: u64,
     rng: Xoshiro256PlusPlus,
@@ -215,6 +218,8 @@ impl SimDisk {
             read_faults: BTreeMap::new(),
             queue_end_time: None,
             is_node_starting: false,
+            reported_size_bytes: None,
+            fails_removals: false,
             pool: None,
             written_bytes: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -232,6 +237,14 @@ impl SimDisk {
             Some(fault) => read_faults.insert(prefix.to_owned(), fault),
             None => read_faults.remove(prefix),
         };
+    }
+
+    pub fn set_reported_size(&self, size_bytes: u64) {
+        self.0.lock().reported_size_bytes = Some(size_bytes);
+    }
+
+    pub fn set_removal_failure(&self, fails_removals: bool) {
+        self.0.lock().fails_removals = fails_removals;
     }
 
     /// While set, listings and reads of the identity succeed: a box cannot start without them.
@@ -394,8 +407,17 @@ impl Disk for SimDisk {
         let mut state = self.0.lock();
         state.inject_write_error(path)?;
         state.get_file(path)?;
+        if state.fails_removals {
+            return Err(io::Error::other(format!("injected I/O error on {path}")));
+        }
         state.set_unsynced_entry(path, None);
         Ok(())
+    }
+
+    async fn count_free_bytes(&self, _directory: &str) -> io::Result<Option<u64>> {
+        let state = self.0.lock();
+        let count_used_bytes = || state.files.values().map(File::count_bytes).sum();
+        Ok((state.reported_size_bytes).map(|bytes| bytes.saturating_sub(count_used_bytes())))
     }
 
     async fn sync_directory(&self, directory: &str) -> io::Result<()> {

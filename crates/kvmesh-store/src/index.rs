@@ -29,6 +29,8 @@ pub(crate) struct Index {
     stored_bytes: u64,
     /// Charged for saves in progress.
     pub reserved_bytes: u64,
+    /// The size of each file whose deletion failed, by path.
+    pub undeleted_files: BTreeMap<String, u64>,
     next_generation: u64,
     subscribers: Vec<mpsc::UnboundedSender<StoreChange>>,
 }
@@ -72,6 +74,10 @@ impl Index {
 
     pub fn get_used_bytes(&self) -> u64 {
         self.stored_bytes + self.reserved_bytes
+    }
+
+    pub fn count_occupied_bytes(&self) -> u64 {
+        self.get_used_bytes() + self.undeleted_files.values().sum::<u64>()
     }
 
     /// Adds an unverified block. The index must not have its key.

@@ -11,11 +11,13 @@
 //! | Damaged or missing file | The block is removed when it is next read |
 //! | Any other read error, or a timeout | The block is a miss until a background task has read and saved it again |
 //! | Failed listing | The store is empty and saves nothing until a retry succeeds |
+//! | Failed deletion | The file counts against the budget until a retry succeeds |
 //! | Another model or tokenizer | The old blocks are deleted |
 //! | Unusable disk | The box computes every prompt |
 
 mod cipher;
 pub mod format;
+mod free_space;
 mod index;
 mod legacy;
 mod migration;

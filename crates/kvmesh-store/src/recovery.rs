@@ -6,17 +6,20 @@ use std::time::Duration;
 
 use futures::future::join;
 use kvmesh_core::key::{BlockId, BlockKey, Scope};
-use kvmesh_core::trace::Event;
 use kvmesh_platform::{Disk, FileEntry, TEMPORARY_SUFFIX, retry_until_success};
 use tokio::time::sleep;
 
 use crate::StoredBlock;
 use crate::format::{BLOCK_DIRECTORY, FileName};
+use crate::free_space::follow_free_space;
 use crate::migration::COPY_SUFFIX;
 use crate::store::StoreState;
 
 /// Leaves a failing disk time to recover.
 const SWEEP_DELAY: Duration = Duration::from_secs(600);
+
+/// A path and its size in bytes.
+type StaleFile = (String, u64);
 
 /// Loads the index, in the background if the first attempt fails.
 pub(crate) async fn start_recovery(store: &Arc<StoreState>) {
@@ -47,35 +50,32 @@ async fn index_files(store: &Arc<StoreState>, files: Vec<FileEntry>) {
     *store.unchecked_paths.lock() = paths
         .filter(|path| parse_block_id(path).is_some_and(|id| id.scope == Scope::Private))
         .collect();
-    let (mut blocks, mut stale_paths) = classify_files(store, files);
-    // A lowered budget then keeps prefixes usable.
+    let (mut blocks, mut stale_files) = classify_files(store, files);
+    // The start of a prefix is verified first.
     blocks.sort_by_key(|block| (block.id.index, block.id.scope));
     let mut kept_ids = Vec::new();
     for block in blocks {
-        let key = block.id.key;
         let mut index = store.index.lock();
-        if index.get(&key).is_some() {
-            stale_paths.push(store.get_path(block.id));
-        } else if index.get_used_bytes() + block.size_bytes > store.config.budget_bytes {
-            (store.platform.observer).record_event(Event::BlockRemoved { key });
-            stale_paths.push(store.get_path(block.id));
+        if index.get(&block.id.key).is_some() {
+            stale_files.push((store.get_path(block.id), block.size_bytes));
         } else {
             index.insert(block);
             kept_ids.push(block.id);
         }
     }
+    follow_free_space(store).await;
     if kept_ids.iter().any(|id| id.scope == Scope::Private) {
         // After an error, each read of a private block tries again.
         let _ = store.get_cipher().await;
     }
     store.verifier.enqueue_blocks(kept_ids);
-    (store.platform).spawn(finish_recovery(store.clone(), stale_paths));
+    (store.platform).spawn(finish_recovery(store.clone(), stale_files));
 }
 
-/// A lowered budget can leave thousands of `stale_paths`, for which verification must not wait.
-async fn finish_recovery(store: Arc<StoreState>, stale_paths: Vec<String>) {
+/// Another model can leave thousands of `stale_files`, for which verification must not wait.
+async fn finish_recovery(store: Arc<StoreState>, stale_files: Vec<StaleFile>) {
     join(
-        remove_stale_files(&store, stale_paths),
+        remove_stale_files(&store, stale_files),
         store.verifier.verify_blocks(&store),
     )
     .await;
@@ -103,16 +103,18 @@ async fn sweep_on_request(store: Arc<StoreState>) {
             store.sweep_request.notify_one();
             continue;
         };
-        let (blocks, stale_paths) = classify_files(&store, files);
-        let block_paths = blocks.iter().map(|block| store.get_path(block.id));
-        remove_stale_files(&store, block_paths.chain(stale_paths).collect()).await;
+        let (blocks, stale_files) = classify_files(&store, files);
+        let block_files = blocks
+            .iter()
+            .map(|block| (store.get_path(block.id), block.size_bytes));
+        remove_stale_files(&store, block_files.chain(stale_files).collect()).await;
     }
 }
 
 /// Returns the blocks of the store's fingerprint, and the paths of incomplete writes and of other
 /// fingerprints' blocks. Files that the store did not write are left alone.
-fn classify_files(store: &StoreState, files: Vec<FileEntry>) -> (Vec<StoredBlock>, Vec<String>) {
-    let (mut blocks, mut stale_paths) = (Vec::new(), Vec::new());
+fn classify_files(store: &StoreState, files: Vec<FileEntry>) -> (Vec<StoredBlock>, Vec<StaleFile>) {
+    let (mut blocks, mut stale_files) = (Vec::new(), Vec::new());
     for file in files {
         match FileName::parse(&file.name) {
             Some(name) if name.has_fingerprint(&store.config.fingerprint) => {
@@ -123,15 +125,26 @@ fn classify_files(store: &StoreState, files: Vec<FileEntry>) -> (Vec<StoredBlock
             }
             None if !file.name.ends_with(TEMPORARY_SUFFIX) && !file.name.ends_with(COPY_SUFFIX) => {
             }
-            _ => stale_paths.push(format!("{BLOCK_DIRECTORY}/{}", file.name)),
+            _ => stale_files.push((format!("{BLOCK_DIRECTORY}/{}", file.name), file.size_bytes)),
         }
     }
-    (blocks, stale_paths)
+    (blocks, stale_files)
 }
 
-async fn remove_stale_files(store: &Arc<StoreState>, paths: Vec<String>) {
-    for path in paths {
-        remove_stale_file(store.clone(), path).await;
+async fn remove_stale_files(store: &Arc<StoreState>, files: Vec<StaleFile>) {
+    for (path, size_bytes) in files {
+        remove_stale_file(store.clone(), path, size_bytes).await;
+    }
+}
+
+/// Repeats failed deletions, until one fails again.
+pub(crate) async fn retry_deletions(store: &Arc<StoreState>) {
+    let files = store.index.lock().undeleted_files.clone();
+    for (path, size_bytes) in files {
+        remove_stale_file(store.clone(), path.clone(), size_bytes).await;
+        if store.index.lock().undeleted_files.contains_key(&path) {
+            return;
+        }
     }
 }
 
@@ -142,7 +155,7 @@ fn parse_block_id(path: &str) -> Option<BlockId> {
 }
 
 /// Removes `path` unless an indexed block needs it, as it does after a new save.
-pub(crate) async fn remove_stale_file(store: Arc<StoreState>, path: String) {
+pub(crate) async fn remove_stale_file(store: Arc<StoreState>, path: String, size_bytes: u64) {
     let id = parse_block_id(&path);
     let key = id.map_or_else(BlockKey::default, |id| id.key);
     let _guard = store.lock_file(&key).await;
@@ -159,9 +172,9 @@ pub(crate) async fn remove_stale_file(store: Arc<StoreState>, path: String) {
     if id.is_some_and(|id| id.scope == Scope::Private) && store.may_be_plaintext(&path) {
         if let Err(error) = store.overwrite_plaintext(&path).await {
             tracing::warn!(%error, "cannot overwrite a private block file");
-            return store.sweep_request.notify_one();
+            return store.record_failed_deletion(&path, size_bytes);
         }
-        store.remove_file(&format!("{path}{COPY_SUFFIX}")).await;
+        store.remove_file(&format!("{path}{COPY_SUFFIX}"), 0).await;
     }
-    store.remove_file(&path).await;
+    store.remove_file(&path, size_bytes).await;
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -58,6 +59,9 @@ pub struct Store(Arc<StoreState>);
 pub(crate) struct StoreState {
     pub platform: Platform,
     pub config: StoreConfig,
+    /// That of `config`, or less on a small or full disk.
+    pub budget_bytes: AtomicU64,
+    pub budget_exceeded: Notify,
     pub index: Mutex<Index>,
     /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
     file_locks: LockMap<BlockKey>,
@@ -83,6 +87,8 @@ impl Store {
     pub async fn open(platform: &Platform, config: StoreConfig) -> Self {
         let shared = Arc::new(StoreState {
             platform: platform.clone(),
+            budget_bytes: config.budget_bytes.into(),
+            budget_exceeded: Notify::new(),
             config,
             index: Mutex::default(),
             file_locks: Default::default(),
@@ -200,6 +206,16 @@ impl Store {
         self.0.index.lock().get_used_bytes()
     }
 
+    /// The configured budget, or less if the disk would otherwise have no room for other files.
+    pub fn get_budget_bytes(&self) -> u64 {
+        self.0.budget_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Resolves when the budget has fallen below the used bytes. The owner then removes blocks.
+    pub async fn wait_for_exceeded_budget(&self) {
+        self.0.budget_exceeded.notified().await;
+    }
+
     /// What `save` would charge for `block`.
     pub fn compute_size_bytes(&self, block: &VerifiedBlock) -> u64 {
         let file_bytes = count_block_file_bytes(block);
@@ -247,6 +263,7 @@ impl Store {
         let (shared, block) = (self.0.clone(), block.clone());
         let operation = async move {
             recovery::load_index(&shared).await?;
+            recovery::retry_deletions(&shared).await;
             shared
                 .commit_block(&block, size_bytes, is_replacement)
                 .await
@@ -410,7 +427,7 @@ impl StoreState {
             // The rename may have succeeded, and no budget accounts for that file. But the file of
             // a suspended block was reported as saved, and the sweep overwrites plaintext.
             if previous_entry.is_none() && !self.may_be_plaintext(&path) {
-                self.remove_file(&path).await;
+                self.remove_file(&path, 0).await;
             }
             // A temporary file may remain too.
             self.sweep_request.notify_one();
@@ -424,6 +441,7 @@ impl StoreState {
         }
         (self.platform.observer).record_event(Event::BlockSaved { id });
         index.remove(&id.key);
+        index.undeleted_files.remove(&path);
         let entry = index.insert(StoredBlock { id, size_bytes });
         index.mark_verified(&entry);
         Ok(())
@@ -431,7 +449,7 @@ impl StoreState {
 
     fn reserve_bytes(&self, size_bytes: u64) -> Result<(), StoreError> {
         let mut index = self.index.lock();
-        let free_bytes = (self.config.budget_bytes).saturating_sub(index.get_used_bytes());
+        let free_bytes = (self.config.budget_bytes).saturating_sub(index.count_occupied_bytes());
         if size_bytes > free_bytes {
             return Err(StoreError::BudgetExceeded {
                 size_bytes,
@@ -544,18 +562,28 @@ impl StoreState {
         }
         index.remove(&id.key);
         drop(index);
-        let deletion = recovery::remove_stale_file(self.clone(), self.get_path(id));
+        let deletion =
+            recovery::remove_stale_file(self.clone(), self.get_path(id), entry.block.size_bytes);
         // Fails only at shutdown.
         Some(self.run_to_completion(deletion).map(drop))
     }
 
     /// Does not sync: a file that reappears after a power cut is verified like any other.
-    pub async fn remove_file(&self, path: &str) {
+    /// After a failure, `size_bytes` count against the budget.
+    pub async fn remove_file(&self, path: &str, size_bytes: u64) {
         if let Err(error) = self.platform.disk.remove(path).await
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(%error, "cannot remove a block file");
-            self.sweep_request.notify_one();
+            return self.record_failed_deletion(path, size_bytes);
         }
+        self.index.lock().undeleted_files.remove(path);
+    }
+
+    pub fn record_failed_deletion(&self, path: &str, size_bytes: u64) {
+        if size_bytes > 0 {
+            (self.index.lock().undeleted_files).insert(path.to_owned(), size_bytes);
+        }
+        self.sweep_request.notify_one();
     }
 }

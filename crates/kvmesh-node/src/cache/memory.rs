@@ -3,12 +3,15 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
+use kvmesh_core::key::{BlockId, BlockKey, KeyHash, Scope};
 
 /// What a box with 512 MB can spare beside the model and its context.
 pub const MEMORY_TIER_BYTES: usize = 32 << 20;
 /// Leaves room for conversations.
 const MAX_STAGED_BYTES: usize = MEMORY_TIER_BYTES / 8 * 7;
+/// Of the newest private blocks, which only private or staged blocks evict. The rest of the tier keeps
+/// the progress of a background job.
+const MAX_PROTECTED_BYTES: usize = MEMORY_TIER_BYTES / 4 * 3;
 
 pub struct MemoryTier {
     /// Oldest first.
@@ -50,15 +53,30 @@ impl MemoryTier {
 
     pub fn insert(&mut self, block: VerifiedBlock) {
         self.blocks.retain(|other| other.id() != block.id());
+        let protected_keys = match block.id().scope {
+            Scope::Shared => self.list_protected_keys(),
+            Scope::Private => BTreeSet::new(),
+        };
         self.blocks.push_back(block);
         while count_payload_bytes(&self.blocks, self.padding_bytes_per_token) > MEMORY_TIER_BYTES {
-            let index = self
-                .blocks
-                .iter()
-                .position(|block| !self.is_staged(block.id()));
+            let index = (0..self.blocks.len())
+                .filter(|index| !self.is_staged(self.blocks[*index].id()))
+                .min_by_key(|index| protected_keys.contains(&self.blocks[*index].id().key));
             self.blocks
                 .remove(index.expect("staged blocks fit the tier"));
         }
+    }
+
+    fn list_protected_keys(&self) -> BTreeSet<BlockKey> {
+        let mut total_bytes = 0;
+        (self.blocks.iter().rev())
+            .filter(|block| block.id().scope == Scope::Private)
+            .take_while(|block| {
+                total_bytes += count_payload_bytes([*block], self.padding_bytes_per_token);
+                total_bytes <= MAX_PROTECTED_BYTES
+            })
+            .map(|block| block.id().key)
+            .collect()
     }
 
     pub fn remove(&mut self, key: &BlockKey) {

@@ -41,7 +41,6 @@ pub struct WriteRequest {
 pub struct BlockCache {
     env: Arc<Environment>,
     trust: Arc<Trust>,
-    budget_bytes: u64,
     memory: Mutex<MemoryTier>,
     usage: Mutex<UsageTable>,
     pinned_blocks: Mutex<Arc<BTreeSet<KeyHash>>>,
@@ -56,7 +55,6 @@ impl BlockCache {
     pub fn new(
         env: Arc<Environment>,
         trust: Arc<Trust>,
-        budget_bytes: u64,
         usage: UsageTable,
     ) -> (Self, mpsc::Receiver<WriteRequest>) {
         let (write_requests, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
@@ -64,7 +62,6 @@ impl BlockCache {
             memory: Mutex::new(MemoryTier::new(env.model_info.padding_bytes_per_token)),
             env,
             trust,
-            budget_bytes,
             usage: Mutex::new(usage),
             pinned_blocks: Mutex::default(),
             staging_changed: Notify::new(),
@@ -75,7 +72,7 @@ impl BlockCache {
     }
 
     pub fn budget_bytes(&self) -> u64 {
-        self.budget_bytes
+        self.env.store.get_budget_bytes()
     }
 
     pub fn lock_usage(&self) -> MutexGuard<'_, UsageTable> {

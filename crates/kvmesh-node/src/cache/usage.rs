@@ -1,11 +1,13 @@
 //! How this box's own prompts used each block.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use kvmesh_core::decay::compute_decay_factor;
 use kvmesh_core::key::{BlockId, KeyHash, Scope};
-use kvmesh_core::layout::Layout;
+use kvmesh_core::layout::{Layout, MIN_PRIVATE_PREAMBLE_TOKENS};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 /// Use counts halve after this many of the box's prompts: about a day of a typical flat.
 const HALF_LIFE_PROMPTS: f32 = 64.0;
@@ -50,6 +52,9 @@ pub struct UsageTable {
     /// The saved table is unreadable so far, and must not be overwritten.
     #[serde(skip)]
     pub lacks_saved_entries: bool,
+    /// Notified when a block becomes popular, which must protect it after a crash too.
+    #[serde(skip)]
+    pub save_request: Arc<Notify>,
 }
 
 impl UsageTable {
@@ -78,8 +83,8 @@ impl UsageTable {
             }
             saved.entries.insert(key_hash, usage);
         }
-        saved.prompt_count += self.prompt_count;
-        *self = saved;
+        self.prompt_count += saved.prompt_count;
+        (self.entries, self.lacks_saved_entries) = (saved.entries, false);
     }
 
     pub fn get_prompt_count(&self) -> u64 {
@@ -126,6 +131,19 @@ impl UsageTable {
         self.record_selected_blocks(layout, layout.list_blocks());
     }
 
+    /// Like [`Self::record_blocks`], without the template and the preamble. Those were counted at the
+    /// first token, and would look reused if another prompt has interrupted the answer since.
+    pub fn record_conversation_blocks(&mut self, layout: &Layout) {
+        let (preamble, shared) = (
+            layout.boundaries().preamble,
+            layout.boundaries().count_shared_tokens(),
+        );
+        let has_preamble = preamble >= shared + MIN_PRIVATE_PREAMBLE_TOKENS;
+        let mut ids = layout.list_blocks();
+        ids.retain(|id| id.token_range().end > if has_preamble { preamble } else { shared });
+        self.record_selected_blocks(layout, ids);
+    }
+
     /// Counts a first use of the private blocks of `layout`, which a prompt is expected to need.
     pub fn record_new_private_blocks(&mut self, layout: &Layout) {
         let mut ids = layout.list_blocks();
@@ -161,7 +179,11 @@ impl UsageTable {
                     use_count: previous.map_or(0.0, |usage| usage.decay_count(self.prompt_count))
                         + 1.0,
                 };
+                let was_popular = self.is_popular(&key_hash);
                 self.entries.insert(key_hash, usage);
+                if !was_popular && self.is_popular(&key_hash) {
+                    self.save_request.notify_one();
+                }
             }
         }
     }

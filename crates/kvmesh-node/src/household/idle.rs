@@ -164,6 +164,7 @@ impl Household {
             if is_rebuild {
                 let duration_s = started_at.elapsed().as_secs_f64();
                 rebuild_budget.spend(REBUILD_LIMIT, duration_s, self.env.get_uptime_s());
+                self.rebuild_budget_changed.notify_one();
                 self.env
                     .record_event(Event::BackgroundCompute { duration_s });
             }

@@ -35,6 +35,8 @@ const FILE_PATH: &str = "state/household";
 const FORMAT_VERSION: u8 = 1;
 /// Bounds the flash writes of a client whose prefixes keep changing.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(600);
+/// A crash forgets at most this much of the time that rebuilding has spent.
+const BUDGET_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// A chat client follows each answer with up to three requests of its own.
 const MAX_CONVERSATION_COUNT: usize = 6;
 /// How long after an answer its conversation is expected to continue.
@@ -75,6 +77,8 @@ pub struct Household {
     state: Mutex<State>,
     #[new(default)]
     prefixes_changed: Notify,
+    #[new(default)]
+    rebuild_budget_changed: Notify,
 }
 
 impl Household {
@@ -298,6 +302,14 @@ impl Household {
 
     pub async fn run_prefix_saver(self: Arc<Self>) {
         retry_until_success("read the recurring prefixes", || self.merge_unread_state()).await;
+        let shared = self.clone();
+        self.env.platform.spawn(async move {
+            loop {
+                shared.rebuild_budget_changed.notified().await;
+                shared.save_prefixes().await;
+                tokio::time::sleep(BUDGET_SAVE_INTERVAL).await;
+            }
+        });
         loop {
             self.prefixes_changed.notified().await;
             self.save_prefixes().await;

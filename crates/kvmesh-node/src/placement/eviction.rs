@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use derive_new::new;
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_core::eviction::{
-    ValuedBlock, select_victims, select_victims_with_protection, sort_by_value,
-};
+use kvmesh_core::eviction::{ValuedBlock, select_victims_with_protection, sort_by_value};
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use rustc_hash::FxHashMap;
 
@@ -49,20 +47,18 @@ impl Evictor {
         }
         let mut blocks = self.rank_blocks(offered_blocks);
         let budget_bytes = self.cache.budget_bytes();
-        let victims = if self.env.policy.evicts_by_value {
-            for block in blocks.iter_mut().filter(|block| block.is_offered) {
+        let usage_table = self.cache.lock_usage();
+        let is_popular = |id: &BlockId| usage_table.is_popular(&id.key.to_key_hash());
+        let is_budget_lowered = self.env.store.get_used_bytes() > budget_bytes;
+        for block in &mut blocks {
+            if is_budget_lowered && is_popular(&block.id) {
+                block.value = block.value.max(f64::MAX);
+            } else if block.is_offered && self.env.policy.evicts_by_value {
                 block.value /= REPLACEMENT_FACTOR;
             }
-            let usage_table = self.cache.lock_usage();
-            select_victims_with_protection(
-                blocks,
-                budget_bytes,
-                |id| usage_table.is_one_off(&id.key.to_key_hash()),
-                |id| usage_table.is_popular(&id.key.to_key_hash()),
-            )
-        } else {
-            select_victims(blocks, budget_bytes)
-        };
+        }
+        let is_one_off = |id: &BlockId| usage_table.is_one_off(&id.key.to_key_hash());
+        let victims = select_victims_with_protection(blocks, budget_bytes, is_one_off, is_popular);
         for victim in victims {
             if !plan.admitted_keys.remove(&victim.id.key) {
                 plan.evicted_keys.push(victim.id.key);

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use kvmesh_node::SubmitError;
+use kvmesh_core::key::BlockKey;
+use kvmesh_node::{CompletionEvent, CompletionRequest, Policy, SubmitError};
 use kvmesh_sim::{DiskFaults, run_simulation};
 
 use crate::harness::*;
@@ -185,5 +186,151 @@ fn prompt_is_computed_when_flash_reads_hang() {
         let answer = mesh.ask(0, request).await;
         assert_eq!(answer.sources.local_tokens, 0);
         assert!(answer.ttft_s < computed_ttft_s + 5.5, "{answer:?}");
+    });
+}
+
+/// Returns a box with a budget of 24 MB, and the keys of a system message that it has used 10 times.
+async fn start_with_popular_blocks(policy: Policy) -> (TestMesh, Vec<BlockKey>) {
+    let settings = Settings {
+        // Rebuilding would hide an eviction.
+        policy: Policy {
+            rebuilds_prefixes: false,
+            ..policy
+        },
+        cache_budget_bytes: 24_000_000,
+        ..Settings::default()
+    };
+    let mesh = TestMesh::start(1, settings).await;
+    for _ in 0..10 {
+        mesh.ask(0, create_request(&create_text("popular", 1200), 0))
+            .await;
+    }
+    sleep_seconds(5).await;
+    let ids = mesh.nodes[0]
+        .store()
+        .list_blocks()
+        .into_iter()
+        .map(|block| block.id);
+    let keys: Vec<_> = ids.filter(|id| id.is_full()).map(|id| id.key).collect();
+    assert_eq!(keys.len(), 4);
+    (mesh, keys)
+}
+
+async fn ask_one_off_prompts(mesh: &TestMesh, prompt_count: usize, token_count: usize) {
+    for index in 0..prompt_count {
+        let text = create_text(&format!("once{index}x"), token_count);
+        mesh.ask(0, create_request(&text, 0)).await;
+    }
+    sleep_seconds(5).await;
+}
+
+fn has_all_blocks(mesh: &TestMesh, keys: &[BlockKey]) -> bool {
+    keys.iter()
+        .all(|key| mesh.nodes[0].store().get(key).is_some())
+}
+
+#[test]
+fn popular_blocks_stay_without_sharing() {
+    run_simulation(async {
+        let (mesh, keys) = start_with_popular_blocks(Policy::LOCAL_PRECOMPUTE).await;
+        ask_one_off_prompts(&mesh, 3, 3000).await;
+        assert!(has_all_blocks(&mesh, &keys));
+    });
+}
+
+#[test]
+fn popular_blocks_stay_after_a_crash() {
+    run_simulation(async {
+        let (mut mesh, keys) = start_with_popular_blocks(Policy::DEFAULT).await;
+        mesh.restart_node(0).await;
+        ask_one_off_prompts(&mesh, 40, 300).await;
+        assert!(has_all_blocks(&mesh, &keys));
+    });
+}
+
+#[test]
+fn popular_blocks_stay_under_a_lowered_budget() {
+    for policy in [Policy::DEFAULT, Policy::LOCAL_PRECOMPUTE] {
+        run_simulation(async move {
+            let (mut mesh, keys) = start_with_popular_blocks(policy).await;
+            ask_one_off_prompts(&mesh, 15, 300).await;
+            mesh.nodes[0].flush().await;
+            mesh.settings.cache_budget_bytes = 8_000_000;
+            mesh.restart_node(0).await;
+            sleep_seconds(5).await;
+            assert!(mesh.nodes[0].store().get_used_bytes() <= 8_000_000);
+            assert!(has_all_blocks(&mesh, &keys));
+        });
+    }
+}
+
+#[test]
+fn popular_blocks_stay_if_one_off_answers_are_interrupted() {
+    run_simulation(async {
+        let (mesh, keys) = start_with_popular_blocks(Policy::DEFAULT).await;
+        for index in 0..3 {
+            let request = CompletionRequest {
+                max_tokens: Some(600),
+                is_streamed: false,
+                ..create_request(&create_text(&format!("once{index}x"), 5500), 0)
+            };
+            let mut completion = mesh.nodes[0].submit(request).unwrap();
+            while !matches!(
+                completion.next_event().await.unwrap(),
+                CompletionEvent::Token(_)
+            ) {}
+            mesh.ask(0, create_request("short", 0)).await;
+            while completion.next_event().await.is_some() {}
+            sleep_seconds(5).await;
+        }
+        let mut events = mesh
+            .network
+            .take_events()
+            .into_iter()
+            .map(|traced| traced.event);
+        assert!(
+            events.any(|event| matches!(event, kvmesh_core::trace::Event::PromptSuspended { .. }))
+        );
+        assert!(has_all_blocks(&mesh, &keys));
+    });
+}
+
+#[test]
+fn work_for_other_boxes_keeps_an_unsaved_conversation() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::NO_REPLICATION,
+            ..Settings::default()
+        };
+        let mut mesh = TestMesh::start(3, settings).await;
+        mesh.settings.cache_budget_bytes = 0;
+        mesh.restart_node(1).await;
+        sleep_seconds(60).await;
+        let request = create_request(&create_text("document", 3000), 0);
+        mesh.ask(1, request.clone()).await;
+        mesh.ask(
+            0,
+            create_marked_request(&create_text_with_verifier(1, 6500)),
+        )
+        .await;
+        sleep_seconds(300).await;
+        assert!(mesh.nodes[1].get_status().background_compute_s > 100.0);
+        assert!(mesh.ask(1, request).await.sources.local_tokens >= 3000);
+    });
+}
+
+#[test]
+fn spending_is_saved_soon_after_background_work() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::default()).await;
+        let disk = mesh.network.get_disk(0);
+        assert_eq!(disk.get_file("state/node"), None);
+        mesh.publish_template("house", &create_text("w", 5500))
+            .await;
+        sleep_seconds(300).await;
+        let content = mesh.nodes[0].store().read_private_file("state/node").await;
+        // The version, checksum, uptime and empty usage table precede the compute budget's debt.
+        let debt_s = f64::from_le_bytes(content.unwrap().unwrap()[43..51].try_into().unwrap());
+        assert!(debt_s > 120.0, "debt_s is {debt_s}");
     });
 }

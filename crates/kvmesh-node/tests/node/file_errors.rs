@@ -1,7 +1,7 @@
 //! A file that cannot be read or written costs only that file.
 
 use kvmesh_node::{CompletionRequest, Policy};
-use kvmesh_sim::{ReadFault, run_simulation};
+use kvmesh_sim::{ReadFault, SimDisk, run_simulation};
 
 use crate::harness::*;
 
@@ -169,5 +169,64 @@ fn block_of_an_unknown_signer_keeps_its_file() {
         let _completion = mesh.nodes[2].submit(request).unwrap();
         sleep_seconds(3).await;
         assert_eq!(disk.list_paths("blocks/"), saved_paths);
+    });
+}
+
+fn count_block_bytes(disk: &SimDisk) -> usize {
+    (disk.copy_files("blocks/").iter())
+        .map(|(_, content)| content.len())
+        .sum()
+}
+
+/// Sends prompts with 50 MB of state.
+async fn fill_cache(mesh: &TestMesh) {
+    for index in 0..10 {
+        mesh.ask(0, create_private_request(&format!("once{index}x")))
+            .await;
+        sleep_seconds(5).await;
+    }
+}
+
+#[test]
+fn cache_leaves_a_quarter_of_a_small_disk_free() {
+    run_simulation(async {
+        let settings = Settings {
+            is_compact: false,
+            ..Settings::default()
+        };
+        let mut mesh = TestMesh::start(1, settings).await;
+        let disk = mesh.network.get_disk(0);
+        disk.set_reported_size(40_000_000);
+        mesh.restart_node(0).await;
+        fill_cache(&mesh).await;
+        assert!((25_000_000..30_000_000).contains(&count_block_bytes(&disk)));
+        disk.set_file("other/file", vec![0; 10_000_000].into());
+        sleep_seconds(15).await;
+        assert!((20_000_000..22_500_000).contains(&count_block_bytes(&disk)));
+    });
+}
+
+#[test]
+fn undeleted_files_count_against_the_budget() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::LOCAL_ONLY,
+            is_compact: false,
+            cache_budget_bytes: 12_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(1, settings).await;
+        let disk = mesh.network.get_disk(0);
+        disk.set_removal_failure(true);
+        fill_cache(&mesh).await;
+        assert!(count_block_bytes(&disk) <= 12_000_000);
+        let failed_save_count = mesh.nodes[0].get_status().failed_save_count;
+        assert!(failed_save_count > 0);
+        disk.set_removal_failure(false);
+        fill_cache(&mesh).await;
+        assert_eq!(
+            mesh.nodes[0].get_status().failed_save_count,
+            failed_save_count
+        );
     });
 }

@@ -92,6 +92,18 @@ impl Disk for OsDisk {
         self.run_blocking(directory, list_files).await
     }
 
+    async fn count_free_bytes(&self, directory: &str) -> io::Result<Option<u64>> {
+        self.run_blocking(directory, |path| {
+            let space = match rustix::fs::statvfs(path) {
+                Err(rustix::io::Errno::NOENT) => rustix::fs::statvfs(get_parent(path)),
+                result => result,
+            }?;
+            // A file system without a fixed size reports 0 blocks.
+            Ok((space.f_blocks > 0).then(|| space.f_bavail.saturating_mul(space.f_frsize)))
+        })
+        .await
+    }
+
     async fn overwrite_file(&self, path: &str) -> io::Result<()> {
         self.run_blocking(path, |path| {
             overwrite_file(OpenOptions::new().write(true).open(path)?)

@@ -1,0 +1,11 @@
+# A crash reset the daily budgets of background work
+
+**Found.** A model that tested the program found it: a box wrote 918 MB of copies, was killed, and wrote another 689 MB.
+
+**Cause.** The spending was saved every 30 minutes, and the rebuild budget only with a changed prefix.
+
+**Fix.** The spending is saved whenever it has grown by 2 % of a limit, and the rebuild budget within a minute of each use.
+
+**Tests.** `spending_is_saved_soon_after_background_work`.
+
+**Cost and limits.** Each crash still forgets up to that much. A box that spends all its budgets writes its statistics about 115 more times a day.
