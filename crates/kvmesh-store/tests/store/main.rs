@@ -73,6 +73,14 @@ fn list_announced_blocks(store: &Store) -> Vec<BlockId> {
     ids
 }
 
+/// Removes `blocks` from the index at once, as an owner does under a lowered budget. Their deletions
+/// continue in the background.
+fn start_eviction(store: &Store, blocks: &[VerifiedBlock]) {
+    for block in blocks {
+        futures::FutureExt::now_or_never(store.remove(&block.id().key));
+    }
+}
+
 /// One box, whose disk takes 1 ms per operation.
 struct Host {
     network: SimNetwork,

@@ -55,7 +55,7 @@ async fn run_step(host: &Host, store: &Store, budget_bytes: u64, step: Step) {
 
 async fn check_steps(steps: Vec<Step>) {
     let host = Host::new(1);
-    // The steps also overlap the recovery, which drops two of these blocks.
+    // The steps also overlap the recovery, and the deletion of two of these blocks.
     let blocks = host.save_blocks(BLOCK_COUNT).await;
     let budget_bytes = host.count_file_bytes() * 3 / u64::from(BLOCK_COUNT);
     let store = host
@@ -64,6 +64,7 @@ async fn check_steps(steps: Vec<Step>) {
             ..CONFIG
         })
         .await;
+    crate::start_eviction(&store, &blocks[3..]);
     let mut changes = store.subscribe();
     join_all(
         steps

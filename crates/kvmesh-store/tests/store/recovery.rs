@@ -2,7 +2,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_sim::run_simulation;
 use kvmesh_store::{Store, StoreConfig, StoreError};
 
-use crate::{CONFIG, Host, create_block, get_path, list_announced_blocks};
+use crate::{CONFIG, Host, create_block, get_path, list_announced_blocks, start_eviction};
 
 #[test]
 fn blocks_are_readable_at_once_but_announced_only_when_verified() {
@@ -50,7 +50,7 @@ fn incomplete_writes_and_other_models_blocks_are_deleted() {
 }
 
 #[test]
-fn a_lowered_budget_keeps_the_earliest_blocks() {
+fn a_lowered_budget_leaves_the_choice_of_blocks_to_the_owner() {
     run_simulation(async {
         let host = Host::new(1);
         let blocks = host.save_blocks(4).await;
@@ -62,6 +62,12 @@ fn a_lowered_budget_keeps_the_earliest_blocks() {
                 ..CONFIG
             })
             .await;
+        store.wait_for_exceeded_budget().await;
+        assert_eq!(store.list_blocks().len(), 4);
+        assert!(store.save(&create_block(4)).await.is_err());
+        for block in &blocks[2..] {
+            store.remove(&block.id().key).await;
+        }
         assert_eq!(store.get_used_bytes(), budget_bytes);
         store.wait_until_verified().await;
         assert_eq!(
@@ -85,7 +91,7 @@ fn recovery_keeps_a_block_that_was_dropped_and_saved_again() {
                 ..CONFIG
             })
             .await;
-        store.remove(&blocks[0].id().key).await;
+        start_eviction(&store, &blocks);
         store.save(&blocks[19]).await.unwrap();
         store.wait_until_verified().await;
         assert_eq!(host.disk.list_paths("blocks/"), [get_path(&blocks[19])]);
@@ -157,10 +163,9 @@ async fn discarded_plaintext_private_files_are_overwritten() {
         budget_bytes: 0,
         ..CONFIG
     };
-    Store::open(&platform.unwrap(), config)
-        .await
-        .wait_until_verified()
-        .await;
+    let store = Store::open(&platform.unwrap(), config).await;
+    store.remove(&block.id().key).await;
+    store.wait_until_verified().await;
     for (index, path) in paths.iter().enumerate() {
         assert!(!root.join(path).exists(), "{path}");
         let sectors = fs::read(root.join(index.to_string())).unwrap();
