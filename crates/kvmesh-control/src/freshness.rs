@@ -1,16 +1,20 @@
-//! Whether this box may lack a published template, after a start or a pause.
+//! Whether this box may lack a confirmed record, after a start, a pause or an outage.
 //! See journal/template-freshness.md.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::rate_limiter::RateLimiter;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// This long after its first sync, the links of a box have brought it what the mesh holds.
 pub const CONVERGENCE_PERIOD: Duration = Duration::from_secs(60);
+/// A box that has reached no member for this long inserts the texts that it has.
+pub const ISOLATION_TIMEOUT: Duration = Duration::from_secs(60);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A push takes about as long to reach a running box.
 pub const MIN_PAUSE: Duration = Duration::from_millis(750);
@@ -37,8 +41,25 @@ pub enum CheckResult {
 pub struct Freshness {
     /// The start, or the end of a pause or of an isolation, unless a check has covered it.
     pub required_time: Option<Instant>,
-    /// Whether the last check heard no member.
+    /// Whether a check or a periodic comparison has reached no member since `contact_time`.
     pub is_isolated: bool,
+    pub isolation_timeout: Duration,
+    /// Wakes the task that asks members until one responds.
+    pub isolation_wakeup: Arc<Notify>,
+    /// The last comparison with a member, or else the start or the end of a long pause.
+    pub contact_time: Instant,
+    pub contact_peer: Option<NodeId>,
+    /// When a member that this box hears last left a periodic comparison unanswered.
+    pub unresponsive_sender_time: Option<Instant>,
+    /// Whether any peer has done so since this box last asked its successors.
+    pub has_unanswered_query: bool,
+    /// This box's extended digest after its last periodic comparison.
+    pub compared_digest: u64,
+    pub periodic_packet_count: u64,
+    /// Whether checks start without a request, and never because of one.
+    pub is_eager: bool,
+    /// The start of the last successful check.
+    pub checked_time: Option<Instant>,
     pub verified_time: Option<Instant>,
     /// Of the first sync since the start, or since the last pause that broke the links.
     pub first_sync_time: Option<Instant>,
@@ -56,6 +77,16 @@ impl Default for Freshness {
         Self {
             required_time: Some(Instant::now()),
             is_isolated: false,
+            isolation_timeout: ISOLATION_TIMEOUT,
+            isolation_wakeup: Arc::default(),
+            contact_time: Instant::now(),
+            contact_peer: None,
+            unresponsive_sender_time: None,
+            has_unanswered_query: false,
+            compared_digest: 0,
+            periodic_packet_count: 0,
+            is_eager: false,
+            checked_time: None,
             verified_time: None,
             first_sync_time: None,
             heartbeat_time: None,
@@ -69,7 +100,40 @@ impl Default for Freshness {
 
 impl Freshness {
     pub fn record_pause(&mut self) {
-        (self.required_time, self.is_isolated) = (Some(Instant::now()), false);
+        self.required_time = Some(Instant::now());
+    }
+
+    /// Notes the end of a pause that broke the links. The network may have changed meanwhile.
+    pub fn record_resumption(&mut self) {
+        self.record_pause();
+        (self.first_sync_time, self.contact_time, self.is_isolated) = (None, Instant::now(), false);
+    }
+
+    pub fn record_isolation(&mut self) {
+        (self.first_sync_time, self.is_isolated) = (None, true);
+        self.isolation_wakeup.notify_one();
+    }
+
+    /// Notes a comparison with `peer`. Returns whether it ends an isolation.
+    pub fn record_contact(&mut self, peer: NodeId) -> bool {
+        (self.contact_time, self.contact_peer) = (Instant::now(), Some(peer));
+        if self.is_isolated {
+            self.record_pause();
+        }
+        std::mem::take(&mut self.is_isolated)
+    }
+
+    pub fn has_isolation_timed_out(&self) -> bool {
+        self.is_isolated && self.contact_time.elapsed() >= self.isolation_timeout
+    }
+
+    /// The time that a check must cover before this box inserts a text, if one is needed.
+    pub fn get_uncovered_time(&self) -> Option<Instant> {
+        if self.is_isolated {
+            return Some(Instant::now());
+        }
+        (self.required_time)
+            .filter(|time| !self.is_current() || time.elapsed() < CONVERGENCE_PERIOD)
     }
 
     pub fn record_heartbeat(&mut self) {
@@ -79,10 +143,6 @@ impl Freshness {
         }
     }
 
-    pub fn was_paused_since(&self, time: Instant) -> bool {
-        self.required_time > Some(time)
-    }
-
     /// Whether pushes keep this box up to date.
     pub fn is_current(&self) -> bool {
         (self.first_sync_time).is_some_and(|time| time.elapsed() >= CONVERGENCE_PERIOD)
@@ -90,13 +150,15 @@ impl Freshness {
 
     pub fn finish_check(&mut self, check: CheckTimes, result: CheckResult) {
         self.running_check = None;
-        if self.was_paused_since(check.start_time) {
-            return;
-        }
-        self.is_isolated = matches!(result, CheckResult::Isolated);
-        self.required_time = self.is_isolated.then(Instant::now);
-        if let CheckResult::Verified(time) = result {
-            self.verified_time = Some(time);
+        match result {
+            CheckResult::Verified(time) => {
+                (self.verified_time, self.checked_time) = (Some(time), Some(check.start_time));
+                (self.required_time).take_if(|time| *time <= check.start_time);
+            }
+            CheckResult::Isolated if self.contact_time <= check.start_time => {
+                self.record_isolation();
+            }
+            CheckResult::Isolated | CheckResult::TimedOut => {}
         }
     }
 }

@@ -85,6 +85,11 @@ impl PeerTable {
         peers
     }
 
+    /// The peers that were heard from within `period`, in ID order.
+    pub fn list_recent_senders(&self, period: Duration) -> Vec<NodeId> {
+        self.list_senders_since(Instant::now() - period)
+    }
+
     /// The peers that have a round-trip time, nearest first.
     pub fn list_measured_peers(&self) -> Vec<NodeId> {
         let mut peers: Vec<_> = (self.0.lock().statuses.iter())

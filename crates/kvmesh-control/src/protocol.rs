@@ -96,7 +96,8 @@ pub enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub struct TemplateQuery {
-    /// Of the sender's published templates.
+    /// Of the sender's confirmed records, optionally with their earlier versions and the member list.
+    /// Boxes up to 0.6.0 compare and list only the published templates.
     pub digest: u64,
     /// The time since the sender's start or pause. An older check says nothing about what it missed.
     pub max_age_ms: u64,

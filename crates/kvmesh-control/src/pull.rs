@@ -31,6 +31,8 @@ struct Holder {
 struct MissingRecord {
     /// Never empty. The first is being asked, and the others are the fallback.
     holders: Vec<Holder>,
+    /// Whether an operator's or a resident's command waits for the record.
+    is_urgent: bool,
 }
 
 #[derive(Default)]
@@ -64,6 +66,14 @@ impl PullQueue {
 
     pub fn contains(&self, id: &RecordId) -> bool {
         self.missing_records.contains_key(id)
+    }
+
+    pub fn mark_urgent(&mut self, id: RecordId) {
+        (self.missing_records.entry(id)).and_modify(|missing| missing.is_urgent = true);
+    }
+
+    pub fn is_urgent(&self, id: &RecordId) -> bool {
+        (self.missing_records.get(id)).is_some_and(|missing| missing.is_urgent)
     }
 
     pub fn has_failed_since(&self, peer: &NodeId, time: Instant) -> bool {
@@ -115,6 +125,7 @@ impl PullQueue {
                 if !is_queue_full {
                     entry.insert(MissingRecord {
                         holders: vec![holder],
+                        is_urgent: false,
                     });
                     self.enqueue(peer, announcement.id);
                 }
@@ -150,7 +161,7 @@ impl PullQueue {
     /// Makes `peer` the last holder of the records that wait for it and have another.
     pub fn rotate_holders(&mut self, peer: &NodeId) {
         let mut moves = Vec::new();
-        for (id, MissingRecord { holders }) in &mut self.missing_records {
+        for (id, MissingRecord { holders, .. }) in &mut self.missing_records {
             if holders.len() > 1 && holders[0].id == *peer {
                 holders.rotate_left(1);
                 moves.push((holders[0].id, *id));

@@ -292,7 +292,7 @@ pub fn create_inline_push(
     }
 }
 
-fn create_announcement_pushes(
+pub fn create_announcement_pushes(
     is_selected: bool,
     records: &[&Arc<Record>],
 ) -> impl Iterator<Item = Request> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use kvmesh_core::decay::compute_decay_factor;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::timing::compute_decay_since;
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 /// A request is remembered beyond its timeout, because in the worst congestion every response is late.
@@ -15,6 +16,10 @@ const MAX_REQUEST_COUNT: usize = 512;
 /// The shortest round trip of this period is that of an idle channel.
 const BASE_TIME_LIFETIME: Duration = Duration::from_secs(300);
 const MAX_BASE_TIME: Duration = Duration::from_millis(500);
+/// Queues vary. This many round trips of the shortest length show the latency of a long path.
+const CONSTANT_SAMPLE_COUNT: u32 = 3;
+const MAX_LATENCY_DEVIATION: f64 = 0.05;
+const MAX_PATH_LATENCY: Duration = Duration::from_secs(1);
 
 const MAX_SAMPLE_COUNT: usize = 12;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(15);
@@ -59,11 +64,48 @@ impl Sample {
     }
 }
 
+/// The shortest recent round trip to one peer.
+struct PathLatency {
+    shortest: Sample,
+    /// Of the round trips that had this length, without overlapping ones.
+    sample_count: u32,
+}
+
+impl PathLatency {
+    fn new(round_trip_time: Duration) -> Self {
+        Self {
+            shortest: Sample::new(round_trip_time),
+            sample_count: 1,
+        }
+    }
+
+    fn record_round_trip(&mut self, round_trip_time: Duration) {
+        let Sample { duration, time } = self.shortest;
+        let tolerance = duration.mul_f64(MAX_LATENCY_DEVIATION);
+        if duration.abs_diff(round_trip_time) > tolerance {
+            if round_trip_time < duration || time.elapsed() > BASE_TIME_LIFETIME {
+                *self = Self::new(round_trip_time);
+            }
+        } else if time.elapsed() + tolerance >= round_trip_time {
+            self.shortest.time = Instant::now();
+            self.sample_count = self.sample_count.saturating_add(1);
+        }
+    }
+
+    /// The round-trip time without queues, once it has been constant.
+    fn get_base_time(&self) -> Option<Duration> {
+        Some(self.shortest.duration)
+            .filter(|time| self.sample_count >= CONSTANT_SAMPLE_COUNT && *time <= MAX_PATH_LATENCY)
+    }
+}
+
 #[derive(Default)]
 pub struct DelayEstimator {
     /// The IDs and times of unanswered requests that were sent once, oldest first.
     requests: VecDeque<([u8; 4], Instant)>,
     base_time: Option<Sample>,
+    /// Has entries only for members.
+    path_latencies: FxHashMap<NodeId, PathLatency>,
     /// Round-trip times less the base time: one per peer, the newest first.
     samples: VecDeque<(NodeId, Sample)>,
     /// The estimate at the start of the current confirmation period.
@@ -98,7 +140,14 @@ impl DelayEstimator {
             self.base_time = Some(Sample::new(round_trip_time.min(MAX_BASE_TIME)));
         }
         let max_delay = (2 * self.confirmed_delay).clamp(MAX_UNCONFIRMED_DELAY, MAX_DELAY);
-        let delay = max_delay.min(round_trip_time.saturating_sub(self.get_base_time()));
+        let path = (self.path_latencies.entry(peer))
+            .and_modify(|path| path.record_round_trip(round_trip_time))
+            .or_insert_with(|| PathLatency::new(round_trip_time));
+        let base_time = path
+            .get_base_time()
+            .unwrap_or_default()
+            .max(self.get_base_time());
+        let delay = max_delay.min(round_trip_time.saturating_sub(base_time));
         if round_trip_time > LATE_RESPONSE_DELAY {
             self.late_response_time = Some(Instant::now());
         }

@@ -111,6 +111,9 @@ impl NodeState {
         let salt = store.load_private_salt().await;
         let legacy_keys =
             LegacyKeys::new(&key_pair, store.list_blocks().iter().map(|block| block.id));
+        if let Some(mesh) = mesh.as_ref().filter(|_| !policy.uses_peers) {
+            mesh.check_templates_eagerly();
+        }
         let peers = match mesh.clone().filter(|_| policy.uses_peers) {
             Some(mesh) => {
                 let neighbors = Neighbors::start(platform, &mesh, neighbors).await;

@@ -89,6 +89,8 @@ pub struct LabConfig {
     pub throttle_tokens_per_s: Option<f64>,
     /// Sends every packet through the mesh emulator at this port.
     pub relay_port: Option<u16>,
+    /// Replaces the minute for which a box that reaches no member delays prompts with a template.
+    pub isolation_timeout_s: Option<u64>,
     pub trace_file: Option<PathBuf>,
     pub policy: Option<Policy>,
     /// Sets the stand-in's costs, slows a real model down to its times, and slows flash reads.

@@ -148,6 +148,9 @@ pub async fn run_server(
     if lacks_mesh && platform.disk.list_unreadable_directories().is_empty() {
         platform.disk.mark_unreadable("identity/");
     }
+    if let Some((mesh, timeout_s)) = node.mesh().zip(config.lab.isolation_timeout_s) {
+        mesh.set_isolation_timeout(Duration::from_secs(timeout_s));
+    }
 
     let endpoint = create_endpoint(&config, listener.local_addr()?, default_state_format);
     let router = api::create_router(

@@ -119,8 +119,11 @@ impl Mesh {
         let response = transport
             .call_with_retries(peer, Service::Records, &payload, permit, choose_step)
             .await?;
-        // Its small packets would make a distant peer look like a fast link.
-        if !matches!(request, Request::ListRevocations { .. }) {
+        // Their small packets would make a distant peer look like a fast link.
+        if !matches!(
+            request,
+            Request::ListRevocations { .. } | Request::QueryTemplates(_)
+        ) {
             (transport.peers()).record_round_trip(&peer, response.round_trip_time);
         }
         decode_message(&response.payload)

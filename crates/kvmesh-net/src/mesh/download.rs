@@ -37,6 +37,19 @@ impl Mesh {
         self.start_downloads();
     }
 
+    /// The same for records that a command waits for, which do not yield to congestion.
+    pub(super) fn receive_urgent_announcements(
+        &self,
+        peer: NodeId,
+        announcements: &[Announcement],
+    ) {
+        self.receive_announcements(peer, announcements);
+        let mut state = self.lock_state();
+        for announcement in announcements {
+            state.pull_queue.mark_urgent(announcement.id);
+        }
+    }
+
     fn start_downloads(&self) {
         let peers = std::mem::take(&mut self.lock_state().pull_queue.new_peers);
         for peer in peers {
@@ -118,7 +131,11 @@ impl Mesh {
                 ids: group.ids.clone(),
                 offset,
             };
-            calls.push(async move { self.call_peer::<Bytes>(peer, &request, policy).await });
+            calls.push(async move {
+                let is_urgent = policy.is_urgent
+                    || (group.ids.iter()).any(|id| self.lock_state().pull_queue.is_urgent(id));
+                (self.call_peer::<Bytes>(peer, &request, policy.with_urgency(is_urgent))).await
+            });
         }
         let mut encoded = Vec::new();
         let candidates = (calls.len() > 1)

@@ -16,8 +16,8 @@ use super::calls::RetryPolicy;
 use super::handle::Mesh;
 use super::state::State;
 
-/// How often a box compares digests with one link. It repairs what all pushes failed to deliver,
-/// and is the only traffic of an idle mesh.
+/// How often a box compares all records with one link. It delivers the advertisements and the
+/// evidence that all pushes failed to deliver.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1800);
 
 enum Action {
@@ -85,12 +85,9 @@ impl Mesh {
     fn handle_resumption(&self) {
         self.expect_congestion();
         let mut state = self.lock_state();
-        for link in state.link_table.links.values_mut() {
-            link.sync_deadline = Some(Instant::now());
-        }
+        state.sync_all_links();
         state.reconcile(Message::LinksLost);
-        state.freshness.record_pause();
-        state.freshness.first_sync_time = None;
+        state.freshness.record_resumption();
     }
 
     fn start_action(&self, action: Action) {

@@ -1,13 +1,13 @@
-//! Makes a request wait for the template check after a start or a pause, and answers peers' checks.
+//! Makes a request wait for the template check after a start, a pause or an outage, and answers
+//! peers' checks.
 
 use std::time::Duration;
 
-use kvmesh_control::freshness::{CONVERGENCE_PERIOD, CheckTimes, POLL_INTERVAL};
+use kvmesh_control::freshness::{CheckTimes, POLL_INTERVAL};
 use kvmesh_control::protocol::{
-    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, encode_message,
+    Delegation, Request, TemplateQuery, TemplateResponse, encode_message,
 };
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::Topic;
 use tokio::time::{Instant, sleep};
 
 use super::handle::Mesh;
@@ -15,36 +15,89 @@ use super::state::State;
 use crate::transport::Service;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// Every prompt must be answered, even if no check succeeds.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// Within this time of hearing a member, an isolated box has asked it.
+const RECONNECTION_PERIOD: Duration = Duration::from_secs(3);
+/// After a member that it hears has not responded, an isolated box expects none to for this long.
+const UNRESPONSIVE_PERIOD: Duration = Duration::from_secs(30);
 
 impl Mesh {
-    /// Resolves once this box holds the published templates that it missed while it was down or
-    /// paused, as far as reachable boxes hold them. Takes at most 2 s if no member is heard.
+    /// Resolves once this box holds the confirmed records that it missed while it was down, paused
+    /// or cut off, as far as reachable boxes hold them, or once it has reached no member for a
+    /// minute. Takes at most a minute.
     pub async fn wait_for_first_sync(&self) {
-        while self.poll_template_check() {
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// Starts a check if one is needed. Returns whether a request must wait for it.
-    fn poll_template_check(&self) -> bool {
-        let (required_time, is_isolated) = {
+        let uncovered_time = {
             let freshness = &mut self.lock_state().freshness;
             // After SIGCONT, a request can run before the heartbeat's timer.
             if freshness.heartbeat_time.is_some() {
                 freshness.record_heartbeat();
             }
-            match freshness.required_time {
-                Some(time) if !freshness.is_current() || time.elapsed() < CONVERGENCE_PERIOD => {
-                    (time, freshness.is_isolated)
-                }
-                _ => return false,
-            }
+            freshness.get_uncovered_time()
         };
-        if is_isolated && !self.has_heard_member_since(required_time) {
+        // A later pause hides only changes that are concurrent with the request.
+        let Some(required_time) = uncovered_time else {
+            return;
+        };
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        while Instant::now() < deadline && self.poll_template_check(required_time) {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Starts a check if one is needed. Returns whether a request must wait for one that covers
+    /// `required_time`.
+    fn poll_template_check(&self, required_time: Instant) -> bool {
+        let state = &mut *self.lock_state();
+        let freshness = &state.freshness;
+        if freshness.checked_time >= Some(required_time) || freshness.get_uncovered_time().is_none()
+        {
             return false;
         }
-        self.start_template_check(&mut self.lock_state(), required_time);
+        if freshness.has_isolation_timed_out() {
+            let senders = (state.link_table.peers).list_recent_senders(RECONNECTION_PERIOD);
+            return !senders.is_empty()
+                && (freshness.unresponsive_sender_time)
+                    .is_none_or(|time| time.elapsed() > UNRESPONSIVE_PERIOD);
+        }
+        if !freshness.is_eager {
+            self.start_required_check(state);
+        }
         true
+    }
+
+    /// An isolated box first waits for a response to its periodic comparison.
+    fn start_required_check(&self, state: &mut State) {
+        if let Some(time) = state.freshness.get_uncovered_time()
+            && !state.freshness.is_isolated
+        {
+            self.start_template_check(state, time);
+        }
+    }
+
+    /// Makes this box check after every start, pause and outage, and never because of a request,
+    /// whose time the packets would reveal. If all boxes did, a power cut would cost thrice the packets.
+    pub fn check_templates_eagerly(&self) {
+        self.lock_state().freshness.is_eager = true;
+        let mesh = self.clone();
+        self.inner.platform.spawn(async move {
+            loop {
+                mesh.start_required_check(&mut mesh.lock_state());
+                sleep(HEARTBEAT_INTERVAL).await;
+            }
+        });
+    }
+
+    /// Whether this box has reached none of the other members for so long that it inserts texts
+    /// that may be outdated.
+    pub fn is_isolated(&self) -> bool {
+        let state = self.lock_state();
+        state.freshness.has_isolation_timed_out() && state.records.members().len() > 1
+    }
+
+    /// Replaces the minute after which an isolated box inserts its texts, for tests of a single box.
+    pub fn set_isolation_timeout(&self, timeout: Duration) {
+        self.lock_state().freshness.isolation_timeout = timeout;
     }
 
     pub(super) fn has_heard_member_since(&self, time: Instant) -> bool {
@@ -86,6 +139,7 @@ impl Mesh {
         peer: NodeId,
         query: TemplateQuery,
     ) -> TemplateResponse {
+        let observed_address = self.transport().get_peer_address(&peer);
         let state = &mut *self.lock_state();
         let running_time = state.reconciler.gate.start_time.elapsed();
         let required_time =
@@ -102,15 +156,30 @@ impl Mesh {
         if query.delegation != Delegation::None && is_checking {
             state.freshness.delegating_peers.insert(peer);
         }
-        let is_different = query.digest != state.records.compute_template_digest();
-        let templates = (state.records.iter_topic(Topic::Template)).filter(|_| is_different);
+        let mut is_equal = query.digest == state.records.compute_confirmed_digest();
+        if !is_equal && query.digest == state.compute_extended_digest() {
+            // A difference makes `peer` sync, from which it learns its new address.
+            let listed_ip = (state.records.members().get(&peer)).map(|member| member.address.ip());
+            is_equal = listed_ip == observed_address.map(|address| address.ip());
+            // This saves a comparison, but no single peer can prevent all of them.
+            if !state.freshness.is_isolated && state.freshness.contact_peer != Some(peer) {
+                state.freshness.record_contact(peer);
+            }
+        }
+        let list_page = || {
+            if is_equal {
+                Default::default()
+            } else {
+                state.list_changes()
+            }
+        };
         TemplateResponse {
             is_current: state.freshness.is_current(),
             verified_age_ms: (state.freshness.verified_time)
                 .map(|time| time.elapsed().as_millis() as u64),
             is_checking,
             member_count: state.records.members().len() as u32,
-            page: (state.may_serve_records(&peer)).then(|| ListResponse::create_page(templates)),
+            page: (state.may_serve_records(&peer)).then(list_page),
         }
     }
 

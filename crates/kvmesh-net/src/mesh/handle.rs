@@ -1,5 +1,6 @@
 //! The handle through which the rest of a box reads and publishes records.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -33,6 +34,8 @@ pub(super) struct Inner {
     pub operator_key: PublicKey,
     pub fingerprint: Fingerprint,
     pub join_addresses: Vec<SocketAddr>,
+    /// Those at which this box has found itself.
+    pub own_join_addresses: Mutex<BTreeSet<SocketAddr>>,
     /// The transport locks it too, so it is never held during a call into the transport.
     pub state: Arc<Mutex<State>>,
     pub storage: tokio::sync::Mutex<Storage>,

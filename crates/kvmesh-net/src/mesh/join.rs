@@ -73,6 +73,7 @@ impl Mesh {
         let mut failure_count = 0;
         let mut has_joined = false;
         let mut schedule = None;
+        let mut untried_addresses = BTreeSet::from_iter(&self.inner.join_addresses);
         for &address in self.inner.join_addresses.iter().cycle() {
             // After the loss of its state, a box knows three members, which may all be down.
             let is_unconnected = !has_joined && {
@@ -82,9 +83,12 @@ impl Mesh {
                 (!state.has_synced && (has_few_members || !state.link_table.has_nearby_peers()))
                     || (state.reconciler.gate.is_join_pending && !state.reconciler.gate.is_open())
             };
-            let is_overdue = is_unconnected
-                && self.lock_state().reconciler.gate.start_time.elapsed() > FIRST_LINK_TIMEOUT;
-            let delay = if !is_overdue && !self.is_isolated() {
+            let is_overdue = is_unconnected && {
+                let state = self.lock_state();
+                state.reconciler.gate.start_time.elapsed() > FIRST_LINK_TIMEOUT
+                    || state.freshness.is_isolated
+            };
+            let delay = if !is_overdue && !self.may_be_first_box() && !self.has_lost_links() {
                 (failure_count, schedule) = (0, None);
                 if is_unconnected {
                     FIRST_LINK_TIMEOUT / 4
@@ -93,7 +97,17 @@ impl Mesh {
                 }
             } else {
                 let schedule = schedule.get_or_insert_with(JoinSchedule::new);
-                let Some(identification) = self.run_identify_round(address, schedule).await else {
+                let identification = self.run_identify_round(address, schedule).await;
+                let has_found_peer =
+                    identification.is_some_and(|found| found.id != self.local_id());
+                untried_addresses.remove(&address);
+                if !has_found_peer && self.may_be_first_box() {
+                    if !untried_addresses.is_empty() {
+                        continue;
+                    }
+                    self.start_new_mesh();
+                }
+                let Some(identification) = identification else {
                     continue;
                 };
                 if (self.join_through(address, identification, schedule).await).is_some() {
@@ -109,7 +123,26 @@ impl Mesh {
         }
     }
 
-    fn is_isolated(&self) -> bool {
+    /// Whether this box is at a join address, and has yet to join through another.
+    fn may_be_first_box(&self) -> bool {
+        let is_at_join_address = !self.inner.own_join_addresses.lock().is_empty();
+        is_at_join_address && self.lock_state().reconciler.gate.is_join_pending
+    }
+
+    /// Whether a join address may be that of another box.
+    pub(super) fn has_other_join_address(&self) -> bool {
+        let own_addresses = self.inner.own_join_addresses.lock();
+        (self.inner.join_addresses.iter()).any(|address| !own_addresses.contains(address))
+    }
+
+    fn start_new_mesh(&self) {
+        let state = &mut *self.lock_state();
+        state.reconciler.gate.is_join_pending = false;
+        // The first box of a new mesh needs no synced peer.
+        (state.reconciler.gate).add_synced_peers(&BTreeSet::new(), &state.records, Instant::now());
+    }
+
+    fn has_lost_links(&self) -> bool {
         let state = self.lock_state();
         let is_selection_pending =
             state.link_table.links.is_empty() && state.records.members().len() > 1;
@@ -128,7 +161,9 @@ impl Mesh {
             .transport()
             .identify_on_schedule(address, round)
             .await?;
-        if identification.id != self.local_id() {
+        if identification.id == self.local_id() {
+            self.inner.own_join_addresses.lock().insert(address);
+        } else {
             schedule.record_identification(&identification);
         }
         Some(identification)
@@ -141,14 +176,6 @@ impl Mesh {
         schedule: &mut JoinSchedule,
     ) -> Option<()> {
         if identification.id == self.local_id() {
-            let state = &mut *self.lock_state();
-            state.reconciler.gate.is_join_pending = false;
-            // The first box of a new mesh needs no synced peer.
-            (state.reconciler.gate).add_synced_peers(
-                &BTreeSet::new(),
-                &state.records,
-                Instant::now(),
-            );
             return None;
         }
         self.lock_state().is_joining = true;
@@ -193,6 +220,7 @@ impl Mesh {
             result?;
         }
         self.lock_state().reconcile(Message::Joined(peer));
+        self.lock_state().record_response(peer);
         self.sample_members(peer, path_load).await;
         Some(())
     }

@@ -4,8 +4,10 @@
 //! records are pushed over a few links per box, and digest comparisons repair what pushes miss.
 
 mod administration;
+mod anti_entropy;
 mod broadcast;
 mod calls;
+mod confirmed_sync;
 mod directory;
 mod download;
 mod driver;
@@ -13,6 +15,7 @@ mod first_sync;
 mod handle;
 mod join;
 mod join_schedule;
+mod merge;
 mod named_templates;
 mod persistence;
 mod revocations;

@@ -53,7 +53,7 @@ impl Mesh {
 
     /// Downloads the revocations that only `peer` has, and offers it those that it lacks. Sends
     /// one request, and returns `None` if that or a download fails.
-    async fn exchange_revocations(&self, peer: NodeId) -> Option<()> {
+    pub(super) async fn exchange_revocations(&self, peer: NodeId) -> Option<()> {
         let digest = self.lock_state().records.compute_revocation_digest();
         let create_request = |cursor| Request::ListRevocations { digest, cursor };
         let page: ListResponse = (self.call_peer(

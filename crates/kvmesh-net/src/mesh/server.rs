@@ -184,9 +184,9 @@ impl Mesh {
             }
             Request::ListTemplates { cursor } => {
                 let state = self.lock_state();
-                let templates = (state.records.iter_topic(Topic::Template))
-                    .filter(|record| Some(record.header.key) > cursor);
-                encode_message(&ListResponse::create_page(templates))
+                encode_message(&ListResponse::create_page(
+                    state.iter_offered_changes(cursor),
+                ))
             }
             Request::Pull { ids, offset } => encode_message(&read_chunk(
                 &self.lock_state().records,
@@ -202,7 +202,7 @@ impl Mesh {
 
     /// Downloads the announced record from `peer`. Returns whether it is on flash already.
     pub(super) fn confirm_record(&self, peer: NodeId, announcement: Announcement) -> bool {
-        self.receive_announcements(peer, &[announcement]);
+        self.receive_urgent_announcements(peer, &[announcement]);
         let state = self.lock_state();
         state.records.is_in_effect(&announcement.id)
             && !state.unsaved_ids.contains(&announcement.id)

@@ -33,6 +33,7 @@ impl Mesh {
             operator_key: credentials.operator,
             fingerprint: config.fingerprint,
             join_addresses: config.join_addresses,
+            own_join_addresses: Mutex::default(),
             state,
             storage: storage.into(),
             sync_lock: tokio::sync::Mutex::default(),
@@ -49,6 +50,11 @@ impl Mesh {
         platform.spawn(mesh.clone().run_batcher());
         platform.spawn(mesh.clone().submit_withheld_records());
         platform.spawn(mesh.clone().run_join_loop());
+        for &address in &mesh.inner.join_addresses {
+            platform.spawn(mesh.clone().watch_join_address(address));
+        }
+        platform.spawn(mesh.clone().compare_with_neighbors());
+        platform.spawn(mesh.clone().compare_with_successors());
         platform.spawn(mesh.clone().retry_unread_segments());
         Ok(mesh)
     }

@@ -37,8 +37,10 @@ impl Mesh {
         }
         self.offer_tree_if_nearby(peer);
         // One listing at a time: the first peer usually has all that the others would list.
-        let _guard = timeout(SYNC_LOCK_TIMEOUT, self.inner.sync_lock.lock()).await;
-        self.exchange_latest_records(peer, &digests).await?;
+        let lock_timeout = SYNC_LOCK_TIMEOUT * u32::from(!policy.is_urgent);
+        let _guard = timeout(lock_timeout, self.inner.sync_lock.lock()).await;
+        self.exchange_latest_records(peer, &digests, policy.is_urgent)
+            .await?;
         match digests.get(BUCKET_COUNT) {
             Some(digest) => self.exchange_superseded_records(peer, *digest).await,
             None => Some(()),
@@ -52,7 +54,12 @@ impl Mesh {
         }
     }
 
-    async fn exchange_latest_records(&self, peer: NodeId, peer_digests: &[[u8; 8]]) -> Option<()> {
+    async fn exchange_latest_records(
+        &self,
+        peer: NodeId,
+        peer_digests: &[[u8; 8]],
+        is_urgent: bool,
+    ) -> Option<()> {
         let bucket_mask = compare_buckets(self.lock_state().records.bucket_digests(), peer_digests);
         if bucket_mask == 0 {
             return Some(());
@@ -62,7 +69,12 @@ impl Mesh {
             bucket_mask,
             cursor,
         };
-        let page = (self.call_peer(peer, &create_request(None), RetryPolicy::NORMAL)).await?;
+        let policy = RetryPolicy::NORMAL.with_urgency(is_urgent);
+        let page: ListResponse = self.call_peer(peer, &create_request(None), policy).await?;
+        if is_urgent {
+            // The operator's records come first.
+            self.receive_urgent_announcements(peer, &page.announcements);
+        }
         // Downloading first keeps an old disk from offering its outdated records.
         let peer_ids = self
             .download_listing(peer, page, false, create_request)
@@ -134,6 +146,7 @@ impl Mesh {
         self.publish_membership(Some(peer).zip(response.observed_address));
         let mut state = self.lock_state();
         state.record_contact(&peer);
+        state.record_response(peer);
         if response.bucket_digests.is_empty() {
             state.reconcile(Message::Acknowledged(peer));
         } else if let Some(link) = state.link_table.links.get_mut(&peer) {

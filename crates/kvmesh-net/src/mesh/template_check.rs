@@ -1,4 +1,4 @@
-//! Finds and downloads the published templates that this box missed.
+//! Finds and downloads the confirmed records that this box missed.
 //!
 //! The box queries a sample of members. If most are current, the mesh was up and they have every
 //! template. Otherwise any three boxes may be the only holders, so all members must be queried. The
@@ -50,7 +50,8 @@ const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(5);
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// In a large mesh, current boxes have a publication this long after its confirmation.
 const PROPAGATION_TIME: Duration = Duration::from_secs(4);
-const ISOLATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A check that hears no member ends after this time, and starts again after the next response.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a power cut, a download can take half a minute.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -72,6 +73,8 @@ struct PeerProgress {
     has_responded: bool,
     /// Whether the last query ended without the templates of the peer.
     has_failed: bool,
+    /// The start of the last query that has ended.
+    query_time: Instant,
     /// The start of the last query that has ended, unless it was the first.
     retry_time: Option<Instant>,
     /// `None` while a query is running.
@@ -88,6 +91,8 @@ struct TemplateCheck<'a> {
     downloading_peers: Mutex<BTreeSet<NodeId>>,
     /// When a peer last responded after its query had failed.
     recovery_time: Mutex<Option<Instant>>,
+    /// When any peer first responded.
+    response_time: Mutex<Option<Instant>>,
 }
 
 impl Mesh {
@@ -109,6 +114,7 @@ impl Mesh {
             downloader: TemplateDownloader::default(),
             downloading_peers: Mutex::default(),
             recovery_time: Mutex::default(),
+            response_time: Mutex::default(),
         };
         let mut queries = FuturesUnordered::new();
         let neighbors = check.list_neighbors().into_iter().take(SAMPLE_SIZE / 2);
@@ -182,7 +188,12 @@ impl TemplateCheck<'_> {
     fn list_uncertain_failures(&self, peers: &BTreeMap<NodeId, PeerProgress>) -> Vec<NodeId> {
         let failures = peers.iter().filter(|(_, peer)| peer.has_failed);
         if !self.is_large_mesh() || failures.clone().count() < REPLICA_COUNT {
-            return Vec::new();
+            // The network may have come up only after the last attempt of these queries.
+            let response_time = *self.response_time.lock();
+            return failures
+                .filter(|(_, peer)| Some(peer.query_time + QUERY_TIMEOUT / 2) < response_time)
+                .map(|(id, _)| *id)
+                .collect();
         }
         let recovery_time = *self.recovery_time.lock();
         failures
@@ -199,6 +210,9 @@ impl TemplateCheck<'_> {
         let is_isolated = !self.mesh.has_heard_member_since(required_time);
         let (members, peers) = (self.list_other_members(), self.peers.lock());
         let has_uncertain_failure = !self.list_uncertain_failures(&peers).is_empty();
+        let is_alone = members.is_empty() && !self.mesh.has_other_join_address();
+        let has_reached_peer =
+            (peers.values()).any(|peer| peer.report.is_some() && !peer.has_failed);
         let state = self.mesh.lock_state();
         let iter_reports = || peers.values().filter_map(|peer| peer.report);
         let lists_all_members = state.has_synced
@@ -214,11 +228,10 @@ impl TemplateCheck<'_> {
             .collect();
         verified_times.sort();
 
-        if start_time.elapsed() >= CHECK_TIMEOUT || state.freshness.was_paused_since(start_time) {
+        if start_time.elapsed() >= CHECK_TIMEOUT {
             Some(CheckResult::TimedOut)
-        } else if is_isolated {
-            (has_queried_all || start_time.elapsed() >= ISOLATION_TIMEOUT)
-                .then_some(CheckResult::Isolated)
+        } else if !is_alone && (is_isolated || (has_queried_all && !has_reached_peer)) {
+            (start_time.elapsed() >= SILENCE_TIMEOUT).then_some(CheckResult::Isolated)
         } else if !self.downloading_peers.lock().is_empty()
             && start_time.elapsed() < DOWNLOAD_TIMEOUT
         {
@@ -286,7 +299,7 @@ impl TemplateCheck<'_> {
             let window_size = if self.mesh.has_heard_member_since(self.times.required_time) {
                 MAX_WINDOW_SIZE.min(MIN_WINDOW_SIZE + growth)
             } else {
-                // All neighbors must be queried before `ISOLATION_TIMEOUT`.
+                // All neighbors must be queried before `SILENCE_TIMEOUT`.
                 MAX_WINDOW_SIZE
             };
             let mut selection: Vec<_> = failed_peers.into_iter().filter(is_due).collect();
@@ -314,6 +327,7 @@ impl TemplateCheck<'_> {
             is_responsive: false,
             has_responded: false,
             has_failed: false,
+            query_time: start_time,
             retry_time: None,
             repeat_time: None,
             report: None,
@@ -345,6 +359,7 @@ impl TemplateCheck<'_> {
                 if progress.has_failed && report.is_some() {
                     *self.recovery_time.lock() = Some(Instant::now());
                 }
+                progress.query_time = start_time;
                 progress.retry_time = progress.report.is_some().then_some(start_time);
                 progress.has_failed = report.is_none();
                 progress.report = Some(report.unwrap_or_default());
@@ -380,6 +395,7 @@ impl TemplateCheck<'_> {
                 continue;
             };
             if let Some(page) = response.page {
+                mesh.lock_state().record_response(peer);
                 // Too late by the response's time in transit, which also delays every push.
                 let verified_time = (response.verified_age_ms)
                     .and_then(|age_ms| Instant::now().checked_sub(Duration::from_millis(age_ms)));
@@ -407,7 +423,7 @@ impl TemplateCheck<'_> {
 
     async fn send_query(&self, peer: NodeId, delegation: Delegation) -> Option<TemplateResponse> {
         let payload = encode_message(&Request::QueryTemplates(TemplateQuery {
-            digest: self.mesh.lock_state().records.compute_template_digest(),
+            digest: self.mesh.lock_state().records.compute_confirmed_digest(),
             max_age_ms: self.times.required_time.elapsed().as_millis() as u64,
             delegation,
         }));
@@ -421,6 +437,9 @@ impl TemplateCheck<'_> {
             Priority::Immediate,
         );
         let response = call.await.and_then(|payload| decode_message(&payload));
+        if response.is_some() {
+            self.response_time.lock().get_or_insert_with(Instant::now);
+        }
         (self.peers.lock().entry(peer)).and_modify(|peer| {
             peer.is_responsive = response.is_some();
             peer.has_responded |= peer.is_responsive;

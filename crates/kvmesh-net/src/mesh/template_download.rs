@@ -33,6 +33,14 @@ impl TemplateDownloader {
         peer: NodeId,
         mut page: ListResponse,
     ) -> Option<()> {
+        // Without the revocations of `peer`, this box would push its records to revoked boxes.
+        let is_complete = mesh.lock_state().lists_all_changes(peer, &page);
+        if !is_complete
+            && (page.announcements.iter()).any(|item| mesh.lock_state().needs_record(&item.id))
+        {
+            mesh.fetch_small_revocations(peer, RetryPolicy::NORMAL.with_urgency(true))
+                .await?;
+        }
         loop {
             for announcement in page.announcements {
                 self.download_record(mesh, peer, announcement).await?;

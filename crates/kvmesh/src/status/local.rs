@@ -195,6 +195,10 @@ fn find_membership_problem(
             "The other boxes no longer admit this one. If the operator's `kvmesh members` lists {id:?} as revoked, that is \
              the cause; otherwise its invitation {invitation:?} was closed without it"
         ),
+        Some(_) if mesh.is_isolated() => {
+            let summary = "This box has compared its records with no other for a minute, so its templates may be outdated";
+            return Some(Problem::new(ProblemKind::Isolated, summary));
+        }
         Some(_) => {
             let summary = format!("No other box has answered at {join_addresses:?}");
             return (expects_peers && is_alone)

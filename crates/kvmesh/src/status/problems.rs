@@ -22,6 +22,7 @@ pub enum ProblemKind {
     NotJoined,
     #[serde(rename = "no_witness")]
     NoSyncedPeer,
+    Isolated,
     WrongState,
     Unreachable,
     Incompatible,
@@ -55,6 +56,8 @@ impl ProblemKind {
                 "That is normal for the first box. Otherwise check that a box runs there and the network, or add another to mesh.join_addresses."),
             Self::NoSyncedPeer => ("Waiting for a third box",
                 "Start another box of the building, or have the operator revoke those that are gone for good."),
+            Self::Isolated => ("Cut off",
+                "Check the box's Wi-Fi, and that other boxes are running. It catches up by itself."),
             Self::WrongState => ("Sent wrong state",
                 "One report can be false; if several boxes agree, run `kvmesh revoke`."),
             Self::Unreachable => ("Does not answer",

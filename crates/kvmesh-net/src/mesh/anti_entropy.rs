@@ -1,0 +1,272 @@
+//! Compares digests periodically, which delivers every confirmed record that pushes missed, and
+//! shows a box that it is cut off. See journal/bug-W3-missed-records.md.
+//!
+//! A box that has compared with nobody for a while asks its neighbors, which is cheap. It also asks
+//! its successors in ID order until one responds. That ring connects all running boxes, whichever
+//! are off, but its paths are long, so a large mesh uses it rarely unless requests fail.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kvmesh_control::links::iter_successors;
+use kvmesh_control::protocol::ListResponse;
+use kvmesh_core::identity::NodeId;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::calls::RetryPolicy;
+use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
+use super::state::State;
+
+/// Leaves a reconnected box 10 of its 30 s for retries and the download.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(20);
+/// Shorter, so that a box that uses the ring need not ask a neighbor too.
+const RING_INTERVAL: Duration = Duration::from_secs(18);
+/// Of a large mesh without failures, which then sends two distant requests a second.
+const RING_PERIOD_PER_MEMBER: Duration = Duration::from_millis(500);
+/// Of the whole mesh, however many successors are off.
+const MAX_RING_REQUESTS_PER_S: u32 = 60;
+/// Between the requests to two peers, while none responds.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+const ISOLATED_QUERY_INTERVAL: Duration = Duration::from_secs(2);
+/// After this many successors, the interval shrinks, so that 600 take about a minute.
+const SLOW_SUCCESSOR_COUNT: u32 = 3;
+const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(100);
+/// A box is isolated if it has asked for this long, and has heard no member.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
+/// The same if it hears members. Then congestion is likelier than a one-way partition.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The response of `peer` to a query with `digest`.
+struct Comparison {
+    peer: NodeId,
+    digest: u64,
+    page: ListResponse,
+}
+
+impl State {
+    /// Notes that `peer` has responded, and shares its records.
+    pub(super) fn record_response(&mut self, peer: NodeId) {
+        if self.freshness.record_contact(peer) {
+            // The peers have given up on their links, and push nothing over them.
+            self.sync_all_links();
+        }
+    }
+
+    pub(super) fn sync_all_links(&mut self) {
+        for link in self.link_table.links.values_mut() {
+            link.sync_deadline = Some(Instant::now());
+        }
+        self.driver_wakeup.notify_one();
+    }
+
+    fn list_successors(&self) -> Vec<NodeId> {
+        iter_successors(&self.records.get_member_list(), self.local_id).collect()
+    }
+
+    /// The other members: neighbors, then links, then the rest, each in random order.
+    fn list_query_candidates(&mut self) -> Vec<NodeId> {
+        let mut peers = self.list_successors();
+        peers.shuffle(&mut self.rng);
+        let table = &self.link_table;
+        peers.sort_by_cached_key(|peer| {
+            let is_nearby = table.nearby_peers().contains(peer);
+            (!is_nearby, !is_nearby && !table.links.contains_key(peer))
+        });
+        // Third, because all neighbors may be off. An earlier position would exclude the others.
+        let last_index = (peers.iter()).position(|id| Some(*id) == self.freshness.contact_peer);
+        if let Some(index @ 2..) = last_index {
+            peers[2..=index].rotate_right(1);
+        }
+        peers
+    }
+}
+
+impl Mesh {
+    /// The requests since the start that this box sends even in an idle mesh, and their responses.
+    pub fn count_periodic_packets(&self) -> u64 {
+        self.lock_state().freshness.periodic_packet_count
+    }
+
+    pub(super) async fn compare_with_neighbors(self) {
+        let wakeup = self.lock_state().freshness.isolation_wakeup.clone();
+        loop {
+            let share = self.lock_state().rng.random_range(0.95..1.0);
+            let get_deadline = || {
+                let freshness = &self.lock_state().freshness;
+                let deadline = freshness.contact_time + COMPARISON_INTERVAL.mul_f64(share);
+                (!freshness.is_isolated && Instant::now() < deadline).then_some(deadline)
+            };
+            while let Some(deadline) = get_deadline() {
+                let _ = timeout_at(deadline, wakeup.notified()).await;
+            }
+            let candidates = self.lock_state().list_query_candidates();
+            if candidates.is_empty() || self.lock_state().is_joining {
+                sleep(SILENCE_TIMEOUT).await;
+            } else if let Some(comparison) = self.query_candidates(candidates).await {
+                self.repair_difference(comparison).await;
+            }
+        }
+    }
+
+    /// Returns `None` if none of `candidates` responds, or another request has a response first.
+    async fn query_candidates(&self, candidates: Vec<NodeId>) -> Option<Comparison> {
+        let start_time = Instant::now();
+        let mut queries = FuturesUnordered::new();
+        for (index, &peer) in candidates.iter().cycle().enumerate() {
+            let is_silent = !self.has_heard_member_since(start_time);
+            let interval = {
+                let state = &mut *self.lock_state();
+                if state.freshness.contact_time > start_time {
+                    break;
+                }
+                state.freshness.has_unanswered_query |= index > 0;
+                let is_overdue = start_time.elapsed() >= RESPONSE_TIMEOUT;
+                if is_overdue || (is_silent && start_time.elapsed() >= SILENCE_TIMEOUT) {
+                    state.freshness.record_isolation();
+                }
+                if is_overdue && index >= candidates.len() {
+                    break;
+                }
+                // Until the first sync, the search for peers keeps asking the silent members.
+                if state.has_synced || !state.freshness.has_isolation_timed_out() {
+                    queries.push(self.query_digest(peer));
+                }
+                if state.freshness.is_isolated {
+                    let senders =
+                        (state.link_table.peers).list_recent_senders(ISOLATED_QUERY_INTERVAL);
+                    let sender = senders.choose(&mut state.rng).filter(|id| **id != peer);
+                    queries.extend(sender.map(|id| self.query_digest(*id)));
+                    ISOLATED_QUERY_INTERVAL
+                } else {
+                    QUERY_INTERVAL
+                }
+            };
+            let interval = interval.max(self.transport().get_loss_timeout(&peer));
+            if let comparison @ Some(_) = wait_for_comparison(&mut queries, interval).await {
+                return comparison;
+            }
+        }
+        None
+    }
+
+    pub(super) async fn compare_with_successors(self) {
+        // Of the last pass over the successors.
+        let (mut end_time, mut request_count, mut digest) = (Instant::now(), 0, 0);
+        loop {
+            let share = self.lock_state().rng.random_range(0.9..1.0);
+            sleep(RING_INTERVAL.mul_f64(share)).await;
+            let successors = {
+                let state = &mut *self.lock_state();
+                let successors = state.list_successors();
+                let member_count = state.records.members().len();
+                let link = (successors.first()).and_then(|id| state.link_table.links.get(id));
+                let has_failure = request_count > 1
+                    || state.freshness.has_unanswered_query
+                    || link.is_some_and(|link| !link.is_up());
+                let period = RING_PERIOD_PER_MEMBER * member_count as u32;
+                let is_due = has_failure
+                    || member_count < MIN_CONGESTING_MEMBER_COUNT
+                    || state
+                        .rng
+                        .random_bool(RING_INTERVAL.div_duration_f64(period));
+                let min_interval = Duration::from_secs(member_count as u64) * request_count
+                    / MAX_RING_REQUESTS_PER_S;
+                let is_affordable = end_time.elapsed() >= min_interval
+                    || digest != state.records.compute_confirmed_digest();
+                // Before its first sync and in a long isolation, a box asks all members anyway.
+                let is_searching = !state.has_synced || state.freshness.has_isolation_timed_out();
+                if !is_due || !is_affordable || is_searching {
+                    continue;
+                }
+                state.freshness.has_unanswered_query = false;
+                digest = state.records.compute_confirmed_digest();
+                successors
+            };
+            let comparison;
+            (request_count, comparison) = self.query_successors(successors).await;
+            end_time = Instant::now();
+            if let Some(comparison) = comparison {
+                self.repair_difference(comparison).await;
+            }
+        }
+    }
+
+    /// Returns the number of requests, and the first response.
+    async fn query_successors(&self, successors: Vec<NodeId>) -> (u32, Option<Comparison>) {
+        let (mut queries, mut request_count) = (FuturesUnordered::new(), 0);
+        let is_large_mesh = successors.len() + 1 >= MIN_CONGESTING_MEMBER_COUNT;
+        for peer in successors {
+            // Congested relays look like dead successors, and more requests would keep them so.
+            if is_large_mesh && self.transport().are_relays_congested() {
+                break;
+            }
+            queries.push(self.query_digest(peer));
+            request_count += 1;
+            let interval = (QUERY_INTERVAL * SLOW_SUCCESSOR_COUNT / request_count)
+                .clamp(MIN_QUERY_INTERVAL, QUERY_INTERVAL)
+                .max(self.transport().get_loss_timeout(&peer));
+            if let comparison @ Some(_) = wait_for_comparison(&mut queries, interval).await {
+                return (request_count, comparison);
+            }
+        }
+        (
+            request_count,
+            wait_for_comparison(&mut queries, QUERY_INTERVAL).await,
+        )
+    }
+
+    async fn query_digest(&self, peer: NodeId) -> Option<Comparison> {
+        let is_busy = self.is_catching_up() || self.is_downloading();
+        let (digest, was_heard) = {
+            let state = &mut *self.lock_state();
+            state.freshness.periodic_packet_count += 1;
+            // While membership records arrive, the lists differ without any being lost.
+            let digest = Some(state.compute_extended_digest())
+                .filter(|digest| !is_busy && *digest == state.freshness.compared_digest)
+                .unwrap_or(state.records.compute_confirmed_digest());
+            let status = state.link_table.peers.get_status(&peer);
+            (digest, status.was_heard_within(ISOLATED_QUERY_INTERVAL))
+        };
+        let policy = RetryPolicy::PROBE.with_urgency(true);
+        let page = self.query_changes(peer, digest, policy).await;
+        if page.is_some() {
+            self.lock_state().freshness.periodic_packet_count += 1;
+        } else if was_heard {
+            self.lock_state().freshness.unresponsive_sender_time = Some(Instant::now());
+        }
+        page.map(|page| Comparison { peer, digest, page })
+    }
+
+    async fn repair_difference(&self, Comparison { peer, digest, page }: Comparison) {
+        let repair = async {
+            if !page.announcements.is_empty() {
+                self.exchange_changes(peer, page).await?;
+                // The difference may be in the member list, the earlier versions or this box's address.
+                if digest == self.lock_state().compute_extended_digest() {
+                    self.sync_with_peer(peer, RetryPolicy::NORMAL).await?;
+                }
+            }
+            Some(())
+        };
+        // Downloads continue afterwards. A slow peer must not prevent comparisons with others.
+        let result = timeout(COMPARISON_INTERVAL, repair).await;
+        let state = &mut *self.lock_state();
+        state.freshness.compared_digest = state.compute_extended_digest();
+        if result == Ok(Some(())) && state.has_synced && !state.freshness.is_isolated {
+            (state.freshness.first_sync_time).get_or_insert_with(Instant::now);
+        }
+    }
+}
+
+/// Returns the first successful result of `queries`, or `None` after exactly `duration`.
+async fn wait_for_comparison(
+    queries: &mut FuturesUnordered<impl Future<Output = Option<Comparison>>>,
+    duration: Duration,
+) -> Option<Comparison> {
+    let mut comparisons =
+        (queries.filter_map(std::future::ready)).chain(futures::stream::pending());
+    timeout(duration, comparisons.next()).await.ok()?
+}

@@ -1,0 +1,109 @@
+//! Compares the confirmed records with one peer. Equal boxes exchange two small packets, even while
+//! their advertisements differ.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kvmesh_control::protocol::{
+    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse,
+};
+use kvmesh_control::push::create_announcement_pushes;
+use kvmesh_core::identity::NodeId;
+use kvmesh_records::{Record, RecordKey, Topic};
+
+use super::calls::RetryPolicy;
+use super::handle::Mesh;
+use super::state::State;
+
+impl State {
+    /// Covers the confirmed records, their earlier versions and the member list.
+    pub(super) fn compute_extended_digest(&self) -> u64 {
+        let records = &self.records;
+        records.iter_topic(Topic::Membership).fold(
+            records.compute_confirmed_digest() ^ records.superseded().compute_digest(),
+            |digest, record| digest ^ u64::from_le_bytes(record.id.0),
+        )
+    }
+
+    /// The confirmed records after `cursor` that a request depends on, with the membership records
+    /// that authorize the named templates among them.
+    pub(super) fn iter_offered_changes(
+        &self,
+        cursor: Option<RecordKey>,
+    ) -> impl Iterator<Item = &Arc<Record>> {
+        let signers: BTreeSet<_> = (self.records.iter_confirmed(None))
+            .map(|record| record.header.key.signer)
+            .collect();
+        self.records.iter_after(cursor).filter(move |record| {
+            let key = record.header.key;
+            match key.topic {
+                Topic::Membership => signers.contains(&key.signer),
+                Topic::TemplateHistory => false,
+                _ => key.requires_confirmation(),
+            }
+        })
+    }
+
+    /// The first page for a peer whose digest differs. This box's own record keeps it from being empty.
+    pub(super) fn list_changes(&self) -> ListResponse {
+        let own_record = self.records.get_membership_record(self.local_id);
+        ListResponse::create_page(
+            own_record
+                .into_iter()
+                .chain(self.iter_offered_changes(None)),
+        )
+    }
+
+    /// Whether the first `page` of `peer` is evidently from [`State::list_changes`]. Boxes up to 0.6.0
+    /// list neither revocations nor named templates.
+    pub(super) fn lists_all_changes(&self, peer: NodeId, page: &ListResponse) -> bool {
+        let records = (self.records.get_membership_record(peer)).zip(page.announcements.first());
+        records.is_some_and(|(record, announcement)| record.id == announcement.id)
+    }
+}
+
+impl Mesh {
+    /// Returns an empty page if `peer` has `digest`, and `None` if it is unreachable or has yet to
+    /// catch up.
+    pub(super) async fn query_changes(
+        &self,
+        peer: NodeId,
+        digest: u64,
+        policy: RetryPolicy,
+    ) -> Option<ListResponse> {
+        if self.transport().is_legacy_peer(&peer) == Some(true) {
+            self.sync_with_peer(peer, policy).await?;
+            return Some(ListResponse::default());
+        }
+        let request = Request::QueryTemplates(TemplateQuery {
+            digest,
+            max_age_ms: 0,
+            delegation: Delegation::None,
+        });
+        let response: TemplateResponse = self.call_peer(peer, &request, policy).await?;
+        let page = response.page?;
+        self.lock_state().record_response(peer);
+        Some(page)
+    }
+
+    /// Downloads the records of `page` and of the later pages, and offers `peer` those that it lacks.
+    pub(super) async fn exchange_changes(&self, peer: NodeId, page: ListResponse) -> Option<()> {
+        let is_complete = self.lock_state().lists_all_changes(peer, &page);
+        if !is_complete {
+            self.exchange_revocations(peer).await?;
+        }
+        let create_request = |cursor| Request::ListTemplates { cursor };
+        let peer_ids = (self.download_listing(peer, page, is_complete, create_request)).await?;
+        let requests: Vec<_> = {
+            let state = self.lock_state();
+            let records: Vec<_> = (state.iter_offered_changes(None))
+                .filter(|record| !peer_ids.contains(&record.id) && state.may_serve_records(&peer))
+                .collect();
+            create_announcement_pushes(state.link_table.is_selected(&peer), &records).collect()
+        };
+        for request in requests {
+            (self.call_peer::<()>(peer, &request, RetryPolicy::NORMAL)).await?;
+        }
+        Some(())
+    }
+}

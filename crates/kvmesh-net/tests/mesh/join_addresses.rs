@@ -1,0 +1,147 @@
+//! Boxes with two join addresses, and boxes that start at one of them without a member list.
+
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig};
+use kvmesh_sim::{LinkConfig, LinkFault, get_node_address};
+
+use crate::cluster::{Cluster, create_key_pair, has_template_text, run_with_seeds, sleep_seconds};
+
+async fn start_cluster(seed: u64, box_count: usize) -> Cluster {
+    let config = LinkConfig {
+        seed,
+        ..LinkConfig::flat(10)
+    };
+    Cluster::start(config, box_count).await
+}
+
+/// Starts the box `key_index` on the node `index`, with the join addresses of the nodes `join_indices`.
+async fn start_box(cluster: &mut Cluster, index: usize, key_index: usize, join_indices: &[usize]) {
+    let config = MeshConfig {
+        credentials: Credentials::enrol(&cluster.invitation, create_key_pair(key_index), "flat"),
+        join_addresses: join_indices.iter().copied().map(get_node_address).collect(),
+        fingerprint: Fingerprint::default(),
+    };
+    let mesh = (Mesh::start(&cluster.network.start_node(index), config).await).unwrap();
+    match cluster.meshes.get_mut(index) {
+        Some(previous) => *previous = mesh,
+        None => cluster.meshes.push(mesh),
+    }
+}
+
+#[test]
+fn one_mesh_forms_if_the_second_join_address_starts_first() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_cluster(seed, 0).await;
+        for index in 0..8 {
+            sleep_seconds(if index == 4 { 15 } else { 0 }).await;
+            start_box(&mut cluster, index, index, &[4, 0]).await;
+        }
+        (cluster.wait_until(0..8, 60, |mesh| mesh.get_members().len() == 8)).await;
+    });
+}
+
+#[test]
+fn separate_meshes_merge_with_the_changes_of_both() {
+    for is_restarted in [false, true] {
+        run_with_seeds(async |seed| {
+            let mut cluster = start_cluster(seed, 0).await;
+            (cluster.network).apply_fault(&LinkFault::Partition(Vec::from_iter(0..4)));
+            for index in 0..8 {
+                start_box(&mut cluster, index, index, &[4, 0]).await;
+            }
+            sleep_seconds(600).await;
+            for (index, name) in [(1, "left"), (5, "right")] {
+                let mesh = &cluster.meshes[index];
+                assert_eq!(mesh.get_members().len(), 4);
+                (cluster.operator.publish_template(mesh, name, name).await).unwrap();
+            }
+            for index in (0..8).filter(|_| is_restarted) {
+                start_box(&mut cluster, index, index, &[4, 0]).await;
+            }
+            cluster.network.apply_fault(&LinkFault::Heal);
+            let has_merged = |mesh: &Mesh| {
+                mesh.get_members().len() == 8 && mesh.get_published_templates().len() == 2
+            };
+            cluster.wait_until(0..8, 60, has_merged).await;
+        });
+    }
+}
+
+#[test]
+fn first_box_without_a_member_list_asks_its_other_join_address_before_a_request() {
+    for delay_s in [0, 10] {
+        run_with_seeds(async |seed| {
+            let mut cluster = start_cluster(seed, 6).await;
+            cluster.publish_template(0, "text").await.unwrap();
+            sleep_seconds(120).await;
+            cluster.network.kill_node(0);
+            cluster.network.get_disk(0).delete_files("");
+            cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
+            start_box(&mut cluster, 0, 0, &[0, 1]).await;
+            let request = async {
+                cluster.meshes[0].wait_for_first_sync().await;
+                assert!(has_template_text(&cluster.meshes[0], "text"));
+            };
+            let connect = async {
+                sleep_seconds(delay_s).await;
+                cluster.network.apply_fault(&LinkFault::Heal);
+            };
+            tokio::join!(connect, request);
+        });
+    }
+}
+
+#[test]
+fn blank_box_whose_seed_members_are_off_asks_its_join_address_before_a_request() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_cluster(seed, 10).await;
+        cluster.publish_template(0, "text").await.unwrap();
+        sleep_seconds(120).await;
+        cluster.network.kill_node(9);
+        let disk = cluster.network.get_disk(9);
+        disk.delete_files("records/");
+        let seed_file = disk.get_file("identity/seed-members").unwrap();
+        let (seed_indices, other_indices): (Vec<_>, Vec<_>) = (0..9).partition(|index| {
+            seed_file
+                .windows(32)
+                .any(|id| id == cluster.get_id(*index).0)
+        });
+        assert_eq!(seed_indices.len(), 3);
+        (seed_indices.into_iter()).for_each(|index| cluster.network.kill_node(index));
+        start_box(&mut cluster, 9, 9, &other_indices[..1]).await;
+        cluster.meshes[9].wait_for_first_sync().await;
+        assert!(has_template_text(&cluster.meshes[9], "text"));
+    });
+}
+
+#[test]
+fn new_box_at_a_join_address_gives_revoked_boxes_no_later_template() {
+    // The other members are reachable from its start, or only after the revoked boxes have joined it.
+    for delay_s in [0, 30] {
+        run_with_seeds(async |seed| {
+            let mut cluster = start_cluster(seed, 8).await;
+            sleep_seconds(30).await;
+            for index in [6, 7] {
+                cluster.network.kill_node(index);
+            }
+            for index in [6, 7] {
+                cluster.revoke_box(1, index).await;
+            }
+            cluster.publish_template(1, "secret").await.unwrap();
+            sleep_seconds(60).await;
+            (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 6, 7]));
+            start_box(&mut cluster, 0, 100, &[0, 1]).await;
+            for index in [6, 7] {
+                cluster.start_box(index).await;
+            }
+            sleep_seconds(delay_s).await;
+            cluster.network.apply_fault(&LinkFault::Heal);
+            cluster.meshes[0].wait_for_first_sync().await;
+            (cluster.wait_until([0], 60, |mesh| has_template_text(mesh, "secret"))).await;
+            sleep_seconds(120).await;
+            for index in [6, 7] {
+                assert_eq!(cluster.meshes[index].get_published_templates(), []);
+            }
+        });
+    }
+}
