@@ -26,7 +26,7 @@ async fn start_cluster(config: LinkConfig) -> Cluster {
     let cluster = Cluster::start(config, BOX_COUNT).await;
     set_nearest_peers(&cluster);
     sleep_seconds(300).await;
-    cluster.network.take_counters();
+    cluster.take_packet_count();
     cluster
 }
 
@@ -57,6 +57,8 @@ fn take_packets_per_box(cluster: &Cluster) -> u64 {
     counts.sort();
     counts.truncate(BOX_COUNT - 10);
     let mean_count = counts.iter().sum::<u64>() / counts.len() as u64;
+    let periodic_count = cluster.take_periodic_packet_count() / BOX_COUNT as u64;
+    let mean_count = mean_count.saturating_sub(periodic_count);
     println!("{mean_count} packets per box");
     mean_count
 }
@@ -98,7 +100,7 @@ fn overlapping_publications_on_slow_links_are_confirmed_and_spread_at_once() {
             corruption: 0.0,
         });
         sleep_seconds(600).await;
-        cluster.network.take_counters();
+        cluster.take_packet_count();
         let window_end_time = Instant::now() + Duration::from_secs(300);
         let publish_text = async |index: usize| {
             sleep(Duration::from_millis(100 * index as u64)).await;
@@ -366,7 +368,7 @@ fn edit_and_extension_of_a_long_text_cost_only_their_differences() {
         publish_advertisement(&cluster, 0, 320, Urgency::Normal);
         for name in ["house", "kitchen"] {
             sleep_seconds(600).await;
-            cluster.network.take_counters();
+            cluster.take_packet_count();
             let (mesh, text) = (&cluster.meshes[0], format!("{base} {name}"));
             (cluster.operator.publish_template(mesh, name, &text).await).unwrap();
             (cluster.wait_until(0..BOX_COUNT, 30, |mesh| has_template_text(mesh, &text))).await;
@@ -439,7 +441,7 @@ fn removal_of_a_name_does_not_wait_behind_a_burst() {
 fn series_of_publications_is_not_overtaken_by_floods() {
     run_simulation(async {
         let cluster = start_cluster_with_paced_publications().await;
-        cluster.network.take_counters();
+        cluster.take_packet_count();
         for index in 0..30 {
             let (name, text) = (format!("template-{index}"), create_random_text(index, 5000));
             (cluster

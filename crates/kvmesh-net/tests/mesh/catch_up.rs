@@ -256,11 +256,14 @@ async fn wait_on_old_disk(max_packet_bytes: usize) -> (Duration, bool) {
 }
 
 #[test]
-fn request_waits_for_a_slow_first_sync_unless_the_box_is_isolated() {
+fn request_waits_for_a_slow_first_sync_and_for_a_late_network() {
     run_simulation(async {
         let (wait, has_text) = wait_on_old_disk(800).await;
         assert!(has_text, "the wait ended after {wait:?}");
-        let (wait, _) = wait_on_old_disk(0).await;
-        assert!(wait < Duration::from_secs(11), "wait is {wait:?}");
+        let (wait, has_text) = wait_on_old_disk(0).await;
+        assert!(
+            has_text && wait < Duration::from_secs(30),
+            "wait is {wait:?}"
+        );
     });
 }

@@ -1,5 +1,6 @@
 //! A simulated mesh of boxes that run nothing but [`Mesh`].
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use kvmesh_core::digest::Fingerprint;
@@ -16,6 +17,7 @@ pub struct Cluster {
     pub operator: Operator,
     pub invitation: Invitation,
     pub meshes: Vec<Mesh>,
+    periodic_packet_count: Cell<u64>,
 }
 
 pub fn create_key_pair(index: usize) -> KeyPair {
@@ -46,6 +48,7 @@ impl Cluster {
             operator,
             invitation,
             meshes: Vec::new(),
+            periodic_packet_count: Cell::default(),
         };
         for index in 0..box_count {
             cluster.start_box(index).await;
@@ -88,6 +91,18 @@ impl Cluster {
             fingerprint: Fingerprint::default(),
         };
         Mesh::start(platform, config).await.unwrap()
+    }
+
+    /// Returns the periodic packets since the last call. No box may have restarted meanwhile.
+    pub fn take_periodic_packet_count(&self) -> u64 {
+        let count = self.meshes.iter().map(Mesh::count_periodic_packets).sum();
+        u64::saturating_sub(count, self.periodic_packet_count.replace(count))
+    }
+
+    /// Returns the packets since the last call, without the periodic requests and their responses.
+    pub fn take_packet_count(&self) -> u64 {
+        let packet_count = self.network.take_counters().count_packets();
+        packet_count.saturating_sub(self.take_periodic_packet_count())
     }
 
     pub fn get_id(&self, index: usize) -> NodeId {

@@ -128,7 +128,7 @@ fn resumed_box_gets_the_template_that_it_missed() {
 }
 
 #[test]
-fn isolated_box_waits_briefly_once_and_checks_again_when_it_hears_a_member() {
+fn isolated_box_waits_a_minute_once_and_checks_again_when_it_hears_a_member() {
     const ISOLATED: usize = 2;
     for box_count in [4, 30, 200] {
         run_simulation(async {
@@ -137,16 +137,18 @@ fn isolated_box_waits_briefly_once_and_checks_again_when_it_hears_a_member() {
             (cluster.publish_template(0, &create_new_text()).await).unwrap();
             (cluster.network).apply_fault(&LinkFault::Partition(vec![ISOLATED]));
             cluster.start_box(ISOLATED).await;
-            for max_wait_ms in [2100, 0] {
+            for max_wait_ms in [60_000, 0] {
                 let start_time = Instant::now();
                 cluster.meshes[ISOLATED].wait_for_first_sync().await;
                 let wait = start_time.elapsed();
                 assert!(wait.as_millis() <= max_wait_ms, "wait is {wait:?}");
             }
+            assert!(cluster.meshes[ISOLATED].is_isolated());
             sleep(Duration::from_millis(100)).await;
             cluster.network.apply_fault(&LinkFault::Heal);
             assert!(cluster.meshes[0].ping_peer(cluster.get_id(ISOLATED)).await);
             expect_new_text(&cluster, [ISOLATED]).await;
+            assert!(!cluster.meshes[ISOLATED].is_isolated());
         });
     }
 }
@@ -155,12 +157,12 @@ fn isolated_box_waits_briefly_once_and_checks_again_when_it_hears_a_member() {
 fn running_box_neither_waits_nor_sends() {
     run_simulation(async {
         let cluster = start_cluster(1, 8, 120).await;
-        cluster.network.take_counters();
+        cluster.take_packet_count();
         let start_time = Instant::now();
         join_all(cluster.meshes.iter().map(|mesh| mesh.wait_for_first_sync())).await;
         assert_eq!(start_time.elapsed(), Duration::ZERO);
         sleep_seconds(1).await;
-        assert_eq!(cluster.network.take_counters().count_packets(), 0);
+        assert_eq!(cluster.take_packet_count(), 0);
     });
 }
 

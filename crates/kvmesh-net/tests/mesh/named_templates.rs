@@ -240,13 +240,13 @@ fn packets_of_a_naming_depend_on_its_size_and_not_on_the_other_names() {
         cluster.set_nearby_groups(20);
         let measure_packets_per_box = async |text: String| {
             sleep_seconds(300).await;
-            cluster.network.take_counters();
+            cluster.take_packet_count();
             let name = name_text(&cluster.meshes[0], "measured", &text).await;
             let delay = cluster
                 .wait_until(0..BOX_COUNT, 60, |mesh| find_text(mesh, &name).is_some())
                 .await;
             sleep_seconds(30).await;
-            let packet_count = cluster.network.take_counters().count_packets();
+            let packet_count = cluster.take_packet_count();
             println!(
                 "{} bytes: {packet_count} packets, on all boxes after {delay:?}",
                 text.len()
@@ -282,7 +282,7 @@ fn burst_of_namings_in_a_large_mesh_travels_in_batches() {
         let cluster = Cluster::start(LinkConfig::flat(BOX_COUNT), BOX_COUNT).await;
         cluster.set_nearby_groups(20);
         sleep_seconds(300).await;
-        cluster.network.take_counters();
+        cluster.take_packet_count();
         for index in 0..NAME_COUNT {
             // Hexadecimal digits compress about as well as prose.
             let text: String = (0..110)
@@ -293,7 +293,7 @@ fn burst_of_namings_in_a_large_mesh_travels_in_batches() {
         }
         let has_all = |mesh: &Mesh| mesh.list_named_templates().len() == NAME_COUNT;
         let delay = cluster.wait_until(0..BOX_COUNT, 1800, has_all).await;
-        let packet_count = cluster.network.take_counters().count_packets() as usize;
+        let packet_count = cluster.take_packet_count() as usize;
         println!("{packet_count} packets, on all boxes after {delay:?}");
         assert!(packet_count < 12 * NAME_COUNT * BOX_COUNT);
     });

@@ -73,11 +73,11 @@ fn box_that_loses_its_links_gets_a_revocation_after_its_dissemination() {
 fn peer_sampling_is_cheap_in_a_healthy_mesh_and_ends_on_an_isolated_box() {
     run_simulation(async {
         let mut cluster = start_settled_cluster().await;
-        cluster.network.take_counters();
+        cluster.take_packet_count();
         cluster.revoke_box(0, REVOKED).await;
         cluster.network.power_off_node(REVOKED);
         sleep_seconds(60).await;
-        let packet_count = cluster.network.take_counters().count_packets();
+        let packet_count = cluster.take_packet_count();
         assert!(
             packet_count < 30 * BOX_COUNT as u64,
             "packet_count is {packet_count}"

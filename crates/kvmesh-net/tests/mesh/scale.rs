@@ -46,7 +46,7 @@ pub fn set_nearest_peers(cluster: &Cluster) {
 
 async fn measure_mesh(config: LinkConfig, box_count: usize) {
     let cluster = Cluster::start(config, box_count).await;
-    let count_packets = || cluster.network.take_counters().count_packets() as usize;
+    let count_packets = || cluster.take_packet_count() as usize;
     println!(
         "{box_count} boxes joined in {:.0?} with {} packets",
         cluster.network.get_elapsed_time(),
@@ -57,6 +57,9 @@ async fn measure_mesh(config: LinkConfig, box_count: usize) {
 
     count_packets();
     sleep_seconds(3600).await;
+    let total_packets_per_s = cluster.network.get_counters().count_packets() as f64 / 3600.0;
+    println!("idle, with periodic comparisons: {total_packets_per_s:.2} packets/s");
+    assert!(total_packets_per_s < box_count as f64 / 8.0);
     let idle_packets_per_s = count_packets() as f64 / 3600.0;
     println!("idle: {idle_packets_per_s:.2} packets/s");
     assert!(idle_packets_per_s < box_count as f64 / 300.0);
@@ -139,6 +142,9 @@ fn burst_of_records_is_batched_on_distant_links() {
         set_nearest_peers(&cluster);
         sleep_seconds(300).await;
         cluster.network.take_counters();
+        sleep_seconds(360).await;
+        let idle_frames_per_s = cluster.network.take_counters().frames / 360;
+        let start_time = tokio::time::Instant::now();
         for mesh in &cluster.meshes[..record_count] {
             mesh.publish_record(TOPIC, 0, Bytes::from(vec![7; 200]), Urgency::Normal)
                 .unwrap();
@@ -150,7 +156,8 @@ fn burst_of_records_is_batched_on_distant_links() {
             })
             .await;
         sleep_seconds(60).await;
-        let frame_count = cluster.network.take_counters().frames;
+        let frame_count = cluster.network.take_counters().frames
+            - idle_frames_per_s * start_time.elapsed().as_secs();
         println!("burst of {record_count} records: {frame_count} frames");
         // About 7,700 with `BURST_DISTANT_PUSH_DELAY`, and 12,900 without it.
         assert!(frame_count < 10_000, "frame_count is {frame_count}");
@@ -182,10 +189,10 @@ async fn measure_closure(box_count: usize, has_neighbors: bool) -> usize {
         set_nearest_peers(&cluster);
         sleep_seconds(300).await;
     }
-    cluster.network.take_counters();
+    cluster.take_packet_count();
     cluster.close_invitation().await;
     sleep_seconds(120).await;
-    let packet_count = cluster.network.take_counters().count_packets() as usize;
+    let packet_count = cluster.take_packet_count() as usize;
     println!("{box_count} boxes, has_neighbors is {has_neighbors}: {packet_count} packets");
     let count_view_bytes = |mesh: &Mesh| mesh.export_view(&ViewScope::Members).len();
     let expected_bytes = count_view_bytes(&cluster.meshes[0]);

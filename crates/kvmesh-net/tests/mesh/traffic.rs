@@ -17,7 +17,7 @@ fn gossip_reaches_most_boxes_at_once_and_the_rest_with_later_advertisements() {
         let cluster = Cluster::start(LinkConfig::flat(BOX_COUNT), BOX_COUNT).await;
         cluster.set_nearby_groups(20);
         sleep_seconds(120).await;
-        cluster.network.take_counters();
+        cluster.take_packet_count();
         let count_holders = || {
             let signer = cluster.get_id(0);
             let has_record = |mesh: &&Mesh| {
@@ -31,7 +31,7 @@ fn gossip_reaches_most_boxes_at_once_and_the_rest_with_later_advertisements() {
             sleep_seconds(30).await;
             holder_counts.push(count_holders());
         }
-        let packets_per_record = cluster.network.take_counters().count_packets() / 8;
+        let packets_per_record = cluster.take_packet_count() / 8;
         println!("holder_counts are {holder_counts:?}, packets_per_record is {packets_per_record}");
         assert!(holder_counts[0] >= BOX_COUNT / 2);
         assert_eq!(holder_counts[7], BOX_COUNT);

@@ -213,9 +213,19 @@ impl Cluster {
         })
     }
 
+    /// Omits the periodic requests of the mesh, and their responses.
     pub async fn count_packets_during(&self, duration_s: u64) -> u64 {
+        let count_periodic_packets = || -> u64 {
+            (self
+                .nodes
+                .iter()
+                .map(|node| node.mesh.count_periodic_packets()))
+            .sum()
+        };
         self.network.take_counters();
+        let initial_count = count_periodic_packets();
         sleep_seconds(duration_s).await;
-        self.network.take_counters().count_packets()
+        let packet_count = self.network.take_counters().count_packets();
+        packet_count.saturating_sub(count_periodic_packets() - initial_count)
     }
 }

@@ -85,7 +85,8 @@ fn box_that_probes_for_neighbors_is_offered_a_recent_revocation() {
             if packet.destination == RETURNING {
                 sources.lock().insert(packet.source);
             }
-            packet.destination != RETURNING
+            // Otherwise its periodic comparisons would make every box respond to it.
+            packet.destination != RETURNING && packet.source != RETURNING
         });
         let revoked_id = cluster.get_id(REVOKED);
         let change = create_operator().sign_revocation(revoked_id).unwrap();
@@ -99,12 +100,16 @@ fn box_that_probes_for_neighbors_is_offered_a_recent_revocation() {
             |index: &usize| !senders.lock().contains(index) && !neighbors.contains(index);
         let probed_index = (RETURNING + 1..REVOKED).find(is_unrelated).unwrap();
         (cluster.network).set_packet_filter(move |packet| {
-            packet.destination != RETURNING || packet.source == probed_index
+            packet.source != RETURNING
+                && (packet.destination != RETURNING || packet.source == probed_index)
         });
         sleep_seconds(30).await;
         let mesh = &cluster.nodes[RETURNING].mesh;
         assert!(!mesh.is_revoked(&revoked_id));
 
+        (cluster.network).set_packet_filter(move |packet| {
+            packet.destination != RETURNING || packet.source == probed_index
+        });
         // The format version, the code of `Probe`, and its empty padding.
         let probe = encode(&(1u8, 0u8, Vec::<u8>::new()));
         (mesh.transport()).send(cluster.get_id(probed_index), Service::Neighbors, &probe);

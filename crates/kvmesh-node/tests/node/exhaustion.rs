@@ -223,13 +223,14 @@ fn member_that_links_and_unlinks_causes_little_traffic_and_few_writes() {
         mesh.network.take_counters();
         let disk = mesh.network.get_disk(1);
         let initial_bytes = disk.get_written_bytes();
+        let initial_count = mesh.count_periodic_packets();
         for message in messages.iter().cycle().take(3600) {
             transport.send(victim_id, Service::Neighbors, message);
             sleep_seconds(2).await;
         }
-        let counters = mesh.network.take_counters();
-        let honest_volumes = counters.nodes[1..].iter().flat_map(|node| node.sent);
-        let packet_count: u64 = honest_volumes.map(|sent| sent.packets).sum();
+        let packet_count = mesh.network.take_counters().count_packets()
+            - (mesh.count_periodic_packets() - initial_count)
+            - 3600;
         let written_bytes = disk.get_written_bytes() - initial_bytes;
         println!("{packet_count} honest packets, {written_bytes} B written");
         assert!((1..2500).contains(&packet_count) && written_bytes < 100_000);

@@ -189,6 +189,12 @@ pub fn create_operator() -> Operator {
 }
 
 impl TestMesh {
+    /// The packets since the start that the running boxes exchange even while idle.
+    pub fn count_periodic_packets(&self) -> u64 {
+        let meshes = self.nodes.iter().filter_map(Node::mesh);
+        meshes.map(|mesh| mesh.count_periodic_packets()).sum()
+    }
+
     pub async fn start(node_count: usize, settings: Settings) -> Self {
         let mesh = Self::start_with_open_invitation(node_count, settings).await;
         mesh.close_invitation(0..node_count).await;

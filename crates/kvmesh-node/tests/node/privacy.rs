@@ -22,6 +22,7 @@ fn correct_guess_of_a_private_prompt_observes_nothing() {
         let shared_block_count = mesh.nodes[1].get_status().shared_block_count;
         mesh.network.take_counters();
         mesh.network.take_events();
+        let initial_count = mesh.count_periodic_packets();
 
         assert_eq!(
             mesh.ask(1, create_request(&text, 0))
@@ -31,7 +32,10 @@ fn correct_guess_of_a_private_prompt_observes_nothing() {
             0
         );
         sleep_seconds(120).await;
-        assert_eq!(mesh.network.take_counters().count_packets(), 0);
+        assert_eq!(
+            mesh.network.take_counters().count_packets(),
+            mesh.count_periodic_packets() - initial_count
+        );
         assert!(
             !mesh
                 .network

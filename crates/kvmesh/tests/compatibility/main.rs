@@ -88,6 +88,8 @@ impl Building {
         self.edit_config(box_name, |config| {
             config.mesh.listen_address.set_port(self.mesh_port);
             config.lab.relay_port = Some(self.mesh_port);
+            // Most boxes run alone, and would delay their first template by a minute.
+            config.lab.isolation_timeout_s = Some(0);
         });
         let mut command = self.create_command(box_name);
         command.stderr(fs::File::create(self.get_log_path(box_name)).unwrap());
