@@ -13,7 +13,11 @@ use crate::{list_files, list_fixture_directories, read_block};
 #[ignore = "requires scripts/get-model.sh"]
 fn engine_answers_from_recorded_state() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    for (release, state_format) in [("0.4.0", StateFormat::F16), ("0.5.0", StateFormat::Coded)] {
+    for (release, state_format) in [
+        ("0.4.0", StateFormat::F16),
+        ("0.5.0", StateFormat::Coded),
+        ("0.6.0", StateFormat::Coded),
+    ] {
         let mut directories = list_fixture_directories().into_iter();
         let directory = directories.find(|path| path.ends_with(release)).unwrap();
         let paths = list_files(&directory.join("real-model/blocks"));
