@@ -328,9 +328,7 @@ fn list_files(path: &Path) -> Vec<PathBuf> {
 fn random_bytes_in_any_one_file_fail_the_checks() {
     let mut directories = list_fixture_directories();
     directories.sort();
-    let [.., previous, latest] = &directories[..] else {
-        panic!("expected the fixtures of 2 releases");
-    };
+    let latest = directories.last().unwrap();
     let mut paths: Vec<_> = (list_files(latest).iter())
         .map(|path| path.strip_prefix(latest).unwrap().to_owned())
         .collect();
@@ -338,9 +336,9 @@ fn random_bytes_in_any_one_file_fail_the_checks() {
     paths.retain(|path| !path.ends_with("kvmesh.lock"));
     paths.sort();
     retain_undetected_paths(latest, &mut paths);
-    // Any 32 bytes are a key, and only the blocks of earlier releases depend on this one.
+    // Any 32 bytes are a key, and only the blocks up to 0.4.0 depend on this one.
     assert_eq!(paths, [Path::new("standalone/state/local-key.v1")]);
-    retain_undetected_paths(previous, &mut paths);
+    retain_undetected_paths(&latest.with_file_name("0.4.0"), &mut paths);
     assert_eq!(paths, Vec::<PathBuf>::new());
 }
 
