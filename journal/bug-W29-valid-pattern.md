@@ -4,6 +4,6 @@
 
 **Cause.** ECMA-262 patterns went to Rust's parser, references were not percent-decoded, and any error replaced the whole schema.
 
-**Fix.** References are decoded. A pattern that the compiler refuses is translated, or else omitted from the grammar alone. A tool that still gets no grammar, as with overlapping `patternProperties`, has its calls validated.
+**Fix.** References are decoded. A pattern that the compiler refuses loses its lookaround and is translated, or else omitted from the grammar alone. A tool that still gets no grammar, as with overlapping `patternProperties`, has its calls validated.
 
 **Test.** `valid_patterns_and_references_keep_the_grammar`.

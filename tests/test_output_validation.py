@@ -104,3 +104,8 @@ def test_runaway_repetition_ends_early_unless_the_client_set_a_limit(echo_url: s
     assert parse_response(send_output(echo_url + path, runaway, **limit_fields)) == (runaway, [], "stop")
     for output in [runaway[:2000], ",".join(map(str, range(1300))), "".join(map(hex, range(1200)))]:
         assert parse_response(send_output(echo_url + path, output)) == (output, [], "stop")
+
+
+def test_runaway_number_in_json_ends_at_once(echo_url: str, path: str) -> None:
+    text, _, finish_reason = parse_response(send_output(echo_url + path, '{"id": 1' + "0" * 5000, schema=SCHEMA))
+    assert (len(text) < 500, finish_reason) == (True, "length")

@@ -12,8 +12,9 @@ use parking_lot::Mutex;
 
 use crate::ffi::Weights;
 
-/// Per answer. A new process starts with empty caches, and replaces one that was killed.
-const MAX_RESTART_COUNT: usize = 2;
+/// A new process starts with empty caches, and replaces one that was killed. A failure within this
+/// many tokens of the previous one ends the answer.
+const MIN_RESTART_INTERVAL_TOKENS: usize = 16;
 
 pub struct GrammarCompiler {
     weights: Arc<Weights>,
@@ -39,7 +40,8 @@ pub struct Grammar {
     source: String,
     answer_prefix: String,
     tokens: Vec<Token>,
-    restart_count: usize,
+    /// The length of `tokens` from which the process may be restarted.
+    next_restart_tokens: usize,
 }
 
 impl GrammarCompiler {
@@ -70,7 +72,7 @@ impl GrammarCompiler {
             source: format_grammar(&sampling.format, &sampling.tools).map_err(reject_schema)?,
             answer_prefix: sampling.answer_prefix.clone(),
             tokens: Vec::new(),
-            restart_count: 0,
+            next_restart_tokens: 0,
         };
         if !grammar.run_with_restart(Grammar::start_answer)? {
             return Err(InvalidRequest(INVALID_PREFIX_MESSAGE.into()));
@@ -129,10 +131,10 @@ impl Grammar {
             *shared = SharedProcess::default();
             let may_be_transient =
                 matches!(error, SchemaError::MemoryLimit | SchemaError::Process(_));
-            if !may_be_transient || self.restart_count == MAX_RESTART_COUNT {
+            if !may_be_transient || self.tokens.len() < self.next_restart_tokens {
                 return Err(reject_schema(error));
             }
-            self.restart_count += 1;
+            self.next_restart_tokens = self.tokens.len() + MIN_RESTART_INTERVAL_TOKENS;
         }
     }
 }

@@ -113,6 +113,7 @@ impl GrammarState {
                 .create_parser(TopLevelGrammar::from_lark(source.clone())))
             .map_err(summarize_error)?;
             self.compiled_grammar = Some((source, Matcher::new(Ok(parser))));
+            crate::limits::release_free_memory();
         }
         Ok(())
     }

@@ -44,6 +44,15 @@ pub fn limit_memory(heap_bytes: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// The engine's process is long-lived, and glibc would keep the peak of its heap resident.
+pub fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the function locks the allocator, and affects no live allocation.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 pub fn remove_heap_limit() -> io::Result<()> {
     set_soft_limit(Resource::Data, u64::MAX)
 }

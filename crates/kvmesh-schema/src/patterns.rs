@@ -5,21 +5,26 @@ use llguidance::regex_to_lark;
 use serde_json::{Map, Value, json};
 
 /// The compiler's own expression allows 29 February in every year.
-const LEAP_YEAR_PATTERN: &str = concat!(
+pub const LEAP_YEAR_PATTERN: &str = concat!(
     "^(....-(0[^2]-..|1.-..|02-[01].|02-2[0-8])",
     "|(..(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)-02-29)",
 );
-/// It also allows second 60 in every minute.
-const SECOND_PATTERN: &str = "..:..:[0-5]";
+/// It also allows second 60 in every minute, and a fraction that a small model never ends.
+const SECOND_PATTERN: &str = r"..:..:[0-5].(\.[0-9]{1,9})?[^.0-9]";
 
-/// `fields` are those of one subschema. Validation enforces a pattern that this removes.
+/// `fields` are those of one subschema. Validation enforces what this removes of a pattern.
 pub fn adapt_patterns(fields: &mut Map<String, Value>) {
     if let Some(Value::String(pattern)) = fields.get_mut("pattern")
         && !is_compilable(pattern)
     {
-        match jsonschema_regex::to_rust_regex(&unescape_angle_brackets(pattern)).map(String::from) {
-            Ok(translation) if is_compilable(&translation) => *pattern = translation,
-            _ => _ = fields.shift_remove("pattern"),
+        let relaxed = remove_assertions(&unescape_angle_brackets(pattern));
+        let translation = jsonschema_regex::to_rust_regex(&relaxed).map(String::from);
+        match translation
+            .ok()
+            .filter(|translation| is_compilable(translation))
+        {
+            Some(translation) => *pattern = translation,
+            None => _ = fields.shift_remove("pattern"),
         }
     }
     let format_pattern = match fields.get("format").and_then(Value::as_str) {
@@ -60,6 +65,35 @@ fn inline_exhausted_patterns(fields: &mut Map<String, Value>) {
         !is_exhausted
     });
     fields["patternProperties"] = patterns.into();
+}
+
+/// Removes lookaround and word boundaries, so the result matches at least what `pattern` does.
+fn remove_assertions(pattern: &str) -> String {
+    let (mut result, mut rest) = (String::new(), pattern);
+    let (mut is_in_class, mut lookaround_depth) = (false, 0);
+    while !rest.is_empty() {
+        let starts_lookaround = ["(?=", "(?!", "(?<=", "(?<!"]
+            .iter()
+            .any(|start| rest.starts_with(start));
+        let atom;
+        (atom, rest) =
+            rest.split_at(rest.ceil_char_boundary(1 + usize::from(rest.starts_with('\\'))));
+        match atom {
+            "[" | "]" => is_in_class = atom == "[",
+            _ if is_in_class => {}
+            r"\b" | r"\B" => continue,
+            "(" if starts_lookaround || lookaround_depth > 0 => lookaround_depth += 1,
+            ")" if lookaround_depth > 0 => {
+                lookaround_depth -= 1;
+                continue;
+            }
+            _ => {}
+        }
+        if lookaround_depth == 0 {
+            result += atom;
+        }
+    }
+    result
 }
 
 /// ECMA-262 reads `\<` as a character, but both libraries as a word boundary.

@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::{Map, Value, json};
 
 use super::patterns::adapt_patterns;
-use super::schema_size::{count_operands, is_constraint, list_children, resolve_reference};
+use super::schema_size::{
+    count_operands, encode_reference, is_constraint, list_children, resolve_reference,
+};
 
 /// Their subschemas describe the same value as the schema that has them.
 const COMBINING_KEYWORDS: [&str; 4] = ["$ref", "allOf", "anyOf", "oneOf"];
@@ -133,6 +135,7 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
     }
     fields.retain(|keyword, value| is_compilable(keyword, value));
     adapt_patterns(&mut fields);
+    encode_reference(&mut fields);
     if let Some(names) = allowed_names
         && let Value::Object(properties) = fields.entry("properties").or_insert(json!({}))
     {

@@ -7,7 +7,10 @@
 
 use std::collections::BTreeSet;
 
-use serde_json::Value;
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
+use serde_json::{Map, Value};
+
+use crate::patterns::LEAP_YEAR_PATTERN;
 
 /// A node takes up to 1.5 KB.
 const MAX_NODE_COUNT: f64 = 32_768.0;
@@ -17,6 +20,14 @@ const NODES_PER_PROPERTY: f64 = 16.0;
 const NODES_PER_REQUIRED_NAME: f64 = 4.0;
 const NODES_PER_PATTERN_BYTE: f64 = 2.0;
 const TEXT_BYTES_PER_NODE: f64 = 256.0;
+/// Generators put these into a `$ref` unencoded, as they do non-ASCII characters.
+const INVALID_IN_FRAGMENT: &AsciiSet = &CONTROLS
+    .add(b' ')
+    .add(b'[')
+    .add(b']')
+    .add(b'<')
+    .add(b'>')
+    .add(b'|');
 const SCALAR_KEYWORDS: [&str; 15] = [
     "type",
     "required",
@@ -182,11 +193,14 @@ impl<'a> Estimator<'a> {
 
 pub fn resolve_reference<'a>(root: &'a Value, reference: &Value) -> Option<&'a Value> {
     let fragment = reference.as_str()?.strip_prefix('#')?;
-    root.pointer(
-        &percent_encoding::percent_decode_str(fragment)
-            .decode_utf8()
-            .ok()?,
-    )
+    root.pointer(&percent_decode_str(fragment).decode_utf8().ok()?)
+}
+
+/// Makes the `$ref` among one subschema's `fields` a valid URI.
+pub fn encode_reference(fields: &mut Map<String, Value>) {
+    if let Some(Value::String(reference)) = fields.get_mut("$ref") {
+        *reference = utf8_percent_encode(reference, INVALID_IN_FRAGMENT).to_string();
+    }
 }
 
 pub fn check_node_count(node_count: f64) -> Result<(), String> {
@@ -239,7 +253,8 @@ fn measure_text(keyword: &str, value: &Value) -> Size {
         .as_object()
         .map_or(0, |fields| fields.keys().map(String::len).sum());
     match (keyword, value) {
-        ("pattern", Value::String(pattern)) => {
+        // The defaults add that pattern to a date, which must not lower the client's limit.
+        ("pattern", Value::String(pattern)) if !pattern.starts_with(LEAP_YEAR_PATTERN) => {
             Size::from_nodes(pattern.len() as f64 * NODES_PER_PATTERN_BYTE)
         }
         ("patternProperties", _) => Size::from_nodes(key_bytes as f64 * NODES_PER_PATTERN_BYTE),

@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 
 use crate::numbers::{is_integer_literal, replace_inexact_numbers};
 use crate::patterns::unescape_angle_brackets;
+use crate::schema_size::encode_reference;
 
 const SCHEMA_URI: &str = "https://kvmesh.invalid/schema";
 /// A message quotes the value and the schema, which can both be long.
@@ -60,6 +61,7 @@ fn normalize_keywords(value: &mut Value) {
             if let Some(Value::String(pattern)) = fields.get_mut("pattern") {
                 *pattern = unescape_angle_brackets(pattern);
             }
+            encode_reference(fields);
             if has_boolean_required {
                 fields.shift_remove("required");
             }

@@ -197,3 +197,46 @@ fn grammar_has_no_path_to_an_impossible_key_or_date() {
         assert_eq!(actual, [true, false], "{schema}");
     }
 }
+
+#[test]
+fn grammar_keeps_what_it_can_of_a_pattern_and_bounds_fractions_of_seconds() {
+    let dates = create_object(300, |index| {
+        (index.to_string(), json!({"format": "date-time"}))
+    });
+    let mut process = SchemaProcess::default();
+    for (schema, valid_prefix, invalid_prefix) in [
+        (
+            json!({"pattern": r"^(?!^[-+.]*$)[+-]?0*\d*\.?\d*$"}),
+            r#""1.5""#,
+            r#""H"#,
+        ),
+        (
+            json!({"pattern": r"^(?=(a|[)\]])\))\b[(?=a]\)$"}),
+            r#""a)""#,
+            r#""H"#,
+        ),
+        (
+            json!({"$ref": "#/$defs/Tür[1]", "$defs": {"Tür[1]": {"const": 1}}}),
+            "1",
+            "2",
+        ),
+        (
+            json!({"format": "time"}),
+            r#""20:30:00.123456789Z""#,
+            r#""20:30:00.0000000000"#,
+        ),
+        (
+            json!({"properties": dates}),
+            r#"{"0": "2027-05-03T20:30:00Z"}"#,
+            r#"{"0": "2027-05-03T20:30:00.0000000000"#,
+        ),
+    ] {
+        let prepared = process.prepare_schema(&schema.to_string()).unwrap();
+        compile_schema(&mut process, prepared.json.parse().unwrap()).unwrap();
+        let actual =
+            [valid_prefix, invalid_prefix].map(|prefix| process.start_answer(prefix).unwrap());
+        assert_eq!(actual, [true, false], "{schema}");
+        process.load_validator(&schema.to_string()).unwrap();
+        assert_eq!(process.find_violation(valid_prefix).unwrap(), None);
+    }
+}

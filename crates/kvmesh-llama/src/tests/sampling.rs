@@ -128,3 +128,25 @@ fn real_model_answers_in_text_and_json() {
         "{answer}"
     );
 }
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn real_model_grammar_survives_the_growth_of_its_caches() {
+    let weights = std::sync::Arc::new(crate::ffi::Weights::load(&get_real_model_path()).unwrap());
+    let token = (0..)
+        .find(|&token| weights.get_answer_bytes(token) == b" information")
+        .unwrap();
+    let sampling = Sampling {
+        format: OutputFormat::JsonSchema(
+            json!({"type": "string", "pattern": r"^[\p{L}\p{N}\p{P} ]{12000,16000}$"}),
+        ),
+        answer_prefix: "\"".into(),
+        ..Sampling::default()
+    };
+    let mut compiler = crate::grammar::GrammarCompiler::new(weights);
+    let mut grammar = compiler.compile_grammar(&sampling).unwrap().unwrap();
+    for _ in 0..1300 {
+        assert!(grammar.compute_mask().unwrap().unwrap().is_allowed(token));
+        grammar.push_token(token);
+    }
+}

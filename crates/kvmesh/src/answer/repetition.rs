@@ -5,6 +5,8 @@ const MIN_REPEATED_BYTES: usize = 256;
 const MIN_PERIOD_COUNT: usize = 3;
 /// Excludes operators and hexadecimal digits.
 const MIN_WORD_BYTES: usize = 3;
+/// Beyond the range of a double.
+const MAX_NUMBER_DIGITS: usize = 400;
 const CHECK_INTERVAL_TOKENS: usize = 16;
 
 pub struct RepetitionDetector {
@@ -38,8 +40,17 @@ impl RepetitionDetector {
         }
     }
 
-    /// Never true within half of the context that the prompt left, because a repetition may end.
+    /// Only a number in JSON ends within half of the free context, because other repetitions may end.
     pub fn is_runaway(&self, prompt_tokens: usize, answer_tokens: usize) -> bool {
+        let digit_count = self
+            .text
+            .iter()
+            .rev()
+            .take_while(|byte| byte.is_ascii_digit())
+            .count();
+        if self.text_without_numbers.is_none() && digit_count > MAX_NUMBER_DIGITS {
+            return find_period(&self.text[self.text.len() - digit_count..]).is_some();
+        }
         // Mere counting is no repetition.
         let has_words = |period: &[u8]| {
             (String::from_utf8_lossy(period).split(|character: char| !character.is_alphabetic()))

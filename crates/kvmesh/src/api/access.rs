@@ -165,7 +165,13 @@ pub async fn enforce_access_policy(
 /// Browsers send no `Origin` with another site's image or link. Only the page itself may be linked.
 fn check_fetch_site(request: &Request) -> Result<(), ApiError> {
     let site = request.headers().get("Sec-Fetch-Site");
+    // A web page's request in this mode has an `Origin`. That of a desktop application may lack it.
+    let is_cors = request
+        .headers()
+        .get("Sec-Fetch-Mode")
+        .is_some_and(|mode| mode == "cors");
     if site.is_none_or(|site| site == "same-origin" || site == "none")
+        || is_cors
         || dashboard::is_file_path(request.uri().path())
     {
         return Ok(());

@@ -78,8 +78,8 @@ const THINKING_FIELDS: Fields = &[
     ("reasoning_effort", r#""none""#),
     ("think", "false"),
 ];
-/// [`THINKING_FIELDS`] only set these, so they have no effect on a template that reads none.
-const THINKING_VARIABLES: [&str; 2] = ["thinking", "reasoning_effort"];
+/// A template with a thinking mode reads one of these variables, or has this tag.
+const THINKING_MARKERS: [&str; 3] = ["thinking", "reasoning_effort", "<think>"];
 
 /// Checks a request for an answer: its API's `fields`, and those that both APIs have.
 pub fn reject_generation_fields(
@@ -101,7 +101,7 @@ pub fn reject_generation_fields(
             "null",
         ));
     }
-    if THINKING_VARIABLES
+    if THINKING_MARKERS
         .iter()
         .any(|name| model.chat_template.contains(name))
     {
@@ -156,6 +156,7 @@ fn thinking_is_refused_only_if_the_template_has_it() {
             reject_generation_fields(&body, &[], &model).is_err()
         };
         assert!(!is_refused("{{ messages }}"), "{body}");
+        assert_eq!(is_refused("<think>"), requests_thinking, "{body}");
         assert_eq!(
             is_refused("{{ enable_thinking }}"),
             requests_thinking,

@@ -77,4 +77,7 @@ fn request_of_another_site_without_an_origin_is_refused() {
         let response = test_box.send_request("GET", path, &[("Sec-Fetch-Site", site)], "");
         assert_eq!(response.status, expected_status, "{path} {site}");
     }
+    let application_headers = [("Sec-Fetch-Site", "cross-site"), ("Sec-Fetch-Mode", "cors")];
+    let response = test_box.send_request("GET", "/api/tags", &application_headers, "");
+    assert_eq!(response.status, 200);
 }
