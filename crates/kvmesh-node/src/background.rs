@@ -60,7 +60,9 @@ impl JobRunner {
         }
         let started_at = Instant::now();
         self.compute_blocks(sequence, layout, interrupt).await?;
-        let duration_s = started_at.elapsed().as_secs_f64();
+        let duration_s = self
+            .env
+            .limit_compute_time_s(started_at.elapsed(), layout.tokens().len());
         self.budgets.charge_compute(duration_s);
         self.env.lock_status().background_compute_s += duration_s;
         self.env

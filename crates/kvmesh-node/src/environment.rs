@@ -1,6 +1,7 @@
 //! What every component of a node needs: its identity, model, store, mesh, clock and counters.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use derive_new::new;
 use kvmesh_core::identity::{KeyPair, NodeId};
@@ -20,6 +21,9 @@ use crate::padding::TimePadding;
 use crate::policy::Policy;
 use crate::status::NodeStatus;
 use crate::summaries::Summaries;
+
+/// A computation that takes more than this many times as long as expected was paused.
+const MAX_SLOWDOWN_FACTOR: f64 = 8.0;
 
 /// Present if the box is enrolled and its policy uses peers.
 pub struct Peers {
@@ -71,6 +75,14 @@ impl Environment {
 
     pub fn get_prefill_tokens_per_s(&self) -> f64 {
         self.lock_status().prefill_tokens_per_s
+    }
+
+    /// Limits the `duration` of computing `token_count` tokens, which includes any pause of the process.
+    pub fn limit_compute_time_s(&self, duration: Duration, token_count: usize) -> f64 {
+        let expected_time_s = token_count as f64 / self.get_prefill_tokens_per_s();
+        duration
+            .as_secs_f64()
+            .min(MAX_SLOWDOWN_FACTOR * expected_time_s.max(1.0))
     }
 
     pub fn convert_to_tokens(&self, bytes: f64) -> f64 {

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
 use crate::demand::rendezvous::client::RendezvousClient;
+use crate::demand::rendezvous::messages::Reply;
 use crate::environment::{Environment, Peers};
 use crate::locator::HolderLocator;
 use crate::policy::FetchMode;
@@ -328,7 +329,20 @@ impl FetchSession<'_> {
                 fetcher
                     .rendezvous
                     .request_hints(rendezvous, version, lookup_id, keys.clone());
-            let Some(hints) = hints.await else { continue };
+            let Some(Reply {
+                hints, is_pending, ..
+            }) = hints.await
+            else {
+                continue;
+            };
+            // A signed template has holders, so this rendezvous box may have lost its table.
+            let advertisement = fetcher.advertisements.get_advertisement(&version);
+            if hints.is_empty()
+                && is_pending
+                && advertisement.is_some_and(|(_, template)| !template.attestations.is_empty())
+            {
+                continue;
+            }
             // A neighbor's summary is more precise than a hint, once it shows the template.
             let summarized_holders: Vec<_> = (layout.list_template_blocks().iter())
                 .flat_map(|id| fetcher.env.find_holders(id.key.to_key_hash()))

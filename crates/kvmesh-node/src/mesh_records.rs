@@ -54,8 +54,8 @@ impl RecordFollower {
     /// Call when an advertisement or a published text arrives, because either may be first.
     fn apply_attestations(&self, version: TemplateVersion) {
         // The publication of a marked text also moves it to another rendezvous box.
-        if let Some((_, advertisement)) = self.advertisements.get_advertisement(&version)
-            && self.trust.inherit_certificate(version).is_some()
+        if self.trust.inherit_certificate(version).is_some()
+            && let Some((_, advertisement)) = self.advertisements.get_advertisement(&version)
             && self.advertisements.is_flash_scarce()
             && self.rendezvous.is_holder(&advertisement)
         {
@@ -66,16 +66,11 @@ impl RecordFollower {
 
     /// The trusted box and the verifier both have the text, so they compute it side by side.
     fn attest_publications(&self, names: &BTreeSet<String>) {
-        for name in names {
-            let Some(text) = self
-                .templates
-                .get_published_index()
-                .get(&(false, name.clone()))
-            else {
-                continue;
-            };
+        let mut texts = self.templates.get_published_texts();
+        texts.retain(|text| names.contains(&text.name));
+        for text in texts {
             self.apply_attestations(text.get_version());
-            let mut verifiers = self.trust.select_verifiers(text.get_anchor());
+            let mut verifiers = self.trust.select_confirmed_verifiers(text.get_anchor());
             verifiers.retain(|id| text.trusted_boxes.first() != Some(id));
             if text.trusted_boxes.contains(&self.env.local_id()) {
                 self.certifier.certify_published_text(&text);
@@ -101,6 +96,7 @@ impl RecordFollower {
                         self.saver.unstage_superseded_copies();
                         self.certifier.clear_attested_versions();
                         self.attest_publications(&names);
+                        self.certifier.handle_signer_change();
                         self.household.invalidate_prefixes(&names);
                         self.work.wake_scheduler();
                         self.rendezvous.hand_over_templates(Some(&names));
@@ -119,7 +115,8 @@ impl RecordFollower {
                         self.replicator.handle_advertisement(version, trending_text);
                     }
                 }
-                MeshChange::Record(_) | MeshChange::Member(_) => {}
+                MeshChange::Member(_) => self.certifier.handle_signer_change(),
+                MeshChange::Record(_) => {}
             }
         }
     }

@@ -373,9 +373,11 @@ impl EngineSequence {
             .extend(&tokens[start..self.engine.token_count()]);
         let token_count = self.tokens.len() - start;
         if token_count >= self.env.model_info.prefill_step_tokens && !interrupt.is_cancelled() {
-            let token_time_s = (started_at.elapsed() / token_count as u32)
-                .max(MIN_TIME_PER_TOKEN)
-                .as_secs_f64();
+            let duration_s = self
+                .env
+                .limit_compute_time_s(started_at.elapsed(), token_count);
+            let token_time_s =
+                (duration_s / token_count as f64).max(MIN_TIME_PER_TOKEN.as_secs_f64());
             let weight = (token_count as f64 / RATE_WINDOW_TOKENS).min(0.5);
             let rate = &mut self.env.lock_status().prefill_tokens_per_s;
             *rate = ((1.0 - weight) / *rate + weight * token_time_s).recip();

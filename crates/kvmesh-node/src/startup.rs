@@ -247,6 +247,7 @@ impl NodeState {
         ));
         let saver = Arc::new(Saver::new(
             env.clone(),
+            templates.clone(),
             cache.clone(),
             budgets.clone(),
             advertisements.clone(),
@@ -285,6 +286,7 @@ impl NodeState {
             templates.clone(),
             trust.clone(),
             cache.clone(),
+            certifier.clone(),
         ));
         let prompt_runner = Arc::new(PromptRunner::new(
             env.clone(),
@@ -378,6 +380,7 @@ impl NodeState {
                     .run_rendezvous_server(transport.receive_datagrams(Service::Rendezvous)),
             );
             platform.spawn(texts.run_text_server(transport.receive_datagrams(Service::Texts)));
+            platform.spawn(certifier.clone().repair_certificates());
             if policy.replicates {
                 platform.spawn(replicator.run_planner());
                 platform.spawn(pacer.charge_unpaced_packets());

@@ -35,6 +35,11 @@ pub use state_file::{HeaderOrder, StateFile};
 /// Runs a node's tasks. The simulator kills or pauses a node through its spawner.
 pub trait Spawner: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs a long computation without blocking the node's tasks. In virtual time, it takes none.
+    fn spawn_blocking(&self, computation: Box<dyn FnOnce() + Send>) {
+        computation();
+    }
 }
 
 pub trait Observer: Send + Sync {

@@ -33,6 +33,7 @@ use crate::model::integrity::verify_model_files;
 use crate::model::load_model;
 use crate::operator::{enrol_from_image, load_join_addresses};
 use crate::state_format::load_default_state_format;
+use crate::status::derive_non_sharing_fingerprint;
 use crate::terminal::Output;
 
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
@@ -264,7 +265,11 @@ async fn start_node(
             let mesh_config = MeshConfig {
                 credentials,
                 join_addresses: config.mesh.join_addresses.clone(),
-                fingerprint: model.info.fingerprint,
+                // Verifiers and rendezvous boxes are chosen among the members with equal fingerprints.
+                fingerprint: match config.mesh.sharing {
+                    true => model.info.fingerprint,
+                    false => derive_non_sharing_fingerprint(&key_pair.public_key()),
+                },
             };
             let mesh = retry_at_start(async || Mesh::start(&platform, mesh_config.clone()).await);
             match mesh.await.inspect_err(warn_of_local_mode) {

@@ -185,7 +185,7 @@ impl Advertisements {
             .find_by_anchor(template.version.anchor)
             .iter())
         .any(|text| {
-            text.template_id == template.version.id
+            text.get_version().id == template.version.id
                 && (text.blocks.iter().map(|id| id.key.to_key_hash()))
                     .eq(template.key_hashes.iter().copied())
         })

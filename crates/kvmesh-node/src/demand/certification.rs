@@ -7,13 +7,14 @@ use std::time::Duration;
 use derive_new::new;
 use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation};
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::KeyHash;
+use kvmesh_core::key::{BlockId, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_platform::ReadPriority;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::advertisements::Advertisements;
 use super::advertiser::Advertiser;
@@ -25,7 +26,7 @@ use crate::environment::Environment;
 use crate::jobs::Purpose;
 use crate::task_set::TaskSet;
 use crate::templates::published::PublishedText;
-use crate::templates::{Template, TemplateRegistry};
+use crate::templates::{Template, TemplateRegistry, create_reference};
 use crate::trust::Trust;
 use crate::work_queue::WorkQueue;
 
@@ -36,6 +37,12 @@ const INITIAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(120);
 /// Per maintenance interval, so that a mesh without working verifiers stays quiet.
 const MAX_RETRIED_TEMPLATE_COUNT: usize = 4;
+/// Members and templates change in bursts, and a publication must first reach the verifiers.
+const REPAIR_DELAY: Duration = Duration::from_secs(5);
+/// The delay between passes grows to this while changes keep arriving, as during an installation.
+const MAX_REPAIR_DELAY: Duration = Duration::from_secs(20);
+/// Passes that repeat a failed repair, before maintenance takes over.
+const REPAIR_RETRY_COUNT: u32 = 3;
 /// Concurrent certifications of new publications. Some wait for verifiers while one computes.
 const PUBLICATION_WINDOW_SIZE: usize = 4;
 
@@ -62,13 +69,26 @@ pub struct Certifier {
     /// Of this box's own texts, as of the last pass. It saves tokenizing them in the next.
     #[new(default)]
     attested_versions: Mutex<BTreeMap<TemplateId, TemplateVersion>>,
+    /// Cancelled and replaced when the members or the published templates change.
+    #[new(default)]
+    signers_changed: Mutex<CancellationToken>,
+    /// With the trusted boxes as of the last request for an advertisement.
+    #[new(default)]
+    announced_versions: Mutex<BTreeMap<TemplateVersion, Vec<NodeId>>>,
+    /// The templates whose blocks another box was refused recently.
+    #[new(default)]
+    requested_repairs: TaskSet<TemplateVersion>,
 }
 
 impl Certifier {
     /// Makes this box's state of `template` servable, in the background.
     pub fn start_certification(self: &Arc<Self>, template: Arc<Template>) {
         let version = template.version;
-        if !self.env.policy.attests || self.env.peers.is_none() || self.trust.is_attested(version) {
+        let needs_announcement = self.needs_announcement(version);
+        if !self.env.policy.attests
+            || self.env.peers.is_none()
+            || (self.trust.is_attested(version) && !needs_announcement)
+        {
             return;
         }
         let certifier = self.clone();
@@ -83,12 +103,53 @@ impl Certifier {
                         .run_job(Purpose::Attestation, template.clone()))
                     .await;
                 }
-                certifier.collect_attestations(&template).await;
-                certifier.advertiser.update_advertisement(version);
-                if !certifier.trust.is_attested(version) {
-                    sleep(RETRY_DELAY).await;
+                loop {
+                    let signers_changed = certifier.signers_changed.lock().clone();
+                    certifier.collect_attestations(&template).await;
+                    certifier.advertiser.update_advertisement(version);
+                    if certifier.trust.is_attested(version) {
+                        break;
+                    }
+                    if certifier.trust.get_signed_certificate(version).is_none()
+                        || !certifier.trust.is_origin(&template)
+                    {
+                        break sleep(RETRY_DELAY).await;
+                    }
+                    if timeout(RETRY_DELAY, signers_changed.cancelled())
+                        .await
+                        .is_err()
+                    {
+                        break;
+                    }
+                    sleep(REPAIR_DELAY).await;
                 }
             });
+    }
+
+    /// The origins of the published `version`, if this box is one of them.
+    fn list_origins(&self, version: TemplateVersion) -> Option<Vec<NodeId>> {
+        let published = self.templates.get_published_index();
+        let texts = published.find_by_anchor(version.anchor).iter();
+        Some(texts.flat_map(|text| text.trusted_boxes.clone()).collect())
+            .filter(|origins: &Vec<_>| origins.contains(&self.env.local_id()))
+    }
+
+    /// Whether this box is an origin whose signature must reach a verifier, which advertises it to the other holders.
+    fn needs_announcement(&self, version: TemplateVersion) -> bool {
+        let Some(origins) = self.list_origins(version) else {
+            return false;
+        };
+        let advertisement = self.advertisements.get_index().get(&version);
+        match advertisement {
+            Some((_, advertisement)) => !self
+                .trust
+                .is_completed_by(version, &advertisement.attestations),
+            // The advertisement of an unused template expires, and is then not needed.
+            None => {
+                self.cache.get_pinned_blocks().contains(&version.anchor)
+                    && self.announced_versions.lock().get(&version) != Some(&origins)
+            }
+        }
     }
 
     /// Signs without the engine, which may stay busy, if this box computed all blocks by itself.
@@ -118,17 +179,35 @@ impl Certifier {
         let timeout = Duration::from_secs_f64(compute_s) + VERIFICATION_MARGIN;
         // Hundreds of boxes may be here at once, and an advertisement will bring the signatures.
         let is_advertised = self.advertisements.get_index().get(&version).is_some();
-        if (is_advertised || !self.trust.is_origin(template)) && !self.trust.is_attested(version) {
+        let awaits_advertisement = match template.is_published() {
+            true => !self.trust.is_origin(template),
+            false => is_advertised,
+        };
+        if awaits_advertisement
+            && !self.trust.is_attested(version)
+            && !self.requested_repairs.list_keys().contains(&version)
+        {
             sleep(timeout).await;
         }
+        let mut needs_announcement = self.needs_announcement(version);
         let mut verifiers = self.trust.list_usable_verifiers(version.anchor);
         verifiers.retain(|id| *id != self.env.local_id());
-        let mut has_asked_origin = false;
-        for verifier in verifiers.into_iter().take(ASKED_VERIFIER_COUNT) {
-            if self.trust.is_attested(version) {
+        let (mut has_asked_origin, mut response_count) = (false, 0);
+        for verifier in verifiers {
+            if (self.trust.is_attested(version) && !needs_announcement)
+                || response_count == ASKED_VERIFIER_COUNT
+            {
                 break;
             }
-            self.poll_signer(verifier, version, own, timeout).await;
+            // A verifier that is off costs no computation, and so does not count.
+            let Some(has_signed) = self.poll_signer(verifier, version, own, timeout).await else {
+                continue;
+            };
+            response_count += 1;
+            if let Some(origins) = self.list_origins(version).filter(|_| has_signed) {
+                self.announced_versions.lock().insert(version, origins);
+                needs_announcement = false;
+            }
             // The origin computes a large library over days, and a used template out of turn.
             if let Some(origin) = self
                 .trust
@@ -151,29 +230,124 @@ impl Certifier {
     }
 
     /// Exchanges attestations until `signer` has computed the template, which takes about `timeout`.
+    /// Returns whether it has signed, or `None` if it does not respond.
     async fn poll_signer(
         &self,
         signer: NodeId,
         version: TemplateVersion,
         own: Attestation,
         timeout: Duration,
-    ) {
+    ) -> Option<bool> {
         let (deadline, mut interval) = (Instant::now() + 2 * timeout, INITIAL_POLL_INTERVAL);
-        while !self.trust.is_attested(version) && Instant::now() < deadline {
+        loop {
             let request = self.rendezvous.request_attestations(signer, version, own);
-            let Some(reply) = request.await else { break };
+            let reply = request.await?;
             (self.verifier).receive_attestations(version, signer, &reply.attestations);
-            if !reply.is_pending {
-                break;
+            if reply.is_pending {
+                sleep(interval).await;
+                interval = (2 * interval).min(timeout / 4);
             }
-            sleep(interval).await;
-            interval = (2 * interval).min(timeout / 4);
+            let is_finished = self.trust.is_attested(version) && !self.needs_announcement(version);
+            if !reply.is_pending || is_finished || Instant::now() >= deadline {
+                return Some(
+                    reply
+                        .attestations
+                        .iter()
+                        .any(|entry| entry.signer == signer),
+                );
+            }
         }
+    }
+
+    /// Call this when the members or the published templates have changed.
+    pub fn handle_signer_change(&self) {
+        std::mem::take(&mut *self.signers_changed.lock()).cancel();
+    }
+
+    /// Completes this box's certificates after a start, and whenever other signatures may be required.
+    pub async fn repair_certificates(self: Arc<Self>) {
+        self.templates.library().wait_until_loaded().await;
+        let (mut delay, mut retry_count) = (REPAIR_DELAY, 0);
+        loop {
+            sleep(delay).await;
+            let (signers_changed, started_at) =
+                (self.signers_changed.lock().clone(), Instant::now());
+            self.certify_own_templates();
+            // Lets the queued publications start.
+            tokio::task::yield_now().await;
+            let may_retry =
+                retry_count < REPAIR_RETRY_COUNT && !self.certifications.list_keys().is_empty();
+            tokio::select! {
+                biased;
+                () = signers_changed.cancelled() => retry_count = 0,
+                () = self.wait_for_closure() => retry_count = 0,
+                () = sleep(RETRY_DELAY * (1 + retry_count)), if may_retry => retry_count += 1,
+            }
+            delay = match started_at.elapsed() < delay {
+                true => (2 * delay).min(MAX_REPAIR_DELAY),
+                false => REPAIR_DELAY,
+            };
+        }
+    }
+
+    /// A closure makes signatures count, but changes no member.
+    async fn wait_for_closure(&self) {
+        if let Some(mesh) = &self.env.mesh {
+            let mut open_ids =
+                BTreeSet::from_iter(mesh.get_members().iter().map(|member| member.invitation));
+            open_ids.retain(|id| !mesh.is_invitation_closed(id));
+            while !open_ids.is_empty() {
+                sleep(REPAIR_DELAY).await;
+                if open_ids.iter().any(|id| mesh.is_invitation_closed(id)) {
+                    return self.handle_signer_change();
+                }
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Makes the held block `id` servable, after another box was refused it.
+    pub fn repair_block(self: &Arc<Self>, id: &BlockId) -> Option<()> {
+        let published = (self.templates.get_published_texts().into_iter())
+            .filter(|text| text.blocks.get(usize::from(id.index)) == Some(id))
+            .min_by_key(|text| text.blocks.len());
+        let (version, text) = match published {
+            Some(text) => {
+                let text = self
+                    .templates
+                    .get_published_index()
+                    .find_canonical_text(text.get_anchor())?
+                    .clone();
+                (
+                    text.get_version(),
+                    Arc::new(create_reference(&text.name, text.is_staged)),
+                )
+            }
+            None => self.templates.library().find_covering_template(id)?,
+        };
+        let certifier = self.clone();
+        self.requested_repairs
+            .spawn(&self.env.platform, version, async move {
+                certifier.trust.inherit_certificate(version);
+                certifier
+                    .advertisements
+                    .apply_advertised_attestations(version);
+                let template = certifier.templates.resolve_in_background(text).await;
+                if let Some(template) = template.filter(|template| template.version == version) {
+                    certifier.start_certification(template);
+                }
+                sleep(RETRY_DELAY).await;
+            });
+        Some(())
     }
 
     /// Certifies the templates whose origin this box is: after a start, a publication or a failure,
     /// and after new members displaced a verifier.
     pub fn certify_own_templates(self: &Arc<Self>) {
+        if !self.env.policy.attests || self.env.peers.is_none() {
+            return;
+        }
+        (self.announced_versions.lock()).retain(|version, _| self.list_origins(*version).is_some());
         for text in self.templates.get_published_texts() {
             if text.trusted_boxes.contains(&self.env.local_id()) {
                 self.certify_published_text(&text);
@@ -209,11 +383,22 @@ impl Certifier {
 
     /// An edit goes at once, and a new template after the earlier ones.
     pub fn certify_published_text(self: &Arc<Self>, text: &PublishedText) {
-        let (anchor, mut queue) = (text.get_anchor(), self.queued_anchors.lock());
+        let anchor = text.get_anchor();
+        let version = (self
+            .templates
+            .get_published_index()
+            .find_canonical_text(anchor))
+        .map(|text| text.get_version());
+        if version.is_none_or(|version| {
+            self.trust.is_attested(version) && !self.needs_announcement(version)
+        }) {
+            return;
+        }
+        let mut queue = self.queued_anchors.lock();
         if text.version > 1 {
             drop(queue);
             self.certify_anchor(anchor);
-        } else if !queue.contains(&anchor) && !self.trust.is_attested(text.get_version()) {
+        } else if !queue.contains(&anchor) {
             queue.push_back(anchor);
             self.anchor_queued.notify_one();
         }

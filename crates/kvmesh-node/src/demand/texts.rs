@@ -77,10 +77,11 @@ impl TextExchange {
             self.templates.library().get_text(&version.id),
         ) {
             (Some(template), _) => template,
-            (None, Some(text)) => self.templates.resolve_template(text)?,
-            (None, None) => self
-                .templates
-                .resolve_template(Arc::new(self.pull_text(source, version.id).await?))?,
+            (None, Some(text)) => self.templates.resolve_in_background(text).await?,
+            (None, None) => {
+                let text = Arc::new(self.pull_text(source, version.id).await?);
+                self.templates.resolve_in_background(text).await?
+            }
         };
         (template.version == version).then_some(())?;
         (self.templates.library()).insert_text(version.id, &template.text, self.env.get_uptime_s());

@@ -115,8 +115,12 @@ impl Verifier {
             return true;
         }
         let requested_count = running.iter().filter(|(_, id)| *id == requester).count();
-        let is_verifier =
-            (self.trust.select_verifiers(version.anchor)).contains(&self.env.local_id());
+        let is_verifier = [
+            self.trust.select_verifiers(version.anchor),
+            self.trust.select_confirmed_verifiers(version.anchor),
+        ]
+        .concat()
+        .contains(&self.env.local_id());
         let is_refused = !self.env.policy.attests
             || requested_count >= MAX_REQUESTER_VERIFICATION_COUNT
             || self.trust.get_signed_certificate(version).is_some()
@@ -180,7 +184,8 @@ impl Verifier {
     ) {
         let text = (self.templates.library().get_text(&version.id))
             .filter(|_| !self.trust.is_blocked(&peer));
-        let Some(template) = text.and_then(|text| self.templates.resolve_template(text)) else {
+        let Some(text) = text else { return };
+        let Some(template) = self.templates.resolve_in_background(text).await else {
             return;
         };
         // An error spreads to all later blocks, and the front is evicted first.

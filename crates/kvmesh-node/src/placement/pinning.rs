@@ -76,10 +76,13 @@ impl Pinner {
         key_hashes
     }
 
-    /// Whether a template with `anchor` is in effect and has no certificate here.
+    /// Whether a template with `anchor` is published and has no certificate here.
     fn lacks_certificate(&self, anchor: KeyHash) -> bool {
-        let version = (self.templates.get_published_index().find_in_effect(anchor))
-            .map(|text| text.get_version());
+        let version = (self
+            .templates
+            .get_published_index()
+            .find_canonical_text(anchor))
+        .map(|text| text.get_version());
         version.is_some_and(|version| self.templates.library().get_certificate(version).is_none())
     }
 

@@ -116,16 +116,20 @@ impl Replicator {
         if !self.env.policy.replicates || self.env.peers.is_none() {
             return;
         }
-        let template =
-            trending_text.and_then(|text| self.templates.resolve_template(Arc::new(text)));
-        if let Some(template) = template.filter(|template| template.version == version)
-            && let Some((advertiser, _)) = { self.advertisements.get_index().get(&version) }
-            && self
-                .member_shares
-                .admit_member_job(advertiser, template.layout.tokens().len())
+        if let Some(text) = trending_text
+            && let Some((advertiser, advertisement)) =
+                { self.advertisements.get_index().get(&version) }
+            && (self.member_shares).admit_member_job(advertiser, advertisement.token_count as usize)
         {
-            self.work
-                .push_background_job(BackgroundJob::new(Purpose::Trending, template));
+            let (templates, work) = (self.templates.clone(), self.work.clone());
+            self.env.platform.spawn(async move {
+                if let Some(template) = templates.resolve_in_background(Arc::new(text)).await
+                    && template.version == version
+                    && template.layout.tokens().len() <= advertisement.token_count as usize
+                {
+                    work.push_background_job(BackgroundJob::new(Purpose::Trending, template));
+                }
+            });
         }
         self.changed_versions.lock().insert(version);
         self.advertisement_arrived.notify_one();

@@ -20,13 +20,16 @@ use crate::demand::advertisements::Advertisements;
 use crate::demand::pacing::Pacer;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::environment::Environment;
+use crate::templates::TemplateRegistry;
 
 /// In delta intervals: 20 minutes with 600 boxes. A power cut loses the copies of that time.
 const MAX_GROUP_AGE_INTERVALS: f64 = 8.0;
 
 #[derive(new)]
+#[allow(clippy::too_many_arguments)]
 pub struct Saver {
     env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
     cache: Arc<BlockCache>,
     budgets: Arc<BackgroundBudgets>,
     advertisements: Arc<Advertisements>,
@@ -141,6 +144,11 @@ impl Saver {
         let has_shared_block = blocks.iter().any(|block| block.id().scope == Scope::Shared);
         if has_shared_block {
             self.pacer.charge_delta();
+            // After a power cut, a block without its text could never be served.
+            self.templates
+                .library()
+                .save_changes(&*self.env.platform.disk)
+                .await;
         }
         for key in &plan.evicted_keys {
             self.env.store.remove(key).await;

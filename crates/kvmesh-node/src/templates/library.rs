@@ -264,6 +264,28 @@ impl Library {
             .collect()
     }
 
+    /// A template whose certificate covers block `id`, with its text.
+    pub fn find_covering_template(
+        &self,
+        id: &BlockId,
+    ) -> Option<(TemplateVersion, Arc<TemplateText>)> {
+        self.state
+            .lock()
+            .entries
+            .iter()
+            .find_map(|(template_id, entry)| {
+                let (anchor, certificate) = entry.certificate.as_ref()?;
+                certificate.get_digest(id)?;
+                Some((
+                    TemplateVersion {
+                        id: *template_id,
+                        anchor: *anchor,
+                    },
+                    entry.text.clone()?,
+                ))
+            })
+    }
+
     /// Forgets unused templates without a stored block, and then the oldest beyond the size limit.
     pub fn remove_expired(&self, now_s: f64, is_stored: impl Fn(&BlockKey) -> bool) {
         let mut ranked: Vec<_> = (self.state.lock().entries.iter())

@@ -4,13 +4,14 @@ pub mod library;
 mod prompts;
 pub mod published;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::sync::Arc;
 
 use derive_new::new;
 use itertools::{EitherOrBoth, Itertools};
 use kvmesh_core::Token;
+use kvmesh_core::digest::Digest;
 use kvmesh_core::key::{BlockId, KeyHash, derive_shared_chain};
 use kvmesh_core::layout::{Boundaries, Layout};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
@@ -20,6 +21,11 @@ use parking_lot::Mutex;
 use self::library::Library;
 use self::published::{PublishedText, PublishedTexts};
 use crate::environment::Environment;
+
+/// Precedes a template's name in the `base_name` of its staged text. No published name has a colon.
+const STAGED_NAME_PREFIX: &str = "staged:";
+/// As many as one member can have in verification. Each takes at most 4 bytes per token of the context.
+const MAX_RECENT_TEXT_COUNT: usize = 16;
 
 /// A published or marked template, on the current text of its base.
 pub struct Template {
@@ -51,6 +57,12 @@ pub struct TemplateRegistry {
     resident_texts: Mutex<Vec<String>>,
     #[new(default)]
     library: Library,
+    /// By the digest of the text, newest first.
+    #[new(default)]
+    recent_tokens: Mutex<VecDeque<(Digest, Option<Vec<Token>>)>>,
+    /// Limits other members' texts to one thread.
+    #[new(default)]
+    background_resolution: tokio::sync::Mutex<()>,
 }
 
 impl TemplateRegistry {
@@ -108,6 +120,8 @@ impl TemplateRegistry {
             text,
             trusted_boxes: template.trusted_boxes.clone(),
             template_id: TemplateText::from_name(template.name.clone()).derive_id(fingerprint),
+            staged_id: is_staged
+                .then(|| create_reference(&template.name, true).derive_id(fingerprint)),
         })
     }
 
@@ -145,7 +159,14 @@ impl TemplateRegistry {
         let Some(name) = &text.base_name else {
             return Some((text.suffix.clone(), None));
         };
-        let base = self.published.lock().get(&(false, name.clone()))?;
+        let staged_name = name
+            .strip_prefix(STAGED_NAME_PREFIX)
+            .filter(|_| text.suffix.is_empty());
+        let text_name = (
+            staged_name.is_some(),
+            staged_name.unwrap_or(name).to_owned(),
+        );
+        let base = self.published.lock().get(&text_name)?;
         let joined_text = format!("{}{}", base.text, text.suffix);
         Some((joined_text, Some(base.get_anchor())))
     }
@@ -169,15 +190,15 @@ impl TemplateRegistry {
         })
     }
 
-    /// The template in effect with `anchor`.
+    /// The template in effect, or the staged one, with `anchor`.
     pub fn resolve_published(&self, anchor: KeyHash) -> Option<Arc<Template>> {
-        let name = self.published.lock().find_in_effect(anchor)?.name.clone();
-        self.resolve_template(Arc::new(TemplateText::from_name(name)))
+        let text = self.published.lock().find_canonical_text(anchor)?.clone();
+        self.resolve_template(Arc::new(create_reference(&text.name, text.is_staged)))
     }
 
     /// Lays out `text`, all of which is shareable.
     pub fn lay_out_text(&self, text: &str) -> Option<Layout> {
-        let tokens = self.encode_template(text)?;
+        let tokens = self.encode_recent_template(text)?;
         let boundaries = Boundaries {
             published: self.count_published_tokens(&tokens),
             marked: tokens.len(),
@@ -186,12 +207,44 @@ impl TemplateRegistry {
         Some(Layout::new(&self.env.key_space, tokens, boundaries))
     }
 
+    /// Like [`Self::resolve_template`], for a text that another member chose. Tokenizing it can take
+    /// seconds, for which the thread of all requests must not block.
+    pub async fn resolve_in_background(
+        self: &Arc<Self>,
+        text: Arc<TemplateText>,
+    ) -> Option<Arc<Template>> {
+        let _guard = self.background_resolution.lock().await;
+        let (templates, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
+        self.env.platform.spawner.spawn_blocking(Box::new(move || {
+            let _ = sender.send(templates.resolve_template(text));
+        }));
+        receiver.await.ok()?
+    }
+
     fn encode_template(&self, text: &str) -> Option<Vec<Token>> {
         let mut tokens = self.env.tokenizer.encode_template(text).ok()?;
         tokens.truncate(self.env.key_space.align_down(tokens.len()));
         (1..self.env.model_info.context_tokens)
             .contains(&tokens.len())
             .then_some(tokens)
+    }
+
+    /// Verifying, advertising and reporting a template each resolve it.
+    fn encode_recent_template(&self, text: &str) -> Option<Vec<Token>> {
+        let digest = Digest::compute(text.as_bytes());
+        if let Some((_, tokens)) = self
+            .recent_tokens
+            .lock()
+            .iter()
+            .find(|(other, _)| *other == digest)
+        {
+            return tokens.clone();
+        }
+        let tokens = self.encode_template(text);
+        let mut recent_tokens = self.recent_tokens.lock();
+        recent_tokens.truncate(MAX_RECENT_TEXT_COUNT - 1);
+        recent_tokens.push_front((digest, tokens.clone()));
+        tokens
     }
 
     pub fn remove_expired_texts(&self) {
@@ -226,6 +279,11 @@ impl TemplateRegistry {
     pub fn replace_resident_texts(&self, texts: &[String]) -> Vec<String> {
         std::mem::replace(&mut *self.resident_texts.lock(), texts.to_vec())
     }
+}
+
+pub fn create_reference(published_name: &str, is_staged: bool) -> TemplateText {
+    let prefix = if is_staged { STAGED_NAME_PREFIX } else { "" };
+    TemplateText::from_name(format!("{prefix}{published_name}"))
 }
 
 /// An unchanged record keeps the allocations of its texts, which spares comparing them.

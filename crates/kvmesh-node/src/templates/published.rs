@@ -19,7 +19,10 @@ pub struct PublishedText {
     /// Not empty.
     pub blocks: Vec<BlockId>,
     pub trusted_boxes: Vec<NodeId>,
+    /// Of the text in effect, also if this one is staged.
     pub template_id: TemplateId,
+    /// A staged text has an ID of its own, under which it is signed beside the text in effect.
+    pub staged_id: Option<TemplateId>,
 }
 
 impl PublishedText {
@@ -29,7 +32,7 @@ impl PublishedText {
 
     pub fn get_version(&self) -> TemplateVersion {
         TemplateVersion {
-            id: self.template_id,
+            id: self.staged_id.unwrap_or(self.template_id),
             anchor: self.get_anchor(),
         }
     }
@@ -87,11 +90,9 @@ impl PublishedTexts {
             .unwrap_or(0)
     }
 
-    /// The text in effect with `anchor`. Names with equal texts share the first of them.
-    pub fn find_in_effect(&self, anchor: KeyHash) -> Option<&Arc<PublishedText>> {
-        (self.find_by_anchor(anchor).iter())
-            .filter(|text| !text.is_staged)
-            .min_by_key(|text| &text.name)
+    /// The text whose ID stands for `anchor`: of those in effect, or else of the staged ones, the first by name.
+    pub fn find_canonical_text(&self, anchor: KeyHash) -> Option<&Arc<PublishedText>> {
+        (self.find_by_anchor(anchor).iter()).min_by_key(|text| (text.is_staged, &text.name))
     }
 
     /// Several names can have the same text.

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 
 use super::messages::{Request, Response, STALL_TIMEOUT, SliceRange};
 use crate::cache::BlockCache;
+use crate::demand::certification::Certifier;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
@@ -50,6 +51,7 @@ pub struct Uploader {
     templates: Arc<TemplateRegistry>,
     trust: Arc<Trust>,
     cache: Arc<BlockCache>,
+    certifier: Arc<Certifier>,
 }
 
 struct UploadServer {
@@ -144,6 +146,13 @@ impl UploadServer {
             let certificate = (id.filter(|_| needs_certificate))
                 .and_then(|id| uploader.trust.find_certificate(&id));
             let is_served = id.is_some() && certificate.is_some() == needs_certificate;
+            if let Some(id) = uploader
+                .cache
+                .find_held_block(&range.key)
+                .filter(|_| !is_served)
+            {
+                uploader.certifier.repair_block(&id);
+            }
             if let Some(certificate) =
                 certificate.filter(|new| sent_certificate.as_ref() != Some(new))
             {

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use kvmesh_core::attestation::{Attestation, Certificate, DigestList};
+use kvmesh_core::attestation::{Attestation, Certificate, DigestList, is_qualified_verifier};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::KeyHash;
-use kvmesh_core::template::{TemplateText, TemplateVersion};
+use kvmesh_core::template::TemplateVersion;
 
 use super::Trust;
-use crate::templates::Template;
+use crate::templates::{Template, create_reference};
 
 impl Trust {
     /// Whether other boxes would accept this box's state of the template, or will once the operator
@@ -18,7 +18,7 @@ impl Trust {
             return false;
         };
         let awaits_closure = || {
-            let verifiers = self.select_verifiers(version.anchor);
+            let verifiers = self.select_confirmed_verifiers(version.anchor);
             let marked_anchor =
                 (self.find_trusted_origins(&certificate).is_none()).then_some(version.anchor);
             let is_member = |id: &NodeId| {
@@ -36,6 +36,24 @@ impl Trust {
         self.select_own_signers(version.anchor, &certificate)
             .is_some()
             || awaits_closure()
+    }
+
+    /// Whether `attestations` complete the certificate of any holder that has computed the template.
+    pub fn is_completed_by(&self, version: TemplateVersion, attestations: &[Attestation]) -> bool {
+        let Some(own) = self.templates.library().get_certificate(version) else {
+            return false;
+        };
+        let certificate = Certificate::from((own.digests().to_vec(), attestations.to_vec()));
+        if self.find_trusted_origins(&certificate).is_some() {
+            return self
+                .select_own_signers(version.anchor, &certificate)
+                .is_some();
+        }
+        let verifiers = self.select_confirmed_verifiers(version.anchor);
+        certificate.attestations().iter().any(|entry| {
+            self.is_valid_signer(&entry.signer)
+                && is_qualified_verifier(version.anchor, &entry.signer, &verifiers)
+        })
     }
 
     /// The certificate of the template, if this box computed and signed it.
@@ -86,7 +104,7 @@ impl Trust {
         {
             signers.extend(&text.trusted_boxes);
         }
-        signers.extend(self.select_verifiers(version.anchor));
+        signers.extend(self.select_confirmed_verifiers(version.anchor));
         let stored = self.templates.library().get_certificate(version);
         let attestations = stored.iter().flat_map(Certificate::attestations);
         signers.extend(attestations.chain(added).map(|entry| entry.signer));
@@ -114,11 +132,11 @@ impl Trust {
             .get_published_index()
             .find_by_anchor(version.anchor)
             .iter())
-        .find(|text| text.template_id == version.id)
+        .find(|text| text.get_version() == version)
         .cloned()?;
         let (_, certificate) = (library.list_certificates(text.get_last_block()).into_iter())
             .find(|(_, certificate)| certificate.digests().len() == text.blocks.len())?;
-        let text = Arc::new(TemplateText::from_name(text.name.clone()));
+        let text = Arc::new(create_reference(&text.name, text.is_staged));
         library.insert_text(version.id, &text, self.env.get_uptime_s());
         self.store_certificate(version, certificate);
         Some(())

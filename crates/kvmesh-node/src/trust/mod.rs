@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use derive_new::new;
 use kvmesh_core::attestation::{
-    ASKED_VERIFIER_COUNT, Certificate, Provenance, is_qualified_verifier, select_signers,
+    ASKED_VERIFIER_COUNT, Certificate, Provenance, is_qualified_verifier, rank_verifiers,
+    select_signers,
 };
 use kvmesh_core::block::VerifiedHeader;
 use kvmesh_core::identity::NodeId;
@@ -53,6 +54,28 @@ impl Trust {
         (self.rankings.lock()).rank_verifiers(anchor, &members, &self.env.key_space.fingerprint)
     }
 
+    /// Like [`Self::select_verifiers`], but boxes of an open invitation displace no box whose
+    /// signature counts, unless fewer than two such boxes exist.
+    pub fn select_confirmed_verifiers(&self, anchor: KeyHash) -> Vec<NodeId> {
+        let verifiers = self.select_verifiers(anchor);
+        let Some(mesh) = (self.env.mesh.as_ref())
+            .filter(|mesh| !verifiers.iter().all(|id| mesh.is_confirmed_member(id)))
+        else {
+            return verifiers;
+        };
+        let members = mesh.get_members();
+        let ids = (members.iter())
+            .filter(|member| member.fingerprint == self.env.key_space.fingerprint)
+            .map(|member| member.id);
+        let confirmed_verifiers =
+            rank_verifiers(anchor, ids.filter(|id| mesh.is_confirmed_member(id)));
+        if confirmed_verifiers.len() < 2 {
+            verifiers
+        } else {
+            confirmed_verifiers
+        }
+    }
+
     /// The holder of an open invitation can enrol any number of boxes, so only those count that the
     /// operator has confirmed by closing it.
     fn is_valid_signer(&self, id: &NodeId) -> bool {
@@ -64,7 +87,7 @@ impl Trust {
     /// The qualified verifiers that a holder may ask, in rank order. While none is confirmed, as
     /// during an installation, it collects signatures that will count after the closure.
     pub fn list_usable_verifiers(&self, anchor: KeyHash) -> Vec<NodeId> {
-        let mut verifiers = self.select_verifiers(anchor);
+        let mut verifiers = self.select_confirmed_verifiers(anchor);
         let has_valid_verifier = verifiers.iter().any(|id| self.is_valid_signer(id));
         verifiers.retain(|id| match has_valid_verifier {
             true => self.is_valid_signer(id),
@@ -107,7 +130,7 @@ impl Trust {
             None => (self.find_trusted_origins(certificate))
                 .map(|(anchor, origins)| (anchor, Some(origins)))?,
         };
-        let verifiers = self.select_verifiers(anchor);
+        let verifiers = self.select_confirmed_verifiers(anchor);
         let is_verifier =
             |id: &NodeId| is_counted(id) && is_qualified_verifier(anchor, id, &verifiers);
         let is_origin = |id: &NodeId| {

@@ -1,6 +1,8 @@
 //! A small simulated mesh of nodes.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,8 +17,8 @@ use kvmesh_core::layout::{Boundaries, KeySpace, Layout};
 use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
 use kvmesh_engine::{
-    Engine, EngineError, EngineProfile, GeneratedToken, Message, Model, Prompt, Role, Sampling,
-    Snapshot, StateCopy,
+    EncodedPrompt, Engine, EngineError, EngineProfile, GeneratedToken, Message, Model, Prompt,
+    PromptError, Role, Sampling, Snapshot, StateCopy, Tokenizer,
 };
 use kvmesh_net::mesh::{
     Credentials, MemberTopic, Mesh, MeshConfig, Operator, TemplateEdit, Urgency, ViewScope,
@@ -144,6 +146,8 @@ pub struct Settings {
     pub corrupt_slice: fn(Bytes) -> Bytes,
     /// After an import, this box's engine fails until its state is erased, as a real one does with NaN.
     pub overflowing_index: Option<usize>,
+    /// The boxes from this index on have a second invitation, which stays open.
+    pub first_batch_size: usize,
 }
 
 impl Default for Settings {
@@ -158,6 +162,7 @@ impl Default for Settings {
             dishonest_indexes: Vec::new(),
 
             overflowing_index: None,
+            first_batch_size: usize::MAX,
             corrupt_slice: |slice| [&[!slice[0]], &slice[1..]].concat().into(),
         }
     }
@@ -182,6 +187,8 @@ pub struct TestMesh {
     pub network: SimNetwork,
     pub nodes: Vec<Node>,
     pub settings: Settings,
+    /// By node index: the calls of `Tokenizer::encode_template`.
+    pub template_encoding_counts: Vec<Arc<AtomicUsize>>,
 }
 
 pub fn create_operator() -> Operator {
@@ -206,6 +213,7 @@ impl TestMesh {
         let mut mesh = Self {
             network: SimNetwork::new(LinkConfig::flat(node_count)),
             nodes: Vec::new(),
+            template_encoding_counts: (0..node_count).map(|_| Arc::default()).collect(),
             settings,
         };
         for index in 0..node_count {
@@ -233,6 +241,10 @@ impl TestMesh {
             is_compact: self.settings.is_compact,
             ..self.settings.engine
         });
+        model.tokenizer = Arc::new(CountingTokenizer {
+            tokenizer: model.tokenizer,
+            call_count: self.template_encoding_counts[index].clone(),
+        });
         model.engine = Box::new(FaultyEngine {
             engine: model.engine,
             corrupt_slice: (self.settings.dishonest_indexes.contains(&index))
@@ -243,7 +255,12 @@ impl TestMesh {
         });
         let mesh_config = MeshConfig {
             credentials: Credentials::enrol(
-                &create_operator().create_invitation(INVITATION_SEED),
+                &create_operator().create_invitation(
+                    match index < self.settings.first_batch_size {
+                        true => INVITATION_SEED,
+                        false => [4; 32],
+                    },
+                ),
                 key_pair.clone(),
                 format!("flat {index}"),
             ),
@@ -450,5 +467,25 @@ impl Engine for FaultyEngine {
             return Err(EngineError::Internal("the logits contain NaN".into()));
         }
         self.engine.generate_token().await
+    }
+}
+
+struct CountingTokenizer {
+    tokenizer: Arc<dyn Tokenizer>,
+    call_count: Arc<AtomicUsize>,
+}
+
+impl Tokenizer for CountingTokenizer {
+    fn encode_with_tool_offset(
+        &self,
+        prompt: &Prompt,
+        tool_offset: usize,
+    ) -> Result<EncodedPrompt, PromptError> {
+        self.tokenizer.encode_with_tool_offset(prompt, tool_offset)
+    }
+
+    fn encode_template(&self, text: &str) -> Result<Vec<Token>, PromptError> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
+        self.tokenizer.encode_template(text)
     }
 }

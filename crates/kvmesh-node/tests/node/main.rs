@@ -15,6 +15,7 @@ mod link_limit;
 mod preemption;
 mod privacy;
 mod replication;
+mod serving;
 mod shared_texts;
 mod upgrade;
 mod wrong_state;

@@ -77,6 +77,10 @@ impl Spawner for Handle {
             }
         });
     }
+
+    fn spawn_blocking(&self, computation: Box<dyn FnOnce() + Send>) {
+        Handle::spawn_blocking(self, computation);
+    }
 }
 
 /// Adds `path` to the message of `error`, and keeps its kind.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::report::{BoxReport, MIN_FLASH_FREE_BYTES};
+use super::report::{BoxReport, MIN_FLASH_FREE_BYTES, is_sharing_member};
 
 /// Neighbor discovery is paced, so having no neighbor is normal just after a start.
 const DISCOVERY_TIME_S: u64 = 60;
@@ -111,6 +111,7 @@ impl Problem {
 /// What a report is compared with.
 #[derive(Default)]
 pub struct MeshSummary {
+    /// Of the boxes that share.
     member_count: usize,
     fingerprint_counts: BTreeMap<Fingerprint, usize>,
 }
@@ -118,11 +119,11 @@ pub struct MeshSummary {
 impl MeshSummary {
     pub fn new(members: &[Arc<Member>]) -> Self {
         let mut fingerprint_counts = BTreeMap::new();
-        for member in members {
+        for member in members.iter().filter(|member| is_sharing_member(member)) {
             *fingerprint_counts.entry(member.fingerprint).or_default() += 1;
         }
         Self {
-            member_count: members.len(),
+            member_count: fingerprint_counts.values().sum(),
             fingerprint_counts,
         }
     }

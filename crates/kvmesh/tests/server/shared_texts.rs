@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::building_view::start_member_beside;
 use crate::harness::{TestBox, create_text, wait_until};
 
 fn share_text(test_box: &TestBox, file_name: &str, text: &str) -> String {
@@ -94,4 +95,19 @@ fn box_with_sharing_off_does_not_report_which_templates_it_has_cached() {
     let mut boxes = view["boxes"].as_array().unwrap().iter();
     let status = boxes.find(|status| status["label"] == "1B").unwrap();
     assert_eq!(status["cached_template_count"], 0);
+}
+
+#[test]
+fn box_with_sharing_off_is_no_candidate_for_verification() {
+    let (test_box, mesh, _runtime) = start_member_beside(TestBox::start_with(|test_box| {
+        test_box.enrol_box("1A", None);
+        test_box.config.mesh.sharing = false;
+    }));
+    let fingerprint = &test_box.get_json("/status")["report"]["fingerprint"];
+    assert!(fingerprint.is_string());
+    assert!(
+        mesh.get_members()
+            .iter()
+            .all(|member| json!(member.fingerprint) != *fingerprint)
+    );
 }

@@ -104,7 +104,13 @@ impl Advertiser {
                 (certificate.as_ref()).is_some_and(|own| own.is_confirmed_by(attestation))
             };
             let confirmed_count = current.attestations.iter().filter(is_confirmed).count();
-            confirmed_count >= attestations.as_ref().map_or(0, Vec::len)
+            // A signer may have been revoked, displaced or replaced since.
+            let is_outdated = attestations.as_ref().is_some_and(|own| {
+                *own != current.attestations
+                    && !self.trust.is_completed_by(version, &current.attestations)
+                    && self.trust.is_completed_by(version, own)
+            });
+            confirmed_count >= attestations.as_ref().map_or(0, Vec::len) && !is_outdated
         });
         let state = match (&attestations, current) {
             (None, _) => AdvertisedState::Unattested,
@@ -113,9 +119,18 @@ impl Advertiser {
         };
         let now_s = self.env.get_uptime_s();
         let urgency = (self.table.lock()).claim_advertisement(&version.id, state, now_s)?;
+        self.table
+            .lock()
+            .may_advertise(&version.id, MIN_VARIANT_LIFETIME_S, now_s)
+            .then_some(())?;
         let template = self.templates.resolve_template(text)?;
         let description = Advertisement::new(version, template.base, &template.layout);
-        (template.version == version && !self.is_transient_variant(&description)).then_some(())?;
+        (template.version == version).then_some(())?;
+        if self.is_transient_variant(&description)
+            && self.table.lock().postpone_advertisement(&version.id, now_s)
+        {
+            return None;
+        }
         let assignment = (self.table.lock()).assign_slot(&version.id, &template.text, now_s)?;
         let advertisement = Advertisement {
             // A decayed count below 1 would reveal the time of a sole user's last prompt.

@@ -46,10 +46,16 @@ struct Entry {
     uses: UseCounter,
     has_trended: bool,
     holders: HolderList,
+    /// Since this process started. A crash loses up to half an hour of earlier reports.
+    #[serde(skip)]
+    has_holder_report: bool,
     text: Option<Arc<TemplateText>>,
     slot: Option<u16>,
     /// The count in the last advertisement.
     advertised_count: f64,
+    /// When the template was found to be a variant that may not last.
+    #[serde(skip)]
+    postponed_at_s: Option<f64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -80,6 +86,27 @@ impl RendezvousTable {
         self.0
             .get(template_id)
             .is_some_and(|entry| entry.uses.is_recurring(duration_s))
+    }
+
+    /// Returns `false` if the advertisement was postponed before.
+    pub fn postpone_advertisement(&mut self, template_id: &TemplateId, now_s: f64) -> bool {
+        let entry = self
+            .0
+            .get_mut(template_id)
+            .filter(|entry| entry.postponed_at_s.is_none());
+        entry
+            .map(|entry| entry.postponed_at_s = Some(now_s))
+            .is_some()
+    }
+
+    /// Returns `false` within `delay_s` of a postponement, unless the uses span that time.
+    pub fn may_advertise(&self, template_id: &TemplateId, delay_s: f64, now_s: f64) -> bool {
+        let postponed_at_s = self
+            .0
+            .get(template_id)
+            .and_then(|entry| entry.postponed_at_s);
+        postponed_at_s.is_none_or(|time_s| now_s - time_s >= delay_s)
+            || self.is_recurring(template_id, delay_s)
     }
 
     pub fn is_trending(&self, template_id: &TemplateId, now_s: f64) -> bool {
@@ -174,8 +201,15 @@ impl RendezvousTable {
     /// Records whether `id` holds the template. `position` is `None` if it does not.
     pub fn set_holder(&mut self, template_id: &TemplateId, id: NodeId, position: Option<Position>) {
         if let Some(entry) = self.0.get_mut(template_id) {
+            entry.has_holder_report |= position.is_some();
             entry.holders.set_holder(id, position);
         }
+    }
+
+    pub fn has_holder_report(&self, template_id: &TemplateId) -> bool {
+        self.0
+            .get(template_id)
+            .is_some_and(|entry| entry.has_holder_report)
     }
 
     pub fn take_hints(

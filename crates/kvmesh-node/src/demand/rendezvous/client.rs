@@ -20,7 +20,6 @@ use super::server::RendezvousServer;
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
 use crate::demand::advertiser::Advertiser;
-use crate::demand::advertiser::holders::Hint;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
@@ -87,18 +86,19 @@ impl RendezvousClient {
         version: TemplateVersion,
         lookup_id: LookupId,
         mut keys: Vec<BlockKey>,
-    ) -> Option<Vec<Hint>> {
+    ) -> Option<Reply> {
         keys.truncate(MAX_LOOKUP_KEY_COUNT);
-        let mut hints = self
+        let mut reply = self
             .call_rendezvous(rendezvous, version, lookup_id, RequestKind::Lookup { keys })
-            .await?
-            .hints;
-        hints.retain(|hint| hint.holder != self.env.local_id());
+            .await?;
+        reply
+            .hints
+            .retain(|hint| hint.holder != self.env.local_id());
         // Such a transfer would gain little, and delay the summaries that cross the same relays.
         if (self.env.peers.as_ref()?.mesh.transport()).are_relays_congested() {
-            hints.clear();
+            return Some(Reply::default());
         }
-        Some(hints)
+        Some(reply)
     }
 
     /// Tells the rendezvous boxes, in the background, about a use and whether this box is a holder.

@@ -42,6 +42,6 @@ pub enum RequestKind {
 pub struct Reply {
     pub hints: Vec<Hint>,
     pub attestations: Vec<Attestation>,
-    /// The receiver is computing the template.
+    /// The receiver is computing the template or, for a lookup, has heard of no holder since its start.
     pub is_pending: bool,
 }

@@ -64,6 +64,8 @@ impl RendezvousServer {
                     now_s,
                 );
                 if reply.hints.is_empty() {
+                    reply.is_pending =
+                        !self.advertiser.lock_table().has_holder_report(&template_id);
                     reply.hints.extend(
                         keys.first()
                             .and_then(|key| self.find_nearby_hint(key, &position)),
@@ -76,7 +78,11 @@ impl RendezvousServer {
                         keys,
                     });
                 }
-                true
+                // The second rendezvous box need not compute what the first has signed.
+                let advertisement = self.advertisements.get_advertisement(&version);
+                advertisement.is_none_or(|(signer, template)| {
+                    signer == self.env.local_id() || template.attestations.is_empty()
+                })
             }
             RequestKind::Report {
                 is_holder,
@@ -128,7 +134,7 @@ impl RendezvousServer {
             }
         };
         if needs_verification {
-            reply.is_pending = self.verifier.start_verification(version, requester);
+            reply.is_pending |= self.verifier.start_verification(version, requester);
             self.advertiser.update_advertisement(version);
         }
         reply

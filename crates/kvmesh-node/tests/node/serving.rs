@@ -1,0 +1,308 @@
+//! A box serves the blocks that it advertises.
+
+use std::time::Duration;
+
+use kvmesh_net::mesh::{TemplateEdit, ViewScope};
+use kvmesh_node::{CompletionRequest, Policy};
+use kvmesh_sim::run_simulation;
+
+use crate::harness::*;
+
+const NODE_COUNT: usize = 12;
+const REQUESTER: usize = NODE_COUNT - 1;
+
+/// `REQUESTER` is off, and makes no copies once it runs.
+async fn start_without_requester(policy: Policy) -> TestMesh {
+    let mesh = TestMesh::start(
+        NODE_COUNT,
+        Settings {
+            policy,
+            ..Settings::default()
+        },
+    )
+    .await;
+    mesh.nodes[REQUESTER].flush().await;
+    mesh.network.kill_node(REQUESTER);
+    mesh
+}
+
+/// Starts `REQUESTER`, and stops all other boxes except `holder`.
+async fn assert_served(mesh: &mut TestMesh, holder: usize, request: CompletionRequest) {
+    mesh.settings.policy = Policy {
+        uses_rendezvous: false,
+        ..Policy::NO_REPLICATION
+    };
+    for index in (0..REQUESTER).filter(|index| *index != holder).skip(1) {
+        mesh.network.kill_node(index);
+    }
+    // A third box lets the requester catch up.
+    mesh.start_node_again(REQUESTER).await;
+    sleep_seconds(40).await;
+    mesh.network.kill_node(usize::from(holder == 0));
+    let answer = mesh.ask(REQUESTER, request).await;
+    assert!(answer.sources.fetched_tokens > 600, "{answer:?}");
+}
+
+/// A text of which neither `REQUESTER` nor boxes 0 to 2 are verifiers.
+fn create_text_without_roles() -> String {
+    (0..)
+        .map(|number| create_text(&format!("w{number}x"), 1200))
+        .find(|text| {
+            rank_verifier_indexes(NODE_COUNT, text)
+                .iter()
+                .all(|index| (3..REQUESTER).contains(index))
+        })
+        .unwrap()
+}
+
+#[test]
+fn activated_text_is_served() {
+    run_simulation(async {
+        let (mut mesh, text) = (
+            start_without_requester(Policy::DEFAULT).await,
+            create_text("word", 1200),
+        );
+        mesh.publish_template("house", "the previous text").await;
+        mesh.stage_template("house", &text).await;
+        sleep_seconds(120).await;
+        let operator = create_operator();
+        let view = operator
+            .get_view(mesh.get_mesh(0), &ViewScope::Template("house".into()))
+            .await;
+        let change = operator.sign_template_edit(
+            &view.unwrap(),
+            "house",
+            TemplateEdit::Publish(text.as_str().into()),
+            0,
+        );
+        mesh.get_mesh(0)
+            .submit_change(&change.unwrap().encoded)
+            .await
+            .unwrap();
+        sleep_seconds(5).await;
+        assert_served(&mut mesh, 2, create_request(&text, 0)).await;
+    });
+}
+
+#[test]
+fn marked_text_is_served_after_it_is_staged() {
+    run_simulation(async {
+        let (mut mesh, text) = (
+            start_without_requester(Policy::DEFAULT).await,
+            create_text_without_roles(),
+        );
+        mesh.ask(2, create_marked_request(&text)).await;
+        sleep_seconds(600).await;
+        mesh.stage_template("house", &text).await;
+        sleep_seconds(60).await;
+        assert_served(&mut mesh, 2, create_marked_request(&text)).await;
+    });
+}
+
+#[test]
+fn published_text_is_served_after_an_early_restart_of_its_origin() {
+    run_simulation(async {
+        let (mut mesh, text) = (
+            start_without_requester(Policy::DEFAULT).await,
+            create_text("word", 1200),
+        );
+        mesh.publish_template("house", &text).await;
+        sleep_seconds(2).await;
+        mesh.restart_node(0).await;
+        sleep_seconds(60).await;
+        assert_served(&mut mesh, 2, create_request(&text, 0)).await;
+    });
+}
+
+#[test]
+fn published_text_is_served_after_its_origin_is_replaced() {
+    run_simulation(async {
+        let (mut mesh, text) = (
+            start_without_requester(Policy::DEFAULT).await,
+            create_text("word", 1200),
+        );
+        let operator = create_operator();
+        operator
+            .publish_template(mesh.get_mesh(1), "house", &text)
+            .await
+            .unwrap();
+        sleep_seconds(120).await;
+        mesh.revoke_node(1, 0).await;
+        mesh.publish_template("house", &text).await;
+        sleep_seconds(60).await;
+        assert_served(&mut mesh, 2, create_request(&text, 0)).await;
+    });
+}
+
+#[test]
+fn marked_text_is_served_after_a_power_cut_just_after_its_save() {
+    run_simulation(async {
+        let (mut mesh, text) = (
+            start_without_requester(Policy::NO_REPLICATION).await,
+            create_text_without_roles(),
+        );
+        let _completion = mesh.nodes[2].submit(create_marked_request(&text));
+        while mesh.nodes[2].get_status().shared_block_count < 5 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        mesh.restart_node(2).await;
+        sleep_seconds(30).await;
+        assert_served(&mut mesh, 2, create_marked_request(&text)).await;
+    });
+}
+
+#[test]
+fn marked_text_is_served_while_five_of_its_verifiers_are_off() {
+    run_simulation(async {
+        let (mut mesh, text) = (
+            start_without_requester(Policy::NO_REPLICATION).await,
+            create_text_without_roles(),
+        );
+        for index in &rank_verifier_indexes(NODE_COUNT, &text)[..5] {
+            mesh.network.kill_node(*index);
+        }
+        mesh.ask(2, create_marked_request(&text)).await;
+        sleep_seconds(90).await;
+        assert_served(&mut mesh, 2, create_marked_request(&text)).await;
+    });
+}
+
+#[test]
+fn pause_of_the_origin_is_not_charged_as_compute() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::default()).await;
+        mesh.publish_template("house", &create_text("word", 1200))
+            .await;
+        sleep_seconds(10).await;
+        mesh.network.pause_node(0);
+        sleep_seconds(3 * 3600).await;
+        mesh.network.resume_node(0);
+        sleep_seconds(120).await;
+        mesh.publish_template("house", &create_text("edited", 1200))
+            .await;
+        sleep_seconds(120).await;
+        let template = &mesh.nodes[0].get_status().published_templates[0];
+        assert_eq!(template.saved_token_count, template.token_count);
+    });
+}
+
+#[test]
+fn second_rendezvous_box_is_asked_after_a_restart_of_the_first() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::NO_REPLICATION,
+            neighbor_count: 4,
+            ..Settings::default()
+        };
+        let (mut mesh, text) = (
+            TestMesh::start(40, settings).await,
+            create_text("word", 1200),
+        );
+        let verifiers = rank_verifier_indexes(40, &text);
+        let find_distant_box = |mesh: &TestMesh, indexes: &[usize]| {
+            (0..40)
+                .filter(|index| !verifiers.contains(index) && !indexes.contains(index))
+                .find(|index| {
+                    let neighbors = mesh.nodes[*index].neighbors().unwrap().get_neighbors();
+                    indexes.iter().all(|other| {
+                        neighbors
+                            .iter()
+                            .all(|neighbor| neighbor.id != mesh.get_id(*other))
+                    })
+                })
+                .unwrap()
+        };
+        let holder = find_distant_box(&mesh, &verifiers[..1]);
+        mesh.ask(holder, create_marked_request(&text)).await;
+        sleep_seconds(120).await;
+        mesh.restart_node(verifiers[0]).await;
+        sleep_seconds(60).await;
+        let answer = mesh
+            .ask(
+                find_distant_box(&mesh, &[holder]),
+                create_marked_request(&text),
+            )
+            .await;
+        assert!(answer.sources.fetched_tokens > 500, "{answer:?}");
+    });
+}
+
+#[test]
+fn boxes_of_an_open_invitation_displace_no_verifier() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::NO_REPLICATION,
+            first_batch_size: 4,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start_with_open_invitation(20, settings).await;
+        mesh.close_invitation(0..4).await;
+        sleep_seconds(60).await;
+        let text = (0..)
+            .map(|number| create_text(&format!("w{number}x"), 1200))
+            .find(|text| {
+                rank_verifier_indexes(20, text)
+                    .iter()
+                    .all(|index| *index >= 4)
+            })
+            .unwrap();
+        mesh.ask(0, create_marked_request(&text)).await;
+        sleep_seconds(120).await;
+        let mut fetched_token_count = 0;
+        for index in 1..4 {
+            fetched_token_count += mesh
+                .ask(index, create_marked_request(&text))
+                .await
+                .sources
+                .fetched_tokens;
+        }
+        assert!(
+            fetched_token_count > 1200,
+            "fetched_token_count is {fetched_token_count}"
+        );
+    });
+}
+
+#[test]
+fn repeated_short_text_is_not_tokenized_again_by_its_rendezvous_box() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::default()).await;
+        let request = create_marked_request(&create_text_with_verifier(2, 20));
+        for _ in 0..200 {
+            mesh.ask(1, request.clone()).await;
+        }
+        let call_count =
+            mesh.template_encoding_counts[2].load(std::sync::atomic::Ordering::Relaxed);
+        assert_eq!(call_count, 1);
+        assert_eq!(
+            mesh.get_mesh(2)
+                .get_records(kvmesh_net::mesh::MemberTopic::TemplateAdvertisement)
+                .len(),
+            1
+        );
+    });
+}
+
+#[test]
+fn origin_asks_again_when_a_verifier_with_its_model_appears() {
+    run_simulation(async {
+        let (mut mesh, text) = (
+            start_without_requester(Policy::DEFAULT).await,
+            create_text("word", 1200),
+        );
+        let model_version = mesh.settings.engine.model_version;
+        mesh.settings.engine.model_version += 1;
+        for index in 1..REQUESTER {
+            mesh.restart_node(index).await;
+        }
+        sleep_seconds(700).await;
+        mesh.publish_template("house", &text).await;
+        sleep_seconds(60).await;
+        mesh.settings.engine.model_version = model_version;
+        for index in 1..REQUESTER {
+            mesh.restart_node(index).await;
+        }
+        sleep_seconds(60).await;
+        assert_served(&mut mesh, 2, create_request(&text, 0)).await;
+    });
+}
