@@ -167,17 +167,24 @@ fn model_with_fewer_learned_positions_than_the_probe_answers() {
 #[ignore = "requires scripts/get-model.sh"]
 fn real_model_encodes_every_character_or_refuses_the_prompt() {
     let (_, tokenizer, session) = load_test_model(&get_real_model_path());
-    let mut refused_characters = String::new();
+    let (mut symbols, mut refused_characters) = (Vec::new(), String::new());
     for character in ('\0'..='\u{ff}').chain(['\u{4e2d}', '\u{1f600}', '\u{40000}']) {
         let text = format!("10{character}21");
         match tokenizer.encode_prompt(&Prompt::Raw(text.clone())) {
             Ok(encoded) => {
                 let decoded = (encoded.tokens.iter())
                     .flat_map(|&token| session.weights().get_token_bytes(token, true));
-                assert!(decoded.eq(text.bytes()), "{character:?}");
+                let decoded = String::from_utf8(decoded.collect()).unwrap();
+                if decoded != text {
+                    symbols.push(decoded);
+                }
             }
             Err(_) => refused_characters.push(character),
         }
     }
-    assert_eq!(refused_characters, "\x04\x06\x13\x14\x16\x1d\u{40000}");
+    assert_eq!(
+        symbols,
+        ['␄', '␆', '␓', '␔', '␖', '␝'].map(|symbol| format!("10{symbol}21"))
+    );
+    assert_eq!(refused_characters, "\u{40000}");
 }
