@@ -4,7 +4,7 @@
 
 **Cause.** Tools became one-line signatures only if they and the system messages filled seven eighths of the context. Slightly fewer tools kept their JSON, and a longer conversation then did not fit.
 
-**Fix.** Tools also become signatures if the whole prompt would otherwise exceed the context.
+**Fix.** Tools also become signatures if the whole prompt would fill those seven eighths. The first version reserved only one token, and an independent model showed that a call then did not fit.
 
 **Test.** `inlined_tools_become_signatures_if_the_conversation_needs_their_room`.
 

@@ -17,6 +17,7 @@ use crate::ffi::{SpecialToken, Weights};
 const MAX_SEGMENT_BYTES: usize = 1024;
 /// Texts that do not merge with what follows. The second is for vocabularies without byte tokens.
 const SENTINEL_TEXTS: [&str; 2] = ["\u{fdd0}", "\n"];
+const CONTROL_PICTURES_START: u32 = 0x2400;
 
 pub struct PlainTextEncoder {
     weights: Arc<Weights>,
@@ -51,6 +52,22 @@ impl PlainTextEncoder {
             sentinel,
             weights,
         })
+    }
+
+    /// Replaces each control character that has no token with its symbol, such as U+241D for U+001D.
+    pub fn replace_missing_controls(&self, text: &str) -> String {
+        let replace_control = |character: char| match u8::try_from(character) {
+            Ok(byte @ ..0x20) if self.lacks_token(byte) => {
+                char::from_u32(CONTROL_PICTURES_START + u32::from(byte)).unwrap_or(character)
+            }
+            _ => character,
+        };
+        text.chars().map(replace_control).collect()
+    }
+
+    /// Some pre-tokenizers deliberately remove whitespace.
+    fn lacks_token(&self, byte: u8) -> bool {
+        !self.byte_tokens.contains_key(&byte) && !byte.is_ascii_whitespace()
     }
 
     /// Returns non-empty segments whose concatenation is `text`.
@@ -90,14 +107,11 @@ impl PlainTextEncoder {
 
     /// llama.cpp's byte-pair encoder silently skips a byte that has no token.
     fn find_skipped_character(&self, segment: &str, tokens: &[Token]) -> Option<char> {
-        // Some pre-tokenizers deliberately remove whitespace.
-        let lacks_token =
-            |byte: &u8| !self.byte_tokens.contains_key(byte) && !byte.is_ascii_whitespace();
         let mut encoded_bytes = (tokens.iter())
             .flat_map(|&token| self.weights.get_token_bytes(token, true))
-            .filter(lacks_token);
+            .filter(|&byte| self.lacks_token(byte));
         let (offset, _) = (segment.bytes().enumerate())
-            .find(|(_, byte)| lacks_token(byte) && encoded_bytes.next() != Some(*byte))?;
+            .find(|(_, byte)| self.lacks_token(*byte) && encoded_bytes.next() != Some(*byte))?;
         segment[segment.floor_char_boundary(offset)..]
             .chars()
             .next()

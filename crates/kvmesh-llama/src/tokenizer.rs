@@ -15,7 +15,7 @@ use crate::special_tokens::{SpecialTokens, quote_text, unescape_text};
 /// Per token of the context; prose has about 4. Tokenizing runs on the node's only thread, and
 /// 1 MB takes up to 4 s and 150 MB, so a text that is far too long is refused by its size.
 const MAX_BYTES_PER_TOKEN: usize = 32;
-/// Tools are shortened if they and the system messages leave less than this share of the context.
+/// Tools are shortened if the prompt would leave less than this share of the context.
 const MIN_CONVERSATION_SHARE: f64 = 0.125;
 /// One of each character class that tokenizers distinguish.
 const PROBE_CONTINUATIONS: [&str; 6] = ["", "s", "0", ".", " a", "\n\n\u{4e2d}"];
@@ -103,7 +103,7 @@ impl LlamaTokenizer {
                 "the prompt has {byte_count} bytes, but a context of {context_tokens} tokens allows at most {max_bytes}"
             )));
         }
-        let parts = self.split_escaped(text);
+        let parts = self.split_escaped(&self.text_encoder.replace_missing_controls(text));
         let segment_lists: Vec<_> = (parts.iter())
             .map(|(text, _)| self.text_encoder.split_text(text))
             .collect();
@@ -162,8 +162,8 @@ impl Tokenizer for LlamaTokenizer {
                 // The style ignores the turns while they fit, so that a conversation keeps its prefix.
                 let max_count = self.context_tokens as f64 * (1.0 - MIN_CONVERSATION_SHARE);
                 let fits = |tokens: &Vec<Token>| tokens.len() as f64 <= max_count;
-                let has_room = preamble_tokens.as_ref().is_ok_and(fits)
-                    && (tokens.as_ref()).is_ok_and(|tokens| tokens.len() < self.context_tokens);
+                let has_room =
+                    preamble_tokens.as_ref().is_ok_and(fits) && tokens.as_ref().is_ok_and(fits);
                 if !tools.is_empty() && !has_room {
                     tool_style.uses_signatures = true;
                     preamble_tokens = self.encode_chat(&preamble, tools, tool_style);

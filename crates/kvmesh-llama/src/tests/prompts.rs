@@ -407,3 +407,19 @@ fn reasoning_that_the_template_opens_is_closed() {
         "[1]<think>"
     );
 }
+
+#[test]
+fn inlined_tools_leave_room_for_a_call_at_every_prompt_length() {
+    let (info, tokenizer, _) = load_test_model(ModelSpec::default().write_file().path());
+    for word_count in (0..200).step_by(5) {
+        let mut prompt = create_chat("Rules.", &"Light ".repeat(word_count));
+        if let Prompt::Chat { tools, .. } = &mut prompt {
+            tools.push(json!({"name": "end", "description": "More. ".repeat(200)}));
+        }
+        let token_count = tokenizer.encode_prompt(&prompt).unwrap().tokens.len();
+        assert!(
+            token_count + 256 <= info.context_tokens,
+            "{word_count} words"
+        );
+    }
+}
