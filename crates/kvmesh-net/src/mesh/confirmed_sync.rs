@@ -90,7 +90,7 @@ impl Mesh {
     pub(super) async fn exchange_changes(&self, peer: NodeId, page: ListResponse) -> Option<()> {
         let is_complete = self.lock_state().lists_all_changes(peer, &page);
         if !is_complete {
-            self.exchange_revocations(peer).await?;
+            self.exchange_revocations(peer, RetryPolicy::NORMAL).await?;
         }
         let create_request = |cursor| Request::ListTemplates { cursor };
         let peer_ids = (self.download_listing(peer, page, is_complete, create_request)).await?;

@@ -42,6 +42,8 @@ impl PeerDirectory for Mutex<State> {
     fn may_serve(&self, peer: &NodeId, service: Service) -> bool {
         let state = self.lock();
         match service {
+            // The sessions of an expelled box outlast its membership until the driver runs.
+            _ if state.records.is_revoked(peer) || state.removed_peers.contains(peer) => false,
             // The mesh filters its own messages, and neighbor discovery carries only distances.
             Service::Records | Service::Neighbors => true,
             Service::Summaries if state.reconciler.gate.is_overdue(Instant::now()) => true,

@@ -62,7 +62,7 @@ impl Mesh {
         if peer == self.local_id() {
             self.inner.own_join_addresses.lock().insert(address);
         } else if self.get_member(&peer).is_none() {
-            self.exchange_revocations(peer).await?;
+            self.exchange_revocations(peer, RetryPolicy::NORMAL).await?;
             self.request_join(peer, RetryPolicy::NORMAL).await?;
             self.sync_with_peer(peer, RetryPolicy::NORMAL).await?;
         }

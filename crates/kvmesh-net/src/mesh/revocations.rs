@@ -28,6 +28,33 @@ impl State {
         (own_record.into_iter()).chain(self.records.iter_revocations(cursor))
     }
 
+    /// Whether `request` offers a text to a peer that may lack a revocation, and would then pass the
+    /// text on to the revoked box.
+    pub(super) fn needs_revocations_first(&self, peer: &NodeId, request: &Request) -> bool {
+        if !self.records.has_revocations() || self.reconciler.has_acknowledged(peer) {
+            return false;
+        }
+        let is_text = |record: &Arc<Record>| {
+            let key = record.header.key;
+            key.requires_confirmation() && !key.topic.is_revocation_topic()
+        };
+        let announces_text =
+            |item: &Announcement| self.records.get_by_id(&item.id).is_some_and(is_text);
+        match request {
+            Request::Confirm(announcement) => announces_text(announcement),
+            Request::Push {
+                records,
+                announcements,
+                ..
+            } => {
+                let operator = &self.own_records.credentials.operator;
+                let mut records = Record::verify_all(operator, records).flatten();
+                announcements.iter().any(announces_text) || records.any(|record| is_text(&record))
+            }
+            _ => false,
+        }
+    }
+
     /// Answers [`Request::ListRevocations`].
     pub fn list_revocations(
         &mut self,
@@ -46,22 +73,25 @@ impl State {
 impl Mesh {
     pub(super) async fn compare_revocations(self, peer: NodeId) {
         let request_time = Instant::now();
-        if self.exchange_revocations(peer).await.is_some() {
+        if self
+            .exchange_revocations(peer, RetryPolicy::PROBE.with_urgency(true))
+            .await
+            .is_some()
+        {
             (self.lock_state()).reconcile(Message::Compared(peer, request_time));
         }
     }
 
-    /// Downloads the revocations that only `peer` has, and offers it those that it lacks. Sends
-    /// one request, and returns `None` if that or a download fails.
-    pub(super) async fn exchange_revocations(&self, peer: NodeId) -> Option<()> {
+    /// Downloads the revocations that only `peer` has, and offers it those that it lacks. The
+    /// first request follows `policy`. Returns `None` if that or a download fails.
+    pub(super) async fn exchange_revocations(
+        &self,
+        peer: NodeId,
+        policy: RetryPolicy,
+    ) -> Option<()> {
         let digest = self.lock_state().records.compute_revocation_digest();
         let create_request = |cursor| Request::ListRevocations { digest, cursor };
-        let page: ListResponse = (self.call_peer(
-            peer,
-            &create_request(None),
-            RetryPolicy::PROBE.with_urgency(true),
-        ))
-        .await?;
+        let page: ListResponse = (self.call_peer(peer, &create_request(None), policy)).await?;
         if page.announcements.is_empty() {
             let mut state = self.lock_state();
             if digest == state.records.compute_revocation_digest() {
@@ -88,7 +118,8 @@ impl Mesh {
             create_revocation_pushes(state.link_table.is_selected(&peer), records)
         };
         for request in requests {
-            (self.call_peer::<()>(peer, &request, RetryPolicy::NORMAL.with_urgency(true))).await?;
+            (self.send_with_retries::<()>(peer, &request, RetryPolicy::NORMAL.with_urgency(true)))
+                .await?;
         }
         Some(())
     }

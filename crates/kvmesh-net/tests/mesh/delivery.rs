@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_net::mesh::Mesh;
+use kvmesh_net::mesh::{Mesh, MeshView, TemplateEdit, ViewScope};
 use kvmesh_platform::Socket;
 use kvmesh_sim::{LinkConfig, LinkFault, get_node_address, run_simulation};
 use tokio::time::{Instant, sleep};
@@ -323,5 +323,26 @@ fn repeated_pauses_do_not_prolong_a_request() {
         });
         let wait = tokio::join!(request, pause_repeatedly).0.unwrap();
         assert!((1..15).contains(&wait.as_secs()), "wait is {wait:?}");
+    });
+}
+
+#[test]
+fn box_that_missed_a_revocation_gets_it_before_a_later_template() {
+    const REVOKED: usize = 5;
+    run_with_seeds(async |seed| {
+        let cluster = start_idle_cluster(seed, 6).await;
+        cluster
+            .network
+            .apply_fault(&LinkFault::Partition(vec![4, REVOKED]));
+        cluster.revoke_box(0, REVOKED).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        let (mesh, scope) = (&cluster.meshes[0], ViewScope::Template("house".into()));
+        let view = MeshView::decode(mesh.operator_key(), &mesh.export_view(&scope)).unwrap();
+        let edit = TemplateEdit::Publish("new".into());
+        let change = (cluster.operator).sign_template_edit(&view, "house", edit, 0);
+        mesh.submit_change(&change.unwrap().encoded).await.unwrap();
+        sleep_seconds(60).await;
+        assert!(has_new_text(&cluster.meshes[4]));
+        assert!(!has_new_text(&cluster.meshes[REVOKED]));
     });
 }
