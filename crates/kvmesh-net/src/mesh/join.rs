@@ -46,9 +46,9 @@ impl Mesh {
         let mut state = self.lock_state();
         if address.ip().is_unspecified() {
             let listed_ip = (state.records.members().get(&state.local_id))
-                .map_or(address.ip(), |member| member.address.ip());
+                .map_or(address.ip(), |member| member.address.ip().to_canonical());
             address.set_ip(observation.map_or(listed_ip, |(peer, observed)| {
-                select_ip(&mut state, listed_ip, peer, observed.ip())
+                select_ip(&mut state, listed_ip, peer, observed.ip().to_canonical())
             }));
         }
         let certificate = state.own_records.credentials.certificate.clone();

@@ -47,6 +47,8 @@ impl Socket for OsSocket {
     }
 
     fn send_with_dscp(&self, mut destination: SocketAddr, payload: Bytes, dscp: u8) {
+        // A dual-stack socket accepts both forms of an IPv4 address, and an IPv4 socket only this one.
+        destination.set_ip(destination.ip().to_canonical());
         if let Some(relay_port) = self.relay_port {
             destination.set_port(relay_port);
         }
@@ -71,6 +73,7 @@ impl Socket for OsSocket {
             if buffer.filled().len() > MAX_UDP_PAYLOAD_BYTES {
                 continue;
             }
+            source.set_ip(source.ip().to_canonical());
             if self.relay_port.is_some() {
                 source.set_port(self.local_address.port());
             }
