@@ -18,6 +18,9 @@ pub const ISOLATION_TIMEOUT: Duration = Duration::from_secs(60);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A push takes about as long to reach a running box.
 pub const MIN_PAUSE: Duration = Duration::from_millis(750);
+/// Downloads progress if they get this many chunks per period, which is 12 kbit/s.
+const MIN_PROGRESS_CHUNK_COUNT: usize = 4;
+const PROGRESS_PERIOD: Duration = Duration::from_secs(4);
 /// Per peer, for the checks that it delegates to this box.
 const DELEGATION_LIMIT: BudgetLimit = BudgetLimit {
     burst: 3.0,
@@ -58,6 +61,10 @@ pub struct Freshness {
     pub periodic_packet_count: u64,
     /// Whether checks start without a request, and never because of one.
     pub is_eager: bool,
+    /// Whether a peer has listed a record that this box lacked, since the last successful check.
+    pub is_outdated: bool,
+    /// When the last chunks of a check's downloads arrived, oldest first.
+    pub chunk_times: [Option<Instant>; MIN_PROGRESS_CHUNK_COUNT],
     /// The start of the last successful check.
     pub checked_time: Option<Instant>,
     pub verified_time: Option<Instant>,
@@ -86,6 +93,8 @@ impl Default for Freshness {
             compared_digest: 0,
             periodic_packet_count: 0,
             is_eager: false,
+            is_outdated: false,
+            chunk_times: Default::default(),
             checked_time: None,
             verified_time: None,
             first_sync_time: None,
@@ -123,6 +132,17 @@ impl Freshness {
         std::mem::take(&mut self.is_isolated)
     }
 
+    pub fn record_chunk(&mut self) {
+        self.chunk_times[0] = Some(Instant::now());
+        self.chunk_times.rotate_left(1);
+    }
+
+    /// Whether a check is downloading. A second download would only take its share of a slow link.
+    pub fn is_download_progressing(&self) -> bool {
+        self.running_check.is_some()
+            && self.chunk_times[0].is_some_and(|time| time.elapsed() < PROGRESS_PERIOD)
+    }
+
     pub fn has_isolation_timed_out(&self) -> bool {
         self.is_isolated && self.contact_time.elapsed() >= self.isolation_timeout
     }
@@ -153,6 +173,7 @@ impl Freshness {
         match result {
             CheckResult::Verified(time) => {
                 (self.verified_time, self.checked_time) = (Some(time), Some(check.start_time));
+                self.is_outdated = false;
                 (self.required_time).take_if(|time| *time <= check.start_time);
             }
             CheckResult::Isolated if self.contact_time <= check.start_time => {

@@ -20,6 +20,9 @@ pub const MAX_ANNOUNCEMENT_COUNT: usize = 118;
 /// No record is shorter, so a request for one chunk has few IDs.
 pub const MIN_RECORD_BYTES: usize = 100;
 
+/// Announces a record that the sender does not serve to the receiver.
+pub const WITHHELD_SIZE_BYTES: u32 = 0;
+
 /// Offers a record without its content.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Announcement {
@@ -122,7 +125,7 @@ pub struct TemplateResponse {
     /// Whether the sender is running a check.
     pub is_checking: bool,
     pub member_count: u32,
-    /// Empty if the digests are equal. `None` until the sender has a synced peer.
+    /// Empty if the digests are equal. `None` while a starting sender looks for a synced peer.
     pub page: Option<ListResponse>,
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kvmesh_control::protocol::{
-    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse,
+    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, WITHHELD_SIZE_BYTES,
 };
 use kvmesh_control::push::create_announcement_pushes;
 use kvmesh_core::identity::NodeId;
@@ -52,6 +52,16 @@ impl State {
                 .into_iter()
                 .chain(self.iter_offered_changes(None)),
         )
+    }
+
+    /// For a peer that may be revoked. The IDs show it whether its texts are outdated, and nothing else.
+    pub(super) fn list_withheld_templates(&self) -> ListResponse {
+        let mut page = ListResponse::create_page(self.records.iter_topic(Topic::Template));
+        page.next_cursor = None;
+        for announcement in &mut page.announcements {
+            announcement.size_bytes = WITHHELD_SIZE_BYTES;
+        }
+        page
     }
 
     /// Whether the first `page` of `peer` is evidently from [`State::list_changes`]. Boxes up to 0.6.0

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
+use super::sync::DOWNLOAD_POLL_INTERVAL;
 
 /// Chunks of one record in flight. A 7 KB record takes one round trip.
 const NEARBY_WINDOW_SIZE: usize = 6;
@@ -132,9 +133,14 @@ impl Mesh {
                 offset,
             };
             calls.push(async move {
-                let is_urgent = policy.is_urgent
-                    || (group.ids.iter()).any(|id| self.lock_state().pull_queue.is_urgent(id));
-                (self.call_peer::<Bytes>(peer, &request, policy.with_urgency(is_urgent))).await
+                let is_urgent = || {
+                    policy.is_urgent
+                        || (group.ids.iter()).any(|id| self.lock_state().pull_queue.is_urgent(id))
+                };
+                while !is_urgent() && self.lock_state().freshness.is_download_progressing() {
+                    tokio::time::sleep(DOWNLOAD_POLL_INTERVAL).await;
+                }
+                (self.call_peer::<Bytes>(peer, &request, policy.with_urgency(is_urgent()))).await
             });
         }
         let mut encoded = Vec::new();
@@ -158,7 +164,10 @@ impl Mesh {
         let mut responses = stream::iter(calls).buffered(window_size);
         while let Some(chunk) = responses.next().await {
             encoded.extend_from_slice(&chunk?);
-            let state = self.lock_state();
+            let mut state = self.lock_state();
+            if policy.is_urgent {
+                state.freshness.record_chunk();
+            }
             let is_missing =
                 |id| state.pull_queue.contains(id) || (policy.is_urgent && state.needs_record(id));
             if !group.ids.iter().any(is_missing) {

@@ -25,8 +25,8 @@ const UNRESPONSIVE_PERIOD: Duration = Duration::from_secs(30);
 impl Mesh {
     /// Resolves once this box holds the confirmed records that it missed while it was down, paused
     /// or cut off, as far as reachable boxes hold them, or once it has reached no member for a
-    /// minute. Takes at most a minute.
-    pub async fn wait_for_first_sync(&self) {
+    /// minute. Takes at most a minute, and then returns false if this box knows that it lacks some.
+    pub async fn wait_for_first_sync(&self) -> bool {
         let uncovered_time = {
             let freshness = &mut self.lock_state().freshness;
             // After SIGCONT, a request can run before the heartbeat's timer.
@@ -37,12 +37,16 @@ impl Mesh {
         };
         // A later pause hides only changes that are concurrent with the request.
         let Some(required_time) = uncovered_time else {
-            return;
+            return true;
         };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        while Instant::now() < deadline && self.poll_template_check(required_time) {
+        while self.poll_template_check(required_time) {
+            if Instant::now() >= deadline {
+                return !self.lock_state().freshness.is_outdated;
+            }
             sleep(POLL_INTERVAL).await;
         }
+        true
     }
 
     /// Starts a check if one is needed. Returns whether a request must wait for one that covers
@@ -166,12 +170,11 @@ impl Mesh {
                 state.freshness.record_contact(peer);
             }
         }
-        let list_page = || {
-            if is_equal {
-                Default::default()
-            } else {
-                state.list_changes()
-            }
+        let may_serve = state.may_serve_records(&peer);
+        let list_page = || match (is_equal, may_serve) {
+            (true, _) => Default::default(),
+            (false, true) => state.list_changes(),
+            (false, false) => state.list_withheld_templates(),
         };
         TemplateResponse {
             is_current: state.freshness.is_current(),
@@ -179,7 +182,7 @@ impl Mesh {
                 .map(|time| time.elapsed().as_millis() as u64),
             is_checking,
             member_count: state.records.members().len() as u32,
-            page: (state.may_serve_records(&peer)).then(list_page),
+            page: (may_serve || state.reconciler.gate.is_overdue(Instant::now())).then(list_page),
         }
     }
 

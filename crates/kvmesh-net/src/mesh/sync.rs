@@ -16,7 +16,7 @@ use super::handle::Mesh;
 pub const MAX_PAGE_COUNT: usize = 512;
 /// A peer that answers slowly must not keep a box from getting a revocation from another.
 const SYNC_LOCK_TIMEOUT: Duration = Duration::from_secs(20);
-const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Mesh {
     /// Downloads the records that only `peer` has, and offers it those that it lacks.

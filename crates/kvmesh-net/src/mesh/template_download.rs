@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kvmesh_control::freshness::POLL_INTERVAL;
-use kvmesh_control::protocol::{Announcement, ListResponse, Request};
+use kvmesh_control::protocol::{Announcement, ListResponse, Request, WITHHELD_SIZE_BYTES};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::RecordId;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
 
-/// How long one slow holder keeps the box from downloading the same template from another.
+/// How long one stalled holder keeps the box from downloading the same template from another.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Per record. Every stale peer lists the same outdated version, which this box does not store.
 const MAX_DOWNLOAD_COUNT: usize = 2;
@@ -71,8 +71,18 @@ impl TemplateDownloader {
         };
         let download = async {
             let is_neighbor = (mesh.lock_state().link_table.nearby_peers()).contains(&peer);
-            let _guard = timeout(LOCK_TIMEOUT, self.locks[usize::from(is_neighbor)].lock()).await;
+            let _guard = loop {
+                let guard =
+                    timeout(LOCK_TIMEOUT, self.locks[usize::from(is_neighbor)].lock()).await;
+                if guard.is_ok() || !mesh.lock_state().freshness.is_download_progressing() {
+                    break guard;
+                }
+            };
             if is_missing() {
+                mesh.lock_state().freshness.is_outdated = true;
+                if announcement.size_bytes == WITHHELD_SIZE_BYTES {
+                    return None;
+                }
                 mesh.download_urgently(peer, announcement).await?;
                 *self.download_counts.lock().entry(id).or_default() += 1;
             }

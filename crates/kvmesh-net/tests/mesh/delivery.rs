@@ -346,3 +346,46 @@ fn box_that_missed_a_revocation_gets_it_before_a_later_template() {
         assert!(!has_new_text(&cluster.meshes[REVOKED]));
     });
 }
+
+#[test]
+fn of_two_restarted_boxes_only_the_one_that_missed_an_edit_refuses_requests() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, 5).await;
+        cluster.network.kill_node(4);
+        cluster.publish_template(0, "new").await.unwrap();
+        (0..5).for_each(|index| cluster.network.kill_node(index));
+        for index in [0, 4] {
+            cluster.start_box(index).await;
+        }
+        for _ in 0..3 {
+            assert!(cluster.meshes[0].wait_for_first_sync().await);
+            assert!(!cluster.meshes[4].wait_for_first_sync().await);
+        }
+        cluster.start_box(1).await;
+        assert!(cluster.meshes[4].wait_for_first_sync().await);
+        assert!(has_new_text(&cluster.meshes[4]));
+    });
+}
+
+#[test]
+fn box_on_a_slow_link_downloads_each_missed_template_once() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, 10).await;
+        cluster.network.kill_node(9);
+        for name in ["a", "b", "c", "d", "e"] {
+            let (mesh, text) = (&cluster.meshes[0], name.repeat(60_000));
+            (cluster.operator.publish_template(mesh, name, &text).await).unwrap();
+        }
+        // The texts take 24 s.
+        cluster.network.apply_fault(&LinkFault::Degrade {
+            nodes: vec![9],
+            mbps: 0.1,
+            loss: 0.0,
+            corruption: 0.0,
+        });
+        cluster.start_box(9).await;
+        cluster.set_nearby_groups(10);
+        cluster.meshes[9].wait_for_first_sync().await;
+        assert_eq!(cluster.meshes[9].get_published_templates().len(), 6);
+    });
+}

@@ -129,8 +129,12 @@ impl Server {
         if name.is_empty() || is_requested(&models[0].name) && !is_base_hidden(&models) {
             return Ok(models.swap_remove(0));
         }
-        if let Some(mesh) = self.node.mesh() {
-            mesh.wait_for_first_sync().await;
+        if let Some(mesh) = self.node.mesh()
+            && !mesh.wait_for_first_sync().await
+        {
+            let message = "another box has newer templates, which this box could not download within a minute; try again, or run `kvmesh doctor`";
+            return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
+                .with_code("templates_outdated"));
         }
         models = self.list_base_and_published_models();
         if let Some(index) = models.iter().rposition(|model| is_requested(&model.name)) {
