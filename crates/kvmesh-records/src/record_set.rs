@@ -300,7 +300,7 @@ impl RecordSet {
     }
 
     /// Whether a closed invitation other than `invitation` admits the box `id`.
-    pub(crate) fn is_in_other_closure(&self, id: &NodeId, invitation: &PublicKey) -> bool {
+    pub fn is_in_other_closure(&self, id: &NodeId, invitation: &PublicKey) -> bool {
         (self.admitted_boxes.keys())
             .any(|other| other != invitation && !self.is_excluded(id, other))
     }

@@ -83,11 +83,13 @@ impl Mesh {
         self.lock_state().records.is_invitation_closed(invitation)
     }
 
-    /// Whether the operator has listed the member `id` when closing its invitation.
+    /// Whether the operator has listed the member `id` when closing an invitation.
     pub fn is_confirmed_member(&self, id: &NodeId) -> bool {
         let records = &self.lock_state().records;
-        (records.members().get(id))
-            .is_some_and(|member| records.is_invitation_closed(&member.invitation))
+        (records.members().get(id)).is_some_and(|member| {
+            records.is_invitation_closed(&member.invitation)
+                || records.is_in_other_closure(id, &member.invitation)
+        })
     }
 
     /// In name order.

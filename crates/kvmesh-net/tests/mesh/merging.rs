@@ -237,3 +237,27 @@ fn old_disk_does_not_undo_a_relabeling_and_can_be_relabeled() {
         }
     });
 }
+
+#[test]
+fn relabeling_with_an_open_invitation_keeps_a_member_confirmed() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(5), 4).await;
+        cluster.close_invitation().await;
+        sleep_seconds(30).await;
+        let invitation = cluster.operator.create_invitation([4; 32]);
+        let relabeled_id = cluster
+            .start_with_invitation(1, &invitation)
+            .await
+            .local_id();
+        let new_id = cluster
+            .start_with_invitation(4, &invitation)
+            .await
+            .local_id();
+        sleep_seconds(60).await;
+        let mesh = &cluster.meshes[0];
+        for (id, is_confirmed) in [(relabeled_id, true), (new_id, false)] {
+            assert_eq!(mesh.get_member(&id).unwrap().invitation, invitation.id());
+            assert_eq!(mesh.is_confirmed_member(&id), is_confirmed);
+        }
+    });
+}
