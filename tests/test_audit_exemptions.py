@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from audit.answer_checks import is_template_unavailable
+from audit.answer_checks import get_settled_template_text, is_template_unavailable
 from audit.catalog_checks import (
     SavedKeys,
     compute_socket_drain_time,
@@ -55,3 +55,26 @@ def test_summary_may_have_the_bits_of_a_block_only_from_its_first_save() -> None
     key = "ab" * 32
     saved_keys = SavedKeys([(20, key), (10, key)])
     assert [saved_keys.compute_allowed_bits(4096, time) for time in (9.9, 10)] == [0, compute_summary_bits(key, 4096)]
+
+
+@pytest.mark.parametrize(
+    ("partitioned_nodes", "partitioned_at", "action", "requested_at", "is_exempt"),
+    [
+        ([0], 90, None, 135, True),
+        ([0], 90, None, 160, False),
+        ([0], 90, "kill", 135, False),
+        ([0, 1], 90, "kill", 135, True),
+        ([0], 120, None, 135, False),
+        ([2], 120, None, 135, False),
+        ([0], 120, "restore", 135, False),
+        ([0, 1], 120, "restore", 135, True),
+    ],
+)
+def test_partition_excuses_a_replaced_text_only_if_it_can_hide_the_edit(
+    partitioned_nodes: list[int], partitioned_at: float, action: str | None, requested_at: float, is_exempt: bool
+) -> None:
+    record = create_record(*([Fault(0, action, 128, 130, restarted_at=129.9)] if action else []))
+    record.template_periods = [(0, 99, "old"), (100, NEVER, "new")]
+    record.link_faults.append(LinkFault(partitioned_nodes, "partition", partitioned_at, 140))
+    exchange = Exchange(0, "model", "", "openai", False, [], [], 1, started_at=requested_at, ended_at=requested_at + 2)
+    assert get_settled_template_text(record, exchange) == (None if is_exempt else "new")

@@ -4,8 +4,20 @@ import json
 from itertools import accumulate, permutations
 
 from audit.findings import Findings
-from audit.record import PARTITION_ACTIONS, RECORD_SPREAD_LIMIT_S, STOPPING_ACTIONS, Exchange, Messages, Record
+from audit.record import (
+    ERASING_ACTIONS,
+    PARTITION_ACTIONS,
+    RECORD_SPREAD_LIMIT_S,
+    STOPPING_ACTIONS,
+    Exchange,
+    LinkFault,
+    Messages,
+    Record,
+)
 from audit.stand_in import compute_template_seeds, run_stand_in
+
+# A node that has reached no member for this long inserts the text that it has.
+ISOLATION_TIMEOUT_S = 60.0
 
 
 def format_reference_key(messages: Messages, max_tokens: int) -> str:
@@ -17,15 +29,40 @@ def list_marked_texts(exchange: Exchange) -> list[str]:
     return [messages[0]["content"].encode()[:byte_count].decode() for messages, byte_count in pairs if byte_count]
 
 
+def must_wait_for_heal(record: Record, exchange: Exchange, partition: LinkFault) -> bool:
+    """Whether the node started alone on its side of partition, and answered before its isolation timeout."""
+    return partition.nodes == [exchange.node] and any(
+        partition.started_at < fault.restarted_at <= exchange.started_at
+        and min(exchange.ended_at, partition.ended_at) < fault.restarted_at + ISOLATION_TIMEOUT_S
+        for fault in record.faults
+        if fault.node == exchange.node
+    )
+
+
+def may_lack_edit(record: Record, exchange: Exchange, edited_at: float) -> bool:
+    """Whether the edit is still spreading, or only partitions have followed since, or since the node's old disk."""
+    erasures = [fault for fault in record.faults if fault.node == exchange.node and fault.action in ERASING_ACTIONS]
+    partitions = [
+        fault
+        for fault in record.link_faults
+        if fault.action in PARTITION_ACTIONS and fault.started_at <= exchange.ended_at
+    ]
+    settled_before = exchange.started_at - RECORD_SPREAD_LIMIT_S
+    for missing_at in [edited_at, *(fault.ended_at for fault in erasures if fault.started_at <= exchange.ended_at)]:
+        for partition in partitions:
+            if partition.started_at - RECORD_SPREAD_LIMIT_S <= missing_at <= partition.ended_at:
+                missing_at = partition.ended_at
+                if settled_before <= missing_at and not must_wait_for_heal(record, exchange, partition):
+                    return True
+    return settled_before <= edited_at
+
+
 def get_settled_template_text(record: Record, exchange: Exchange) -> str | None:
     """Return the text that the node must insert, if it has had time to receive it. An old disk is no excuse."""
-    started_at = exchange.started_at - RECORD_SPREAD_LIMIT_S
     if exchange.kind != "model" or exchange.node == record.revoked_node:
         return None
-    if record.has_partition(started_at, exchange.ended_at):
-        return None
-    periods = record.template_periods
-    return next((text for start, end, text in periods if start < started_at and exchange.ended_at < end), None)
+    periods = (period for period in record.template_periods if exchange.ended_at < period[1])
+    return next((text for start, _, text in periods if not may_lack_edit(record, exchange, start)), None)
 
 
 def is_template_unavailable(record: Record, exchange: Exchange) -> bool:

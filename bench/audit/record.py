@@ -157,10 +157,3 @@ class Record:
             for other in range(len(self.node_ids))
             if other not in (node, self.revoked_node)
         )
-
-    def has_partition(self, started_at: float, ended_at: float) -> bool:
-        return any(
-            fault.started_at <= ended_at and started_at <= fault.ended_at
-            for fault in self.link_faults
-            if fault.action in PARTITION_ACTIONS
-        )
