@@ -8,4 +8,4 @@
 
 **Fix.** A partition is an excuse only if it began before the edit, or the catch-up from an old disk, had 15 s to spread. A node that starts alone on its side has none for 60 s.
 
-**Test.** `test_partition_excuses_a_replaced_text_only_if_it_can_hide_the_edit`.
+**Test.** `test_partition_excuses_a_replaced_text_only_if_it_can_hide_the_edit`. On six real processes, a node that restarted alone in a partition after an edit violated the check with 0.6.0, and passed with the fix of W6.

@@ -7,7 +7,7 @@ use kvmesh_control::protocol::{Request, decode_message, encode_message};
 use kvmesh_core::identity::NodeId;
 use serde::de::DeserializeOwned;
 
-use super::handle::Mesh;
+use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
 use crate::transport::{CallProgress, Priority, RetryStep, SendPermit, Service};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
@@ -123,6 +123,11 @@ impl Mesh {
                     self.select_background_priority(&peer, policy.is_expedited),
                 )
                 .await
+        } else if matches!(request, Request::Pull { .. })
+            && self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT
+        {
+            // Its window paces a download. Gaps would leave three quarters of a slow link unused.
+            transport.acquire_permit(None, Priority::Immediate).await
         } else if is_distant_sample && transport.was_recently_congested() {
             // Peer sampling takes congested relays for a partition, and would add to their queues.
             self.try_acquire_permit(peer).await?
