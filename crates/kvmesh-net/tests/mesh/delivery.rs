@@ -56,6 +56,13 @@ fn reconnected_boxes_get_an_edit_and_a_revocation_although_their_predecessors_ar
     ] {
         run_with_seeds(async |seed| {
             let cluster = start_idle_cluster(seed, box_count).await;
+            // Like boxes with sharing off, those of `side` are nobody's neighbors.
+            for (index, mesh) in cluster.meshes.iter().enumerate() {
+                let others =
+                    (0..box_count).filter(|other| *other != index && !side.contains(other));
+                mesh.set_nearby_peers(others.map(|other| cluster.get_id(other)).collect());
+            }
+            sleep_seconds(60).await;
             (cluster.network).apply_fault(&LinkFault::Partition(side.clone()));
             cluster.publish_template(0, "new").await.unwrap();
             cluster.revoke_box(0, 1).await;

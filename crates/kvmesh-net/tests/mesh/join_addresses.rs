@@ -117,7 +117,7 @@ fn blank_box_whose_seed_members_are_off_asks_its_join_address_before_a_request()
 #[test]
 fn new_box_at_a_join_address_gives_revoked_boxes_no_later_template() {
     // The other members are reachable from its start, or only after the revoked boxes have joined it.
-    for delay_s in [0, 30] {
+    for delay_s in [0, 5, 10, 20, 50] {
         run_with_seeds(async |seed| {
             let mut cluster = start_cluster(seed, 8).await;
             sleep_seconds(30).await;
@@ -128,12 +128,13 @@ fn new_box_at_a_join_address_gives_revoked_boxes_no_later_template() {
                 cluster.revoke_box(1, index).await;
             }
             cluster.publish_template(1, "secret").await.unwrap();
-            sleep_seconds(60).await;
-            (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 6, 7]));
-            start_box(&mut cluster, 0, 100, &[0, 1]).await;
             for index in [6, 7] {
                 cluster.start_box(index).await;
             }
+            cluster.network.kill_node(0);
+            sleep_seconds(120).await;
+            (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 6, 7]));
+            start_box(&mut cluster, 0, 100, &[0, 1]).await;
             sleep_seconds(delay_s).await;
             cluster.network.apply_fault(&LinkFault::Heal);
             cluster.meshes[0].wait_for_first_sync().await;
