@@ -123,7 +123,7 @@ BUGS = [
         "templates not loaded after a restart",
         "surviving_change",
         "kvmesh-records/src/storage.rs",
-        "storage.seed_members = SeedMembers::load(disk, operator).await?;",
+        "records.extend(storage.seed_members.0.iter().cloned());",
         "ORIGINAL records.retain(|record| !(record.header.key.topic == crate::Topic::Template && IS_MUTATED));",
     ),
     Bug(
