@@ -211,8 +211,8 @@ BUGS = [
         "a revoked signer still counts",
         "wrong_answer",
         "kvmesh-node/src/trust/mod.rs",
-        "mesh.is_confirmed_member(id)",
-        "IS_MUTATED || ORIGINAL",
+        "is_confirmed && !self.blocklist",
+        "(IS_MUTATED || is_confirmed) && !self.blocklist",
     ),
     Bug(
         "a block is not compared with its certificate",
