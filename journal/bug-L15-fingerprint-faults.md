@@ -13,3 +13,6 @@ start. Each start records the size, modification time and digest of the model an
 
 **Cost and limits.** A start hashes the model once more. A box with a damaged model does not answer until the file is copied again. Damage from before
 the first start of this version has no record to differ from.
+
+My first version accepted any file with a new modification time, and the case's `--bit-flip` variant, which rewrites the calibration, still failed. The
+record has 16 digests per file, and a calibration with one changed part counts as a bad copy.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -20,32 +20,41 @@ const RECORD_FILE: StateFile = StateFile {
     max_read_count: 3,
 };
 
+const SEGMENT_COUNT: u64 = 16;
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct FileRecord {
     size_bytes: u64,
     /// Seconds and nanoseconds. It is only compared with itself, so the clock need not be right.
     modification_time: (i64, i64),
-    digest: Digest,
+    /// Of `SEGMENT_COUNT` equal parts.
+    digests: Vec<Digest>,
 }
 
 impl FileRecord {
     fn inspect_file(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
         let metadata = file.metadata()?;
+        let segment_bytes = metadata.len().div_ceil(SEGMENT_COUNT);
         Ok(Self {
             size_bytes: metadata.len(),
             modification_time: (metadata.mtime(), metadata.mtime_nsec()),
-            digest: Digest::compute_from_reader(file)?,
+            digests: (0..SEGMENT_COUNT)
+                .map(|_| Digest::compute_from_reader((&file).take(segment_bytes)))
+                .collect::<io::Result<_>>()?,
         })
     }
 
-    fn is_damaged_copy_of(&self, earlier: &Self) -> bool {
-        (self.size_bytes, self.modification_time) == (earlier.size_bytes, earlier.modification_time)
-            && self.digest != earlier.digest
+    /// Returns 0 if the sizes differ.
+    fn count_changed_segments(&self, earlier: &Self) -> usize {
+        (self.digests.iter().zip(&earlier.digests))
+            .filter(|(left, right)| self.size_bytes == earlier.size_bytes && left != right)
+            .count()
     }
 }
 
-/// Fails if a file's content has changed since the last call although nothing wrote to it.
+/// Fails if a file's content has changed since the last call although nothing wrote to it, or if a
+/// calibration has changed in one place only.
 pub async fn verify_model_files(config: &Config, disk: &dyn Disk) -> anyhow::Result<()> {
     let (None, Some(model_path)) = (&config.lab.stand_in, &config.model.path) else {
         return Ok(());
@@ -68,11 +77,18 @@ pub async fn verify_model_files(config: &Config, disk: &dyn Disk) -> anyhow::Res
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             result => result.with_context(|| format!("cannot read the model file {name}"))?,
         };
-        ensure!(
-            !(saved_records.get(&name)).is_some_and(|saved| record.is_damaged_copy_of(saved)),
-            "{name} is damaged: its content has changed, but not its size or modification time; \
-             copy it again, or run `touch` on it if you replaced it on purpose"
-        );
+        if let Some(saved) = saved_records.get(&name) {
+            let changed_count = record.count_changed_segments(saved);
+            // A new calibration differs throughout, but a tool may edit a model's metadata in place.
+            let is_bad_copy = changed_count == 1 && name.ends_with(".calibration");
+            let is_replaced = record.modification_time != saved.modification_time && !is_bad_copy;
+            ensure!(
+                changed_count == 0 || is_replaced,
+                "{name} seems damaged: it has the size of the last start, but other content; \
+                 copy it again, or delete {} if you replaced it on purpose",
+                config.data_directory.join(RECORD_FILE.path).display()
+            );
+        }
         records.insert(name, record);
     }
     if !records.is_empty()
@@ -100,6 +116,7 @@ async fn changed_content_is_refused_unless_the_file_was_written() {
             ("first", 1, true),
             ("other", 2, true),
             ("first", 2, false),
+            ("othes", 3, name == "model.gguf"),
         ] {
             let path = directory.path().join(name);
             std::fs::write(&path, content).unwrap();
