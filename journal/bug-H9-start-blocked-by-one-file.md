@@ -11,3 +11,6 @@ because a node cannot gain a mesh while it runs.
 **Tests.** `box_answers_without_its_identity_or_records_and_joins_once_they_return`.
 
 **Cost and limits.** Such a box refuses template names, and refuses connections while it loads the model again.
+
+My first version also left the mesh for unreadable seed members or join addresses, which a box with a member list does not need
+(`box_with_a_member_list_needs_neither_its_seed_members_nor_its_join_addresses`).

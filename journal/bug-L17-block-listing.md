@@ -10,3 +10,5 @@ removed the special cases for an incomplete index.
 **Tests.** `failed_listing_is_repeated_and_nothing_is_saved_meanwhile`.
 
 **Cost and limits.** No block is saved while the directory cannot be listed.
+
+A link to a drive that is not mounted was the same mistake: it listed as empty (`link_to_a_missing_drive_is_not_an_empty_directory`).

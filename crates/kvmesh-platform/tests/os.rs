@@ -154,3 +154,10 @@ async fn panic_of_a_task_ends_the_process() {
         .output();
     assert_eq!(output.unwrap().status.signal(), Some(SIGABRT));
 }
+
+#[tokio::test]
+async fn link_to_a_missing_drive_is_not_an_empty_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("missing", directory.path().join("blocks")).unwrap();
+    assert!(OsDisk::new(directory.path()).list("blocks").await.is_err());
+}

@@ -11,6 +11,7 @@ use kvmesh_platform::{Disk, TEMPORARY_SUFFIX};
 use crate::record::{Record, RecordId};
 use crate::record_file::{commit_record_file, decode_record_file};
 use crate::seed_members::SeedMembers;
+use crate::topic::Topic;
 
 const DIRECTORY: &str = "records";
 const SMALL_SEGMENT_BYTES: usize = 64 << 10;
@@ -36,6 +37,11 @@ pub struct Storage {
 
 pub fn format_segment_path(segment_index: u64) -> String {
     format!("{DIRECTORY}/{segment_index:010}")
+}
+
+fn count_members(records: &[Arc<Record>]) -> usize {
+    let keys = records.iter().map(|record| record.header.key);
+    BTreeSet::from_iter(keys.filter(|key| key.topic == Topic::Membership)).len()
 }
 
 impl Storage {
@@ -64,7 +70,13 @@ impl Storage {
                 }
             }
         }
-        storage.seed_members = SeedMembers::load(disk, operator).await?;
+        storage.seed_members = match SeedMembers::load(disk, operator).await {
+            // The file only repeats records of the segments.
+            Err(_) if storage.unread_indexes.is_empty() && count_members(&records) > 1 => {
+                SeedMembers::default()
+            }
+            result => result?,
+        };
         records.extend(storage.seed_members.0.iter().cloned());
         records.sort_by_key(|record| (record.header.key, std::cmp::Reverse(record.header.version)));
         Ok((storage, records))

@@ -200,10 +200,22 @@ pub async fn run_server(
 
 /// Returns the credentials and the join addresses of their invitation.
 async fn load_identity(disk: &dyn Disk) -> std::io::Result<(Option<Credentials>, Vec<SocketAddr>)> {
-    Ok((
-        Credentials::load(disk).await?,
-        load_join_addresses(disk).await?,
-    ))
+    let Some(credentials) = Credentials::load(disk).await? else {
+        return Ok((None, load_join_addresses(disk).await.unwrap_or_default()));
+    };
+    let join_addresses = match retry_at_start(async || load_join_addresses(disk).await).await {
+        Ok(addresses) => addresses,
+        Err(error) => {
+            // Without any address or other member, the box would pass for the first of a new mesh.
+            let view = MeshView::load(disk, &credentials).await;
+            if !view.is_ok_and(|view| view.get_members().len() > 1) {
+                return Err(error);
+            }
+            tracing::warn!("contacting only the listed members: {error}");
+            Vec::new()
+        }
+    };
+    Ok((Some(credentials), join_addresses))
 }
 
 /// Keeps a brief disk error from costing a restart.

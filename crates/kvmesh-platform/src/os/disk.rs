@@ -178,6 +178,11 @@ fn sync_directory(directory: &Path) -> io::Result<()> {
 
 fn list_files(directory: &Path) -> io::Result<Vec<FileEntry>> {
     let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound && directory.is_symlink() => {
+            return Err(io::Error::other(
+                "the link's target is missing or not mounted",
+            ));
+        }
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         result => result?,
     };

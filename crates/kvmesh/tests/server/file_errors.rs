@@ -128,3 +128,26 @@ fn concurrent_configuration_changes_are_all_kept() {
         assert_eq!(config.http.api_key.as_deref(), Some(API_KEY));
     }
 }
+
+#[test]
+fn box_with_a_member_list_needs_neither_its_seed_members_nor_its_join_addresses() {
+    let first_box = TestBox::start_member("1A", None);
+    let mut test_box = TestBox::start_member("1B", Some(&first_box));
+    test_box.wait_for_members(2);
+    test_box.stop_process(Signal::TERM);
+    for path in ["identity/seed-members", "identity/join-addresses.json"] {
+        // A file beyond the disk's size limit fails every read.
+        let file = File::create(test_box.config.data_directory.join(path)).unwrap();
+        file.set_len(1 << 30).unwrap();
+    }
+    test_box.start_process();
+    assert_eq!(
+        test_box.get_json("/status")["membership"]["member_count"],
+        2
+    );
+    test_box.stop_process(Signal::KILL);
+    fs::remove_dir_all(test_box.config.data_directory.join("records")).unwrap();
+    fs::remove_file(test_box.config.data_directory.join("identity/seed-members")).unwrap();
+    test_box.start_process();
+    assert!(test_box.get_json("/status")["membership"].is_null());
+}
