@@ -40,3 +40,12 @@ pub fn load_codec(
         Err(error) => Err(format!("{} is invalid: {error}", path.display())),
     }
 }
+
+#[test]
+fn only_a_missing_calibration_file_counts_as_absent() {
+    let directory = tempfile::tempdir().unwrap();
+    let model_path = directory.path().join("model.gguf");
+    assert_eq!(read_calibration(&model_path).unwrap(), None);
+    std::fs::create_dir(model_path.with_added_extension("calibration")).unwrap();
+    assert!(read_calibration(&model_path).is_err());
+}
