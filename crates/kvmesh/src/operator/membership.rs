@@ -144,7 +144,13 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         .as_ref()
         .is_some_and(|member| member.label == *target)
     {
-        let current_id = find_member(&session.fetch_members_without(id)?, target)?.id;
+        let current_view = session.fetch_members_without(id).map_err(|error| {
+            anyhow!(
+                "nothing was changed: cannot check which box has the label {target:?}: {error:#}; \
+                 if the other boxes are gone for good and none was relabeled, run `kvmesh revoke {id}`"
+            )
+        })?;
+        let current_id = find_member(&current_view, target)?.id;
         ensure!(
             current_id == id,
             "nothing was changed: the label {target:?} has moved to the box {current_id:?}; check `kvmesh members`, and repeat this command"

@@ -194,6 +194,27 @@ fn revoke_resolves_a_label_after_a_catch_up() {
 }
 
 #[test]
+fn revoke_offers_the_id_if_it_cannot_check_the_label() {
+    let mut office_box = TestBox::start_member("office", None);
+    let dead_boxes = ["1A", "1B"].map(|label| TestBox::start_member(label, Some(&office_box)));
+    office_box.wait_for_members(3);
+    drop(dead_boxes);
+    let mut command =
+        office_box.create_command(&["revoke", "1A", "--yes", &office_box.write_operator_key()]);
+    let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("Does not answer")));
+    // Fails the catch-up before its timeout of 60 s.
+    office_box.stop_process(Signal::KILL);
+    let advice = format!(
+        "kvmesh revoke {}",
+        create_credentials("1A").key_pair.public_key()
+    );
+    assert!(lines.any(|line| line.unwrap().contains(&advice)));
+    assert!(!process.wait().unwrap().success());
+}
+
+#[test]
 fn revoke_refuses_unlisted_ids_and_keeps_the_invitation_closable() {
     let office_box = TestBox::start_member("office", None);
     office_box.close_invitation(&["office"]);
