@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use derive_new::new;
-use kvmesh_core::attestation::DigestList;
+use kvmesh_core::attestation::{DigestList, Provenance};
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::Event;
@@ -72,13 +72,9 @@ impl JobRunner {
             return Ok(job.purpose == Purpose::Replica);
         }
 
-        let Some(digests) = self
-            .audit_cached_blocks(sequence, layout, interrupt)
-            .await?
-        else {
+        let Some(digests) = self.audit_cached_blocks(sequence, job, interrupt).await? else {
             return Ok(false);
         };
-        self.trust.audit_headers(&job.fetched_headers, &digests);
         if let Some(template) = job.template.as_ref().filter(|_| self.env.policy.attests) {
             self.trust.sign_template(template, digests);
             self.advertisements
@@ -128,12 +124,13 @@ impl JobRunner {
     async fn audit_cached_blocks(
         &self,
         sequence: &mut EngineSequence,
-        layout: &Layout,
+        job: &BackgroundJob,
         interrupt: &CancellationToken,
     ) -> Result<Option<DigestList>, EngineError> {
         assert!(sequence.get_provenance(usize::MAX).is_local());
         let mut digests = Vec::new();
-        for id in layout.list_blocks() {
+        let mut correct_sources = Provenance::default();
+        for id in job.layout.list_blocks() {
             let read = self.cache.read_cached_block(&id, ReadPriority::Background);
             let Some(cached) = interrupt.run_until_cancelled(read).await else {
                 return Ok(None);
@@ -144,12 +141,17 @@ impl JobRunner {
             };
             let digest = block.header().compute_payload_digest();
             digests.push((id.key, digest));
+            // A fetched header names exactly its signers and its producer, unlike a cached block.
+            self.trust
+                .audit_headers(&job.fetched_headers, id.key, digest);
             if let Some(cached) = cached.filter(|cached| !cached.provenance().is_local()) {
                 self.env.lock_status().audited_block_count += 1;
                 let is_correct = cached.header().compute_payload_digest() == digest;
-                if !is_correct {
+                if is_correct {
+                    correct_sources.merge(cached.provenance());
+                } else {
                     self.trust
-                        .report_wrong_state(cached.header(), digest, cached.provenance());
+                        .report_wrong_block(&cached, digest, &correct_sources);
                 }
                 let replacement = async {
                     match is_correct {

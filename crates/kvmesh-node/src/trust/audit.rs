@@ -1,32 +1,81 @@
 //! Compares other boxes' state with this box's own computation, and records who was wrong.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kvmesh_core::attestation::{DigestList, Provenance};
-use kvmesh_core::block::{BlockHeader, VerifiedHeader};
+use kvmesh_core::attestation::Provenance;
+use kvmesh_core::block::{BlockHeader, VerifiedBlock, VerifiedHeader};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
+use kvmesh_core::key::BlockKey;
 use kvmesh_net::mesh::{MemberTopic, Urgency};
 
 use super::Trust;
 use super::accepted_header::AcceptedHeader;
 use super::evidence::Evidence;
+use crate::transfer::download::download_headers;
 
 impl Trust {
-    /// Compares `fetched_headers` with the `digests` that this box computed.
-    pub fn audit_headers(&self, fetched_headers: &[Arc<AcceptedHeader>], digests: &DigestList) {
-        for fetched in fetched_headers
-            .iter()
-            .filter(|fetched| self.is_trusted(&fetched.provenance))
-        {
+    /// Compares those of `fetched_headers` that have `key` with the `expected_digest` that this box computed.
+    pub fn audit_headers(
+        &self,
+        fetched_headers: &[Arc<AcceptedHeader>],
+        key: BlockKey,
+        expected_digest: Digest,
+    ) {
+        for fetched in fetched_headers {
             let header = &fetched.header;
-            let mismatch = (digests.iter()).find(|(key, digest)| {
-                *key == header.id.key && *digest != header.compute_payload_digest()
-            });
-            if let Some((_, digest)) = mismatch {
-                self.report_wrong_state(header, *digest, &fetched.provenance);
+            if header.id.key == key
+                && header.compute_payload_digest() != expected_digest
+                && self.is_trusted(&fetched.provenance)
+            {
+                self.report_wrong_state(header, expected_digest, &fetched.provenance);
             }
         }
+    }
+
+    /// Blocks the signers that made the cached `block` wrong. It also rests on the signers of its
+    /// ancestors, of which `correct_sources` were found right.
+    pub fn report_wrong_block(
+        self: &Arc<Self>,
+        block: &VerifiedBlock,
+        expected_digest: Digest,
+        correct_sources: &Provenance,
+    ) {
+        let (id, mut sources) = (*block.id(), block.provenance().clone());
+        if !self.is_trusted(&sources) {
+            return;
+        }
+        let certificates = self.templates.library().list_certificates(&id);
+        let proven_signers: BTreeSet<_> = (certificates.iter())
+            .filter(|(_, certificate)| certificate.get_digest(&id) != Some(expected_digest))
+            .flat_map(|(_, certificate)| certificate.attestations())
+            .map(|attestation| attestation.signer)
+            .collect();
+        let candidates = [
+            &sources.signers & &proven_signers,
+            &sources.signers - &correct_sources.signers,
+        ];
+        if let Some(signers) = candidates.into_iter().find(|signers| !signers.is_empty()) {
+            sources.signers = signers;
+        }
+        self.report_wrong_state(block.header(), expected_digest, &sources);
+        if block.header().producer != self.env.local_id() {
+            return;
+        }
+        // This box computed a part of the block, so only the signers' own headers are evidence.
+        let trust = self.clone();
+        self.env.platform.spawn(async move {
+            for signer in sources.signers {
+                for header in download_headers(&trust.env, signer, &[id]).await {
+                    if header.producer == signer
+                        && header.compute_payload_digest() != expected_digest
+                    {
+                        trust.publish_evidence(&header, expected_digest);
+                    }
+                }
+            }
+        });
     }
 
     /// Blocks `sources`, and gives the operator the evidence against the producer of `header`.
@@ -43,7 +92,11 @@ impl Trust {
         );
         self.env.lock_status().failed_audit_count += 1;
         self.block_sources(sources);
+        self.publish_evidence(header, expected_digest);
+    }
 
+    fn publish_evidence(&self, header: &VerifiedHeader, expected_digest: Digest) {
+        let producer = header.producer;
         let accused_ids: Vec<_> = (self.env.mesh.iter())
             .flat_map(|mesh| mesh.get_records(MemberTopic::Evidence))
             .filter(|record| record.signer == self.env.local_id())

@@ -450,3 +450,61 @@ fn answer_on_correct_state_continues_after_its_recomputation() {
         );
     });
 }
+
+/// The victim computes the front of each wrong block, and fetches its back.
+#[test]
+fn failed_audit_blocks_no_signer_of_the_correct_base_and_publishes_evidence() {
+    run_simulation(async {
+        let house = create_text("house", 1024);
+        let text = house.clone() + &create_text("word", 250);
+        let (verifiers, mut others) = split_by_rank(&text);
+        others.retain(|index| *index != 0);
+        let mut mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+        mesh.publish_template("house", &house).await;
+        sleep_seconds(120).await;
+        let has_computed =
+            |index: &usize| mesh.nodes[*index].get_status().background_compute_s > 0.0;
+        let mut idle_indexes: Vec<_> = others
+            .into_iter()
+            .chain(verifiers)
+            .filter(|index| !has_computed(index))
+            .collect();
+        let victim = idle_indexes.remove(0);
+        mesh.settings.dishonest_indexes = idle_indexes.clone();
+        for index in &idle_indexes {
+            mesh.restart_node(*index).await;
+        }
+        sleep_seconds(60).await;
+        mesh.ask_unchecked(idle_indexes[0], create_marked_request(&text))
+            .await;
+        sleep_seconds(120).await;
+        mesh.ask(victim, create_request(&house, 0)).await;
+        let answer = mesh
+            .ask_unchecked(victim, create_marked_request(&text))
+            .await;
+        assert!(
+            !answer.is_identical,
+            "the collusion had no effect: {answer:?}"
+        );
+        let operator = create_operator();
+        operator
+            .publish_template(mesh.get_mesh(victim), "audited", &text)
+            .await
+            .unwrap();
+        sleep_seconds(120).await;
+        assert!(mesh.nodes[victim].get_status().failed_audit_count > 0);
+        let records = mesh
+            .get_mesh(0)
+            .get_records(kvmesh_net::mesh::MemberTopic::Evidence);
+        assert!(records.iter().any(|record| {
+            record.signer == mesh.get_id(victim)
+                && kvmesh_core::codec::decode::<kvmesh_node::Evidence>(&record.body).is_ok()
+        }));
+        let blocklist = mesh
+            .network
+            .get_disk(victim)
+            .get_file("state/blocklist")
+            .unwrap();
+        assert!(!blocklist.windows(32).any(|bytes| bytes == mesh.get_id(0).0));
+    });
+}
