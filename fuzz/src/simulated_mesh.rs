@@ -136,7 +136,8 @@ impl SimulatedBox {
     /// Requests the pages that show what other boxes have sent.
     pub async fn check_status_pages(&self) {
         // The token is decoded, and so may be mutated and refused.
-        let token = Grant::create_token(create_operator().key_pair(), &self.mesh.local_id(), 1);
+        let token =
+            Grant::create_token(create_operator().key_pair(), &self.mesh.local_id(), None, 1);
         let request = format!("GET /admin/building\nAuthorization: Bearer {token}\n");
         send_request(&self.router, request.as_bytes()).await;
         for path in [

@@ -43,6 +43,7 @@ impl ViewerOptions {
             anyhow::Ok(Grant::create_token(
                 operator.key_pair(),
                 &membership.id,
+                status.session_id,
                 serial_number,
             ))
         };

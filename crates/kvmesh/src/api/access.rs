@@ -44,6 +44,11 @@ impl AccessPolicy {
         }
     }
 
+    /// Public, and different after each start.
+    pub fn derive_session_id(&self) -> Digest {
+        Digest::compute(format!("kvmesh session {}", self.owner_token).as_bytes())
+    }
+
     pub fn identify_caller(&self, headers: &HeaderMap) -> Caller {
         let Some(token) = get_bearer_token(headers) else {
             return Caller::Anonymous;

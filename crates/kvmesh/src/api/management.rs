@@ -66,13 +66,15 @@ async fn get_local_status(
             .list_marked_texts(&Vec::from_iter(texts.values().cloned())),
         (_, None) => Vec::new(),
     };
-    Ok(Json(LocalStatus::collect(
+    let mut status = LocalStatus::collect(
         &server.reporter,
         texts.unwrap_or_default().into_keys().collect(),
         marked_texts,
         &server.join_addresses,
         probe,
-    )))
+    );
+    status.session_id = Some(server.access_policy.derive_session_id());
+    Ok(Json(status))
 }
 
 /// Returns the operator's grant, or `None` for the box's owner.
@@ -82,7 +84,11 @@ async fn authorize_viewer(
 ) -> Result<Option<PollGrant>, ApiError> {
     let message = match server.access_policy.identify_caller(headers) {
         Caller::Owner | Caller::Resident => return Ok(None),
-        Caller::Operator(grant) => match server.grant_ledger.admit_grant(&grant.poll_grant).await {
+        Caller::Operator(grant) => match server
+            .grant_ledger
+            .admit_token(&grant, server.access_policy.derive_session_id())
+            .await
+        {
             Ok(true) => return Ok(Some(grant.poll_grant)),
             Ok(false) => "this link has expired; run `kvmesh dashboard` for a new one",
             Err(error) => {

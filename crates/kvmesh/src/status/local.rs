@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_engine::StateReuse;
 use kvmesh_net::mesh::Mesh;
@@ -22,6 +23,8 @@ pub const STATUS_PATH: &str = "/status";
 pub struct LocalStatus {
     /// `None` on a box that is not enrolled.
     pub membership: Option<Membership>,
+    /// The operator's link is signed for it, and so expires at a restart. `None` up to 0.6.0.
+    pub session_id: Option<Digest>,
     pub problems: Vec<Problem>,
     /// Why the model's state is reused less than fully, if it is.
     pub reuse_limitation: Option<String>,
@@ -150,6 +153,7 @@ impl LocalStatus {
                 member_count: members.len(),
                 invitation_warnings: list_invitation_warnings(mesh),
             }),
+            session_id: None,
             problems,
             state_bytes_per_token: node.model_info().state_bytes_per_token,
             uncoded_state_reason: node.model_info().uncoded_state_reason.clone(),

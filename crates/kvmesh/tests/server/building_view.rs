@@ -205,3 +205,26 @@ fn evidence_is_shown_only_if_its_producer_signed_the_state() {
     );
     assert!(!status["boxes"][1].to_string().contains("wrong_state"));
 }
+
+#[test]
+fn expired_link_stays_expired_without_the_ledger() {
+    let mut test_box = TestBox::start_member("1A", None);
+    let create_header = |test_box: &TestBox| {
+        let link = test_box.run_json_command(&["dashboard", &test_box.write_operator_key()]);
+        let (_, token) = link["url"].as_str().unwrap().split_once("&token=").unwrap();
+        format!("Bearer {token}")
+    };
+    let expired_header = create_header(&test_box);
+    test_box.stop_process(Signal::TERM);
+    std::fs::write(
+        test_box.config.data_directory.join("identity/used-grants"),
+        "",
+    )
+    .unwrap();
+    test_box.start_process();
+    for (header, expected_status) in [(expired_header, 403), (create_header(&test_box), 200)] {
+        let response =
+            test_box.send_request("GET", "/admin/building", &[("Authorization", &header)], "");
+        assert_eq!(response.status, expected_status);
+    }
+}
