@@ -380,6 +380,7 @@ impl NodeState {
                     .run_rendezvous_server(transport.receive_datagrams(Service::Rendezvous)),
             );
             platform.spawn(texts.run_text_server(transport.receive_datagrams(Service::Texts)));
+            platform.spawn(member_shares.run_storage());
             platform.spawn(certifier.clone().repair_certificates());
             if policy.replicates {
                 platform.spawn(replicator.run_planner());

@@ -3,15 +3,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use derive_new::new;
-use kvmesh_core::budget::BudgetLimit;
+use kvmesh_core::budget::{Budget, BudgetLimit};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::Advertisement;
-use kvmesh_platform::rate_limiter::RateLimiter;
+use kvmesh_platform::{HeaderOrder, StateFile, retry_until_success};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use super::advertisements::Advertisements;
 use crate::cache::BlockCache;
@@ -28,24 +29,69 @@ const MIN_JOB_DURATION_S: f64 = 10.0;
 const FULL_CHARGE_MEMBER_COUNT: usize = 16;
 /// A member's first template may be larger.
 const FLASH_SHARE: f64 = 0.5;
-/// A copy counts for this long even without an advertisement, which its member can withdraw.
-const COPY_CHARGE_PERIOD: Duration = Duration::from_secs(86_400);
+/// A copy counts for this long even while it is not stored, as during its computation.
+const COPY_CHARGE_PERIOD_S: f64 = 86_400.0;
+const SHARES_FILE: StateFile = StateFile {
+    path: "state/member-shares",
+    header_order: HeaderOrder::ChecksumFirst,
+    max_read_count: 1,
+};
+
+/// Times are this box's uptime.
+#[derive(Default, Serialize, Deserialize)]
+struct Charges {
+    compute_budgets: BTreeMap<NodeId, Budget>,
+    /// The recent and the stored copies, with the members that paid for them. They count even without
+    /// an advertisement, which its member can withdraw.
+    copies: Vec<(f64, NodeId, Arc<Advertisement>)>,
+}
 
 #[derive(new)]
 pub struct MemberShares {
     env: Arc<Environment>,
     cache: Arc<BlockCache>,
     advertisements: Arc<Advertisements>,
-    #[new(value = "Mutex::new(RateLimiter::new(COMPUTE_LIMIT))")]
-    limiter: Mutex<RateLimiter<NodeId>>,
-    /// The copies of the last `COPY_CHARGE_PERIOD`, with the members that paid for them.
     #[new(default)]
-    recent_copies: Mutex<Vec<(Instant, NodeId, Arc<Advertisement>)>>,
+    charges: Mutex<Charges>,
+    #[new(default)]
+    charges_changed: Notify,
+    #[new(default)]
+    loaded: CancellationToken,
 }
 
 impl MemberShares {
+    /// Adds the charges of earlier processes, and then saves each change.
+    pub async fn run_storage(self: Arc<Self>) {
+        let disk = &*self.env.platform.disk;
+        let stored: Charges =
+            retry_until_success("read the members' shares", || SHARES_FILE.try_load(disk))
+                .await
+                .unwrap_or_default();
+        {
+            let (mut charges, now_s) = (self.charges.lock(), self.env.get_uptime_s());
+            for (member, budget) in stored.compute_budgets {
+                let debt = budget.get_debt(COMPUTE_LIMIT, now_s);
+                charges.compute_budgets.entry(member).or_default().spend(
+                    COMPUTE_LIMIT,
+                    debt,
+                    now_s,
+                );
+            }
+            charges.copies.extend(stored.copies);
+        }
+        self.loaded.cancel();
+        loop {
+            self.charges_changed.notified().await;
+            let save = SHARES_FILE.save(disk, &*self.charges.lock());
+            if let Err(error) = save.await {
+                tracing::warn!("cannot save {}: {error}", SHARES_FILE.path);
+            }
+        }
+    }
+
     pub fn is_member_share_spent(&self, member: NodeId) -> bool {
-        self.limiter.lock().is_exhausted(&member)
+        let budget = self.charges.lock().compute_budgets.get(&member).copied();
+        budget.is_some_and(|budget| budget.is_exhausted(COMPUTE_LIMIT, self.env.get_uptime_s()))
     }
 
     /// Charges `member` for a job of `token_count` tokens, unless its share is spent.
@@ -53,8 +99,21 @@ impl MemberShares {
         let member_count = self.env.count_members();
         let weight = (member_count as f64 / FULL_CHARGE_MEMBER_COUNT as f64).min(1.0);
         let duration_s = token_count as f64 / self.env.get_prefill_tokens_per_s();
-        let mut budgets = self.limiter.lock();
-        budgets.try_spend(member, weight * duration_s.max(MIN_JOB_DURATION_S))
+        if self.is_member_share_spent(member) {
+            return false;
+        }
+        let (budgets, now_s) = (
+            &mut self.charges.lock().compute_budgets,
+            self.env.get_uptime_s(),
+        );
+        budgets.retain(|_, budget| budget.get_debt(COMPUTE_LIMIT, now_s) > 0.0);
+        budgets.entry(member).or_default().spend(
+            COMPUTE_LIMIT,
+            weight * duration_s.max(MIN_JOB_DURATION_S),
+            now_s,
+        );
+        self.charges_changed.notify_one();
+        true
     }
 
     /// The advertiser and the sponsor of a marked template. The operator's templates have no limit.
@@ -73,12 +132,19 @@ impl MemberShares {
     }
 
     pub fn record_copy(&self, member: NodeId, template: Arc<Advertisement>) {
-        let mut copies = self.recent_copies.lock();
-        copies.retain(|(time, payer, other)| {
-            time.elapsed() < COPY_CHARGE_PERIOD
+        let (copies, now_s) = (&mut self.charges.lock().copies, self.env.get_uptime_s());
+        copies.retain(|(time_s, payer, other)| {
+            let is_stored = || {
+                other
+                    .key_hashes
+                    .iter()
+                    .any(|key_hash| self.env.store.contains_hash(*key_hash))
+            };
+            (now_s - time_s < COPY_CHARGE_PERIOD_S || is_stored())
                 && (*payer, other.version.id) != (member, template.version.id)
         });
-        copies.push((Instant::now(), member, template));
+        copies.push((now_s, member, template));
+        self.charges_changed.notify_one();
     }
 
     /// Whether a copy of `template` fits the shares of `member`, beside its other templates.
@@ -90,11 +156,8 @@ impl MemberShares {
         let mut templates = self.advertisements.get_index().list_by_member(member);
         // A version that an edit has superseded does not count beside its successor.
         let advertised_ids: BTreeSet<_> = templates.iter().map(|other| other.version.id).collect();
-        for (time, payer, copy) in self.recent_copies.lock().iter() {
-            if payer == member
-                && time.elapsed() < COPY_CHARGE_PERIOD
-                && !advertised_ids.contains(&copy.version.id)
-            {
+        for (_, payer, copy) in &self.charges.lock().copies {
+            if payer == member && !advertised_ids.contains(&copy.version.id) {
                 templates.push(copy.clone());
             }
         }
@@ -107,6 +170,6 @@ impl MemberShares {
             .collect();
         let fits_flash = blocks.values().sum::<usize>() as f64 <= share_tokens
             || blocks.len() <= template.key_hashes.len();
-        fits_flash && !self.is_member_share_spent(*member)
+        self.loaded.is_cancelled() && fits_flash && !self.is_member_share_spent(*member)
     }
 }

@@ -285,3 +285,28 @@ fn block_request_is_served_up_to_its_size_limit() {
         }
     });
 }
+
+#[test]
+fn copies_of_withdrawn_advertisements_count_after_a_restart_and_after_days() {
+    run_simulation(async {
+        let settings = Settings::default();
+        let budget_bytes = settings.cache_budget_bytes;
+        let mut mesh = TestMesh::start(4, settings).await;
+        for index in 0..7 {
+            let text = create_text(&format!("text{index}x"), 1500);
+            mesh.ask(DISHONEST, create_marked_request(&text)).await;
+            sleep_seconds(600).await;
+            mesh.nodes[DISHONEST].withdraw_text(&text);
+            sleep_seconds(if index == 3 { 90_000 } else { 120 }).await;
+            mesh.restart_node(1).await;
+            sleep_seconds(60).await;
+        }
+        for node in &mesh.nodes[1..] {
+            let size_bytes = node.get_status().shared_bytes;
+            assert!(
+                (1..=budget_bytes / 2).contains(&size_bytes),
+                "size_bytes is {size_bytes}"
+            );
+        }
+    });
+}
