@@ -360,7 +360,8 @@ impl PromptRunner {
 
     fn record_prefill(&self, job: &PromptJob, sources: TokenSources, run_time: Duration) {
         let mut status = self.env.lock_status();
-        status.prompt_count += 1;
+        // A request without an answer only fills the cache, as when the page selects a template.
+        status.prompt_count += u64::from(job.max_tokens > 0);
         status.token_sources += sources;
         let mut saved_time_s = 0.0;
         if sources.count_cached_tokens() > 0 && job.max_tokens > 0 {

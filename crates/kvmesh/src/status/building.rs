@@ -73,6 +73,9 @@ pub struct Totals {
     pub non_sharing_box_count: usize,
     /// The boxes that the following sums cover.
     pub usage_box_count: usize,
+    /// The sharing boxes that respond without their usage, as after a restart.
+    #[serde(default)]
+    pub missing_usage_box_count: usize,
     pub prompt_count: u64,
     pub saved_time_s: f64,
     pub sent_bytes: u64,
@@ -304,6 +307,11 @@ fn describe_boxes(
             inventory,
             ..
         } = results.remove(&member.id).unwrap_or_default();
+        // A box that does not respond is not ready for an activation, whatever it reported earlier.
+        let inventory = match outcome {
+            Some(PollOutcome::Unreachable) => Inventory::default(),
+            _ => inventory,
+        };
         let mut problems = match (outcome, &report) {
             (Some(PollOutcome::Unreachable), _) => vec![Problem::new(
                 ProblemKind::Unreachable,
@@ -425,6 +433,11 @@ fn sum_totals(boxes: &[BoxStatus], wait_reports: &[WaitReport]) -> Totals {
                 .as_ref()
                 .is_some_and(|report| !report.is_sharing),
         );
+        let is_unreachable =
+            (status.problems.iter()).any(|problem| problem.code == ProblemKind::Unreachable);
+        let lacks_usage = (status.report.as_ref())
+            .is_some_and(|report| report.is_sharing && report.usage.is_none());
+        totals.missing_usage_box_count += usize::from(lacks_usage && !is_unreachable);
         totals.problem_box_count += usize::from(!status.problems.is_empty());
         if let Some(usage) = status
             .report

@@ -79,7 +79,7 @@ impl ProblemKind {
             Self::NoStateReuse => ("Unsuitable model",
                 "Every prompt is computed in full. Choose another model."),
             Self::UnreachableNeighbors => ("Few neighbors reachable",
-                "Either they are off, or the network or the UDP port of mesh.listen_address is blocked. `kvmesh doctor` on the box lists them."),
+                "They may be off, the operator may have revoked this box, or the network or the UDP port of mesh.listen_address may be blocked. `kvmesh doctor` on the box tells which, and lists them."),
             Self::FingerprintMismatch => ("Different model",
                 "State is shared only within one fingerprint. Answers are not affected. That is expected during a roll-out; otherwise the operator should use the others' model file, kvmesh version and CPU type."),
             Self::Unknown => ("Unknown problem", "Upgrade kvmesh on this computer."),

@@ -228,3 +228,33 @@ fn expired_link_stays_expired_without_the_ledger() {
         assert_eq!(response.status, expected_status);
     }
 }
+
+#[test]
+fn view_counts_neither_a_dead_box_as_ready_nor_a_selection_as_a_prompt() {
+    let office = TestBox::start_member("office", None);
+    let mut resident = TestBox::start_member("1B", Some(&office));
+    office.wait_for_members(2);
+    office.publish_text("Be brief and kind.", &[&office.write_operator_key()]);
+    let request = serde_json::json!({"model": "house", "max_tokens": 0, "messages": [{"role": "user", "content": "question"}]});
+    assert_eq!(
+        office.post_json(crate::harness::CHAT_PATH, &request).status,
+        200
+    );
+    assert_eq!(office.get_json("/status")["node"]["prompt_count"], 0);
+    let wait_for_ready_count = |expected_count: usize| {
+        wait_until("the view has the number of ready boxes", || {
+            Some(office.run_json_command(&["status", "--building"]))
+                .filter(|view| view["templates"][0]["cached_count"] == expected_count)
+        })
+    };
+    // Without a grant, every box that responds omits its usage.
+    assert_eq!(
+        wait_for_ready_count(2)["totals"]["missing_usage_box_count"],
+        2
+    );
+    resident.stop_process(Signal::KILL);
+    assert_eq!(
+        wait_for_ready_count(1)["totals"]["missing_usage_box_count"],
+        1
+    );
+}

@@ -59,7 +59,7 @@ function renderSummary({ totals, includes_usage, pending_count, problem_groups, 
   const usageNote = includes_usage
     ? ` Totals cover ${totals.usage_box_count} boxes, each since its last start.`
     : " Usage figures need the operator's key.";
-  const isUsageMissing = includes_usage && !pending_count && totals.usage_box_count < totals.box_count - totals.problem_box_count - totals.non_sharing_box_count;
+  const isUsageMissing = includes_usage && !pending_count && totals.missing_usage_box_count > 0;
   const missingNote = isUsageMissing ? " For boxes that have restarted or been upgraded, create a new link." : "";
   getElement("building-note").replaceChildren(...progress, usageNote, missingNote);
   const notices = [...problem_groups.map(createProblemGroup), ...warnings.map((text) => createMessage("notice", text))];
