@@ -10,7 +10,7 @@ use crate::identity::NodeId;
 use crate::key::{BLOCK_TOKENS, BlockId, BlockKey};
 use crate::path::{MAX_DATAGRAM_TIME, MAX_NEIGHBOR_DATAGRAM_TIME, compute_goodput};
 
-/// Promise 3. A rendezvous box counts, and so does a holder that refuses.
+/// Promise 3. A rendezvous box counts, and so does a holder that refuses or does not respond.
 const MAX_CONTACTS_PER_BLOCK: usize = 3;
 /// A holder this much slower than the best is as good: not worth a switch, and worth a try if the
 /// best is busy.
@@ -79,8 +79,6 @@ pub struct Transfer {
     pub has_alternative: bool,
     /// Set for the first transfer from a neighbor, unless it is the only holder.
     pub needs_link_check: bool,
-    /// The blocks after the first for which the holder is a new contact.
-    newly_charged_blocks: Vec<BlockId>,
 }
 
 /// All rates are in tokens per second.
@@ -331,13 +329,9 @@ impl Plan {
             && !self.checked_holders.contains(&holder);
         let blocks = self.order_slices(&blocks, rate);
         self.checked_holders.insert(holder);
-        let mut newly_charged_blocks = Vec::new();
         for block in &mut self.blocks {
-            if blocks.iter().any(|(id, _)| *id == block.id)
-                && block.contacts.insert(holder)
-                && block.id != blocks[0].0
-            {
-                newly_charged_blocks.push(block.id);
+            if blocks.iter().any(|(id, _)| *id == block.id) {
+                block.contacts.insert(holder);
             }
         }
         Some(Transfer {
@@ -345,7 +339,6 @@ impl Plan {
             blocks,
             has_alternative,
             needs_link_check,
-            newly_charged_blocks,
         })
     }
 
@@ -427,17 +420,6 @@ impl Plan {
     /// Returns the number of consecutive failures of the holder.
     pub fn record_failure(&mut self, transfer: &Transfer, failure: Failure) -> u32 {
         let holder = transfer.holder;
-        if matches!(
-            failure,
-            Failure::Silent | Failure::Degraded | Failure::Unreachable
-        ) {
-            // No request was sent. The attempt counts for the first block, and the others avoid the holder.
-            for block in &mut self.blocks {
-                if transfer.newly_charged_blocks.contains(&block.id) {
-                    block.contacts.remove(&holder);
-                }
-            }
-        }
         if failure == Failure::Degraded {
             self.checked_holders.remove(&holder);
         }

@@ -306,3 +306,28 @@ fn origin_asks_again_when_a_verifier_with_its_model_appears() {
         assert_served(&mut mesh, 2, create_request(&text, 0)).await;
     });
 }
+
+#[test]
+fn lookup_sends_packets_to_at_most_three_dead_holders() {
+    run_simulation(async {
+        let (mut mesh, text) = (
+            start_without_requester(Policy::DEFAULT).await,
+            create_text("word", 1200),
+        );
+        mesh.publish_template("house", &text).await;
+        sleep_seconds(120).await;
+        mesh.settings.policy = Policy::NO_REPLICATION;
+        mesh.start_node_again(REQUESTER).await;
+        sleep_seconds(600).await;
+        (0..REQUESTER).for_each(|index| mesh.network.kill_node(index));
+        let (sender, destinations) = std::sync::mpsc::channel();
+        mesh.network.set_packet_filter(move |packet| {
+            let _ = sender.send(packet.destination);
+            true
+        });
+        let _completion = mesh.nodes[REQUESTER].submit(create_request(&text, 0));
+        sleep_seconds(4).await;
+        let destinations = std::collections::BTreeSet::from_iter(destinations.try_iter());
+        assert!((1..=3).contains(&destinations.len()), "{destinations:?}");
+    });
+}
