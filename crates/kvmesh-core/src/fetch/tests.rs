@@ -157,9 +157,9 @@ fn failed_holder_is_replaced_at_once_and_retried_only_without_another() {
 }
 
 #[test]
-fn attempt_without_a_request_is_a_contact_of_its_first_block_only() {
+fn attempt_without_a_request_is_a_contact_of_all_its_blocks() {
     for (failure, expected_block_indexes) in [
-        (Failure::Silent, vec![1, 1, 1, 0, 0, 0]),
+        (Failure::Silent, vec![1, 1, 1]),
         (Failure::Invalid, vec![1, 1, 1]),
     ] {
         let mut plan = create_plan(MODEL, 512, &[200.0; 9]);
@@ -180,7 +180,7 @@ fn failures_of_many_holders_double_the_backoff_until_a_transfer_succeeds() {
     let mut plan = create_plan(MODEL, 512, &[200.0; 9]);
     let fail_transfer = |_| {
         let transfer = plan.start_transfer().unwrap();
-        plan.record_failure(&transfer, Failure::Unreachable);
+        plan.record_failure(&transfer, Failure::Stalled);
         plan.compute_backoff().as_secs()
     };
     assert_eq!(Vec::from_iter((0..5).map(fail_transfer)), [0, 0, 4, 8, 16]);
