@@ -59,7 +59,7 @@ impl Trust {
     pub fn select_confirmed_verifiers(&self, anchor: KeyHash) -> Vec<NodeId> {
         let verifiers = self.select_verifiers(anchor);
         let Some(mesh) = (self.env.mesh.as_ref())
-            .filter(|mesh| !verifiers.iter().all(|id| mesh.is_confirmed_member(id)))
+            .filter(|mesh| !verifiers.iter().all(|peer| mesh.is_confirmed_member(peer)))
         else {
             return verifiers;
         };
@@ -68,7 +68,7 @@ impl Trust {
             .filter(|member| member.fingerprint == self.env.key_space.fingerprint)
             .map(|member| member.id);
         let confirmed_verifiers =
-            rank_verifiers(anchor, ids.filter(|id| mesh.is_confirmed_member(id)));
+            rank_verifiers(anchor, ids.filter(|peer| mesh.is_confirmed_member(peer)));
         if confirmed_verifiers.len() < 2 {
             verifiers
         } else {
