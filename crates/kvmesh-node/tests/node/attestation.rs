@@ -508,3 +508,14 @@ fn failed_audit_blocks_no_signer_of_the_correct_base_and_publishes_evidence() {
         assert!(!blocklist.windows(32).any(|bytes| bytes == mesh.get_id(0).0));
     });
 }
+
+/// Expected to fail: see journal/bug-W25-colluding-signers.md.
+#[test]
+#[should_panic = "wrong answer on node"]
+fn colluding_origin_and_verifier_change_no_answer() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (mesh, _, victim) = start_with_collusion(&text, create_settings()).await;
+        mesh.ask(victim, create_marked_request(&text)).await;
+    });
+}

@@ -319,6 +319,14 @@ fn lookup_sends_packets_to_at_most_three_dead_holders() {
         mesh.settings.policy = Policy::NO_REPLICATION;
         mesh.start_node_again(REQUESTER).await;
         sleep_seconds(600).await;
+        // The next periodic exchange of records must not fall into the measurement.
+        let packet_count = mesh.get_mesh(REQUESTER).count_periodic_packets();
+        for _ in 0..120 {
+            if mesh.get_mesh(REQUESTER).count_periodic_packets() == packet_count {
+                sleep_seconds(1).await;
+            }
+        }
+        sleep_seconds(1).await;
         (0..REQUESTER).for_each(|index| mesh.network.kill_node(index));
         let (sender, destinations) = std::sync::mpsc::channel();
         mesh.network.set_packet_filter(move |packet| {

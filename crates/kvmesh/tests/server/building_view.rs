@@ -209,8 +209,9 @@ fn evidence_is_shown_only_if_its_producer_signed_the_state() {
 #[test]
 fn expired_link_stays_expired_without_the_ledger() {
     let mut test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
     let create_header = |test_box: &TestBox| {
-        let link = test_box.run_json_command(&["dashboard", &test_box.write_operator_key()]);
+        let link = test_box.run_json_command(&["dashboard", &key_option]);
         let (_, token) = link["url"].as_str().unwrap().split_once("&token=").unwrap();
         format!("Bearer {token}")
     };
