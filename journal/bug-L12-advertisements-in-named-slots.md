@@ -4,11 +4,11 @@
 
 **Cause.** 0.4.0 used slots 24 to 31 for advertisements. Those records, and the node's assignment of slots, survived the upgrade.
 
-**Fix.** The record set refuses an advertisement in a named slot, whether stored, received or its own, and the node drops such
-assignments. The versions of names start at 2^27, so that they supersede an advertisement on boxes that still store it.
+**Fix.** A name supersedes an advertisement in its slot, whatever their versions. Such an advertisement leaves the slot free for a name, and counts against the advertisements' quota.
+The node drops its assignments of those slots. The versions of names start at 2^27, so that they also win on boxes of earlier releases.
 
-**Rejected.** Counting those advertisements against the other quota. One that 0.6.0 had refused could then replace a name of a lower version.
+**Failed attempt.** Refusing those advertisements altogether broke five tests that publish them, and would make every sync with an older box list a difference.
 
 **Test.** `advertisements_of_earlier_releases_neither_occupy_nor_overwrite_named_slots`.
 
-**Cost.** Up to eight advertisements per box are dropped until their texts are used again.
+**Cost.** Three more bytes per name.

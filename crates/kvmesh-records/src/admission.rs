@@ -10,7 +10,7 @@ use kvmesh_platform::rate_limiter::NestedRateLimiter;
 use crate::content::Content;
 use crate::record::{MAX_MEMBER_COUNT, Record, RecordId};
 use crate::record_set::RecordSet;
-use crate::topic::{Topic, is_named_slot};
+use crate::topic::Topic;
 
 /// Above a whole building, and low enough to leave room for other invitations' boxes.
 pub const MAX_BOXES_PER_OPEN_INVITATION: usize = 1500;
@@ -86,7 +86,7 @@ impl Admission {
         if !records.members().contains_key(&key.signer) {
             return true;
         }
-        let is_named = is_named_slot(&key);
+        let is_named = record.is_name_or_withdrawal();
         // Each withdrawal follows a naming, which was charged.
         if is_named
             && record.body.is_empty()

@@ -40,7 +40,7 @@ impl RecordSet {
 
     /// Returns the slot of `signer` that has `body`, or else a free one for the template `name`.
     pub fn allocate_named_slot(
-        &mut self,
+        &self,
         signer: NodeId,
         name: &str,
         body: &[u8],
@@ -56,7 +56,8 @@ impl RecordSet {
                 signer,
                 slot,
             });
-            record.map_or(&[][..], |record| &record.body)
+            (record.filter(|record| record.is_name_or_withdrawal()))
+                .map_or(&[][..], |record| &record.body)
         };
         if let Some(slot) = (NAMED_TEMPLATE_SLOTS.into_iter()).find(|slot| get_body(*slot) == body)
         {
@@ -81,14 +82,7 @@ impl RecordSet {
             )));
         };
         // Beyond the total, the record would evict another resident's.
-        let key = RecordKey {
-            topic: NAMED_TEMPLATE_TOPIC,
-            signer,
-            slot,
-        };
-        if !(self.get_quota(&key))
-            .is_some_and(|quota| quota.has_space(body.len(), MAX_NAMED_TOTAL_BYTES))
-        {
+        if !(self.named_template_quota).has_space(body.len(), MAX_NAMED_TOTAL_BYTES) {
             return Err(MeshError::Naming(format!(
                 "the building's named texts would exceed their limit of {MAX_NAMED_TOTAL_BYTES} bytes"
             )));

@@ -15,7 +15,7 @@ use crate::content::{
     Content, Member, MemberRecord, MembershipBody, PublishedTemplate, TemplateMetadata,
 };
 use crate::error::RecordError;
-use crate::named_template::NamedTemplate;
+use crate::named_template::{BODY_PREFIX, NamedTemplate};
 use crate::topic::{RecordKey, Topic, Urgency, is_named_slot};
 
 pub const MAX_MEMBER_COUNT: usize = 4096;
@@ -133,7 +133,21 @@ impl Record {
 
     /// The ID breaks ties, so that all boxes choose the same of two concurrent changes.
     pub fn is_newer_than(&self, other: &Self) -> bool {
-        (self.header.version, self.id) > (other.header.version, other.id)
+        let get_rank = |record: &Self| {
+            (
+                record.is_name_or_withdrawal(),
+                record.header.version,
+                record.id,
+            )
+        };
+        get_rank(self) > get_rank(other)
+    }
+
+    /// Releases before 0.5.0 put advertisements into the named slots too. Those never supersede a
+    /// name, and have the quota of the other advertisements.
+    pub fn is_name_or_withdrawal(&self) -> bool {
+        is_named_slot(&self.header.key)
+            && (self.body.is_empty() || self.body.starts_with(BODY_PREFIX.as_bytes()))
     }
 }
 

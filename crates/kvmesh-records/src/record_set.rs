@@ -10,12 +10,11 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use crate::buckets::{BUCKET_COUNT, get_bucket_index};
 use crate::content::{Content, Member, PublishedTemplate};
 use crate::error::InsertError;
-use crate::named_template::BODY_PREFIX;
 use crate::quota::Quota;
 use crate::record::{MAX_MEMBER_COUNT, Record, RecordId, derive_slot};
 use crate::superseded::SupersededRecords;
 use crate::template_history::SeenRevisions;
-use crate::topic::{MemberTopic, NAMED_TEMPLATE_LIMITS, RecordKey, Topic, is_named_slot};
+use crate::topic::{MemberTopic, NAMED_TEMPLATE_LIMITS, RecordKey, Topic};
 
 /// The boxes that must have an operator change on flash before it is confirmed.
 pub const REPLICA_COUNT: usize = 3;
@@ -32,7 +31,7 @@ pub struct RecordSet {
     /// For each closed invitation, the boxes that all its closures list, in ID order.
     admitted_boxes: BTreeMap<PublicKey, Vec<NodeId>>,
     quotas: BTreeMap<MemberTopic, Quota>,
-    named_template_quota: Quota,
+    pub(crate) named_template_quota: Quota,
     bucket_digests: [u64; BUCKET_COUNT],
     confirmed_digest: u64,
     members: BTreeMap<NodeId, Arc<Member>>,
@@ -207,11 +206,13 @@ impl RecordSet {
             .map(|record| record.header.key)
             .collect();
         for key in &keys {
-            if let Some(quota) = self.get_quota(key) {
-                quota.free_slot(key.signer, key.slot);
+            if let Some(record) = self.remove(key) {
+                if let Some(quota) = self.get_quota(&record) {
+                    quota.free_slot(key.signer, key.slot);
+                }
+                removed.push(record);
             }
         }
-        removed.extend(keys.iter().filter_map(|key| self.remove(key)));
     }
 
     fn remove(&mut self, key: &RecordKey) -> Option<Arc<Record>> {
@@ -250,21 +251,20 @@ impl RecordSet {
     /// Returns the keys of the records that `record` displaces.
     fn allocate_space(&mut self, record: &Record) -> Result<Vec<RecordKey>, InsertError> {
         let key = record.header.key;
-        // Releases before 0.5.0 put advertisements into these slots too.
-        if is_named_slot(&key)
-            && !record.body.is_empty()
-            && !record.body.starts_with(BODY_PREFIX.as_bytes())
-        {
-            return Err(InsertError::QuotaExceeded);
-        }
         let is_full =
             self.members.len() >= MAX_MEMBER_COUNT && !self.members.contains_key(&key.signer);
-        let slots = match self.get_quota(&key) {
+        let slots = match self.get_quota(record) {
             Some(quota) => quota.allocate_slot(key.signer, key.slot, record.body.len()),
             None if key.topic == Topic::Membership && is_full => None,
             None => Some(Vec::new()),
         };
         let slots = slots.ok_or(InsertError::QuotaExceeded)?.into_iter();
+        if let Some(replaced) = self.get_by_key(&key).cloned()
+            && replaced.is_name_or_withdrawal() != record.is_name_or_withdrawal()
+            && let Some(quota) = self.get_quota(&replaced)
+        {
+            quota.free_slot(key.signer, key.slot);
+        }
         Ok(slots
             .map(|(signer, slot)| RecordKey {
                 signer,
@@ -274,12 +274,12 @@ impl RecordSet {
             .collect())
     }
 
-    /// Returns `None` unless `key` has a member's topic.
-    pub(crate) fn get_quota(&mut self, key: &RecordKey) -> Option<&mut Quota> {
-        let Topic::Member(topic) = key.topic else {
+    /// Returns `None` unless `record` has a member's topic.
+    fn get_quota(&mut self, record: &Record) -> Option<&mut Quota> {
+        let Topic::Member(topic) = record.header.key.topic else {
             return None;
         };
-        if is_named_slot(key) {
+        if record.is_name_or_withdrawal() {
             return Some(&mut self.named_template_quota);
         }
         Some((self.quotas.entry(topic)).or_insert_with(|| Quota::new(topic.get_limits())))
@@ -451,11 +451,6 @@ impl RecordSet {
 
     pub fn compute_revocation_digest(&self) -> u64 {
         (self.iter_revocations(None))
-            .fold(0, |digest, record| digest ^ u64::from_le_bytes(record.id.0))
-    }
-
-    pub fn compute_template_digest(&self) -> u64 {
-        (self.iter_topic(Topic::Template))
             .fold(0, |digest, record| digest ^ u64::from_le_bytes(record.id.0))
     }
 

@@ -211,9 +211,9 @@ impl State {
         let now = Instant::now();
         self.unsaved_ids.insert(record.id);
         let save_delay = match record.header.key.topic {
-            _ if record.header.key.requires_confirmation() => Duration::ZERO,
             Topic::Membership => MEMBERSHIP_SAVE_DELAY,
-            _ => MEMBER_RECORD_SAVE_DELAY,
+            Topic::Member(_) if !record.is_name_or_withdrawal() => MEMBER_RECORD_SAVE_DELAY,
+            _ => Duration::ZERO,
         };
         advance_deadline(&mut self.save_deadline, now + save_delay);
         for removed in &removed_records {
