@@ -15,3 +15,6 @@ any member fewer than 32 tokens. `--ignore-small-contexts` overrides that, becau
 **Limits.** Boxes of earlier releases count as having 8,192 tokens. Tokens are counted with the model of the command's box.
 
 **Cost.** One more small record for each such box, and three evidence slots instead of four.
+
+**Follow-up.** An independent model that tested this fix found the same bug for named templates. A naming is refused if its own box or half of all boxes lack the room:
+`named_text_that_leaves_no_room_for_a_chat_is_refused`.

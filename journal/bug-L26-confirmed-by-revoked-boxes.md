@@ -12,3 +12,6 @@ sends any that the box lacks ahead of each change. A closure that it has merely 
 **Limit.** A computer that has never seen the revocation cannot tell those boxes from members.
 
 **Cost.** One more file beside the key.
+
+**Follow-up.** An independent model that tested this fix found the same loss through boxes that another computer had expelled. Seen closures are therefore stored too, once a
+change through their box is confirmed: `change_is_refused_through_a_box_that_the_computer_has_seen_expelled`.

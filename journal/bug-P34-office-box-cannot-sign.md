@@ -11,3 +11,6 @@
 **Limits.** If the office box changes later, or no invitation was closed yet, `template republish` is needed. Smaller groups with another model get no origin.
 
 **Cost.** In that configuration, one of two residents' boxes and a colluding verifier can change a published template's state.
+
+**Follow-up.** An independent model that tested this fix found that the substitutes stayed trusted forever. They follow a repetition of the first box in the record, and the next edit drops them:
+`substitute_origins_are_trusted_for_one_version_only`.

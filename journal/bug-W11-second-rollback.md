@@ -11,3 +11,6 @@ unconfirmed rollback does not put the staged text into effect.
 **Test.** `second_rollback_stages_the_text_that_the_first_dropped`.
 
 **Cost.** Going back further needs `--to`.
+
+**Follow-up.** An independent model that tested this fix found that it also staged a draft that `publish` had discarded. Such a publication has a second record that marks it:
+`rollback_after_a_publication_that_discarded_a_draft_restores_the_previous_text`.

@@ -17,7 +17,7 @@ use crate::own_records::get_generation;
 use crate::record::{
     COMPATIBILITY_CLOSURE_VERSION, Header, MAX_TEMPLATE_BYTES, Record, derive_slot,
 };
-use crate::template_history::{SeenRevisions, TemplateHistory};
+use crate::template_history::{SeenRevisions, TemplateHistory, derive_discard_slot};
 use crate::topic::{RecordKey, Topic, Urgency};
 use crate::view::{MeshView, SignedChange, ViewScope};
 
@@ -139,18 +139,24 @@ impl Operator {
             TemplateEdit::Remove => (None, None),
         };
         let mut trusted_boxes = vec![view.box_id];
-        let earlier_boxes = current.iter().flat_map(|template| &template.trusted_boxes);
+        // Substitutes follow a repetition of the first box, and are trusted for one version only.
+        let earlier_boxes = current.map_or(&[][..], |template| &template.trusted_boxes);
+        let earlier_count =
+            (1..earlier_boxes.len()).find(|index| earlier_boxes[*index] == earlier_boxes[0]);
+        let earlier_boxes = earlier_boxes
+            .iter()
+            .take(earlier_count.unwrap_or(usize::MAX));
         trusted_boxes.extend(
             earlier_boxes
                 .filter(|id| **id != view.box_id)
                 .take(MAX_TRUSTED_BOX_COUNT - 1),
         );
-        if let Some(members_view) = members_view {
-            trusted_boxes.splice(
-                1..1,
-                self.select_substitute_origins(members_view, &trusted_boxes),
-            );
-            trusted_boxes.truncate(MAX_TRUSTED_BOX_COUNT);
+        let substitutes = members_view.map_or_else(Vec::new, |members| {
+            self.select_substitute_origins(members, &trusted_boxes)
+        });
+        if !substitutes.is_empty() {
+            trusted_boxes.push(view.box_id);
+            trusted_boxes.extend(substitutes);
         }
         let template = PublishedTemplate {
             name: name.into(),
@@ -216,6 +222,24 @@ impl Operator {
             let encoded = self.sign_record(Topic::TemplateHistory, slot, change.version, &body)?;
             change.encoded = [encoded, change.encoded].concat().into();
         }
+        Ok(change)
+    }
+
+    /// Notes that `change` discards the staged text of `name`. Its record alone equals that of a
+    /// rollback, which the next rollback would undo.
+    pub fn sign_discarded_staging(
+        &self,
+        name: &str,
+        mut change: SignedChange,
+    ) -> Result<SignedChange, MeshError> {
+        let body = SeenRevisions::default().create_body(name, change.version);
+        let encoded = self.sign_record(
+            Topic::TemplateHistory,
+            derive_discard_slot(name),
+            change.version,
+            &body,
+        )?;
+        change.encoded = [encoded, change.encoded].concat().into();
         Ok(change)
     }
 

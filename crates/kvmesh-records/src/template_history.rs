@@ -57,6 +57,8 @@ pub struct TemplateHistory {
     /// The versions whose text is known to have been replaced, even if the next is not stored.
     replaced_versions: BTreeSet<u64>,
     seen_revisions: SeenRevisions,
+    /// Of the last publication that only discarded a staged text.
+    discard_version: Option<u64>,
 }
 
 impl TemplateHistory {
@@ -105,6 +107,10 @@ impl TemplateHistory {
             unchanged_versions,
             replaced_versions,
             seen_revisions: SeenRevisions::load(&view.records, name),
+            discard_version: (view
+                .records
+                .get_operator_record(Topic::TemplateHistory, derive_discard_slot(name)))
+            .map(|record| record.header.version),
         }
     }
 
@@ -178,13 +184,16 @@ impl TemplateHistory {
         !has_conflict(&self.revisions[index..])
     }
 
-    /// Returns the staged text that the last change dropped, if it left the text in effect alone.
+    /// Returns the staged text that the last rollback dropped, if it left the text in effect alone.
     pub fn find_dropped_staged_text(&self) -> Result<Option<Arc<str>>, HistoryError> {
         let mut versions = self.iter_versions().rev();
         let current = select_revision(versions.next().ok_or(HistoryError::Empty)?)?;
         for (revisions, version) in versions.zip((0..current.id.version).rev()) {
             let revision = select_revision(revisions)?;
-            if revision.id.version != version || revision.text != current.text {
+            if revision.id.version != version
+                || revision.text != current.text
+                || self.discard_version == Some(version + 1)
+            {
                 break;
             }
             if has_conflict(revisions) {
@@ -302,6 +311,10 @@ impl TemplateHistory {
             }),
         }
     }
+}
+
+pub(crate) fn derive_discard_slot(name: &str) -> u128 {
+    derive_slot(&(name, "discard"))
 }
 
 fn has_conflict(revisions: &[Revision]) -> bool {

@@ -138,6 +138,16 @@ impl MeshView {
             .collect()
     }
 
+    /// Returns each revocation and closure.
+    pub fn list_revocation_records(&self) -> Vec<SignedChange> {
+        (self.records.iter_revocations(None))
+            .map(|record| SignedChange {
+                encoded: record.encoded.clone(),
+                version: record.header.version,
+            })
+            .collect()
+    }
+
     pub fn get_revoked_boxes(&self) -> Vec<NodeId> {
         let get_id = |record: &Arc<Record>| match record.content {
             Content::Revocation(id) => Some(id),

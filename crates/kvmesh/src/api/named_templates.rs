@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::body::JsonBody;
 use super::json_limits::check_count;
-use super::records::{convert_error, get_mesh};
+use super::records::{check_named_text_size, convert_error, get_mesh};
 use super::{ApiError, Server};
 use crate::shared_texts::{check_shareable_text, save_withdrawals};
 use crate::template_file::prepare_template_text;
@@ -84,6 +84,7 @@ async fn name_template(
     )?;
     let text = prepare_template_text(&request.text, "the template")
         .and_then(|text| check_shareable_text(&server.node, &text).map(|()| text))
+        .and_then(|text| check_named_text_size(&server, mesh, &text).map(|()| text))
         .map_err(|error| ApiError::bad_request(error.to_string()))?;
     let template = (mesh.name_template(&request.title, &text).await).map_err(convert_error)?;
     Ok(Json(TemplateName {

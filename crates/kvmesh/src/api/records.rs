@@ -183,6 +183,24 @@ fn check_member_contexts(
     )))
 }
 
+/// Fails if this box or most boxes could not chat with `text`. A few must not prevent a naming.
+pub(super) fn check_named_text_size(
+    server: &Server,
+    mesh: &Mesh,
+    text: &str,
+) -> anyhow::Result<()> {
+    let token_count = server.node.tokenizer().encode_template(text)?.len();
+    let (small, large): (Vec<_>, Vec<_>) = (mesh.list_context_sizes().into_iter())
+        .partition(|(_, context_tokens)| token_count + MIN_CHAT_TOKENS > *context_tokens);
+    anyhow::ensure!(
+        small.len() < large.len().max(1)
+            && small.iter().all(|(member, _)| member.id != mesh.local_id()),
+        "the text has {token_count} tokens, which leaves no room for a question in model.context_tokens on {} of the boxes; shorten it",
+        small.len()
+    );
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -156,8 +156,15 @@ impl OperatorSession {
         wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
             submit_change(&self.client, &complete_change, base)
         })?;
-        if change.has_revocation(&self.operator.public_key()) {
-            warn_if_unsaved(self.journal.save_revocations([change]));
+        // A closure is saved only now, when a quorum has synchronized with its box.
+        let revocations = self.members_view.list_revocation_records();
+        let new_revocation =
+            Some(change).filter(|change| change.has_revocation(&self.operator.public_key()));
+        if !revocations.is_empty() || new_revocation.is_some() {
+            warn_if_unsaved(
+                self.journal
+                    .save_revocations(revocations.iter().chain(new_revocation)),
+            );
         }
         if self.accepts_members {
             warn_if_unsaved(self.journal.update_known_members(|members| {

@@ -72,7 +72,7 @@ pub enum Command {
         #[command(flatten)]
         options: ClientOptions,
     },
-    /// Drop the staged text or, if there is none, undo the last change
+    /// Drop the staged text or, if there is none, restore the previous text; a second rollback undoes the first
     Rollback {
         /// The template's name
         name: String,

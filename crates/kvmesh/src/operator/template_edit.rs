@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::journal::{UnconfirmedEdit, warn_if_unsaved};
-use super::messages::Preview;
+use super::messages::{Preview, UNCHANGED_PREFIX};
 use super::requests::fetch_view;
 use super::session::{ChangeOptions, OperatorSession};
 use super::template_plan::Action;
@@ -187,6 +187,14 @@ fn apply_action(
     let is_republication = matches!(action, Action::Republish);
     let change =
         (session.operator).sign_seen_revisions(&view.mesh_view, name, change, !is_republication)?;
+    let change = match action {
+        Action::Publish(text)
+            if view.get_text() == Some(text) && view.get_staged_text().is_some() =>
+        {
+            session.operator.sign_discarded_staging(name, change)?
+        }
+        _ => change,
+    };
     let version = change.version;
     let (verb, action_name, outcome) = match &edit {
         TemplateEdit::Publish(_) => ("Publish", "publish", "in effect"),
@@ -222,13 +230,6 @@ fn apply_action(
         );
     }
     submit_edit(session, &view, action, edit, &change)?;
-    // Of two edits that passed their checks at the same time, the later one sees both.
-    if let Ok(current) = session.fetch_template(name) {
-        ensure!(
-            (current.history.list_unresolved_ids().iter()).all(|id| id.version != version),
-            "another command has also signed version {version} of {name:?}. Both edits are stored; check `kvmesh template show {name}`"
-        );
-    }
     result.message = format!("{name:?} is {outcome} as of version {version}.");
     if matches!(action, Action::Stage(_)) {
         let minutes = kvmesh_node::REBUILD_ALLOWANCE.as_secs().div_ceil(60);
@@ -305,10 +306,13 @@ fn submit_edit(
             TemplateEdit::Remove => None,
         },
     };
+    let (previous_entry, previous_version) = (
+        journal.load_unconfirmed_edit(name)?,
+        journal.load_signed_version(name)?,
+    );
     // A republication must leave another command repeatable.
     let keeps_entry = matches!(action, Action::Republish)
-        && (journal.load_unconfirmed_edit(name)?)
-            .is_some_and(|other| other.command != edit.command);
+        && (previous_entry.as_ref()).is_some_and(|other| other.command != edit.command);
     let save_entry = |edit| {
         if keeps_entry {
             Ok(())
@@ -323,7 +327,21 @@ fn submit_edit(
             .context("nothing was changed; keep the key in a writable directory, or pass --to")?;
     }
     warn_if_unsaved(journal.save_signed_version(name, change.version));
-    session.submit_change(change, Some(view.get_version()))?;
+    (session.submit_change(change, Some(view.get_version()))).inspect_err(|error| {
+        // No box has this version, so later commands must not wait for it.
+        if error.to_string().starts_with(UNCHANGED_PREFIX) {
+            warn_if_unsaved(journal.save_signed_version(name, previous_version));
+            warn_if_unsaved(save_entry(previous_entry));
+        }
+    })?;
+    let version = change.version;
+    // Of two edits that passed their checks at the same time, the later one sees both.
+    if let Ok(current) = session.fetch_template(name) {
+        ensure!(
+            (current.history.list_unresolved_ids().iter()).all(|id| id.version != version),
+            "another command has also signed version {version} of {name:?}. Both edits are stored; check `kvmesh template show {name}`"
+        );
+    }
     warn_if_unsaved(save_entry(None));
     Ok(())
 }

@@ -1,7 +1,11 @@
 //! A command reports success only for a change that the mesh keeps.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::Router;
+use axum::http::{StatusCode, Uri};
 use kvmesh_net::mesh::TemplateEdit;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -315,4 +319,164 @@ fn edit_through_a_box_with_another_model_trusts_boxes_that_can_sign() {
             expected_count
         );
     }
+}
+
+#[test]
+fn rollback_after_a_publication_that_discarded_a_draft_restores_the_previous_text() {
+    let test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
+    test_box.publish_text("good", &[&key_option]);
+    test_box.publish_text("bad", &[&key_option]);
+    test_box.publish_text("draft", &[&key_option, "--stage"]);
+    test_box.publish_text("bad", &[&key_option]);
+    test_box.run_json_command(&["template", "rollback", "house", "--yes", &key_option]);
+    assert_eq!(get_texts(&test_box), json!(["good", null]));
+}
+
+#[test]
+fn named_text_that_leaves_no_room_for_a_chat_is_refused() {
+    let test_box = TestBox::start_member("1A", None);
+    let path = test_box.write_file("recipes.txt", &"a ".repeat(8180));
+    test_box.assert_failure(&["template", "name", &path, "--yes"], "on 1 of the boxes");
+}
+
+#[test]
+fn change_is_refused_through_a_box_that_the_computer_has_seen_expelled() {
+    let mut boxes = start_boxes(2);
+    let [first_key, second_key] =
+        ["first.key", "second.key"].map(|name| boxes[0].write_operator_key_as(name));
+    let first_id = boxes[0].run_json_command(&["status"])["membership"]["id"].clone();
+    let members = boxes[0].run_json_command(&["members"]);
+    let (invitation, path) = (
+        members[0]["invitation"].as_str().unwrap(),
+        boxes[0].write_file("keep", "0A"),
+    );
+    boxes[0].run_json_command(&[
+        "invite", "--close", invitation, "--keep", &path, "--yes", &first_key,
+    ]);
+    boxes[0].publish_text("text", &[&second_key]);
+    boxes[0].stop_process(Signal::TERM);
+    boxes[1].assert_failure(
+        &["revoke", first_id.as_str().unwrap(), "--yes", &second_key],
+        "is revoked or expelled",
+    );
+}
+
+#[test]
+fn substitute_origins_are_trusted_for_one_version_only() {
+    let office_box = TestBox::start_with(|test_box| {
+        test_box.get_stand_in().model_version = Some(99);
+        test_box.enrol_box("office", None);
+    });
+    let boxes = ["1A", "1B", "1C"].map(|label| TestBox::start_member(label, Some(&office_box)));
+    (boxes.iter().chain([&office_box])).for_each(|test_box| test_box.wait_for_members(4));
+    office_box.close_invitation(&["office", "1A", "1B", "1C"]);
+    let key_option = office_box.write_operator_key();
+    office_box.publish_text("first", &[&key_option]);
+    boxes[0].publish_text("second", &[&key_option]);
+    let template = boxes[0].run_json_command(&["template", "show", "house"]);
+    assert_eq!(template["trusted_boxes"].as_array().unwrap().len(), 2);
+}
+
+/// Returns the option `--url` of a proxy for `test_box`. It passes each request's path to
+/// `intercept_request`, and answers with the error message that this returns, if any.
+fn start_proxy(
+    test_box: &TestBox,
+    intercept_request: impl Fn(&str) -> Option<&'static str> + Send + Sync + 'static,
+) -> String {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url_option = format!("--url=http://{}", listener.local_addr().unwrap());
+    let (url, intercept_request) = (test_box.url.clone(), Arc::new(intercept_request));
+    let forward_request = move |uri: Uri, body: String| async move {
+        if let Some(message) = intercept_request(uri.path()) {
+            return (
+                StatusCode::SERVICE_UNAVAILABLE,
+                json!({"error": message}).to_string(),
+            );
+        }
+        let response = match body.is_empty() {
+            true => ureq::get(format!("{url}{uri}"))
+                .config()
+                .proxy(None)
+                .build()
+                .call(),
+            false => ureq::post(format!("{url}{uri}"))
+                .config()
+                .proxy(None)
+                .build()
+                .content_type("application/json")
+                .send(body),
+        };
+        (
+            StatusCode::OK,
+            response.unwrap().body_mut().read_to_string().unwrap(),
+        )
+    };
+    listener.set_nonblocking(true).unwrap();
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .unwrap();
+        runtime.block_on(async {
+            let listener = tokio::net::TcpListener::from_std(listener).unwrap();
+            axum::serve(listener, Router::new().fallback(forward_request)).await
+        })
+    });
+    url_option
+}
+
+#[test]
+fn edit_that_the_box_refused_blocks_no_later_edit() {
+    let test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
+    test_box.publish_text("good", &[&key_option]);
+    test_box.publish_text("bad", &[&key_option]);
+    let url_option = start_proxy(&test_box, |path| {
+        path.ends_with("changes")
+            .then_some("nothing was changed: no quorum")
+    });
+    test_box.assert_failure(
+        &[
+            "template",
+            "remove",
+            "house",
+            "--yes",
+            &key_option,
+            &url_option,
+        ],
+        "no quorum",
+    );
+    test_box.run_json_command(&["template", "rollback", "house", "--yes", &key_option]);
+    assert_eq!(get_texts(&test_box)[0], "good");
+}
+
+#[test]
+fn rollback_that_is_interrupted_after_its_confirmation_can_be_repeated() {
+    let test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
+    test_box.publish_text("good", &[&key_option]);
+    test_box.publish_text("bad", &[&key_option]);
+    let ((sender, receiver), is_submitted) = (std::sync::mpsc::channel(), AtomicBool::new(false));
+    let url_option = start_proxy(&test_box, move |path| {
+        if is_submitted.fetch_or(path.ends_with("changes"), Ordering::SeqCst)
+            && path.ends_with("view")
+        {
+            sender.send(()).unwrap();
+            std::thread::sleep(Duration::MAX);
+        }
+        None
+    });
+    let rollback = ["template", "rollback", "house", "--yes", &key_option];
+    let mut process = test_box
+        .create_command(&rollback)
+        .arg(url_option)
+        .spawn()
+        .unwrap();
+    let result = receiver.recv_timeout(Duration::from_secs(120));
+    process.kill().unwrap();
+    process.wait().unwrap();
+    result.unwrap();
+    test_box.run_json_command(&rollback);
+    assert_eq!(get_texts(&test_box)[0], "good");
 }
