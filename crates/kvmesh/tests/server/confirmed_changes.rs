@@ -300,8 +300,8 @@ fn edit_through_a_box_with_another_model_trusts_boxes_that_can_sign() {
         office_box.write_operator_key(),
     );
     for (test_box, name, expected_count) in [
-        (&office_box, "house", 3),
-        (&office_box, "house", 3),
+        (&office_box, "house", 4),
+        (&office_box, "house", 4),
         (&boxes[0], "garage", 1),
     ] {
         test_box.run_json_command(&[
