@@ -143,6 +143,11 @@ impl Record {
         get_rank(self) > get_rank(other)
     }
 
+    /// Like [`RecordKey::requires_confirmation`], but false for an advertisement in a named slot.
+    pub fn requires_confirmation(&self) -> bool {
+        self.header.key.topic.is_operator_topic() || self.is_name_or_withdrawal()
+    }
+
     /// Releases before 0.5.0 put advertisements into the named slots too. Those never supersede a
     /// name, and have the quota of the other advertisements.
     pub fn is_name_or_withdrawal(&self) -> bool {

@@ -230,7 +230,7 @@ impl RecordSet {
     fn toggle_digest(&mut self, record: &Record) {
         let bits = u64::from_le_bytes(record.id.0);
         self.bucket_digests[get_bucket_index(record.id)] ^= bits;
-        if record.header.key.requires_confirmation() {
+        if record.requires_confirmation() {
             self.confirmed_digest ^= bits;
         }
     }
@@ -387,7 +387,7 @@ impl RecordSet {
 
     /// Like [`Self::iter_after`], for the records that require a confirmation.
     pub fn iter_confirmed(&self, cursor: Option<RecordKey>) -> impl Iterator<Item = &Arc<Record>> {
-        (self.iter_after(cursor)).filter(|record| record.header.key.requires_confirmation())
+        (self.iter_after(cursor)).filter(|record| record.requires_confirmation())
     }
 
     pub fn has_revocations(&self) -> bool {
