@@ -21,6 +21,8 @@ use crate::text_file::read_text_file;
 pub(crate) const STATE_DIRECTORY: &str = "state";
 /// The texts that the box had named before a new enrolment.
 pub(crate) const FORMER_NAMES_DIRECTORY: &str = "former-names";
+/// Identifies the current operator if the credentials are damaged or deleted.
+pub(crate) const OPERATOR_PATH: &str = "identity/operator.json";
 const LOCK_FILE_NAME: &str = "kvmesh.lock";
 pub(crate) const ENDPOINT_FILE_NAME: &str = "endpoint.json";
 const MAX_ENDPOINT_BYTES: u64 = 4096;

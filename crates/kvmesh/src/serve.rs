@@ -27,7 +27,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::api;
 use crate::cli::ConfigOptions;
 use crate::config::{Config, StateFormat, parse_join_address};
-use crate::data_directory::{DirectoryLock, Endpoint, ModelFile};
+use crate::data_directory::{DirectoryLock, Endpoint, ModelFile, OPERATOR_PATH};
 use crate::http_server::serve_connections;
 use crate::model::integrity::verify_model_files;
 use crate::model::load_model;
@@ -132,6 +132,11 @@ pub async fn run_server(
     let (credentials, join_addresses) =
         identity.inspect_err(warn_of_local_mode).unwrap_or_default();
     config.mesh.join_addresses.extend(join_addresses);
+    if let Some(credentials) = &credentials
+        && let Err(error) = update_operator_file(&disk, credentials).await
+    {
+        tracing::warn!("cannot update {OPERATOR_PATH}: {error}");
+    }
     let default_state_format = load_default_state_format(&config.data_directory).await;
     config
         .model
@@ -216,6 +221,17 @@ async fn load_identity(disk: &dyn Disk) -> std::io::Result<(Option<Credentials>,
         }
     };
     Ok((Some(credentials), join_addresses))
+}
+
+/// A box that release 0.6.0 or earlier has enrolled lacks the file.
+async fn update_operator_file(disk: &dyn Disk, credentials: &Credentials) -> std::io::Result<()> {
+    let expected_content = serde_json::to_vec(&credentials.operator())?;
+    match read_optional_file(disk, OPERATOR_PATH).await? {
+        Some(content) if content == expected_content => return Ok(()),
+        Some(_) => tracing::warn!("replacing {OPERATOR_PATH}, which is damaged"),
+        None => {}
+    }
+    commit_file(disk, OPERATOR_PATH, vec![expected_content.into()]).await
 }
 
 /// Keeps a brief disk error from costing a restart.

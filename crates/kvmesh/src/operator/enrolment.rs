@@ -15,7 +15,7 @@ use serde_json::json;
 use super::invitation::InvitationFile;
 use crate::cli::ConfigOptions;
 use crate::data_directory::{
-    DirectoryLock, FORMER_NAMES_DIRECTORY, STATE_DIRECTORY, erase_directories,
+    DirectoryLock, FORMER_NAMES_DIRECTORY, OPERATOR_PATH, STATE_DIRECTORY, erase_directories,
 };
 use crate::label::parse_label;
 use crate::shared_texts::RESIDENT_DIRECTORY;
@@ -24,8 +24,6 @@ use crate::text_file::read_text_file;
 
 const IDENTITY_DIRECTORY: &str = "identity";
 const FORMER_OPERATORS_PATH: &str = "identity/former-operators.json";
-/// Identifies the current operator if the credentials are damaged or deleted.
-const OPERATOR_PATH: &str = "identity/operator.json";
 const JOIN_ADDRESSES_PATH: &str = "identity/join-addresses.json";
 /// In the data directory of an SD image.
 const IMAGE_INVITATION_FILE_NAME: &str = "invitation";
@@ -89,9 +87,6 @@ pub async fn join_mesh(options: JoinOptions, output: Output) -> anyhow::Result<(
         "Enrolled the box {id:?} as {label:?}. It joins the mesh when it starts from {}.",
         data_directory.display()
     );
-    if (earlier_credentials.iter()).any(|earlier| earlier.operator() != credentials.operator()) {
-        text += &format!("\n{UNSHARED_TEXTS_NOTICE}");
-    }
     if let Some(earlier) =
         earlier_credentials.filter(|earlier| earlier.operator() == credentials.operator())
     {
@@ -137,7 +132,7 @@ pub async fn enrol_from_image(data_directory: &Path) -> anyhow::Result<()> {
         Some(credentials) => {
             let old_operator = credentials.operator();
             tracing::warn!(
-                "leaving the mesh of the operator {old_operator:?} for that of {new_operator:?}, and erasing the cache. {UNSHARED_TEXTS_NOTICE}"
+                "leaving the mesh of the operator {old_operator:?} for that of {new_operator:?}, and erasing the cache"
             );
             Some(credentials.label().to_owned())
         }
@@ -187,6 +182,7 @@ async fn enrol_box(
     let key_pair = KeyPair::from_seed(rand::random());
     let label = label.unwrap_or_else(|| format!("box-{:?}", key_pair.public_key()));
     let label = parse_label(&label)?;
+    let credentials = Credentials::enrol(&file.invitation, key_pair, label);
     let (disk, operator) = (&open_disk(data_directory), file.invitation.operator());
     if data_directory.join(IDENTITY_DIRECTORY).try_exists()? {
         let earlier_operator = load_operator(disk).await?;
@@ -201,12 +197,22 @@ async fn enrol_box(
             STATE_DIRECTORY,
         ];
         // The resident chose to share texts with one building only.
-        names.extend((earlier_operator != Some(operator)).then_some(RESIDENT_DIRECTORY));
+        let is_same_building = match earlier_operator {
+            Some(earlier_operator) => earlier_operator == operator,
+            // Stored records are valid only under their own operator's key.
+            None => !MeshView::load(disk, &credentials)
+                .await?
+                .get_members()
+                .is_empty(),
+        };
+        if !is_same_building && data_directory.join(RESIDENT_DIRECTORY).try_exists()? {
+            names.push(RESIDENT_DIRECTORY);
+            let _ = writeln!(io::stderr(), "warning: {UNSHARED_TEXTS_NOTICE}");
+        }
         erase_directories(data_directory, &names)?;
     }
     save_json_file(disk, JOIN_ADDRESSES_PATH, &file.join_addresses).await?;
     save_json_file(disk, OPERATOR_PATH, &operator).await?;
-    let credentials = Credentials::enrol(&file.invitation, key_pair, label);
     credentials.save(disk).await?;
     Ok(credentials)
 }

@@ -93,6 +93,32 @@ fn only_a_change_of_operator_erases_the_shared_texts() {
     }
 }
 
+#[test]
+fn replacing_damaged_credentials_of_an_earlier_release_keeps_the_shared_texts() {
+    // Like those releases, the harness writes only the credentials.
+    let mut test_box = TestBox::start_member("1A", None);
+    let directory = test_box.config.data_directory.clone();
+    let text_path = test_box.write_file("recipes.txt", "Suggest recipes.");
+    test_box.run_json_command(&["template", "share", &text_path, "--yes"]);
+    let path = &test_box
+        .directory
+        .path()
+        .join("invitation")
+        .display()
+        .to_string();
+    test_box.run_json_command(&["invite", path, &test_box.write_operator_key()]);
+    test_box.stop_process(Signal::TERM);
+    // The start has added this file, but the damage may precede the upgrade.
+    fs::remove_file(directory.join("identity/operator.json")).unwrap();
+    fs::write(directory.join("identity/credentials"), "damaged").unwrap();
+    replace_enrolment(&test_box, path);
+    test_box.start_process();
+    assert_eq!(
+        test_box.run_json_command(&["status"])["shared_texts"][0],
+        "recipes"
+    );
+}
+
 /// Runs a command whose fsync fails if the C expression `condition` of `descriptor` holds.
 fn assert_fsync_failure(test_box: &TestBox, condition: &str, arguments: &[&str]) {
     let source = format!(
