@@ -150,3 +150,33 @@ fn real_model_grammar_survives_the_growth_of_its_caches() {
         grammar.push_token(token);
     }
 }
+
+#[test]
+fn interleaved_answers_each_follow_their_own_grammar() {
+    let model_file = ModelSpec::default().write_file();
+    let weights = std::sync::Arc::new(crate::ffi::Weights::load(model_file.path()).unwrap());
+    let mut compiler = crate::grammar::GrammarCompiler::new(weights.clone());
+    let mut answers = [("abc", ""), ("abc", "\"a"), ("xyz", "")].map(|(constant, prefix)| {
+        let sampling = Sampling {
+            format: OutputFormat::JsonSchema(json!({"const": constant})),
+            answer_prefix: prefix.into(),
+            ..Sampling::default()
+        };
+        (
+            compiler.compile_grammar(&sampling).unwrap().unwrap(),
+            Vec::from(prefix),
+        )
+    });
+    for index in (0..answers.len()).cycle().take(30) {
+        let (grammar, text) = &mut answers[index];
+        if let Some(mask) = grammar.compute_mask().unwrap() {
+            let token = (0..).find(|&token| mask.is_allowed(token)).unwrap();
+            grammar.push_token(token);
+            text.extend(weights.get_answer_bytes(token));
+        }
+    }
+    assert_eq!(
+        answers.map(|(_, text)| text),
+        [b"\"abc\"", b"\"abc\"", b"\"xyz\""]
+    );
+}

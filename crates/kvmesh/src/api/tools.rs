@@ -36,6 +36,7 @@ impl ToolChoice {
     }
 }
 
+#[derive(Clone)]
 pub struct CallableTool {
     pub name: String,
     /// The client's schema, as JSON.
