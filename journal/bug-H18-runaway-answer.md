@@ -9,3 +9,5 @@
 **Test.** `test_runaway_repetition_ends_early_unless_the_client_set_a_limit`.
 
 **Cost.** A deliberate repetition or table of that length needs `max_tokens`. Each runaway turn still halves the free context.
+
+**An independent model's test of the fix** found that it cut an array of exactly 336 booleans. JSON whose schema requires at least 3 items or 256 characters is exempt. See `test_repetition_that_the_schema_requires_is_complete`.

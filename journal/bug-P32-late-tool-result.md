@@ -7,3 +7,5 @@
 **Fix.** A result whose ID names a skipped call joins that run. If it is the last message, the run moves to the end instead, so that the model starts a new answer.
 
 **Test.** `late_tool_result_takes_the_position_of_its_call`.
+
+**An independent model's test of the fix** found that a result after a further call still failed. It moves back to its own turn too (`tool_result_may_follow_a_further_call`). If that leaves an assistant message last, the 400 remains, because the model would continue that message.

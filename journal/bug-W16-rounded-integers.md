@@ -9,3 +9,5 @@
 **Test.** `constants_that_the_compiler_would_round_are_refused`, `test_call_keeps_all_digits` and `all_digits_of_an_earlier_call_reach_the_model`.
 
 **Cost.** An `enum` of 64-bit IDs needs strings. A bound beyond 64 bits in the schema itself is still read as a double.
+
+**An independent model's test of the fix** found that 0.999999999999999995 failed a maximum of 1: we checked both neighbors of the nearest float, instead of the two floats around the number. See `long_number_beside_its_bound_is_compared_exactly`.

@@ -9,3 +9,12 @@
 **Test.** `test_invalid_output_is_an_error` and `prepared_grammar_accepts_exactly_the_declared_values`.
 
 **Cost.** An answer that violates a keyword such as `uniqueItems` is an error instead of a result.
+
+**An independent model's test of the fix** found these faults. `crates/kvmesh-schema/tests/dialects.rs` and `test_invalid_output_is_an_error` cover them.
+
+| Fault | Correction |
+| --- | --- |
+| The validator refused or misread patterns such as `[\w-.]` and `[[:alpha:]]`, and exceeded its memory on `\p{L}{1,255}` | It uses the grammar's reading and lazy engine |
+| Overlapping `oneOf` branches failed, although the manual of 0.6.0 treats `oneOf` as `anyOf` | The validator does so too |
+| A repeated key passed, unless `minProperties` failed | It is a violation |
+| zod's `{"not": {}}` allowed any value in the grammar | It allows none |

@@ -58,6 +58,8 @@ def test_bare_json_that_violates_the_schema_is_text(echo_url: str, path: str, ou
     ("output", "fields"),
     [
         (format_call('{"celsius": 70}'), {"tools": TOOLS}),
+        (format_call('{"celsius": 70, "celsius": 20}'), {"tools": TOOLS}),
+        ('{"a": {"b": 1, "b": 2}}', {"schema": {"type": "object"}}),
         ("No.", {"tools": TOOLS, "tool_choice": "required"}),
         ('{"a": 1, "a": 2}', {"schema": {"minProperties": 2}}),
         ('{"a": "b"}', {"schema": {"allOf": [{}], "unevaluatedProperties": {"type": "integer"}}}),
@@ -109,3 +111,9 @@ def test_runaway_repetition_ends_early_unless_the_client_set_a_limit(echo_url: s
 def test_runaway_number_in_json_ends_at_once(echo_url: str, path: str) -> None:
     text, _, finish_reason = parse_response(send_output(echo_url + path, '{"id": 1' + "0" * 5000, schema=SCHEMA))
     assert (len(text) < 500, finish_reason) == (True, "length")
+
+
+def test_repetition_that_the_schema_requires_is_complete(echo_url: str, path: str) -> None:
+    output = json.dumps([False] * 800)
+    assert parse_response(send_output(echo_url + path, output, schema={"minItems": 800})) == (output, [], "stop")
+    assert parse_response(send_output(echo_url + path, output, schema={"minItems": 1}))[2] == "length"

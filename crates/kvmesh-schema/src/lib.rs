@@ -4,6 +4,7 @@
 //! [`SchemaProcess`], whose memory, stack and CPU time the kernel limits.
 
 mod child;
+mod dialect;
 mod grammar;
 mod limits;
 mod numbers;
@@ -23,6 +24,7 @@ pub use process::SchemaProcess;
 pub use protocol::PreparedSchema;
 pub use queue::ProcessQueue;
 pub use schema_size::{check_expanded_size, check_node_count, count_values};
+pub use validation::has_repeated_key;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SchemaError {

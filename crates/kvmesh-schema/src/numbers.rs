@@ -37,6 +37,23 @@ pub fn replace_inexact_numbers(
     }
 }
 
+/// Returns the finite float nearest to `number`, and the next one on the other side of `number`.
+pub fn find_enclosing_floats(number: &str) -> [f64; 2] {
+    let nearest = number.parse().unwrap_or(f64::NAN);
+    let [digits, nearest_digits] = match is_integer_literal(number) {
+        true => [number, &format!("{nearest:.0}")].map(extract_significant_digits),
+        false => [number, &format!("{nearest:e}")].map(extract_significant_digits),
+    };
+    // The two have the same exponent, unless 0.99... was rounded to 1.
+    let is_rounded_up = digits < nearest_digits || nearest_digits == "1" && digits.starts_with('9');
+    let magnitude = if is_rounded_up {
+        nearest.abs().next_down()
+    } else {
+        nearest.abs().next_up()
+    };
+    [nearest, magnitude.copysign(nearest)].map(|float| float.clamp(f64::MIN, f64::MAX))
+}
+
 pub fn is_integer_literal(number: &str) -> bool {
     !number.contains(['.', 'e', 'E'])
 }

@@ -17,14 +17,9 @@ pub fn adapt_patterns(fields: &mut Map<String, Value>) {
     if let Some(Value::String(pattern)) = fields.get_mut("pattern")
         && !is_compilable(pattern)
     {
-        let relaxed = remove_assertions(&unescape_angle_brackets(pattern));
-        let translation = jsonschema_regex::to_rust_regex(&relaxed).map(String::from);
-        match translation
-            .ok()
-            .filter(|translation| is_compilable(translation))
-        {
-            Some(translation) => *pattern = translation,
-            None => _ = fields.shift_remove("pattern"),
+        *pattern = translate_pattern(&remove_assertions(pattern));
+        if !is_compilable(pattern) {
+            fields.shift_remove("pattern");
         }
     }
     let format_pattern = match fields.get("format").and_then(Value::as_str) {
@@ -67,6 +62,16 @@ fn inline_exhausted_patterns(fields: &mut Map<String, Value>) {
     fields["patternProperties"] = patterns.into();
 }
 
+/// Returns `pattern` in Rust's syntax, with the meaning that the grammar gives it.
+pub fn translate_pattern(pattern: &str) -> String {
+    let unescaped = unescape_angle_brackets(pattern);
+    match jsonschema_regex::to_rust_regex(&unescaped) {
+        // Beside lookaround, the translation keeps `\w` and `\d`.
+        Ok(translation) if !is_compilable(pattern) => regex_to_lark(&translation, "dw"),
+        _ => regex_to_lark(pattern, "dw"),
+    }
+}
+
 /// Removes lookaround and word boundaries, so the result matches at least what `pattern` does.
 fn remove_assertions(pattern: &str) -> String {
     let (mut result, mut rest) = (String::new(), pattern);
@@ -97,7 +102,7 @@ fn remove_assertions(pattern: &str) -> String {
 }
 
 /// ECMA-262 reads `\<` as a character, but both libraries as a word boundary.
-pub fn unescape_angle_brackets(pattern: &str) -> String {
+fn unescape_angle_brackets(pattern: &str) -> String {
     let parts = pattern
         .split(r"\\")
         .map(|part| part.replace(r"\<", "<").replace(r"\>", ">"));
@@ -113,7 +118,7 @@ fn is_compilable(pattern: &str) -> bool {
     RegexBuilder::new().mk(&parse_pattern(pattern)).is_ok()
 }
 
-fn compile_regex(ast: &RegexAst) -> Option<Regex> {
+pub fn compile_regex(ast: &RegexAst) -> Option<Regex> {
     let mut builder = RegexBuilder::new();
     let expression = builder.mk(ast).ok()?;
     Some(builder.into_regex(expression))

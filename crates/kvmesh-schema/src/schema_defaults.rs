@@ -117,6 +117,10 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
     let Some(allowed_names) = schemas.get(&std::ptr::from_ref(value)) else {
         return fields.into();
     };
+    // zod writes this for an absent value. The compiler would skip `not`, and allow any value.
+    if value["not"] == json!({}) {
+        return false.into();
+    }
     if count_operands(value) == 1
         && let Some((_, type_name)) = IMPLIED_TYPES
             .iter()

@@ -1,11 +1,11 @@
 //! Validates finished output against a schema. It runs only in a schema process.
 
-use jsonschema::{Draft, PatternOptions, PatternSyntax, Registry};
+use jsonschema::{Draft, Registry};
 use serde_json::{Value, json};
 
-use crate::numbers::{is_integer_literal, replace_inexact_numbers};
-use crate::patterns::unescape_angle_brackets;
-use crate::schema_size::encode_reference;
+use crate::dialect::{create_options, normalize_keywords};
+use crate::numbers::{find_enclosing_floats, is_integer_literal, replace_inexact_numbers};
+use crate::schema_size::count_values;
 
 const SCHEMA_URI: &str = "https://kvmesh.invalid/schema";
 /// A message quotes the value and the schema, which can both be long.
@@ -16,8 +16,7 @@ pub struct Validator {
     has_multiple_of: bool,
 }
 
-/// Accepts the dialects that the grammar compiler does: draft 4's boolean bounds without `$schema`,
-/// and patterns in Python's or Rust's syntax.
+/// Like the grammar compiler, it accepts draft 4's boolean bounds without `$schema`.
 pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
     let declared_draft = match Draft::default().detect(&schema) {
         Draft::Unknown => Draft::default(),
@@ -27,50 +26,30 @@ pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
         fields.shift_remove("$schema");
     }
     normalize_keywords(&mut schema);
-    let build_validator = |draft: Draft, syntax| {
+    let build_validator = |draft: Draft| {
         let registry = (Registry::new().draft(draft).add(SCHEMA_URI, &schema))
             .and_then(|builder| builder.prepare())
             .map_err(shorten_message)?;
         // A referenced schema is not checked against the meta-schema, so a malformed annotation,
         // such as a null description, is harmless.
-        jsonschema::options()
+        create_options()
             .with_draft(draft)
             .with_registry(&registry)
-            .with_pattern_options(PatternOptions::fancy_regex().syntax(syntax))
             .should_validate_formats(true)
             .build(&json!({"$ref": SCHEMA_URI}))
             .map_err(shorten_message)
     };
-    let inner = build_validator(declared_draft, PatternSyntax::Ecma262).or_else(|error| {
-        build_validator(declared_draft, PatternSyntax::Engine)
-            .or_else(|_| build_validator(Draft::Draft4, PatternSyntax::Ecma262))
-            .or(Err(error))
-    })?;
+    let inner = build_validator(declared_draft)
+        .or_else(|error| build_validator(Draft::Draft4).or(Err(error)))?;
     Ok(Validator {
         inner,
         has_multiple_of: schema.to_string().contains(r#""multipleOf":"#),
     })
 }
 
-/// Rewrites what the validator misreads: draft 3's `required` on a property, and some escapes.
-fn normalize_keywords(value: &mut Value) {
-    let has_boolean_required = value["type"].is_string() && value["required"].is_boolean();
-    match value {
-        Value::Array(items) => items.iter_mut().for_each(normalize_keywords),
-        Value::Object(fields) => {
-            if let Some(Value::String(pattern)) = fields.get_mut("pattern") {
-                *pattern = unescape_angle_brackets(pattern);
-            }
-            encode_reference(fields);
-            if has_boolean_required {
-                fields.shift_remove("required");
-            }
-            (fields.iter_mut())
-                .filter(|(key, _)| !["const", "enum"].contains(&key.as_str()))
-                .for_each(|(_, field)| normalize_keywords(field));
-        }
-        _ => {}
-    }
+/// `value` is parsed from `json`, and so has only the last entry of each key.
+pub fn has_repeated_key(json: &str, value: &Value) -> bool {
+    count_values(json.as_bytes()) != count_values(value.to_string().as_bytes())
 }
 
 pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
@@ -84,6 +63,7 @@ pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
     }
     let validate_json = |json: &str| match serde_json::from_str(json) {
         Err(error) => Some(format!("it is not valid JSON: {error}")),
+        Ok(value) if has_repeated_key(json, &value) => Some("an object repeats a key".into()),
         Ok(value) => validator
             .inner
             .validate(&value)
@@ -92,14 +72,11 @@ pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
     };
     // The validator rounds a number that has too many digits. A bound holds for the exact number
     // if it holds for the floats on both sides.
-    [f64::next_down, f64::next_up]
-        .into_iter()
-        .find_map(|get_adjacent| {
-            validate_json(&replace_inexact_numbers(json, |number| {
-                let float = number.parse().map_or(f64::NAN, get_adjacent);
-                format!("{:e}", float.clamp(f64::MIN, f64::MAX))
-            }))
-        })
+    (0..2).find_map(|index| {
+        validate_json(&replace_inexact_numbers(json, |number| {
+            format!("{:e}", find_enclosing_floats(number)[index])
+        }))
+    })
 }
 
 fn shorten_message(message: impl std::fmt::Display) -> String {

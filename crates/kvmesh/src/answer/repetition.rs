@@ -1,5 +1,8 @@
 //! Detects an answer that would repeat itself until the context is full, so that no turn could follow.
 
+use kvmesh_engine::{OutputFormat, Sampling};
+use serde_json::Value;
+
 /// Shorter repetitions are ordinary.
 const MIN_REPEATED_BYTES: usize = 256;
 const MIN_PERIOD_COUNT: usize = 3;
@@ -11,6 +14,7 @@ const CHECK_INTERVAL_TOKENS: usize = 16;
 
 pub struct RepetitionDetector {
     context_tokens: usize,
+    expects_repetition: bool,
     text: Vec<u8>,
     /// With each run of digits as one zero, because a runaway list still counts its items. `None`
     /// for JSON, in which numbers are the content.
@@ -18,9 +22,15 @@ pub struct RepetitionDetector {
 }
 
 impl RepetitionDetector {
-    pub fn new(context_tokens: usize, is_json: bool) -> Self {
+    pub fn new(context_tokens: usize, sampling: &Sampling) -> Self {
+        let is_json = sampling.format != OutputFormat::Text;
         Self {
             context_tokens,
+            expects_repetition: matches!(&sampling.format, OutputFormat::JsonSchema(schema) if has_fixed_repetition(schema))
+                || sampling
+                    .tools
+                    .iter()
+                    .any(|tool| is_json && has_fixed_repetition(&tool.parameters)),
             text: Vec::new(),
             text_without_numbers: (!is_json).then(Vec::new),
         }
@@ -56,11 +66,25 @@ impl RepetitionDetector {
             (String::from_utf8_lossy(period).split(|character: char| !character.is_alphabetic()))
                 .any(|word| word.len() >= MIN_WORD_BYTES)
         };
-        prompt_tokens + 2 * answer_tokens >= self.context_tokens
+        !self.expects_repetition
+            && prompt_tokens + 2 * answer_tokens >= self.context_tokens
             && answer_tokens.is_multiple_of(CHECK_INTERVAL_TOKENS)
             && (find_period(&self.text).is_some()
                 || (self.text_without_numbers.as_deref().and_then(find_period))
                     .is_some_and(has_words))
+    }
+}
+
+/// Whether `schema` can force an answer to repeat itself.
+fn has_fixed_repetition(schema: &Value) -> bool {
+    match schema {
+        Value::Array(items) => items.iter().any(has_fixed_repetition),
+        Value::Object(fields) => {
+            schema["minItems"].as_u64() >= Some(MIN_PERIOD_COUNT as u64)
+                || schema["minLength"].as_u64() >= Some(MIN_REPEATED_BYTES as u64)
+                || fields.values().any(has_fixed_repetition)
+        }
+        _ => false,
     }
 }
 

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use kvmesh_engine::{OutputFormat, Sampling, ToolCall};
-use kvmesh_schema::replace_inexact_numbers;
+use kvmesh_schema::{has_repeated_key, replace_inexact_numbers};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
@@ -179,8 +179,8 @@ impl ToolCallParser {
             .ok()
             .filter(Value::is_object)?;
         let arguments_json = match exact_json {
-            Cow::Borrowed(_) => arguments.to_string(),
-            Cow::Owned(_) => json.replace(['\n', '\r'], ""),
+            Cow::Borrowed(json) if !has_repeated_key(json, &arguments) => arguments.to_string(),
+            _ => json.replace(['\n', '\r'], ""),
         };
         Some(GeneratedCall {
             name,

@@ -263,12 +263,9 @@ impl Server {
             rules: Arc::new(schemas.rules),
             answer_text: sampling.answer_prefix.clone(),
         };
-        let repetition_detector = max_tokens.is_none().then(|| {
-            RepetitionDetector::new(
-                self.node.model_info().context_tokens,
-                sampling.format != OutputFormat::Text,
-            )
-        });
+        let repetition_detector = max_tokens
+            .is_none()
+            .then(|| RepetitionDetector::new(self.node.model_info().context_tokens, &sampling));
         let completion = self.node.submit(CompletionRequest {
             prompt,
             shared_prefix_bytes,

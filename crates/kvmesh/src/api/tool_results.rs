@@ -1,6 +1,6 @@
 //! Matches tool results to their calls. A model pairs them by position, whatever their IDs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_engine::{Message, Role};
 
@@ -25,7 +25,7 @@ pub struct LabeledMessage {
 
 /// Puts each run of tool results in the order of their calls.
 pub fn order_tool_results(messages: Vec<LabeledMessage>) -> Result<Vec<Message>, ApiError> {
-    let messages = move_late_results(messages);
+    let messages = move_late_results(messages)?;
     let mut ordered_messages = Vec::new();
     // `None` before the first call: a client that trims its history may keep only the results.
     let mut pending_calls = None;
@@ -43,40 +43,60 @@ pub fn order_tool_results(messages: Vec<LabeledMessage>) -> Result<Vec<Message>,
     Ok(ordered_messages)
 }
 
-/// Joins a result with the run that skipped its call, in which it would otherwise be empty.
-fn move_late_results(messages: Vec<LabeledMessage>) -> Vec<LabeledMessage> {
-    let mut call_indices = BTreeMap::new();
-    // The message index of each result that answered a later call than all before it, by call index.
-    let mut result_positions = BTreeMap::new();
-    let mut positions = Vec::from_iter(0..messages.len());
+/// Moves a result that a later call or its result has overtaken back to its own call's turn.
+fn move_late_results(messages: Vec<LabeledMessage>) -> Result<Vec<LabeledMessage>, ApiError> {
+    // A turn is the start index of a run of assistant messages with calls. A call is identified by
+    // its turn, its message's index and its index in that message.
+    let (mut turns, mut calls_by_id) = (BTreeSet::new(), BTreeMap::new());
+    let mut result_indices = BTreeMap::new();
+    let (mut positions, mut run_start) = (Vec::from_iter(0..messages.len()), 0);
     for (index, entry) in messages.iter().enumerate() {
-        if !entry.call_labels.is_empty() {
-            let ids = entry.call_labels.iter().map(|call| &call.id);
-            call_indices = ids
-                .zip(0_usize..)
-                .filter(|(id, _)| !id.is_empty())
-                .collect();
-            result_positions.clear();
-        } else if entry.message.role == Role::Tool
-            && let Some(call_index) = call_indices.remove(&entry.result_label.id)
+        if entry.message.role != messages[run_start].message.role {
+            run_start = index;
+        }
+        for (call_index, label) in entry.call_labels.iter().enumerate() {
+            turns.insert(run_start);
+            calls_by_id.insert(&label.id, (run_start, index, call_index));
+        }
+        let id = &entry.result_label.id;
+        if entry.message.role == Role::Tool
+            && !id.is_empty()
+            && let Some(call @ (turn, ..)) = calls_by_id.remove(id)
         {
-            match result_positions.range(call_index..).next() {
-                Some((_, position)) => positions[index] = *position,
-                None => _ = result_positions.insert(call_index, index),
+            let later_result = result_indices.range(call..(turn + 1, 0, 0)).next();
+            match (later_result, turns.range(turn + 1..).next()) {
+                (Some((_, result_index)), _) => positions[index] = *result_index,
+                (None, Some(next_turn)) => positions[index] = next_turn - 1,
+                (None, None) => _ = result_indices.insert(call, index),
             }
         }
     }
     // A chat that ends with a result must not end with an assistant message, which would be continued.
-    if let Some(&last_position) = positions.last() {
+    if let Some(&last_position) = positions
+        .last()
+        .filter(|position| Some(*position) >= turns.last())
+    {
         for (position, entry) in positions.iter_mut().zip(&messages) {
             if *position >= last_position && entry.message.role == Role::Tool {
                 *position = usize::MAX;
             }
         }
     }
+    let ends_with = |messages: &[LabeledMessage], role| {
+        messages
+            .last()
+            .is_some_and(|last| last.message.role == role)
+    };
+    let ended_with_result = ends_with(&messages, Role::Tool);
     let mut entries = Vec::from_iter(positions.into_iter().zip(messages));
     entries.sort_by_key(|(position, _)| *position);
-    entries.into_iter().map(|(_, entry)| entry).collect()
+    let messages = Vec::from_iter(entries.into_iter().map(|(_, entry)| entry));
+    if ended_with_result && ends_with(&messages, Role::Assistant) {
+        return Err(ApiError::bad_request(
+            "messages: the last tool_call_id belongs to an earlier turn, and an assistant message precedes it; append a user message",
+        ));
+    }
+    Ok(messages)
 }
 
 /// Removes `calls` up to the last one with a result. A skipped call gets an empty result.

@@ -201,3 +201,19 @@ fn template_with_the_name_of_the_base_model_is_inserted() {
         1
     );
 }
+
+#[test]
+fn tool_result_may_follow_a_further_call() {
+    let test_box = TestBox::start_default();
+    for [early, late] in [["back", "front"], ["front", "back"]] {
+        let mut messages = create_door_chat("tool_call_id", &[(early, "locked"), (late, "open")]);
+        messages.push(json!({"role": "assistant", "tool_calls": [{"id": "side", "function": {"name": "side"}}]}));
+        messages.push(json!({"role": "tool", "tool_call_id": "side", "content": "ajar"}));
+        let expected_text = get_answer(&test_box, &messages, ANSWER_TOKENS);
+        messages[3..].rotate_left(1);
+        assert_eq!(
+            get_answer(&test_box, &messages, ANSWER_TOKENS),
+            expected_text
+        );
+    }
+}

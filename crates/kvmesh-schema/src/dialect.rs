@@ -1,0 +1,94 @@
+//! Makes the validator read a schema as the grammar compiler does.
+
+use std::sync::Mutex;
+
+use jsonschema::{Keyword, PatternOptions, PatternSyntax, ValidationError, ValidationOptions};
+use llguidance::derivre::{Regex, RegexAst};
+use serde_json::{Value, json};
+
+use crate::patterns::{compile_regex, translate_pattern};
+use crate::schema_size::encode_reference;
+
+/// For a schema that [`normalize_keywords`] has rewritten.
+pub fn create_options<'a>() -> ValidationOptions<'a> {
+    create_base_options().with_keyword("pattern", |_, pattern, _| {
+        let ast = pattern
+            .as_str()
+            .map(|text| RegexAst::SearchRegex(text.into()));
+        Ok(Box::new(match ast.as_ref().and_then(compile_regex) {
+            Some(regex) => Pattern::Lazy(Box::new(regex.into())),
+            None => {
+                Pattern::Backtracking(create_base_options().build(&json!({"pattern": pattern}))?)
+            }
+        }))
+    })
+}
+
+fn create_base_options<'a>() -> ValidationOptions<'a> {
+    jsonschema::options()
+        .with_pattern_options(PatternOptions::fancy_regex().syntax(PatternSyntax::Engine))
+}
+
+enum Pattern {
+    /// The grammar's engine. The validator's own takes tens of MB for `\p{L}{1,255}`.
+    Lazy(Box<Mutex<Regex>>),
+    /// For lookaround and backreferences.
+    Backtracking(jsonschema::Validator),
+}
+
+impl<'i> Keyword<'i> for Pattern {
+    fn validate(&self, instance: &'i Value) -> Result<(), ValidationError<'i>> {
+        match self.is_valid(instance) {
+            true => Ok(()),
+            false => Err(ValidationError::custom(format!(
+                "{instance} does not match its pattern"
+            ))),
+        }
+    }
+
+    fn is_valid(&self, instance: &'i Value) -> bool {
+        match self {
+            Self::Lazy(regex) => (instance.as_str())
+                .is_none_or(|text| regex.lock().is_ok_and(|mut regex| regex.is_match(text))),
+            Self::Backtracking(validator) => validator.is_valid(instance),
+        }
+    }
+}
+
+pub fn normalize_keywords(schema: &mut Value) {
+    let fields = match schema {
+        Value::Object(fields) => fields,
+        Value::Array(schemas) => return schemas.iter_mut().for_each(normalize_keywords),
+        _ => return,
+    };
+    encode_reference(fields);
+    // Draft 3 has `required` on a property.
+    fields.retain(|keyword, value| keyword != "required" || !value.is_boolean());
+    for (keyword, value) in fields.iter_mut() {
+        match (keyword.as_str(), value) {
+            ("const" | "enum", _) => {}
+            ("pattern", Value::String(pattern)) => *pattern = translate_pattern(pattern),
+            ("$ref", Value::String(pointer)) => *pointer = pointer.replace("/oneOf/", "/anyOf/"),
+            ("patternProperties", Value::Object(schemas)) => {
+                schemas.values_mut().for_each(normalize_keywords);
+                let entries = std::mem::take(schemas).into_iter();
+                schemas
+                    .extend(entries.map(|(pattern, schema)| (translate_pattern(&pattern), schema)));
+            }
+            (
+                "properties" | "$defs" | "definitions" | "dependentSchemas",
+                Value::Object(schemas),
+            ) => {
+                schemas.values_mut().for_each(normalize_keywords);
+            }
+            (_, value) => normalize_keywords(value),
+        }
+    }
+    if let Some(branches) = fields.shift_remove("oneOf") {
+        if !fields.contains_key("anyOf") {
+            fields.insert("anyOf".into(), branches);
+        } else if let Value::Array(operands) = fields.entry("allOf").or_insert(json!([])) {
+            operands.push(json!({"anyOf": branches}));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The grammar and the validator read a schema alike.
+
+use kvmesh_engine::OutputFormat;
+use kvmesh_schema::{SchemaProcess, format_grammar};
+use serde_json::{Value, json};
+
+/// Checks the grammar, and the validators of both the original and the prepared schema.
+#[track_caller]
+fn check_agreement(field_schema: Value, valid_value: &str, invalid_value: &str) {
+    // A property's name is not a keyword.
+    let schema = json!({"properties": {"enum": field_schema}}).to_string();
+    let texts = [valid_value, invalid_value].map(|value| format!(r#"{{"enum": {value}}}"#));
+    let mut process = SchemaProcess::default();
+    let prepared = process.prepare_schema(&schema).unwrap().json;
+    let format = OutputFormat::JsonSchema(prepared.parse().unwrap());
+    process
+        .compile_grammar(&format_grammar(&format, &[]).unwrap())
+        .unwrap();
+    let is_accepted = texts
+        .each_ref()
+        .map(|text| process.start_answer(text).unwrap());
+    assert_eq!(is_accepted, [true, false], "grammar of {schema}");
+    for schema in [schema, prepared] {
+        process.load_validator(&schema).unwrap();
+        let violations = texts
+            .each_ref()
+            .map(|text| process.find_violation(text).unwrap());
+        assert!(
+            matches!(violations, [None, Some(_)]),
+            "{schema}: {violations:?}"
+        );
+    }
+}
+
+#[test]
+fn patterns_have_one_meaning() {
+    for (pattern, valid_text, invalid_text) in [
+        (r"^[\w-\.]+@([\w-]+\.)+[\w-]{2,4}$", "a.b@example.com", "a"),
+        (r"^(?!x)[\w-.]+$", "a-b", "a b"),
+        (r"^[^]]+$", "ab", "a]"),
+        (r"^[[:alpha:]]+$", "ab", "a1"),
+        (r"^[^\s[\]]{1,20}$", "kitchen", "a b"),
+        (r"(?s)^.+$", "a\nb", ""),
+    ] {
+        check_agreement(
+            json!({"pattern": pattern}),
+            &json!(valid_text).to_string(),
+            &json!(invalid_text).to_string(),
+        );
+    }
+    let schema = json!({"patternProperties": {r"^[\w-.]+$": {}}, "additionalProperties": false});
+    check_agreement(schema, r#"{"a-b": 1}"#, r#"{"é": 1}"#);
+}
+
+#[test]
+fn counted_unicode_class_fits_the_memory_limit() {
+    let mut process = SchemaProcess::default();
+    let schema = json!({"pattern": r"^[\p{L}\p{N}\p{P} ]{1,16000}$"});
+    process.load_validator(&schema.to_string()).unwrap();
+    let text = json!("word ".repeat(3000)).to_string();
+    assert_eq!(process.find_violation(&text).unwrap(), None);
+    check_agreement(
+        json!({"pattern": r"^\p{Lu}[\p{L} ]{1,255}$"}),
+        r#""Öz""#,
+        r#""öz""#,
+    );
+}
+
+#[test]
+fn long_number_beside_its_bound_is_compared_exactly() {
+    check_agreement(
+        json!({"maximum": 1}),
+        "0.999999999999999995",
+        "1.00000000000000001",
+    );
+    check_agreement(
+        json!({"minimum": 1}),
+        "1.00000000000000001",
+        "0.999999999999999995",
+    );
+    check_agreement(
+        json!({"minimum": -0.1}),
+        "-0.099999999999999999999",
+        "-0.100000000000000000001",
+    );
+}
+
+#[test]
+fn one_of_is_any_of() {
+    check_agreement(
+        json!({"oneOf": [{"type": "integer"}, {"type": "number"}]}),
+        "1",
+        "null",
+    );
+}
+
+#[test]
+fn empty_negation_allows_nothing() {
+    check_agreement(json!({"anyOf": [{"not": {}}, {"const": 1}]}), "1", "2");
+}
