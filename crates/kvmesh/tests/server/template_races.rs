@@ -107,6 +107,13 @@ fn rollback_skips_the_edits_of_another_computer_that_replaced_no_text() {
         test_box.run_json_command(&["template", "rollback", "house", "--yes", &second_key]);
         assert_eq!(get_text(&test_box), expected_text);
     }
+    test_box.publish_text("staged", &[&first_key, "--stage"]);
+    for expected_staged_text in [None, Some("staged")] {
+        test_box.run_json_command(&["template", "rollback", "house", "--yes", &second_key]);
+        let template = test_box.run_json_command(&["template", "show", "house"]);
+        assert_eq!(template["text"], "bad");
+        assert_eq!(template["staged_text"].as_str(), expected_staged_text);
+    }
 }
 
 #[test]
