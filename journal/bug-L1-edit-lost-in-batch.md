@@ -15,6 +15,7 @@ stall timeout and the budget for bulk publications are removed.
 
 **Test.** `template_of_a_burst_reaches_every_box_at_once` in `kvmesh-net`.
 
-**Cost,** in packets per box among 200 simulated boxes. 30 texts of 5 KB, one a minute, take 240, against under 210. 20 texts
-of 7 KB within 2 s on 2 Mbps links take 367 at once, because pushes overtake the queued batches. With pacing, they took under 42 in
+**Cost,** in packets per box among 200 simulated boxes. 30 texts of 5 KB, one a minute, take 291, against under 210. 20 texts
+of 7 KB within 2 s on 2 Mbps links take 382 at once, because pushes overtake the queued batches. With pacing, they took under 42 in
 the first five minutes, and up to 20 minutes in all.
+1,000 texts of 7 KB, published a second apart, spread within 40 minutes instead of 6 hours. Meanwhile they take up to 1,692 in five minutes instead of 114, far above the 125 that count as flooding.

@@ -50,17 +50,36 @@ async fn wait_for_records(
     println!("{record_count} records after {delay:.1?}");
 }
 
-/// Returns the mean without the ten busiest boxes, which confirm publications and batch records.
-fn take_packets_per_box(cluster: &Cluster) -> u64 {
-    let nodes = cluster.network.take_counters().nodes;
+struct PacketsPerBox {
+    /// Without the ten busiest boxes, which confirm publications and batch records.
+    received_count: u64,
+    /// Of all boxes, with the lost packets.
+    sent_count: u64,
+}
+
+impl PacketsPerBox {
+    #[track_caller]
+    fn assert_below(&self, max_received_count: u64, max_sent_count: u64) {
+        assert!(self.received_count < max_received_count);
+        assert!(self.sent_count < max_sent_count);
+    }
+}
+
+fn take_packets_per_box(cluster: &Cluster) -> PacketsPerBox {
+    let counters = cluster.network.take_counters();
+    let nodes = &counters.nodes;
     let mut counts: Vec<_> = nodes.iter().map(|node| node.received[0].packets).collect();
     counts.sort();
     counts.truncate(BOX_COUNT - 10);
     let mean_count = counts.iter().sum::<u64>() / counts.len() as u64;
     let periodic_count = cluster.take_periodic_packet_count() / BOX_COUNT as u64;
-    let mean_count = mean_count.saturating_sub(periodic_count);
-    println!("{mean_count} packets per box");
-    mean_count
+    let [received_count, sent_count] = [mean_count, counters.count_packets() / BOX_COUNT as u64]
+        .map(|count| count.saturating_sub(periodic_count));
+    println!("packets per box: {received_count} received, {sent_count} sent");
+    PacketsPerBox {
+        received_count,
+        sent_count,
+    }
 }
 
 /// The first are the candidates for the batcher.
@@ -78,21 +97,22 @@ fn stream_of_advertisements_stays_within_the_packet_budget() {
             publish_advertisement(&cluster, index, 320, Urgency::Normal);
             sleep_seconds(3).await;
         }
-        assert!(take_packets_per_box(&cluster) < MAX_PACKET_COUNT);
+        take_packets_per_box(&cluster).assert_below(MAX_PACKET_COUNT, 50);
         // The first version of this record is still queued.
         publish_advertisement(&cluster, 99, 321, Urgency::Lazy);
         wait_for_records(&cluster, &[], 100, 300).await;
     });
 }
 
-#[test]
-fn overlapping_publications_on_slow_links_are_confirmed_and_spread_at_once() {
+/// Pushes overtake the queued batches, so each text costs about as much as a flood.
+fn measure_overlapping_publications(has_tree: bool) -> PacketsPerBox {
     const PUBLICATION_COUNT: usize = 20;
     run_simulation(async {
         let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
         cluster.publish_template(0, "first").await.unwrap();
-        // Builds the tree.
-        publish_advertisement(&cluster, 0, 320, Urgency::Normal);
+        if has_tree {
+            publish_advertisement(&cluster, 0, 320, Urgency::Normal);
+        }
         cluster.network.apply_fault(&LinkFault::Degrade {
             nodes: (0..BOX_COUNT).collect(),
             mbps: 2.0,
@@ -115,13 +135,22 @@ fn overlapping_publications_on_slow_links_are_confirmed_and_spread_at_once() {
         let has_all = |mesh: &Mesh| mesh.get_published_templates().len() > PUBLICATION_COUNT;
         cluster.wait_until(0..BOX_COUNT, 30, has_all).await;
         sleep_until(window_end_time).await;
-        // Pushes overtake the queued batches, so each text costs about as much as a flood.
-        assert!(take_packets_per_box(&cluster) < 25 * PUBLICATION_COUNT as u64);
-    });
+        take_packets_per_box(&cluster)
+    })
+}
+
+#[test]
+fn overlapping_publications_on_slow_links_are_confirmed_and_spread_at_once() {
+    measure_overlapping_publications(true).assert_below(420, 465);
+}
+
+#[test]
+fn overlapping_publications_spread_at_once_without_a_tree() {
+    measure_overlapping_publications(false).assert_below(420, 465);
 }
 
 /// Publishes texts of 7 KB that compress as badly as random letters, one per second. Returns the
-/// time until all boxes have them, and the packets per box in the busiest five minutes.
+/// time from the last confirmation until all boxes have them, and the packets per box in the busiest five minutes.
 async fn measure_bulk_publication(publication_count: usize) -> (Duration, u64) {
     let cluster = start_cluster(LinkConfig::building(BOX_COUNT)).await;
     let start_time = Instant::now();
@@ -133,6 +162,7 @@ async fn measure_bulk_publication(publication_count: usize) -> (Duration, u64) {
             (cluster.operator.publish_template(mesh, &name, &text).await).unwrap();
             sleep_seconds(1).await;
         }
+        Instant::now()
     };
     let count_packets = async {
         let mut max_packet_count = 0;
@@ -140,12 +170,12 @@ async fn measure_bulk_publication(publication_count: usize) -> (Duration, u64) {
         while !cluster.meshes.iter().all(has_all) {
             assert!(start_time.elapsed() < Duration::from_secs(24 * 3600));
             sleep_seconds(300).await;
-            max_packet_count = max_packet_count.max(take_packets_per_box(&cluster));
+            max_packet_count = max_packet_count.max(take_packets_per_box(&cluster).received_count);
         }
         max_packet_count
     };
-    let ((), max_packet_count) = tokio::join!(biased; publish_texts, count_packets);
-    (start_time.elapsed(), max_packet_count)
+    let (confirmation_time, max_packet_count) = tokio::join!(biased; publish_texts, count_packets);
+    (confirmation_time.elapsed(), max_packet_count)
 }
 
 #[test]
@@ -153,7 +183,8 @@ async fn measure_bulk_publication(publication_count: usize) -> (Duration, u64) {
 fn thousand_publications_spread() {
     let (duration, max_packet_count) = run_simulation(measure_bulk_publication(1000));
     println!("{duration:.0?}, at most {max_packet_count} packets per box in five minutes");
-    assert!(duration < Duration::from_secs(7 * 3600));
+    assert!(duration <= Duration::from_secs(300));
+    assert!(max_packet_count < 1860);
 }
 
 #[test]
@@ -373,7 +404,7 @@ fn edit_and_extension_of_a_long_text_cost_only_their_differences() {
             (cluster.operator.publish_template(mesh, name, &text).await).unwrap();
             (cluster.wait_until(0..BOX_COUNT, 30, |mesh| has_template_text(mesh, &text))).await;
             sleep_seconds(60).await;
-            assert!(take_packets_per_box(&cluster) < 12);
+            take_packets_per_box(&cluster).assert_below(12, 14);
         }
     });
 }
@@ -452,6 +483,6 @@ fn series_of_publications_is_not_overtaken_by_floods() {
             sleep_seconds(60).await;
         }
         // A text has three chunks, an acknowledgement and four fallback packets. A flood takes 14.
-        assert!(take_packets_per_box(&cluster) < 30 * 10);
+        take_packets_per_box(&cluster).assert_below(300, 350);
     });
 }
