@@ -532,6 +532,55 @@ The auditor of 0.6.0 read every change to a test or a checker since `1259500`, a
 | `72e589a` | The mixed mesh requires a recomputation only of 0.4.0's blocks. The auditor wrote this change, so another model reviewed it | **As strict:** 0.4.0's checks are unchanged, and 0.5.0's blocks must be a hit at the first prompt |
 | `67b2dc2`, `cf981cc`, `e48f49e`, `1848115` | New tests of closures and sampled comparisons; moved and renamed tests | **Stricter or unchanged** |
 
+### Changes of tests for 0.7.0
+
+A model that wrote none of these changes read the changed lines of tests, checkers and fuzz generators from `35f3932` to `5b5a3b5`. It ran nothing and planted no bugs.
+"Forced" means that a recorded cost of a fix requires a weaker check. "Open" names a stricter replacement that `5b5a3b5` lacks.
+
+| Commit | Change | Decision |
+| --- | --- | --- |
+| `46cd178` | Packet budgets subtract the product's count of periodic packets, and one subtracts the measured idle frames. An idle box may send a packet every 8 s instead of 300 | **Weaker; forced** in a healthy mesh. Open: a measured figure for that cost |
+| | The same subtraction with dead neighbors, after a power cut and with a dishonest member | **Unjustified.** It has no cap, so a storm of comparisons passes. Open: subtract at most the idle limit |
+| | After a private prompt, the packet count equals that count instead of 0 | **Weaker than forced.** A prompt that triggers a comparison passes. Open: equal packets and times in a run without the prompt |
+| | An isolated box may wait 60 s instead of 2.1, and one with a late network 30 s instead of 11 | **Weaker; forced** by [the fix of outdated texts](bug-W6-late-network.md). The latter must now have the current text |
+| | The probing box's own packets are dropped until its probe | **Weaker than forced.** A comparison might deliver the revocation. Open: a control without the probe |
+| | The compatibility tests skip the isolation timeout | **As strict:** they test files |
+| `152a71f` | A prefill restarts after the loss of one signer, with wrong state in both cases | **Stricter** |
+| | `prompt_delay` excuses restarts on honest nodes too | **Weaker than forced.** [The restart](bug-W24-suspect-state-in-running-prompts.md) is a recorded cost, but one revocation or forgery excuses every later restart that any node reports. Open: tie each to the loss of its signer |
+| `062af8f` | An exempt answer may end with the error that it is wrong | **Weaker; forced** by the same fix. Open: require that prompt's `PromptRestarted` |
+| `e9a85d5` | Templates arrive in 5 and 30 s instead of 540 and 900, and on all boxes instead of on request. The audit does not wait 15 s | **Stricter** |
+| | Bursts may take 500 and 300 packets per box instead of 42 and 210 | **Weaker; forced.** Open: limits closer to the [measured 367 and 240](bug-L1-edit-lost-in-batch.md) |
+| | The benchmark of 1,000 publications has no packet limit | **Unjustified.** Open: a measured limit, and a deadline below the 7 h of pacing |
+| `d7e8604` | A new test requires a merged file to grow by 50 bytes instead of by half | **Unjustified,** and in a commit about the journal. Open: compare its entries, or a run without the fault |
+| `d93c41b` | The history's oracle expects no text for a version without one | **Stricter** |
+| | The rollback of a staged text has its own test | **Stricter** for one computer. Open: it no longer drops another computer's staged text |
+| `a990d28` | A silent holder counts for all blocks; the backoff test has stalls instead of unreachable holders | **Stricter** about contacts. Open: the backoff after three unreachable holders |
+| `a82758e` | A client's background requests are not streamed | **Weaker; forced** by [a recorded cost](bug-P21-preparation-delays-prompt.md). Streamed prompts have the opposite test |
+| `a3eec0c`, `ab819cf` | Mismatched vocabularies may refuse a character; six control characters become symbols | **As strict.** The first required a silent loss, and the second lists every exception |
+| `56cbdba` | A block returns after a day of read errors, instead of being deleted after an hour | **Stricter:** the test required a loss |
+| `87daeec` | Four store tests evict blocks themselves | **As strict.** `popular_blocks_stay_under_a_lowered_budget` checks the choice |
+| `e33dfd9`, `11f577f`, `aa00e82` | An overflow fails its own prefill; slices have 16 MiB; continuation fields are refused after a user's message | **As strict** for the new rules |
+| `23bee5f`, `3e421b1`, `a6f7356` | Fewer partitions excuse a replaced text; large audits have a slow node; a removal needs a cause | **Stricter.** Any removal after a revocation or forgery is still excused |
+| `b36f606`, `49263e3`, `525aae3`, `12a7cdb`, `46209ea`, `48dba44`, `f77da74`, `0ba20e4` | More assertions, more cases or harder setups | **Stricter** |
+| `53956fd`, `b453da8`, `d2dcfbf`, `d0b5cfa` | Setups delete both blocklists, and select 0.4.0's fixture by name; a count includes a separator | **As strict** |
+| `e1a9a08`, `5ba7b86` | The fsync test expects the injected error's code; a new test of dead holders starts just after a periodic comparison | **As strict,** but not in commits of their own |
+| `3c36584` | The expected failure of an uninterruptible answer is removed | **Stricter** with `5ccafd4`, which has the fix and its test |
+| `fa1db02`, `cb53b25`, `7d311d6`, `3ebe6eb` | Planted bugs follow the code | **As strict** |
+| `30d091a`, `3eee77f`, `5c2ee59`, `c488e0f`, `6ead08a`, `3ecc25f`, `50d3647`, `e556f31` | Tests follow changed interfaces, and harnesses gain options that are off by default | **As strict** |
+
+The same model reviewed older changes that the tables above omit, wholly or in part:
+
+| Commit | Change | Decision |
+| --- | --- | --- |
+| `e564a09` | The broadcast tests bound the 90th percentile of received packets instead of the mean of sent ones | **Unjustified.** Lost packets and those of the busiest boxes use airtime too |
+| `d646bf4` | They bound the mean without the ten busiest boxes, by 42 instead of 50 | **Unjustified** as a replacement: the limit is lower, but those packets still have no bound. Open: also bound all sent packets |
+| `78891b9` | The test of overlapping publications builds the tree before it counts | **Unjustified.** Open: a case without a tree |
+| `78c69e6` | It counts for exactly 300 s, instead of until 270 s after the edit has spread | **As strict** for a limit per five minutes |
+| `de3477a` | `holder_failure` waits 80 s instead of 40 before its prompt | **As strict** about the fallback: faults and limits are unchanged, and both holders fail. Open: wait only 30 s after the verifier's save |
+| | `systemd-guest.sh` has no fetch | **Unjustified,** and still open: it needs a third box |
+| `eea924c` | In the mixed mesh, the new program edits only through a new box, and the old one must refuse a rollback | **Weaker; forced** for 0.4.0, which retains no revisions. Open: edit through an old box of a later release |
+| `ae928f6` | The manual reports other large seeds, and so drops the failing 1027 and 1098 | **Unjustified:** [neither was fixed](control-plane.md#late-catalogs-of-the-large-seeds-1027-and-1098). Open: save both cases, as expected failures if they still fail |
+
 ## Can the checker fail?
 
 A build that ignored slice digests and shared 16 tokens too many gave 13 wrong answers in 349, and 10 bad
