@@ -11,3 +11,7 @@ all files, and the evictor enforces a lower budget.
 **Tests.** The four `popular_blocks_stay_*` tests in `caching.rs`.
 
 **Cost and limits.** One more small write for each newly popular text. The lab's baselines get the protection too.
+
+The stricter check of removals then found a needless eviction in the saved case `summary-lacks-a-credential-after-a-power-cut`. The protection selects victims
+in two passes, and the second could refuse the block for which the first had made room. Evictions that the final selection does not need are dropped
+(`offer_that_a_one_off_block_displaces_evicts_nothing`).

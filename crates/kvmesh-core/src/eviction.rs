@@ -30,18 +30,21 @@ pub fn select_victims(mut blocks: Vec<ValuedBlock>, budget_bytes: u64) -> Vec<Va
         used_bytes -= blocks[victim_count].size_bytes;
         victim_count += 1;
     }
-    // A refused block may have made earlier evictions unnecessary.
+    list_necessary_victims(&blocks[..victim_count], used_bytes, budget_bytes)
+}
+
+/// A refused block may have made earlier evictions unnecessary. `used_bytes` excludes all `victims`.
+fn list_necessary_victims(
+    victims: &[ValuedBlock],
+    mut used_bytes: u64,
+    budget_bytes: u64,
+) -> Vec<ValuedBlock> {
     let is_victim = |block: &&ValuedBlock| {
         let fits = !block.is_offered && used_bytes + block.size_bytes <= budget_bytes;
         used_bytes += if fits { block.size_bytes } else { 0 };
         !fits
     };
-    blocks[..victim_count]
-        .iter()
-        .rev()
-        .filter(is_victim)
-        .copied()
-        .collect()
+    victims.iter().rev().filter(is_victim).copied().collect()
 }
 
 /// Like [`select_victims`], but an offered block for which `is_one_off` holds displaces none for which
@@ -52,6 +55,9 @@ pub fn select_victims_with_protection(
     is_one_off: impl Fn(&BlockId) -> bool,
     is_popular: impl Fn(&BlockId) -> bool,
 ) -> Vec<ValuedBlock> {
+    let sum_sizes =
+        |blocks: &[ValuedBlock]| blocks.iter().map(|block| block.size_bytes).sum::<u64>();
+    let total_bytes = sum_sizes(&blocks);
     let (one_off_blocks, mut blocks): (Vec<_>, Vec<_>) =
         (blocks.into_iter()).partition(|block| block.is_offered && is_one_off(&block.id));
     let mut victims = select_victims(blocks.clone(), budget_bytes);
@@ -62,7 +68,7 @@ pub fn select_victims_with_protection(
     }
     blocks.extend(one_off_blocks);
     victims.extend(select_victims(blocks, budget_bytes));
-    victims
+    list_necessary_victims(&victims, total_bytes - sum_sizes(&victims), budget_bytes)
 }
 
 /// The value of the most valuable of `sorted_blocks` that must go to free `needed_bytes`, or 0.
@@ -100,4 +106,23 @@ fn refused_offer_evicts_nothing_and_an_admitted_one_the_least_valuable() {
     assert_eq!(list_victim_values(create_block(3, 50, true)), [3.0]);
     assert_eq!(list_victim_values(create_block(3, 10, true)), [1.0]);
     assert_eq!(list_victim_values(create_block(9, 50, true)), [5.0]);
+}
+
+#[test]
+fn offer_that_a_one_off_block_displaces_evicts_nothing() {
+    let blocks =
+        [(1, 10, false), (2, 95, true), (3, 50, true)].map(|(value, size_bytes, is_offered)| {
+            ValuedBlock {
+                id: BlockId::derive(crate::key::BlockKey::default(), 0, &[value], None),
+                size_bytes,
+                value: value.into(),
+                is_offered,
+            }
+        });
+    let victims =
+        select_victims_with_protection(blocks.into(), 100, |id| *id == blocks[2].id, |_| false);
+    assert_eq!(
+        Vec::from_iter(victims.iter().map(|block| block.value)),
+        [2.0]
+    );
 }
