@@ -1,5 +1,7 @@
 //! A file that cannot be read or written costs only that file.
 
+use bytes::Bytes;
+use kvmesh_core::key::BlockId;
 use kvmesh_node::{CompletionRequest, Policy};
 use kvmesh_sim::{ReadFault, SimDisk, run_simulation};
 
@@ -38,38 +40,57 @@ fn private_blocks_stay_reachable_after_a_fault_on_the_key() {
     }
 }
 
+/// Uses one text before and one after a restart with `fault` on `path`, and returns its final plaintext.
+async fn use_texts_across_restart(path: &str, fault: Option<ReadFault>) -> (Bytes, Vec<BlockId>) {
+    let mut mesh = TestMesh::start(1, Settings::default()).await;
+    let disk = mesh.network.get_disk(0);
+    let ask_twice = async |mesh: &TestMesh, name| {
+        for _ in 0..2 {
+            mesh.ask(0, create_private_request(name)).await;
+        }
+        sleep_seconds(5).await;
+        mesh.nodes[0].flush().await;
+    };
+    ask_twice(&mesh, "old").await;
+    let content = disk.get_file(path).unwrap();
+    disk.set_read_fault(path, fault);
+    mesh.restart_node(0).await;
+    ask_twice(&mesh, "new").await;
+    assert_eq!(
+        disk.get_file(path).unwrap() == content,
+        fault.is_some(),
+        "{path}"
+    );
+    disk.set_read_fault(path, None);
+    sleep_seconds(10).await;
+    mesh.nodes[0].flush().await;
+    let store = mesh.nodes[0].store();
+    let ids = store.list_blocks().into_iter().map(|block| block.id);
+    let plaintext = store.read_private_file(path).await.unwrap().unwrap();
+    (plaintext, ids.filter(BlockId::is_full).collect())
+}
+
 #[test]
 fn unreadable_statistics_and_prefixes_are_kept_and_merged() {
-    for (path, fault) in [
-        ("state/node", ReadFault::Error),
-        ("state/node", ReadFault::Hang),
-        ("state/household", ReadFault::Error),
-    ] {
-        run_simulation(async move {
-            let mut mesh = TestMesh::start(1, Settings::default()).await;
-            let disk = mesh.network.get_disk(0);
-            let ask_twice = async |mesh: &TestMesh, name| {
-                for _ in 0..2 {
-                    mesh.ask(0, create_private_request(name)).await;
-                }
-                mesh.nodes[0].flush().await;
-            };
-            ask_twice(&mesh, "old").await;
-            let content = disk.get_file(path).unwrap();
-            disk.set_read_fault(path, Some(fault));
-            mesh.restart_node(0).await;
-            ask_twice(&mesh, "new").await;
+    let contains_bytes =
+        |content: &[u8], part: &[u8]| content.windows(part.len()).any(|window| window == part);
+    for fault in [None, Some(ReadFault::Error), Some(ReadFault::Hang)] {
+        let (content, ids) = run_simulation(use_texts_across_restart("state/node", fault));
+        // Each text has 4 full blocks.
+        assert_eq!(ids.len(), 8);
+        for id in ids {
             assert!(
-                disk.get_file(path).unwrap() == content,
-                "{path} was overwritten"
+                contains_bytes(&content, &id.key.to_key_hash().0),
+                "{fault:?}"
             );
-            disk.set_read_fault(path, None);
-            sleep_seconds(10).await;
-            mesh.nodes[0].flush().await;
-            let merged_bytes = disk.get_file(path).unwrap().len();
-            // Without the old text's entries, the file would have its earlier size.
-            assert!(merged_bytes > content.len() + 50, "{path}");
-        });
+        }
+        let (content, _) = run_simulation(use_texts_across_restart("state/household", fault));
+        for name in ["old", "new"] {
+            assert!(
+                contains_bytes(&content, create_text(name, 1200).as_bytes()),
+                "{fault:?}"
+            );
+        }
     }
 }
 
