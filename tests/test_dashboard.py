@@ -136,7 +136,7 @@ def test_resident_sees_all_that_leaves_the_box(mesh_directory: Path, page: Page)
     expect(page.locator("#marked-texts")).to_contain_text("recipe250")
     expect(page.locator("#marked-texts")).not_to_contain_text("doorcode")
     expect(page.locator("#disclosures")).to_contain_text("number of prompts")
-    expect(page.locator("#disclosures")).to_contain_text("A hash of a model name")
+    expect(page.locator("#disclosures")).to_contain_text("Which template a prompt uses")
     expect(page.locator("img")).to_have_count(0)
 
 
