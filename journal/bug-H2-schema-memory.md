@@ -19,6 +19,6 @@ then waited for the backtrace's lock. The child removes that hook.
 
 **Test.** `each_limit_ends_only_the_schema_process`, `schemas_that_defeat_the_estimate_are_refused_before_the_engine` and `real_model_replaces_a_killed_grammar_process`.
 
-**Generated schemas.** `bench/audit_schemas.py` sent 4,000 in two runs, with SmolLM2-135M in the test profile on a busy server. No box failed, and all 1,000 ordinary schemas were answered. The box peaked at 342 MB and its children at 43 MB, and a plain prompt took at most 2.6 s.
+**Generated schemas.** `bench/audit_schemas.py` sent 6,000 in three runs, with SmolLM2-135M in the test profile on a busy server. No box failed, and all 1,500 ordinary schemas were answered. The box peaked at 342 MB and its children at 43 MB, and a plain prompt took at most 2.9 s.
 
 **Cost.** A request with a schema or tools starts a process, and a new grammar is compiled twice.
