@@ -11,3 +11,5 @@
 **Test.** `new_box_at_a_join_address_gives_revoked_boxes_no_later_template`, `box_that_missed_a_revocation_gets_it_before_a_later_template`.
 
 **Cost.** One round trip per link, before the first text after a start or a revocation.
+
+Only the second test fails on 0.6.0. In the simulator, the first does not hit the race.

@@ -12,12 +12,14 @@ use kvmesh_control::peers::PeerChange;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::rate_limiter::RateLimiter;
+use kvmesh_platform::timing::add_jitter;
 use rand::RngExt;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::messages::{Message, encode};
 use super::service::NeighborService;
+use super::table::Measurement;
 use super::types::NeighborChange;
 use crate::transport::{Priority, RetryTimer, Service};
 
@@ -33,6 +35,8 @@ const LONG_OUTAGE: Duration = Duration::from_secs(600);
 const LONG_OUTAGE_PING_CYCLE: Duration = Duration::from_secs(22);
 /// After this time a neighbor's slot goes to another peer.
 const MAX_OUTAGE: Duration = Duration::from_secs(6 * 3600);
+const FORMER_NEIGHBOR_PING_CYCLE: Duration = Duration::from_secs(60);
+const FORMER_NEIGHBOR_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 /// Congestion and the evidence of loss change the cycles.
 const CYCLE_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 /// After a pause, many pings arrive at once. One pong suffices.
@@ -149,12 +153,38 @@ pub async fn retry_unreachable_neighbors(service: Arc<NeighborService>) {
                 send_ping(&service, *id).await;
                 (timer.time, timer.cycle_share) = (Instant::now(), rng.random_range(0.98..1.02));
                 if outage > MAX_OUTAGE && !service.get_status(id).is_reachable() {
+                    if let Some(measurement) = service.get_measurement(id) {
+                        (service.platform).spawn(restore_on_return(
+                            service.clone(),
+                            *id,
+                            measurement,
+                        ));
+                    }
                     service.forget_peer(id);
                 }
             }
             deadline = deadline.min(timer.time + cycle.mul_f64(timer.cycle_share));
         }
         let _ = timeout_at(deadline, service.recovery_wakeup.notified()).await;
+    }
+}
+
+/// Makes a neighbor that was dropped in an outage a candidate again once it responds. By then,
+/// searches are an hour apart.
+async fn restore_on_return(service: Arc<NeighborService>, peer: NodeId, measurement: Measurement) {
+    let (mut rng, start_time) = (service.platform.fork_rng(), Instant::now());
+    while start_time.elapsed() < FORMER_NEIGHBOR_LIFETIME {
+        sleep(add_jitter(FORMER_NEIGHBOR_PING_CYCLE, &mut rng)).await;
+        if service.mesh.get_member(&peer).is_none() || service.state.lock().is_neighbor(&peer) {
+            return;
+        }
+        // A pong has no effect on its receiver, but is answered like any request.
+        let (transport, payload) = (service.mesh.transport(), encode(&Message::Pong));
+        let call = transport.call(peer, Service::Neighbors, &payload, 1, PING_INTERVAL);
+        if call.await.is_ok() {
+            service.record_measurement(peer, measurement);
+            return service.discovery_wakeup.notify_one();
+        }
     }
 }
 

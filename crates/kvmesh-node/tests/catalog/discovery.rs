@@ -229,3 +229,19 @@ fn boxes_that_change_their_model_find_each_other_without_a_search() {
         assert_eq!(count_measured_peers(&cluster), expected_count);
     });
 }
+
+#[test]
+fn neighbors_return_soon_after_an_outage_of_eight_hours() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(8), 24).await;
+        cluster.network.set_packet_filter(|_| false);
+        for index in 0..8 {
+            cluster.save_blocks(index, 0..1, None).await;
+        }
+        sleep_seconds(8 * 3600 + 600).await;
+        assert_eq!(cluster.list_neighbors(0).len(), 0);
+        cluster.network.set_packet_filter(|_| true);
+        let has_all_neighbors = |index| cluster.list_neighbors(index).len() == 7;
+        (cluster.wait_until(120, || (0..8).all(has_all_neighbors))).await;
+    });
+}
