@@ -100,6 +100,9 @@ impl Mesh {
     pub(super) async fn exchange_changes(&self, peer: NodeId, page: ListResponse) -> Option<()> {
         let is_complete = self.lock_state().lists_all_changes(peer, &page);
         if !is_complete {
+            if (self.compare_digests(peer, RetryPolicy::NORMAL).await?).is_empty() {
+                return Some(());
+            }
             self.exchange_revocations(peer, RetryPolicy::NORMAL).await?;
         }
         let create_request = |cursor| Request::ListTemplates { cursor };

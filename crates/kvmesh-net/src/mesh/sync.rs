@@ -134,7 +134,11 @@ impl Mesh {
     }
 
     /// Returns the bucket digests of `peer`, or none if all equal those of this box.
-    async fn compare_digests(&self, peer: NodeId, policy: RetryPolicy) -> Option<Vec<[u8; 8]>> {
+    pub(super) async fn compare_digests(
+        &self,
+        peer: NodeId,
+        policy: RetryPolicy,
+    ) -> Option<Vec<[u8; 8]>> {
         let request = {
             let state = self.lock_state();
             Request::Compare {
