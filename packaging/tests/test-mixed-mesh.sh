@@ -132,6 +132,9 @@ check_all_boxes "closures spread" 'map(select(.is_invitation_closed)) | length =
 
 check_edits old new1
 # The new program edits only through a box that retains revisions.
+if ! is_old_before_0_5; then
+    check_edits new old1
+fi
 check_edits new new1
 if is_old_before_0_5; then
     run_on old old1 template rollback house --yes >/dev/null 2>&1 && fail_test "the old program rolled back without the history"
