@@ -17,7 +17,8 @@ pub struct Cluster {
     pub operator: Operator,
     pub invitation: Invitation,
     pub meshes: Vec<Mesh>,
-    periodic_packet_count: Cell<u64>,
+    /// With the time at which it was read.
+    periodic_packet_count: Cell<(u64, Duration)>,
 }
 
 pub fn create_key_pair(index: usize) -> KeyPair {
@@ -93,10 +94,14 @@ impl Cluster {
         Mesh::start(platform, config).await.unwrap()
     }
 
-    /// Returns the periodic packets since the last call. No box may have restarted meanwhile.
+    /// Returns the periodic packets since the last call, at most those of a healthy mesh. No box may
+    /// have restarted meanwhile.
     pub fn take_periodic_packet_count(&self) -> u64 {
         let count = self.meshes.iter().map(Mesh::count_periodic_packets).sum();
-        u64::saturating_sub(count, self.periodic_packet_count.replace(count))
+        let time = self.network.get_elapsed_time();
+        let (initial_count, start_time) = self.periodic_packet_count.replace((count, time));
+        let max_count = self.meshes.len() as u64 * ((time - start_time).as_secs() / 8 + 2);
+        max_count.min(count.saturating_sub(initial_count))
     }
 
     /// Returns the packets since the last call, without the periodic requests and their responses.

@@ -213,19 +213,19 @@ impl Cluster {
         })
     }
 
-    /// Omits the periodic requests of the mesh, and their responses.
+    /// Omits the periodic requests of the mesh and their responses, up to the rate of a healthy mesh.
     pub async fn count_packets_during(&self, duration_s: u64) -> u64 {
-        let count_periodic_packets = || -> u64 {
-            (self
-                .nodes
-                .iter()
-                .map(|node| node.mesh.count_periodic_packets()))
-            .sum()
-        };
+        let iter_counts = || (self.nodes.iter()).map(|node| node.mesh.count_periodic_packets());
         self.network.take_counters();
-        let initial_count = count_periodic_packets();
+        let initial_count: u64 = iter_counts().sum();
         sleep_seconds(duration_s).await;
-        let packet_count = self.network.take_counters().count_packets();
-        packet_count.saturating_sub(count_periodic_packets() - initial_count)
+        let counters = self.network.take_counters();
+        let senders = counters
+            .nodes
+            .iter()
+            .filter(|node| node.sent[0].packets > 0);
+        let max_count = senders.count() as u64 * (duration_s / 8 + 2);
+        let periodic_count = iter_counts().sum::<u64>() - initial_count;
+        (counters.count_packets()).saturating_sub(periodic_count.min(max_count))
     }
 }

@@ -74,6 +74,11 @@ fn pinged_box_contacts_a_silent_neighbor_whose_pings_are_lost() {
 
 #[test]
 fn box_that_probes_for_neighbors_is_offered_a_recent_revocation() {
+    check_revocation_offer(true);
+    check_revocation_offer(false);
+}
+
+fn check_revocation_offer(has_probe: bool) {
     const BOX_COUNT: usize = 20;
     const REVOKED: usize = BOX_COUNT - 1;
     run_with_seeds(async |seed| {
@@ -112,7 +117,10 @@ fn box_that_probes_for_neighbors_is_offered_a_recent_revocation() {
         });
         // The format version, the code of `Probe`, and its empty padding.
         let probe = encode(&(1u8, 0u8, Vec::<u8>::new()));
-        (mesh.transport()).send(cluster.get_id(probed_index), Service::Neighbors, &probe);
-        cluster.wait_until(2, || mesh.is_revoked(&revoked_id)).await;
+        if has_probe {
+            (mesh.transport()).send(cluster.get_id(probed_index), Service::Neighbors, &probe);
+        }
+        sleep_seconds(2).await;
+        assert_eq!(mesh.is_revoked(&revoked_id), has_probe);
     });
 }

@@ -229,7 +229,7 @@ fn member_that_links_and_unlinks_causes_little_traffic_and_few_writes() {
             sleep_seconds(2).await;
         }
         let packet_count = mesh.network.take_counters().count_packets()
-            - (mesh.count_periodic_packets() - initial_count)
+            - (mesh.count_periodic_packets() - initial_count).min(24 * (7200 / 8 + 2))
             - 3600;
         let written_bytes = disk.get_written_bytes() - initial_bytes;
         println!("{packet_count} honest packets, {written_bytes} B written");

@@ -13,6 +13,31 @@ use tokio::time::Instant;
 use crate::harness::*;
 
 #[test]
+fn private_prompt_changes_no_packet_of_the_mesh() {
+    let record_packets = async |has_prompt: bool| {
+        let mesh = TestMesh::start(3, Settings::default()).await;
+        let text = create_text_with_verifier(2, 900);
+        mesh.ask(0, create_marked_request(&text)).await;
+        sleep_seconds(120).await;
+        let (packets, start_time) = (Arc::new(Mutex::new(Vec::new())), Instant::now());
+        let recorder = packets.clone();
+        mesh.network.set_packet_filter(move |packet| {
+            let path = (packet.source, packet.destination);
+            (recorder.lock()).push((start_time.elapsed(), path, packet.payload.len()));
+            true
+        });
+        if has_prompt {
+            mesh.ask(1, create_request(&text, 0)).await;
+        }
+        tokio::time::sleep_until(start_time + Duration::from_secs(300)).await;
+        std::mem::take(&mut *packets.lock())
+    };
+    let expected_packets = run_simulation(record_packets(false));
+    assert!(!expected_packets.is_empty());
+    assert_eq!(run_simulation(record_packets(true)), expected_packets);
+}
+
+#[test]
 fn correct_guess_of_a_private_prompt_observes_nothing() {
     run_simulation(async {
         let mesh = TestMesh::start(3, Settings::default()).await;
