@@ -49,6 +49,10 @@ impl Node {
         for text in previous_texts.iter().filter(|text| !texts.contains(text)) {
             self.0.withdrawer.withdraw_text(text);
         }
+        self.0
+            .env
+            .platform
+            .spawn(self.0.withdrawer.clone().withdraw_unregistered_texts());
         self.0.legacy_recovery.handle_resident_text_change();
         Ok(())
     }

@@ -24,6 +24,19 @@ pub struct Withdrawer {
 }
 
 impl Withdrawer {
+    /// Withdraws the texts whose registration ended while this process was not running.
+    pub async fn withdraw_unregistered_texts(self: Arc<Self>) {
+        let library = self.templates.library();
+        library.wait_until_loaded().await;
+        for (id, text) in library.list_unregistered_texts(&self.templates.list_resident_text_ids())
+        {
+            if let Some((joined_text, _)) = self.templates.join_text(&text) {
+                self.withdraw_text(&joined_text);
+            }
+            library.withdraw_entry(id);
+        }
+    }
+
     /// Stops serving the text and the state of `text` at once, and then deletes its blocks.
     pub fn withdraw_text(self: &Arc<Self>, text: &str) {
         let template = self

@@ -36,19 +36,25 @@ struct Entry {
     /// With the anchor of the version that it covers.
     certificate: Option<(KeyHash, Certificate)>,
     used_at_s: f64,
-    /// For a marked text with a base: the ID, without a base, of the text that was marked last.
+    /// For a registered text or one with a base: the ID, without a base, of the text that was marked last.
     /// It identifies that text after an edit of the base. Files of 0.6.0 end before this field.
     #[serde(
         skip_serializing_if = "Option::is_none",
-        deserialize_with = "deserialize_trailing_id"
+        deserialize_with = "deserialize_trailing_field"
     )]
     whole_text_id: Option<TemplateId>,
+    /// Whether the resident's registration marked it. Implies `whole_text_id`, which precedes it in the file.
+    #[serde(
+        skip_serializing_if = "std::ops::Not::not",
+        deserialize_with = "deserialize_trailing_field"
+    )]
+    is_registered: bool,
 }
 
-fn deserialize_trailing_id<'de, D: Deserializer<'de>>(
+fn deserialize_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
-) -> Result<Option<TemplateId>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or(None))
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 #[derive(Default)]
@@ -113,6 +119,7 @@ impl Library {
         id: TemplateId,
         whole_text_id: TemplateId,
         text: &Arc<TemplateText>,
+        is_registered: bool,
         now_s: f64,
     ) {
         self.update_entry(whole_text_id, |entry| {
@@ -124,9 +131,21 @@ impl Library {
         }
         self.update_entry(id, |entry| {
             let entry = entry.get_or_insert_default();
-            let mark = (true, (whole_text_id != id).then_some(whole_text_id));
-            let has_changed = (entry.is_marked_here, entry.whole_text_id) != mark;
-            (entry.is_marked_here, entry.whole_text_id) = mark;
+            let mark = (
+                true,
+                (whole_text_id != id || is_registered).then_some(whole_text_id),
+                is_registered,
+            );
+            let has_changed = (
+                entry.is_marked_here,
+                entry.whole_text_id,
+                entry.is_registered,
+            ) != mark;
+            (
+                entry.is_marked_here,
+                entry.whole_text_id,
+                entry.is_registered,
+            ) = mark;
             (entry.text, entry.used_at_s) = (Some(text.clone()), now_s);
             has_changed
         });
@@ -196,7 +215,23 @@ impl Library {
             .for_each(|id| self.withdraw_entry(id));
     }
 
-    fn withdraw_entry(&self, id: TemplateId) {
+    /// The texts that a registration marked, except those whose whole text has one of `kept_ids`.
+    pub fn list_unregistered_texts(
+        &self,
+        kept_ids: &[TemplateId],
+    ) -> Vec<(TemplateId, Arc<TemplateText>)> {
+        (self.state.lock().entries.iter())
+            .filter(|(_, entry)| {
+                entry.is_registered
+                    && entry
+                        .whole_text_id
+                        .is_some_and(|id| !kept_ids.contains(&id))
+            })
+            .filter_map(|(id, entry)| Some((*id, entry.text.clone()?)))
+            .collect()
+    }
+
+    pub fn withdraw_entry(&self, id: TemplateId) {
         self.update_entry(id, |entry| {
             *entry = Some(Entry::default());
             true
@@ -394,6 +429,7 @@ impl Library {
             if entry.text.is_some() && stored.text.is_none() && !entry.is_marked_here {
                 *entry = stored;
             } else if entry.text.is_some() {
+                entry.is_registered |= stored.is_registered && !entry.is_marked_here;
                 entry.is_marked_here |= stored.is_marked_here;
                 entry.whole_text_id = entry.whole_text_id.or(stored.whole_text_id);
                 entry.certificate = entry.certificate.take().or(stored.certificate);
@@ -466,7 +502,7 @@ fn failed_removal_of_an_expired_text_is_repeated() {
             suffix: "text".into(),
         });
         let id = kvmesh_core::digest::Digest([1; 32]);
-        library.mark_text(id, id, &text, 0.0);
+        library.mark_text(id, id, &text, false, 0.0);
         assert!(library.save_changes(&disk).await);
         library.remove_expired(UNUSED_LIFETIME_S, |_| false);
         for (write_error_share, expected_file_count) in [(1.0, 1), (0.0, 0)] {

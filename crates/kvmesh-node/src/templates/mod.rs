@@ -275,6 +275,14 @@ impl TemplateRegistry {
         self.published.lock()
     }
 
+    pub fn list_resident_text_ids(&self) -> Vec<TemplateId> {
+        self.resident_texts
+            .lock()
+            .iter()
+            .map(|text| self.derive_whole_text_id(text))
+            .collect()
+    }
+
     /// Returns the previous texts.
     pub fn replace_resident_texts(&self, texts: &[String]) -> Vec<String> {
         std::mem::replace(&mut *self.resident_texts.lock(), texts.to_vec())

@@ -97,9 +97,10 @@ impl TemplateRegistry {
                 || !self.is_named_by_other_box(marked_text)
         };
         if is_marked && is_own() {
+            let is_registered = self.count_registered_bytes(marked_text) == marked_text.len();
             let whole_text_id = self.derive_whole_text_id(marked_text);
             self.library
-                .mark_text(id, whole_text_id, &template.text, now_s);
+                .mark_text(id, whole_text_id, &template.text, is_registered, now_s);
         } else {
             self.library.insert_text(id, &template.text, now_s);
         }

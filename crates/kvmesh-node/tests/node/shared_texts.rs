@@ -185,3 +185,24 @@ fn advertisements_omit_the_prompt_count_of_a_sole_user() {
         );
     });
 }
+
+#[test]
+fn text_whose_registration_ended_between_two_starts_is_withdrawn() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(3, Settings::default()).await;
+        let texts = ["kept", "removed", "header"].map(|name| create_text(name, 300));
+        mesh.nodes[1].set_resident_templates(&texts[..2]).unwrap();
+        for text in &texts {
+            mesh.ask(1, create_marked_request(text)).await;
+        }
+        mesh.restart_node(1).await;
+        mesh.nodes[1].set_resident_templates(&texts[..1]).unwrap();
+        sleep_seconds(2).await;
+        let mut actual_texts = mesh.nodes[1].list_marked_texts(&[]);
+        actual_texts.sort();
+        assert_eq!(
+            actual_texts,
+            [texts[2].as_str().into(), texts[0].as_str().into()]
+        );
+    });
+}

@@ -111,3 +111,21 @@ fn box_with_sharing_off_is_no_candidate_for_verification() {
             .all(|member| json!(member.fingerprint) != *fingerprint)
     );
 }
+
+#[test]
+fn failed_unshare_can_be_repeated() {
+    let mut test_box = TestBox::start_member("1A", None);
+    let text = create_text("secret", 300);
+    share_text(&test_box, "rules.txt", &text);
+    test_box.check_answer(&text, "question", false);
+    test_box.wait_until_saved(256);
+    let arguments = ["template", "unshare", "rules"];
+    test_box.run_without_directory("templates", |test_box| {
+        test_box.assert_failure(&arguments, "cannot write")
+    });
+    test_box.run_json_command(&arguments);
+    assert_eq!(
+        test_box.run_json_command(&["status"])["marked_texts"],
+        json!([])
+    );
+}
