@@ -115,6 +115,9 @@ impl RecordFollower {
                         self.replicator.handle_advertisement(version, trending_text);
                     }
                 }
+                MeshChange::Record(record) if record.topic == MemberTopic::Evidence => {
+                    self.trust.restore_accusation(&record)
+                }
                 MeshChange::Member(_) => self.certifier.handle_signer_change(),
                 MeshChange::Record(_) => {}
             }

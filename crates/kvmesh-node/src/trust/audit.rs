@@ -8,7 +8,7 @@ use kvmesh_core::block::{BlockHeader, VerifiedBlock, VerifiedHeader};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
 use kvmesh_core::key::BlockKey;
-use kvmesh_net::mesh::{MemberTopic, Urgency};
+use kvmesh_net::mesh::{MemberRecord, MemberTopic, Urgency};
 
 use super::Trust;
 use super::accepted_header::AcceptedHeader;
@@ -107,6 +107,7 @@ impl Trust {
             && producer != self.env.local_id()
             && !accused_ids.contains(&producer)
         {
+            self.accused_ids.lock().push(producer);
             let evidence = Evidence {
                 header: (**header).clone(),
                 expected_digest,
@@ -118,6 +119,19 @@ impl Trust {
                 encode(&evidence),
                 Urgency::Normal,
             );
+        }
+    }
+
+    /// An old card lacks the blocklist's latest entries, but the mesh returns this box's evidence.
+    pub fn restore_accusation(&self, record: &MemberRecord) {
+        if record.signer == self.env.local_id()
+            && let Ok(Evidence { header, .. }) = decode(&record.body)
+            && !self.accused_ids.lock().contains(&header.producer)
+        {
+            self.block_sources(&Provenance {
+                signers: [header.producer].into(),
+                has_unrecorded_source: false,
+            });
         }
     }
 

@@ -38,6 +38,9 @@ pub struct Trust {
     blocklist_changed: Notify,
     #[new(default)]
     rankings: Mutex<RankingCache>,
+    /// The boxes that this process has published evidence against.
+    #[new(default)]
+    accused_ids: Mutex<Vec<NodeId>>,
     /// Of the legacy blocks that are not recomputed yet.
     #[new(default)]
     quarantined_headers: Mutex<BTreeMap<BlockKey, VerifiedHeader>>,

@@ -168,3 +168,27 @@ fn unshared_text_is_no_longer_served() {
         });
     }
 }
+
+#[test]
+fn box_on_an_old_card_blocks_the_signer_that_it_had_accused() {
+    run_simulation(async {
+        let mut mesh = start_with_dishonest_box(3, 2, Policy::NO_REPLICATION).await;
+        mesh.nodes[1].flush().await;
+        let disk = mesh.network.get_disk(1);
+        let old_files = disk.copy_files("");
+        mesh.ask_unchecked(2, create_marked_request(&create_text_with_verifier(1, 600)))
+            .await;
+        sleep_seconds(600).await;
+        assert!(disk.get_file("state/blocklist").is_some());
+        mesh.network.kill_node(2);
+        mesh.network.power_off_node(1);
+        disk.delete_files("");
+        for (path, content) in old_files {
+            disk.set_file(&path, content);
+        }
+        mesh.start_node_again(1).await;
+        sleep_seconds(120).await;
+        let blocklist = disk.get_file("state/blocklist").unwrap_or_default();
+        assert!(blocklist.windows(32).any(|bytes| bytes == mesh.get_id(2).0));
+    });
+}
