@@ -8,4 +8,4 @@ A model found this with the cases `privacy/marked_text_stalls_neighbors` and `pr
 
 **Test.** `repeated_short_text_is_not_tokenized_again_by_its_rendezvous_box`. Only the case covers the thread, because virtual time has no slow computation.
 
-**Not fixed.** After the operator edits a base, a box still tokenizes its copies of the extensions on the async thread, and so does the handover of its advertised texts every 30 minutes.
+The same thread serves handovers, and the copies that a box resolves again after an edit of their base.

@@ -100,9 +100,12 @@ impl RecordFollower {
                         self.household.invalidate_prefixes(&names);
                         self.work.wake_scheduler();
                         self.rendezvous.hand_over_templates(Some(&names));
-                        for version in self.advertisements.rebase_advertisements() {
-                            self.replicator.handle_advertisement(version, None);
-                        }
+                        let follower = self.clone();
+                        self.env.platform.spawn(async move {
+                            for version in follower.advertisements.rebase_advertisements().await {
+                                follower.replicator.handle_advertisement(version, None);
+                            }
+                        });
                     }
                 }
                 MeshChange::Record(record)

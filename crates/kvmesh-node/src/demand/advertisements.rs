@@ -203,14 +203,15 @@ impl Advertisements {
     /// After an edit, moves the advertisements of the texts that this box has to the new base. It can
     /// then recompute its copies at once, while the new advertisements wait for airtime.
     /// Returns the new versions.
-    pub fn rebase_advertisements(&self) -> Vec<TemplateVersion> {
+    pub async fn rebase_advertisements(&self) -> Vec<TemplateVersion> {
         let mut versions = Vec::new();
         let entries: Vec<_> = self.index.lock().by_template.values().cloned().collect();
         for (slot, previous) in entries {
             if previous.is_marked()
                 && !self.is_current(&previous)
                 && let Some(text) = self.templates.library().get_text(&previous.version.id)
-                && let Some(template) = self.templates.resolve_template(text)
+                && let Some(template) = self.templates.resolve_in_background(text).await
+                && { self.index.lock().by_slot.get(&slot) == Some(&previous.version) }
                 && self.get_advertisement(&template.version).is_none()
             {
                 let advertisement = Advertisement {

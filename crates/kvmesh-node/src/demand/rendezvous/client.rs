@@ -291,20 +291,20 @@ impl RendezvousClient {
         texts.retain(|text| {
             edited_names.is_none_or(|names| text.base_name.iter().any(|name| names.contains(name)))
         });
-        for template in texts
-            .into_iter()
-            .filter_map(|text| self.templates.resolve_template(text))
-        {
-            let version = template.version;
-            let verifiers = self.trust.select_advertisers(version.anchor);
-            let current = self.advertisements.get_index().get(&version);
-            if current.is_some_and(|(signer, _)| signer == self.env.local_id())
-                && verifiers.contains(&self.env.local_id())
-            {
-                continue;
-            }
+        for text in texts {
             let client = self.clone();
             self.env.platform.spawn(async move {
+                let Some(template) = client.templates.resolve_in_background(text).await else {
+                    return;
+                };
+                let (version, local_id) = (template.version, client.env.local_id());
+                let verifiers = client.trust.select_advertisers(version.anchor);
+                let current = client.advertisements.get_index().get(&version);
+                if current.is_some_and(|(signer, _)| signer == local_id)
+                    && verifiers.contains(&local_id)
+                {
+                    return;
+                }
                 tokio::time::sleep(HANDOVER_DELAY).await;
 
                 let (use_count, idle_time_s) = {
