@@ -7,3 +7,5 @@ A model found this with the case `privacy/audit_publishes_no_evidence`.
 **Fix.** They are compared first. A job that has none downloads the signers' headers.
 
 **Test.** `failed_audit_blocks_no_signer_of_the_correct_base_and_publishes_evidence`.
+
+The fuzzer's seeds 499 and 620 found a mistake in the first version: a box that had signed an ancestor requested headers from itself.

@@ -11,3 +11,6 @@ deleted for it, and the read is repeated. So is a failed save. Erasing `state/` 
 **Tests.** `fault_on_the_blocklist_neither_unblocks_signers_nor_deletes_blocks`, `reset_and_a_new_enrolment_keep_the_blocklist`.
 
 **Cost and limits.** A box fetches nothing while a copy is unreadable.
+
+**Old cards.** A box also blocks each producer that its own evidence names, when the mesh returns that record (`box_on_an_old_card_blocks_the_signer_that_it_had_accused`).
+The mesh keeps only a few such records per box, and each names one box.

@@ -46,6 +46,8 @@ impl Trust {
         if !self.is_trusted(&sources) {
             return;
         }
+        // This box may have signed an earlier, correct block.
+        sources.signers.remove(&self.env.local_id());
         let certificates = self.templates.library().list_certificates(&id);
         let proven_signers: BTreeSet<_> = (certificates.iter())
             .filter(|(_, certificate)| certificate.get_digest(&id) != Some(expected_digest))
