@@ -43,6 +43,8 @@ pub enum Event {
     PromptRestarted {
         lookup_id: LookupId,
         discarded_time_s: f64,
+        #[serde(default)]
+        lost_signers: Vec<NodeId>,
     },
     /// The engine spent `duration_s` on work that no prompt waited for.
     BackgroundCompute { duration_s: f64 },

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
+use kvmesh_core::attestation::Provenance;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::EngineError;
@@ -108,7 +109,7 @@ impl PromptRunner {
                 None => break None,
                 Some(Interruption::Preemption(preemptor)) => break Some(preemptor),
                 Some(Interruption::UntrustedState) => {
-                    self.record_restart(job, started_at);
+                    self.record_restart(job, &sequence.get_provenance(usize::MAX), started_at);
                     sequence.erase_state().await?;
                 }
             }
@@ -121,10 +122,13 @@ impl PromptRunner {
         Ok(preemptor)
     }
 
-    fn record_restart(&self, job: &PromptJob, started_at: Instant) {
+    fn record_restart(&self, job: &PromptJob, provenance: &Provenance, started_at: Instant) {
         self.env.record_event(Event::PromptRestarted {
             lookup_id: job.lookup_id,
             discarded_time_s: (job.state.run_time + started_at.elapsed()).as_secs_f64(),
+            lost_signers: (provenance.signers.iter().copied())
+                .filter(|id| !self.trust.is_valid_signer(id))
+                .collect(),
         });
     }
 
@@ -139,8 +143,8 @@ impl PromptRunner {
         let mut suspended = job.state.suspended.take();
         let is_untrusted =
             |sequence: &mut SuspendedSequence| !self.trust.is_trusted(&sequence.provenance);
-        if suspended.take_if(is_untrusted).is_some() {
-            self.record_restart(job, started_at);
+        if let Some(untrusted) = suspended.take_if(is_untrusted) {
+            self.record_restart(job, &untrusted.provenance, started_at);
         }
         if suspended.is_none() {
             job.state.sources = TokenSources::default();

@@ -188,3 +188,14 @@ fn failures_of_many_holders_double_the_backoff_until_a_transfer_succeeds() {
     plan.record_rate(transfer.holder, &transfer.blocks[0].0, 200.0);
     assert_eq!(plan.compute_backoff(), Duration::ZERO);
 }
+
+#[test]
+fn three_unreachable_holders_cause_a_backoff() {
+    let mut plan = create_plan(MODEL, 512, &[200.0; 9]);
+    let fail_transfer = |_| {
+        let transfer = plan.start_transfer().unwrap();
+        plan.record_failure(&transfer, Failure::Unreachable);
+        plan.compute_backoff().as_secs()
+    };
+    assert_eq!(Vec::from_iter((0..3).map(fail_transfer)), [0, 0, 4]);
+}

@@ -15,7 +15,7 @@ const MAX_FALLBACK_DELAY_S: f64 = 2.0;
 pub const MAX_FETCH_DELAY_S: f64 = 0.5;
 
 /// How much later a prompt's first token came than if the node had computed all that it lacked.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct PromptDelay {
     pub line: usize,
     pub node: usize,
@@ -24,8 +24,11 @@ pub struct PromptDelay {
     pub has_abandoned_fetch: bool,
     pub prompt_tokens: usize,
     pub delay_s: f64,
-    /// The part of `delay_s` that was spent on state whose two signers were then revoked or caught.
+    /// The part of `delay_s` that was spent on state whose signer was then revoked or caught.
     pub discarded_time_s: f64,
+    /// The signers that the prompt restarted for, except those for which its node had restarted one before `sent_s`.
+    pub lost_signer_nodes: Vec<usize>,
+    pub sent_s: f64,
 }
 
 pub(super) fn find_wrong_answers(run: &Run) -> Vec<String> {
@@ -62,10 +65,11 @@ pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {
             (!matches!(prompt.outcome, PromptOutcome::NodeDown)).into(),
         );
         let cause = match &prompt.outcome {
-            // An answer that may be wrong may also end with the error that says so.
+            // An answer that may be wrong may also restart, and end with the error that says so.
             PromptOutcome::Failed { cause }
                 if run.evidence.exempt_answer_lines.contains(&prompt.line)
-                    && cause.contains("the answer so far is wrong") =>
+                    && cause.contains("the answer so far is wrong")
+                    && find_discarded_time_s(&run.evidence.traces[prompt.node], prompt) > 0.0 =>
             {
                 return None;
             }
@@ -224,12 +228,35 @@ fn find_discarded_time_s(trace: &[Timed<Event>], prompt: &PromptEvidence) -> f64
             Event::PromptRestarted {
                 lookup_id,
                 discarded_time_s,
+                ..
             } if find_lookup_ids(trace, prompt).contains(&lookup_id) => {
                 Some(discarded_time_s.min(event.time_s - prompt.sent_s))
             }
             _ => None,
         })
         .fold(0.0, f64::max)
+}
+
+fn list_newly_lost_signers(run: &Run, prompt: &PromptEvidence) -> Vec<usize> {
+    let trace = &run.evidence.traces[prompt.node];
+    let (mut earlier_signers, mut signers) = (Vec::new(), Vec::new());
+    for event in trace {
+        if let Event::PromptRestarted {
+            lookup_id,
+            lost_signers,
+            ..
+        } = &event.value
+        {
+            if event.time_s < prompt.sent_s {
+                earlier_signers.extend_from_slice(lost_signers);
+            } else if find_lookup_ids(trace, prompt).contains(lookup_id) {
+                signers.extend_from_slice(lost_signers);
+            }
+        }
+    }
+    (signers.iter().filter(|id| !earlier_signers.contains(id)))
+        .filter_map(|id| run.node_indexes.get(id).copied())
+        .collect()
 }
 
 fn compute_local_ttft_s(run: &Run, sources: &TokenSources) -> f64 {
@@ -275,6 +302,8 @@ pub(super) fn measure_prompt_delays(run: &Run) -> Vec<PromptDelay> {
                 has_abandoned_fetch: abandon_times_s.iter().any(|time_s| period.contains(time_s)),
                 prompt_tokens: sources.count_prompt_tokens(),
                 delay_s: own_time_s - compute_local_ttft_s(run, sources),
+                lost_signer_nodes: list_newly_lost_signers(run, prompt),
+                sent_s: prompt.sent_s,
                 discarded_time_s: find_discarded_time_s(&run.evidence.traces[node], prompt),
                 period,
             });

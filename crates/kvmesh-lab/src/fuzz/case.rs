@@ -160,7 +160,7 @@ impl Case {
     }
 
     /// When a signer can first be revoked or caught.
-    pub fn find_trust_loss_time_s(&self) -> Option<f64> {
+    fn find_trust_loss_time_s(&self) -> Option<f64> {
         let injection = self.injections.iter().find(|injection| {
             matches!(
                 injection.action,

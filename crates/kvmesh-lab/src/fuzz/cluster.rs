@@ -247,6 +247,12 @@ impl<'a> FaultyCluster<'a> {
             .collect()
     }
 
+    pub fn knows_revocation(&self, node: usize, time_s: f64) -> bool {
+        (self.revocation.get()).is_some_and(|revocation| {
+            revocation.get_known_periods()[node].overlaps(&(time_s..time_s))
+        })
+    }
+
     /// Adds what the promise checker must know of the injections.
     pub fn complete_evidence(&self, evidence: &mut Evidence) {
         evidence.exempt_answer_lines = self.list_exempt_answer_lines(&evidence.prompts);

@@ -126,6 +126,7 @@ pub(crate) fn run_observed_case(
                 &evidence,
                 &check_result.prompt_delays,
                 &cluster.findings,
+                |node, time_s| cluster.knows_revocation(node, time_s),
             );
         }
         let failures = (check_result.violations.iter()).map(ToString::to_string);

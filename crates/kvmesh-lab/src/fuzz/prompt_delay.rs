@@ -3,6 +3,7 @@
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::trace::Event;
 
+use super::case::Injection;
 use super::{Action, Case, Findings};
 use crate::checker::{MAX_FETCH_DELAY_S, PromptDelay};
 use crate::evidence::Evidence;
@@ -11,16 +12,20 @@ use crate::evidence::Evidence;
 /// damaged one.
 ///
 /// A prompt must restart if a signer of its state is revoked or caught. Only the discarded runs are
-/// excused, and only after an injection that can cause this.
+/// excused. `knows_revocation` takes a node and a time.
 pub fn check_prompt_delays(
     case: &Case,
     evidence: &Evidence,
     delays: &[PromptDelay],
     findings: &Findings,
+    knows_revocation: impl Fn(usize, f64) -> bool,
 ) {
-    let trust_loss_time_s = case.find_trust_loss_time_s();
     for delay in delays {
-        let excused_s = if trust_loss_time_s.is_some_and(|time_s| time_s <= delay.period.end) {
+        let excused_s = if is_restart_justified(
+            &case.injections,
+            delay,
+            knows_revocation(delay.node, delay.sent_s),
+        ) {
             delay.discarded_time_s
         } else {
             0.0
@@ -63,6 +68,68 @@ pub fn check_prompt_delays(
                     delay.node, delay.line, delay.period.start
                 )
             },
+        );
+    }
+}
+
+/// A dishonest node finds honest signers wrong. An honest one must have lost a signer that is
+/// dishonest, or whose revocation it lacked when the prompt arrived.
+fn is_restart_justified(
+    injections: &[Injection],
+    delay: &PromptDelay,
+    knew_revocation: bool,
+) -> bool {
+    (injections
+        .iter()
+        .filter(|injection| injection.at_s <= delay.period.end))
+    .any(|injection| match injection.action {
+        Action::FalsifyState { node, .. } | Action::ForgeBlocks { node } => {
+            node == delay.node || delay.lost_signer_nodes.contains(&node)
+        }
+        Action::Revoke { revoked_node, .. } => {
+            !knew_revocation && delay.lost_signer_nodes.contains(&revoked_node)
+        }
+        _ => false,
+    })
+}
+
+#[test]
+fn restart_is_excused_only_for_a_signer_that_an_injection_affected() {
+    let injections = [
+        Injection {
+            at_s: 10.0,
+            action: Action::ForgeBlocks { node: 1 },
+        },
+        Injection {
+            at_s: 10.0,
+            action: Action::Revoke {
+                node: 0,
+                revoked_node: 2,
+            },
+        },
+        Injection {
+            at_s: 90.0,
+            action: Action::ForgeBlocks { node: 3 },
+        },
+    ];
+    for (node, lost_signer_nodes, knew_revocation, expected) in [
+        (0, vec![1], true, true),
+        (0, vec![2], false, true),
+        (1, vec![4], true, true),
+        (0, vec![2], true, false),
+        (0, vec![3, 4], false, false),
+        (0, vec![], false, false),
+    ] {
+        let delay = PromptDelay {
+            node,
+            lost_signer_nodes,
+            period: 5.0..50.0,
+            ..PromptDelay::default()
+        };
+        assert_eq!(
+            is_restart_justified(&injections, &delay, knew_revocation),
+            expected,
+            "{delay:?}"
         );
     }
 }

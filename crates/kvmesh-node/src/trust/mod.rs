@@ -81,7 +81,7 @@ impl Trust {
 
     /// The holder of an open invitation can enrol any number of boxes, so only those count that the
     /// operator has confirmed by closing it.
-    fn is_valid_signer(&self, id: &NodeId) -> bool {
+    pub fn is_valid_signer(&self, id: &NodeId) -> bool {
         let is_confirmed =
             (self.env.mesh.as_ref()).is_some_and(|mesh| mesh.is_confirmed_member(id));
         is_confirmed && !self.blocklist.contains_box(id)
