@@ -12,5 +12,6 @@ would have left the blocks unservable for the whole time of staging (P33). And a
 ## What is not done
 
 A block still enters the summary when it is saved, which can be before its second signature. Withholding it until then would break the promise that a new block is in the
-catalogs within 30 s, because a verifier needs as long as the origin to compute a text. This was argued, not built. So a request in that interval is a miss, and
+catalogs within 30 s, because a verifier needs as long as the origin to compute a text. This was argued, not built. So a request in that interval is a miss, which the expected failure
+`block_is_advertised_only_after_its_second_signature` shows. And
 no checker asks a box for what it advertises (X6).

@@ -9,3 +9,6 @@
 **Test.** `advertisements_do_not_use_the_rate_limit_of_names`.
 
 **Cost.** See [L11](bug-L11-name-rate-limit.md).
+
+**The advertisements' budget.** The same cycles spent it for free: 200 of them caused 405 records. A withdrawal that ends an advertisement is charged to the member's share, and a member
+without share causes no update of a marked text's advertisement (`member_that_shares_and_withdraws_repeatedly_causes_few_advertisements`).

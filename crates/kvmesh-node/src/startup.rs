@@ -205,6 +205,7 @@ impl NodeState {
             advertisements.clone(),
             advertiser.clone(),
             verifier.clone(),
+            member_shares.clone(),
         ));
         let rendezvous = Arc::new(RendezvousClient::new(
             env.clone(),

@@ -177,6 +177,14 @@ impl Advertisements {
         })
     }
 
+    pub fn is_published_version(&self, version: TemplateVersion) -> bool {
+        let published = self.templates.get_published_index();
+        published
+            .find_by_anchor(version.anchor)
+            .iter()
+            .any(|text| text.get_version() == version)
+    }
+
     /// Whether `template` describes a published text, and not just claims to.
     pub fn is_published_advertisement(&self, template: &Advertisement) -> bool {
         (self

@@ -310,3 +310,34 @@ fn copies_of_withdrawn_advertisements_count_after_a_restart_and_after_days() {
         }
     });
 }
+
+#[test]
+fn member_that_shares_and_withdraws_repeatedly_causes_few_advertisements() {
+    run_simulation(async {
+        let mesh = TestMesh::start(
+            16,
+            Settings {
+                policy: Policy::NO_REPLICATION,
+                ..Settings::default()
+            },
+        )
+        .await;
+        let text = create_text("word", 100);
+        let [advertiser, _, _, member, ..] = rank_verifier_indexes(16, &text)[..] else {
+            unreachable!()
+        };
+        let mut changes = mesh.get_mesh(advertiser).subscribe();
+        for _ in 0..200 {
+            mesh.ask(member, create_marked_request(&text)).await;
+            sleep_seconds(2).await;
+            mesh.nodes[member].withdraw_text(&text);
+            sleep_seconds(1).await;
+        }
+        let record_count = std::iter::from_fn(|| changes.try_recv().ok()).count();
+        // The share of 600 s pays for 60 cycles of two records.
+        assert!(
+            (2..=130).contains(&record_count),
+            "record_count is {record_count}"
+        );
+    });
+}

@@ -339,3 +339,27 @@ fn lookup_sends_packets_to_at_most_three_dead_holders() {
         assert!((1..=3).contains(&destinations.len()), "{destinations:?}");
     });
 }
+
+/// Expected to fail: see journal/bug-P1-activated-template-not-served.md.
+#[test]
+#[should_panic = "advertised but not served"]
+fn block_is_advertised_only_after_its_second_signature() {
+    run_simulation(async {
+        let (mesh, text) = (
+            start_without_requester(Policy::NO_REPLICATION).await,
+            create_text_without_roles(),
+        );
+        for index in rank_verifier_indexes(NODE_COUNT, &text) {
+            mesh.network.kill_node(index);
+        }
+        mesh.ask(2, create_marked_request(&text)).await;
+        sleep_seconds(30).await;
+        let key_hash = create_advertisement(&text, false).key_hashes[0];
+        let holders = mesh.nodes[1].summaries().unwrap().find_holders(key_hash);
+        let answer = mesh.ask(1, create_marked_request(&text)).await;
+        assert!(
+            holders.is_empty() || answer.sources.fetched_tokens > 0,
+            "advertised but not served"
+        );
+    });
+}

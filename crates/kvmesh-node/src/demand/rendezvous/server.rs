@@ -17,6 +17,7 @@ use super::messages::{FORMAT_VERSION, Reply, Request, RequestKind};
 use crate::demand::advertisements::Advertisements;
 use crate::demand::advertiser::Advertiser;
 use crate::demand::advertiser::holders::Hint;
+use crate::demand::member_share::MemberShares;
 use crate::demand::verifier::Verifier;
 use crate::environment::Environment;
 
@@ -26,6 +27,7 @@ pub struct RendezvousServer {
     advertisements: Arc<Advertisements>,
     advertiser: Arc<Advertiser>,
     verifier: Arc<Verifier>,
+    member_shares: Arc<MemberShares>,
 }
 
 impl RendezvousServer {
@@ -124,18 +126,26 @@ impl RendezvousServer {
                 );
                 true
             }
+            RequestKind::Withdraw if self.advertisements.is_published_version(version) => false,
             RequestKind::Withdraw => {
                 let slot = self
                     .advertiser
                     .lock_table()
                     .withdraw_user(&template_id, requester);
+                // Using the text again needs no verification, and would otherwise be free.
+                if slot.is_some() {
+                    self.member_shares.admit_member_job(requester, 0);
+                }
                 self.advertiser.clear_slots(slot, Urgency::Normal);
                 false
             }
         };
         if needs_verification {
             reply.is_pending |= self.verifier.start_verification(version, requester);
-            self.advertiser.update_advertisement(version);
+            let is_published = self.advertisements.is_published_version(version);
+            if is_published || !self.member_shares.is_member_share_spent(requester) {
+                self.advertiser.update_advertisement(version);
+            }
         }
         reply
     }
