@@ -194,4 +194,12 @@ if is_old_before_0_5; then
         '.node | .audited_block_count > 0 and .failed_audit_count == 0'
 fi
 check_cache_hit old2 Hall
+if is_old_before_0_5; then
+    # Only two boxes run the new release here, and the others would discard the replaced text.
+    echo "refused text" >house.txt
+    run_on new old2 template publish house.txt --yes && fail_test "an edit was confirmed by boxes without revisions"
+    check_text "an edit needs three upgraded boxes" "third text"
+    stop_box new2
+    start_box new new2
+fi
 check_edits new old2
