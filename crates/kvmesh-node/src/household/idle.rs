@@ -162,7 +162,7 @@ impl Household {
                 ..
             } = &mut *self.state.lock();
             if is_rebuild {
-                let duration_s = started_at.elapsed().as_secs_f64();
+                let duration_s = self.env.limit_compute_time_s(started_at.elapsed(), end);
                 rebuild_budget.spend(REBUILD_LIMIT, duration_s, self.env.get_uptime_s());
                 self.rebuild_budget_changed.notify_one();
                 self.env
