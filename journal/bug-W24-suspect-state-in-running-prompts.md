@@ -13,3 +13,6 @@ when a household moves out, and otherwise ends with an error. Failing every such
 `answer_on_correct_state_continues_after_its_recomputation` and `suspended_prefill_starts_again_if_a_signer_is_lost`.
 
 **Cost.** Such a prompt loses the time that it had spent, and cannot be interrupted while it generates the sent tokens again.
+
+The fuzzer's seed 82 then reported a slow fallback, although the node had computed 0.11 s after abandoning its fetch. A revocation restarted the prompt 7 s later, and the checker took the discarded
+work for idle time. It measures the client's wait from the restart; the case is saved as `revocation-restarts-a-prompt-after-a-fallback`.

@@ -151,7 +151,18 @@ fn measure_client_delay_s(run: &Run, prompts: &[&PromptEvidence], abandon_s: f64
     else {
         return 0.0;
     };
-    let (_, own_time_s) = measure_own_wait(run, prompts, prompt, abandon_s);
+    // The tokens of a discarded run are not in `sources`. The fuzzer's delay check, whose limit is
+    // lower, judges whether the restart was justified.
+    let restart_s =
+        prompt.sent_s + find_discarded_time_s(&run.evidence.traces[prompt.node], prompt);
+    let has_injected_cause = (run.evidence.removal_cause_periods.iter())
+        .any(|(node, period)| *node == prompt.node && period.contains(&restart_s));
+    let start_s = if has_injected_cause {
+        abandon_s.max(restart_s)
+    } else {
+        abandon_s
+    };
+    let (_, own_time_s) = measure_own_wait(run, prompts, prompt, start_s);
     own_time_s - compute_local_ttft_s(run, sources)
 }
 
