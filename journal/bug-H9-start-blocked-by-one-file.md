@@ -14,3 +14,5 @@ because a node cannot gain a mesh while it runs.
 
 My first version also left the mesh for unreadable seed members or join addresses, which a box with a member list does not need
 (`box_with_a_member_list_needs_neither_its_seed_members_nor_its_join_addresses`).
+
+An independent model that tested the fix found that the restart failed if an upgrade had replaced the program meanwhile. Its path is read at the start.

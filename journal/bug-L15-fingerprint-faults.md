@@ -16,3 +16,6 @@ the first start of this version has no record to differ from.
 
 My first version accepted any file with a new modification time, and the case's `--bit-flip` variant, which rewrites the calibration, still failed. The
 record has 16 digests per file, and a calibration with one changed part counts as a bad copy.
+
+An independent model that tested the fix found that a truncated calibration still selected `f16`. One that was valid at the last start must stay valid
+(`truncated_calibration_is_refused`).

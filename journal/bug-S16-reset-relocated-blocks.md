@@ -8,3 +8,6 @@
 On another drive, only the cache's own files are deleted.
 
 **Tests.** `reset_empties_a_relocated_cache_and_continues_after_an_error`.
+
+An independent model that tested the fix found that it deleted another program's directory on the linked drive, whose name contained `.block`.
+Only whole block names count, and no subdirectory is deleted.

@@ -3,7 +3,7 @@
 use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{ErrorKind, Read, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -151,22 +151,23 @@ pub(crate) fn erase_directories(data_directory: &Path, names: &[&str]) -> anyhow
     result
 }
 
-/// Empties a symbolic link's target or a mount point, and deletes any other directory.
+/// Erases the box's files, and then deletes the directory if it is empty and neither a link nor a mount point.
 fn erase_directory(data_directory: &Path, name: &str) -> std::io::Result<()> {
     let directory = data_directory.join(name);
-    let metadata = match directory.symlink_metadata() {
+    match directory.symlink_metadata() {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         result => result?,
     };
-    let is_relocated = metadata.is_symlink() || metadata.dev() != data_directory.metadata()?.dev();
     let mut result = Ok(());
     for entry in std::fs::read_dir(&directory)? {
         let entry = entry?;
         let file_name = entry.file_name().to_string_lossy().into_owned();
-        // The drive that holds the cache may have other files.
-        let is_foreign = name == BLOCK_DIRECTORY && is_relocated && !file_name.contains(".block");
+        // A linked or mounted drive may have other programs' files. kvmesh creates no subdirectory.
+        let stem = file_name.split('.').next().unwrap_or_default();
+        let is_foreign = entry.file_type().is_ok_and(|file_type| file_type.is_dir())
+            || (name == BLOCK_DIRECTORY && FileName::parse(&format!("{stem}.block")).is_none());
         let is_blocklist = kvmesh_node::BLOCKLIST_PATHS.contains(&&*format!("{name}/{file_name}"));
-        if !(is_foreign || is_blocklist || file_name == "lost+found") {
+        if !(is_foreign || is_blocklist) {
             result = result.and(erase_entry(&entry));
         }
     }
@@ -181,9 +182,6 @@ fn erase_directory(data_directory: &Path, name: &str) -> std::io::Result<()> {
 /// Does not overwrite shared blocks and encrypted files, which can be gigabytes.
 fn erase_entry(entry: &std::fs::DirEntry) -> std::io::Result<()> {
     let (path, file_type) = (entry.path(), entry.file_type()?);
-    if file_type.is_dir() {
-        return std::fs::remove_dir_all(path);
-    }
     let is_encrypted = || {
         let mut magic = [0; ENCRYPTED_MAGIC.len()];
         let result = File::open(&path).and_then(|mut file| file.read_exact(&mut magic));

@@ -118,6 +118,8 @@ pub async fn run_server(
         .log_internal_errors(false)
         .with_max_level(options.log_level)
         .try_init();
+    // After an upgrade, this call would name the deleted file.
+    let program_path = std::env::current_exe();
     let mut config = options.into_config()?;
     let lock = DirectoryLock::acquire(&config.data_directory)?;
     if let Some(error) = &lock.sync_error {
@@ -197,7 +199,7 @@ pub async fn run_server(
         .with_context(|| format!("the node's state was not written within {FLUSH_TIMEOUT:?}"))?;
     if should_restart {
         tracing::info!("restarting to join the mesh, because its files are readable again");
-        let mut command = std::process::Command::new(std::env::current_exe()?);
+        let mut command = std::process::Command::new(program_path?);
         return Err(command.args(std::env::args_os().skip(1)).exec()).context("cannot restart");
     }
     Ok(())

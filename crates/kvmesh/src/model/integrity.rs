@@ -29,6 +29,7 @@ struct FileRecord {
     modification_time: (i64, i64),
     /// Of `SEGMENT_COUNT` equal parts.
     digests: Vec<Digest>,
+    is_valid_calibration: bool,
 }
 
 impl FileRecord {
@@ -42,6 +43,8 @@ impl FileRecord {
             digests: (0..SEGMENT_COUNT)
                 .map(|_| Digest::compute_from_reader((&file).take(segment_bytes)))
                 .collect::<io::Result<_>>()?,
+            is_valid_calibration: path.extension() == Some("calibration".as_ref())
+                && kvmesh_codec::Codec::parse(&std::fs::read(path)?.into()).is_ok(),
         })
     }
 
@@ -54,7 +57,7 @@ impl FileRecord {
 }
 
 /// Fails if a file's content has changed since the last call although nothing wrote to it, or if a
-/// calibration has changed in one place only.
+/// calibration has changed in one place only or has become invalid.
 pub async fn verify_model_files(config: &Config, disk: &dyn Disk) -> anyhow::Result<()> {
     let (None, Some(model_path)) = (&config.lab.stand_in, &config.model.path) else {
         return Ok(());
@@ -78,6 +81,10 @@ pub async fn verify_model_files(config: &Config, disk: &dyn Disk) -> anyhow::Res
             result => result.with_context(|| format!("cannot read the model file {name}"))?,
         };
         if let Some(saved) = saved_records.get(&name) {
+            ensure!(
+                record.is_valid_calibration || !saved.is_valid_calibration,
+                "{name} is damaged or incomplete; copy it again"
+            );
             let changed_count = record.count_changed_segments(saved);
             // A new calibration differs throughout, but a tool may edit a model's metadata in place.
             let is_bad_copy = changed_count == 1 && name.ends_with(".calibration");
@@ -125,5 +132,23 @@ async fn changed_content_is_refused_unless_the_file_was_written() {
             let result = verify_model_files(&config, &disk).await;
             assert_eq!(result.is_ok(), is_accepted, "{name}: {content} {time_s}");
         }
+    }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn truncated_calibration_is_refused() {
+    const CONTENT: &[u8] = include_bytes!(
+        "../../../kvmesh-llama/calibrations/SmolLM2-135M-Instruct-Q8_0.gguf.calibration"
+    );
+    let directory = tempfile::tempdir().unwrap();
+    let disk = kvmesh_platform::os::OsDisk::new(directory.path());
+    let mut config = Config::default();
+    config.model.path = Some(directory.path().join("model.gguf"));
+    for size_bytes in [CONTENT.len(), CONTENT.len() - 4096, 0, CONTENT.len()] {
+        let path = directory.path().join("model.gguf.calibration");
+        std::fs::write(path, &CONTENT[..size_bytes]).unwrap();
+        let result = verify_model_files(&config, &disk).await;
+        assert_eq!(result.is_ok(), size_bytes == CONTENT.len());
     }
 }
