@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use kvmesh::config::Config;
 use rustix::process::Signal;
@@ -29,8 +29,20 @@ fn box_answers_without_its_identity_or_records_and_joins_once_they_return() {
         test_box.stop_process(Signal::TERM);
         let endpoint_path = test_box.config.data_directory.join("endpoint.json");
         let mut endpoint = Vec::new();
+        let program_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         test_box.run_without_directory(name, |test_box| {
-            test_box.start_process();
+            // An upgrade replaces the program while the box runs.
+            let command = test_box.create_command(&[]);
+            let program_path = program_directory.path().join("kvmesh");
+            fs::hard_link(command.get_program(), &program_path).unwrap();
+            let mut linked_command = Command::new(&program_path);
+            let variables = command
+                .get_envs()
+                .filter_map(|(key, value)| Some((key, value?)));
+            linked_command.arg("serve").env_clear().envs(variables);
+            test_box.start_command(linked_command);
+            fs::remove_file(&program_path).unwrap();
+            fs::hard_link(command.get_program(), &program_path).unwrap();
             test_box.check_answer("text", "question", false);
             let status = test_box.get_json("/status");
             assert_eq!(status["problems"][0]["code"], "unreadable_files");
@@ -57,20 +69,22 @@ fn reset_empties_a_relocated_cache_and_continues_after_an_error() {
         fs::create_dir(path).unwrap();
     }
     std::os::unix::fs::symlink(&drive_path, data_directory.join("blocks")).unwrap();
-    fs::write(drive_path.join("notes.txt"), "not the cache's").unwrap();
+    fs::write(drive_path.join("hosts.blocklist"), "not the cache's").unwrap();
     test_box.start_process();
     test_box.check_answer(&create_text("word", 300), "question", true);
     test_box.wait_until_saved(300);
     test_box.stop_process(Signal::TERM);
 
+    let foreign_path = data_directory.join("templates/backups");
+    fs::create_dir_all(&foreign_path).unwrap();
     fs::rename(&drive_path, &unmounted_path).unwrap();
     test_box.assert_failure(&["reset", "--yes"], "cannot delete");
-    assert!(!data_directory.join("state").exists());
+    assert!(!data_directory.join("state").exists() && foreign_path.exists());
     fs::rename(&unmounted_path, &drive_path).unwrap();
     test_box.run_json_command(&["reset", "--yes"]);
     assert_eq!(
         test_box.list_block_files(),
-        [data_directory.join("blocks/notes.txt")]
+        [data_directory.join("blocks/hosts.blocklist")]
     );
 }
 
