@@ -6,6 +6,9 @@
 
 **Fix.** The renderer closes that element, and the API treats a template with `<think>` as having a thinking mode. No trained reasoning model was available to try it with.
 
-**Test.** `reasoning_that_the_template_opens_is_closed`.
+An independent model then showed the same with `<thought>` and `<|START_THINKING|>`. These are closed too, and the variable `thinking` is also false.
+A template that asks for reasoning in plain words, as Apriel's does, is not recognized.
+
+**Tests.** `reasoning_with_another_tag_or_variable_is_disabled` and `reasoning_that_the_template_opens_is_closed`.
 
 **Cost.** Such a model answers without reasoning, as the manual says.

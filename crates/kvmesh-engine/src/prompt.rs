@@ -34,6 +34,13 @@ impl ToolCall {
     pub const CLOSING_TAG: &str = "</tool_call>";
 }
 
+/// The start and end tags with which chat templates enclose a model's reasoning.
+pub const REASONING_TAGS: [(&str, &str); 3] = [
+    ("<think>", "</think>"),
+    ("<thought>", "</thought>"),
+    ("<|START_THINKING|>", "<|END_THINKING|>"),
+];
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Message {
     pub role: Role,

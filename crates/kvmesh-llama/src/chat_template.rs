@@ -2,7 +2,9 @@
 
 use std::io;
 
-use kvmesh_engine::{Message, Role, ToolCall, split_answer_prefix, split_at_tool_offset};
+use kvmesh_engine::{
+    Message, REASONING_TAGS, Role, ToolCall, split_answer_prefix, split_at_tool_offset,
+};
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{Kwargs, Serde};
 use minijinja::{Environment, Error, ErrorKind};
@@ -22,7 +24,6 @@ const CHATML_TEMPLATE: &str = "{% for message in messages %}<|im_start|>{{ messa
     {{ message.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n";
 const TOOL_INSTRUCTIONS: &str = "To call a function, reply with \
     <tool_call>{\"name\": \"function name\", \"arguments\": {\"parameter\": \"value\"}}</tool_call>";
-const REASONING_START_TAG: &str = "<think>";
 const REASONING_END_TAG: &str = "</think>";
 /// Friday, 26 July 2024, the default of Llama 3's templates. The real date would change the start
 /// of every prompt each day.
@@ -77,8 +78,8 @@ pub struct ChatTemplate {
     supports_tools: bool,
     /// The template omits the reasoning of earlier turns, but cannot find its end in escaped text.
     omits_reasoning: bool,
-    /// The template ends with an open reasoning element, although `enable_thinking` is false.
-    opens_reasoning: bool,
+    /// The tags of a reasoning element that the template leaves open, although thinking is disabled.
+    open_reasoning_tags: Option<(&'static str, &'static str)>,
 }
 
 impl ChatTemplate {
@@ -123,7 +124,7 @@ impl ChatTemplate {
             supports_repeated_roles: true,
             supports_tools: true,
             omits_reasoning: false,
-            opens_reasoning: false,
+            open_reasoning_tags: None,
         };
         let system_text = "probe_system_text";
         let messages = [
@@ -138,7 +139,8 @@ impl ChatTemplate {
         let system_end = without_tools
             .find(system_text)
             .map(|start| start + system_text.len());
-        template.opens_reasoning = without_tools.trim_end().ends_with(REASONING_START_TAG);
+        template.open_reasoning_tags = (REASONING_TAGS.into_iter())
+            .find(|(start_tag, _)| without_tools.trim_end().ends_with(start_tag));
         template.supports_system_role = system_end.is_some();
         template.supports_tools = system_end
             .is_some_and(|end| with_tools.starts_with(&without_tools[..end]))
@@ -224,8 +226,10 @@ impl ChatTemplate {
             first_error.get_or_insert(match text.map(|text| marked.find_omitted_part(&text)) {
                 Ok(None) => {
                     let mut text = render_chat(&messages, &tools, rewrites)?;
-                    if self.opens_reasoning && text.trim_end().ends_with(REASONING_START_TAG) {
-                        text += &format!("\n{REASONING_END_TAG}\n\n");
+                    if let Some((start_tag, end_tag)) = self.open_reasoning_tags
+                        && text.trim_end().ends_with(start_tag)
+                    {
+                        text += &format!("\n{end_tag}\n\n");
                     }
                     return Ok(text + &escape(answer_prefix));
                 }
@@ -262,8 +266,7 @@ impl ChatTemplate {
             merge_repeated_roles(&mut messages);
         }
         let messages: Vec<_> = messages.iter().map(convert_message).collect();
-        let mut variables =
-            json!({"messages": messages, "add_generation_prompt": true, "enable_thinking": false});
+        let mut variables = json!({"messages": messages, "add_generation_prompt": true, "enable_thinking": false, "thinking": false});
         if self.supports_tools && !tools.is_empty() {
             variables["tools"] = tools.into();
         }

@@ -423,3 +423,22 @@ fn inlined_tools_leave_room_for_a_call_at_every_prompt_length() {
         );
     }
 }
+
+#[test]
+fn reasoning_with_another_tag_or_variable_is_disabled() {
+    for (template, expected) in [
+        (
+            "{{ messages[0].content }}<thought>",
+            "[1]A<thought>\n</thought>\n\n",
+        ),
+        (
+            "{{ messages[0].content }}{% if thinking is not false %}!{% endif %}",
+            "[1]A",
+        ),
+    ] {
+        assert_eq!(
+            render_prompt(Some(template), &create_conversation(&[Role::User])),
+            expected
+        );
+    }
+}

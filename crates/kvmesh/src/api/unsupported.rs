@@ -1,7 +1,7 @@
 //! Refuses the fields that would change the result on OpenAI's, Ollama's or llama.cpp's server,
 //! and that a box does not implement.
 
-use kvmesh_engine::ModelMetadata;
+use kvmesh_engine::{ModelMetadata, REASONING_TAGS};
 use serde_json::Value;
 
 use super::ApiError;
@@ -78,8 +78,8 @@ const THINKING_FIELDS: Fields = &[
     ("reasoning_effort", r#""none""#),
     ("think", "false"),
 ];
-/// A template with a thinking mode reads one of these variables, or has this tag.
-const THINKING_MARKERS: [&str; 3] = ["thinking", "reasoning_effort", "<think>"];
+/// A template with a thinking mode reads one of these variables, or has one of `REASONING_TAGS`.
+const THINKING_MARKERS: [&str; 2] = ["thinking", "reasoning_effort"];
 
 /// Checks a request for an answer: its API's `fields`, and those that both APIs have.
 pub fn reject_generation_fields(
@@ -102,7 +102,8 @@ pub fn reject_generation_fields(
         ));
     }
     if THINKING_MARKERS
-        .iter()
+        .into_iter()
+        .chain(REASONING_TAGS.map(|(start_tag, _)| start_tag))
         .any(|name| model.chat_template.contains(name))
     {
         reject_fields(body, THINKING_FIELDS)?;
