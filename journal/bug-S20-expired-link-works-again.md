@@ -10,3 +10,5 @@ still use the file. It has a checksum, is never overwritten after a read error, 
 **Test.** `expired_link_stays_expired_without_the_ledger`.
 
 **What remains.** A polled box whose file is lost answers an old grant once more. Only a dishonest viewing box would send one.
+
+The first version read the file only for a new grant, so a start did not report its damage. `random_bytes_in_any_one_file_fail_the_checks` caught that.

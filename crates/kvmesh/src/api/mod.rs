@@ -73,6 +73,7 @@ pub async fn create_router(
     let access_policy = Arc::new(AccessPolicy::new(&config.http, owner_token, node.mesh()));
     let reporter = Reporter::new(node.clone(), config.data_directory.clone());
     let grant_ledger = Arc::new(GrantLedger::new(platform.disk.clone()));
+    grant_ledger.check_file().await;
     if let Some(mesh) = node.mesh() {
         platform.spawn(mesh.clone().detect_short_pauses());
         platform.spawn((mesh.clone()).publish_context_size(node.model_info().context_tokens));

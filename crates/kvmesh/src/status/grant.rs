@@ -172,6 +172,14 @@ impl GrantLedger {
         }
     }
 
+    /// Logs a damaged or unreadable file, which a grant might otherwise first reveal weeks later.
+    pub async fn check_file(&self) {
+        let result = tokio::time::timeout(LEDGER_TIMEOUT, UsedGrants::load(&*self.disk)).await;
+        if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            tracing::warn!("cannot read {}: {error}", LEDGER_FILE.path);
+        }
+    }
+
     /// Returns whether the token with the verified `grant` has not expired.
     pub async fn admit_token(&self, grant: &Grant, session_id: Digest) -> io::Result<bool> {
         let number = grant.poll_grant.serial_number;
