@@ -24,6 +24,8 @@ const MEMBERS_EXTENSION: &str = "members";
 const REVOCATIONS_EXTENSION: &str = "revocations";
 /// Has the public key to which the other files belong.
 const OWNER_EXTENSION: &str = "owner";
+/// Exists from the creation of a key until its first backup.
+const SINGLE_COPY_EXTENSION: &str = "single-copy";
 
 /// An edit that was submitted, and may or may not have taken effect.
 #[derive(Serialize, Deserialize)]
@@ -56,7 +58,7 @@ impl Journal {
     }
 
     /// Records that the key is new, and forgets an earlier key at its path.
-    pub fn start_new_mesh(&self) -> anyhow::Result<()> {
+    pub fn start_new_mesh(&self, has_backup: bool) -> anyhow::Result<()> {
         for extension in [
             VERSIONS_EXTENSION,
             UNCONFIRMED_EXTENSION,
@@ -64,16 +66,25 @@ impl Journal {
         ] {
             let _ = std::fs::remove_file(self.resolve_path(extension)?);
         }
-        self.write_file(MEMBERS_EXTENSION, &KnownMembers::default())
+        self.write_file(MEMBERS_EXTENSION, &KnownMembers::default())?;
+        if has_backup {
+            return Ok(());
+        }
+        let path = self.key_path.with_added_extension(SINGLE_COPY_EXTENSION);
+        write_json_file(&path, &self.operator)
     }
 
-    /// For a restored key. An unused key that was at its path must not make its mesh count as new.
-    pub fn forget_new_mesh(&self) {
-        if self.load_known_members().ok().flatten() == Some(KnownMembers::default())
-            && let Ok(path) = self.resolve_path(MEMBERS_EXTENSION)
-        {
-            let _ = std::fs::remove_file(path);
+    /// Call before a backup or a restore: another computer can then install boxes with the key.
+    pub fn forget_new_mesh(&self) -> anyhow::Result<()> {
+        let path = self.key_path.with_added_extension(SINGLE_COPY_EXTENSION);
+        if path.try_exists()? {
+            std::fs::remove_file(&path)
+                .with_context(|| format!("cannot remove {}", path.display()))?;
+            if let Some(directory) = std::path::absolute(&path)?.parent() {
+                File::open(directory)?.sync_all()?;
+            }
         }
+        Ok(())
     }
 
     /// Returns 0 if this computer has signed no version of `name`.
@@ -112,9 +123,12 @@ impl Journal {
         )
     }
 
-    /// Returns `None` if the key came from elsewhere, and has not been used with a mesh here.
+    /// Returns `None` if another computer may have the key, and it has not been used with a mesh here.
     pub fn load_known_members(&self) -> anyhow::Result<Option<KnownMembers>> {
-        self.load_file(MEMBERS_EXTENSION)
+        let path = self.key_path.with_added_extension(SINGLE_COPY_EXTENSION);
+        let is_single_copy = path.try_exists()?;
+        let members = self.load_file(MEMBERS_EXTENSION)?;
+        Ok(members.filter(|members| is_single_copy || *members != KnownMembers::default()))
     }
 
     pub fn update_known_members(

@@ -80,6 +80,10 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
     for file in &paths {
         check_destination(file, seed, *file != &path, restore.is_some())?;
     }
+    let has_copy = backup.is_some() || restore.is_some();
+    if has_copy {
+        Journal::new(&path).forget_new_mesh()?;
+    }
     let operator = KeyPair::from_seed(seed).public_key();
     let mut text = String::new();
     for path in paths {
@@ -98,12 +102,10 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
             );
         }
     }
-    match (had_key, &restore) {
-        (true, _) => {}
-        (false, None) => warn_if_unsaved(Journal::new(&path).start_new_mesh()),
-        (false, Some(_)) => Journal::new(&path).forget_new_mesh(),
+    if !had_key && restore.is_none() {
+        warn_if_unsaved(Journal::new(&path).start_new_mesh(has_copy));
     }
-    text += match backup.is_some() || restore.is_some() {
+    text += match has_copy {
         true => "Keep the copy offline. Never put the key on a box or an SD image.",
         false => {
             "Make a copy with `kvmesh init --backup FILE`: without the key, nobody can invite, revoke or publish."
@@ -143,5 +145,5 @@ fn check_destination(
 /// Creates the file that `--operator-key` names, as `kvmesh init` does. Fails if `path` exists.
 pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> anyhow::Result<()> {
     write_secret_file(path, KEY_HEADER, seed)?;
-    Journal::new(path).start_new_mesh()
+    Journal::new(path).start_new_mesh(false)
 }

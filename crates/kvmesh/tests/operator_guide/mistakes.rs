@@ -128,6 +128,28 @@ fn first_box_with_a_new_card_confirms_no_change() {
 }
 
 #[test]
+fn unused_computer_with_a_backup_confirms_no_change_on_a_blank_card() {
+    for init_script in [
+        "kvmesh init --backup key",
+        "kvmesh init && kvmesh init --backup key",
+        // The files of 0.6.0, which do not show whether a backup exists.
+        "kvmesh init && rm -f .config/kvmesh/operator.key.* && echo {} > .config/kvmesh/operator.key.members",
+    ] {
+        let mut building = Building::new();
+        building.follow_step("laptop", init_script, &[]);
+        let invite = "kvmesh invite /media/invitation --join-address 192.0.2.1";
+        building.follow_step("laptop", invite, &[]);
+        building.enrol_box("box1");
+        building.follow_step("laptop", "export KVMESH_URL=http://192.0.2.1:11435", &[]);
+        building.follow_step("laptop", "kvmesh members", &["Boxes: 1"]);
+        let publish = "echo Rules >> house.txt; kvmesh template publish house.txt --yes";
+        building.assert_failure("laptop", publish, "--accept-members");
+        building.follow_step("laptop", &format!("{publish} --accept-members"), &[]);
+        building.follow_step("laptop", publish, &["in effect as of version 2"]);
+    }
+}
+
+#[test]
 fn closure_keeps_only_the_listed_boxes_and_doctor_tells_the_others() {
     let mut building = Building::start_boxes(3);
     let script = "printf 'box1\\r\\nbox2\\r\\n' > flats; kvmesh invite --close /media/invitation --keep flats";
