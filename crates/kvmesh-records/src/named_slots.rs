@@ -67,13 +67,17 @@ impl RecordSet {
             + NAMED_TEMPLATE_SLOTS
                 .map(|slot| get_body(slot).len())
                 .sum::<usize>();
-        let mut free_slots = NAMED_TEMPLATE_SLOTS.filter(|slot| get_body(*slot).is_empty());
-        // An old disk that lists too few members for a quorum may lack the names in the first slots.
-        let free_slot = if self.members().len() < REPLICA_COUNT {
-            free_slots.next_back()
-        } else {
-            free_slots.next()
+        // An old disk that lists too few members for a quorum may lack the names from a larger mesh.
+        let preferred_slot = match self.members().len() {
+            REPLICA_COUNT.. => NAMED_TEMPLATE_SLOTS.start,
+            ..=1 => NAMED_TEMPLATE_SLOTS.end,
+            _ => NAMED_TEMPLATE_SLOTS
+                .start
+                .midpoint(NAMED_TEMPLATE_SLOTS.end),
         };
+        let free_slot = NAMED_TEMPLATE_SLOTS
+            .filter(|slot| get_body(*slot).is_empty())
+            .min_by_key(|slot| (*slot < preferred_slot, slot.abs_diff(preferred_slot)));
         let Some(slot) = free_slot.filter(|_| required_bytes <= NAMED_TEMPLATE_LIMITS.member_bytes)
         else {
             return Err(MeshError::Naming(format!(

@@ -1,11 +1,16 @@
 //! Names a text for the building, and withdraws it. See [`NamedTemplate`].
 
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_core::codec::{decode_versioned, encode_versioned};
+use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::{Disk, commit_file};
 use kvmesh_records::{
-    MeshError, NAMED_TEMPLATE_TOPIC, NamedTemplate, NamedTemplateEntry, RecordKey, Urgency,
+    MeshError, NAME_SEPARATOR, NAMED_TEMPLATE_TOPIC, NamedTemplate, NamedTemplateEntry, RecordKey,
+    Urgency,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -15,6 +20,12 @@ use super::handle::Mesh;
 
 /// A peer that takes longer to save a name may run 0.6.0 or an earlier release.
 const SAVE_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
+const WITHDRAWAL_FORMAT_VERSION: u8 = 1;
+
+/// The file has the slot and the text of `name` until its withdrawal is confirmed.
+fn format_withdrawal_path(name: &str) -> String {
+    format!("records/withdrawal-{}", Digest::compute(name.as_bytes()))
+}
 
 impl Mesh {
     /// In name order.
@@ -54,7 +65,6 @@ impl Mesh {
             Urgency::Immediate,
             may_withhold,
         )?;
-        state.unconfirmed_withdrawals.remove(&slot);
         Ok(slot)
     }
 
@@ -62,29 +72,72 @@ impl Mesh {
     pub async fn withdraw_named_template(&self, name: &str) -> Result<NamedTemplate, MeshError> {
         // On an old disk, the slot of `name` may hold another text by now.
         self.catch_up().await?;
-        let (slot, template) = self.publish_withdrawal(name)?;
+        let disk = &*self.inner.platform.disk;
+        let entry = (self.list_named_templates().into_iter())
+            .find(|entry| entry.author.id == self.local_id() && entry.template.name() == name);
+        let (slot, template) = match entry {
+            Some(entry) => {
+                self.publish_withdrawal(&entry).await?;
+                (entry.slot, entry.template)
+            }
+            None => self.load_unconfirmed_withdrawal(name).await?,
+        };
         self.confirm_named_slot(slot).await?;
-        self.lock_state().unconfirmed_withdrawals.remove(&slot);
+        // A file that remains only keeps the command repeatable.
+        _ = disk.remove(&format_withdrawal_path(name)).await;
         Ok(template)
     }
 
-    fn publish_withdrawal(&self, name: &str) -> Result<(u128, NamedTemplate), MeshError> {
+    async fn publish_withdrawal(&self, entry: &NamedTemplateEntry) -> Result<(), MeshError> {
+        let NamedTemplateEntry { slot, template, .. } = entry;
+        // An empty record does not show which name a repeated command refers to.
+        let content = encode_versioned(WITHDRAWAL_FORMAT_VERSION, &(slot, template.text()));
+        let path = format_withdrawal_path(template.name());
+        commit_file(&*self.inner.platform.disk, &path, vec![content.into()]).await?;
         let mut state = self.lock_state();
-        let (slot, template) = (state.records.iter_named_templates())
-            .filter(|entry| entry.author.id == self.local_id())
-            .map(|entry| (entry.slot, entry.template))
-            .chain(state.unconfirmed_withdrawals.clone())
-            .find(|(_, template)| template.name() == name)
-            .ok_or_else(|| MeshError::Naming("this box has shared no text under that name; pass the whole name, with its digest".into()))?;
-        state.publish(
-            NAMED_TEMPLATE_TOPIC,
-            slot,
-            Bytes::new(),
-            Urgency::Immediate,
-            false,
-        )?;
-        (state.unconfirmed_withdrawals).insert(slot, template.clone());
-        Ok((slot, template))
+        // Concurrent commands may have given the slot to another name during the write.
+        let is_current = state.records.iter_named_templates().any(|other| {
+            (other.author.id, other.slot, other.template.name())
+                == (entry.author.id, *slot, template.name())
+        });
+        if is_current {
+            state.publish(
+                NAMED_TEMPLATE_TOPIC,
+                *slot,
+                Bytes::new(),
+                Urgency::Immediate,
+                false,
+            )?;
+        }
+        Ok(())
+    }
+
+    async fn load_unconfirmed_withdrawal(
+        &self,
+        name: &str,
+    ) -> Result<(u128, NamedTemplate), MeshError> {
+        let content = match self
+            .inner
+            .platform
+            .disk
+            .read(&format_withdrawal_path(name))
+            .await
+        {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => Some(result?),
+        };
+        let decode_withdrawal = |content: Bytes| {
+            let (slot, text): (u128, String) =
+                decode_versioned(WITHDRAWAL_FORMAT_VERSION, &content).ok()?;
+            let (title, _) = name.split_once(NAME_SEPARATOR)?;
+            Some((slot, NamedTemplate::encode(title, &text).ok()?.0))
+        };
+        content.and_then(decode_withdrawal).ok_or_else(|| {
+            MeshError::Naming(
+                "this box has shared no text under that name; pass the whole name, with its digest"
+                    .into(),
+            )
+        })
     }
 
     fn create_named_key(&self, slot: u128) -> RecordKey {

@@ -15,8 +15,8 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_platform::rate_limiter::RateLimiter;
 use kvmesh_platform::timing::{add_jitter, advance_deadline};
 use kvmesh_records::{
-    Admission, Content, Credentials, InsertError, MemberRecord, MeshError, NamedTemplate,
-    OwnRecords, Record, RecordId, RecordKey, RecordSet, Topic, Urgency,
+    Admission, Content, Credentials, InsertError, MemberRecord, MeshError, OwnRecords, Record,
+    RecordId, RecordKey, RecordSet, Topic, Urgency,
 };
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc};
@@ -81,8 +81,6 @@ pub struct State {
     /// An address of this box that differs from the listed one, and the one peer that observed it.
     pub unconfirmed_address: Option<(NodeId, IpAddr)>,
     pub broadcast: BroadcastState,
-    /// By slot. An empty record does not show which name a repeated command refers to.
-    pub unconfirmed_withdrawals: BTreeMap<u128, NamedTemplate>,
 }
 
 impl State {
@@ -122,7 +120,6 @@ impl State {
             admission: Admission::default(),
             unconfirmed_address: None,
             broadcast: BroadcastState::default(),
-            unconfirmed_withdrawals: BTreeMap::new(),
         }
     }
 

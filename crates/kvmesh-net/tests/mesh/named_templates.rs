@@ -527,3 +527,59 @@ fn name_on_an_old_disk_that_lists_no_other_box_replaces_no_name() {
         wait_for_entries(&cluster, 2).await;
     });
 }
+
+#[test]
+fn unconfirmed_withdrawal_can_be_repeated_after_a_restart() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        let name = name_text(&cluster.meshes[0], "recipes", "soup").await;
+        let disk = cluster.network.get_disk(2);
+        disk.set_faults(DiskFaults {
+            capacity_bytes: Some(0),
+            ..DiskFaults::default()
+        });
+        (cluster.meshes[0].withdraw_named_template(&name).await).unwrap_err();
+        disk.set_faults(DiskFaults::default());
+        cluster.start_box(0).await;
+        let mesh = &cluster.meshes[0];
+        let template = mesh.withdraw_named_template(&name).await.unwrap();
+        assert_eq!(template.text(), "soup");
+        wait_for_entries(&cluster, 0).await;
+        let result = mesh.withdraw_named_template(&name).await;
+        assert!(matches!(result, Err(MeshError::Naming(_))));
+    });
+}
+
+/// Names a text in a mesh of `initial_box_count` boxes, which then grows to two, and another
+/// on a disk of the same box that lists no other.
+fn check_names_after_disk_loss(initial_box_count: usize) {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(2), initial_box_count).await;
+        let first_name = name_text(&cluster.meshes[0], "recipes", "soup").await;
+        cluster.start_box(1).await;
+        wait_for_entries(&cluster, 1).await;
+        cluster.network.kill_node(0);
+        cluster.network.get_disk(0).delete_files("");
+        cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
+        cluster.start_box(0).await;
+        let second_name = name_text(&cluster.meshes[0], "homework", "sums").await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(3600).await;
+        for mesh in &cluster.meshes {
+            for name in [&first_name, &second_name] {
+                assert!(find_text(mesh, name).is_some(), "lost the name {name}");
+            }
+        }
+    });
+}
+
+#[test]
+fn name_on_an_old_disk_replaces_no_name_from_a_mesh_of_two() {
+    check_names_after_disk_loss(2);
+}
+
+#[test]
+#[should_panic = "lost the name"]
+fn known_issue_name_on_an_old_disk_replaces_a_name_from_a_mesh_of_one() {
+    check_names_after_disk_loss(1);
+}
