@@ -14,3 +14,7 @@
 
 **Follow-up.** An independent model that tested this fix found that the substitutes stayed trusted forever. They follow a repetition of the first box in the record, and the next edit drops them:
 `substitute_origins_are_trusted_for_one_version_only`.
+
+It also suspected that a stopped box could be chosen or counted as an origin, which `stopped_boxes_are_neither_chosen_nor_counted_as_origins` confirmed.
+An edit through a box that cannot sign therefore polls the building, ignores unreachable origins, and ranks unreachable substitutes last. By the poll's spacing, that adds about 20 s among 600 boxes, and at most 60 s.
+Poll results are reused for 30 s, and origins that stop later need `template republish`.

@@ -108,11 +108,12 @@ impl Operator {
         edit: TemplateEdit,
         last_signed_version: u64,
     ) -> Result<SignedChange, MeshError> {
-        self.sign_edit_with_origins(view, name, edit, last_signed_version, None)
+        self.sign_edit_with_origins(view, name, edit, last_signed_version, None, Vec::new)
     }
 
     /// Like [`Self::sign_template_edit`]. If no trusted box can sign the state of most boxes of
-    /// `members_view`, the edit also trusts some of those.
+    /// `members_view`, the edit also trusts some of those. `list_unreachable_boxes` is called only
+    /// if the box of `view` cannot sign that state.
     pub fn sign_edit_with_origins(
         &self,
         view: &MeshView,
@@ -120,6 +121,7 @@ impl Operator {
         edit: TemplateEdit,
         last_signed_version: u64,
         members_view: Option<&MeshView>,
+        list_unreachable_boxes: impl FnOnce() -> Vec<NodeId>,
     ) -> Result<SignedChange, MeshError> {
         validate_edit(name, &edit)?;
         let slot = derive_slot(name);
@@ -152,7 +154,7 @@ impl Operator {
                 .take(MAX_TRUSTED_BOX_COUNT - 1),
         );
         let substitutes = members_view.map_or_else(Vec::new, |members| {
-            self.select_substitute_origins(members, &trusted_boxes)
+            self.select_substitute_origins(members, &trusted_boxes, list_unreachable_boxes)
         });
         if !substitutes.is_empty() {
             trusted_boxes.push(view.box_id);
@@ -171,7 +173,12 @@ impl Operator {
 
     /// Returns members with the most common fingerprint, unless one of `trusted_boxes` has it.
     /// A box with sharing off has a fingerprint of its own.
-    fn select_substitute_origins(&self, view: &MeshView, trusted_boxes: &[NodeId]) -> Vec<NodeId> {
+    fn select_substitute_origins(
+        &self,
+        view: &MeshView,
+        trusted_boxes: &[NodeId],
+        list_unreachable_boxes: impl FnOnce() -> Vec<NodeId>,
+    ) -> Vec<NodeId> {
         let mut groups = BTreeMap::<_, Vec<NodeId>>::new();
         // The holder of an open invitation can enrol any number of boxes.
         for member in (view.records.members().values())
@@ -182,21 +189,33 @@ impl Operator {
                 .or_default()
                 .push(member.id);
         }
-        let has_origin = |fingerprint| {
-            (trusted_boxes
+        let has_origin = |fingerprint, origin_ids: &[NodeId]| {
+            (origin_ids
                 .iter()
                 .filter_map(|id| view.records.members().get(id)))
             .any(|member| member.fingerprint == fingerprint)
         };
         match groups
             .into_iter()
-            .max_by_key(|(fingerprint, ids)| (ids.len(), has_origin(*fingerprint)))
+            .max_by_key(|(fingerprint, ids)| (ids.len(), has_origin(*fingerprint, trusted_boxes)))
         {
             Some((fingerprint, mut ids))
-                if ids.len() >= MIN_FETCHING_BOX_COUNT && !has_origin(fingerprint) =>
+                if ids.len() >= MIN_FETCHING_BOX_COUNT
+                    && !has_origin(fingerprint, &[view.box_id]) =>
             {
+                let unreachable_ids = list_unreachable_boxes();
+                let mut origin_ids = trusted_boxes.to_vec();
+                origin_ids.retain(|id| !unreachable_ids.contains(id));
+                if has_origin(fingerprint, &origin_ids) {
+                    return Vec::new();
+                }
                 // No member can predict this order, and choose its ID accordingly.
-                ids.sort_by_cached_key(|id| derive_slot(&self.key_pair.sign("origin rank", id)));
+                ids.sort_by_cached_key(|id| {
+                    (
+                        unreachable_ids.contains(id),
+                        derive_slot(&self.key_pair.sign("origin rank", id)),
+                    )
+                });
                 ids.truncate(SUBSTITUTE_ORIGIN_COUNT);
                 ids
             }

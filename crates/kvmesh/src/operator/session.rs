@@ -15,11 +15,14 @@ use super::quorum::wait_for_quorum;
 use super::requests::{fetch_members_without, fetch_records, submit_change};
 use super::template_view::TemplateView;
 use crate::client::Client;
+use crate::status::ProblemKind;
 use crate::terminal::Confirmation;
 use crate::viewer::ViewerOptions;
 
 /// Above the 2.4 s in which an edit reaches the last of 1,000 simulated boxes.
 const PROPAGATION_TIME: Duration = Duration::from_secs(3);
+/// A poll of 600 boxes takes 20 s.
+const POLL_TIMEOUT: Duration = Duration::from_secs(60);
 const CATCH_UP_MESSAGE: &str =
     "Waiting up to 60 s until the box has compared its records with two others";
 const SAVE_MESSAGE: &str = "Waiting up to 60 s until three boxes have saved the change";
@@ -130,6 +133,20 @@ impl OperatorSession {
         wait_for_quorum(&self.viewer_options, CATCH_UP_MESSAGE, || {
             fetch_members_without(&self.client, excluded_id)
         })
+    }
+
+    /// Polls every box. If that fails, returns no ID, because the result affects only speed.
+    pub fn list_unreachable_boxes(&self) -> Vec<PublicKey> {
+        let building = (self.viewer_options.poll_building(POLL_TIMEOUT))
+            .inspect_err(|error| eprintln!("warning: cannot poll the boxes: {error:#}"));
+        (building.into_iter().flat_map(|building| building.boxes))
+            .filter(|status| {
+                status.is_pending
+                    || (status.problems.iter())
+                        .any(|problem| problem.code == ProblemKind::Unreachable)
+            })
+            .map(|status| status.id)
+            .collect()
     }
 
     /// Waits until a change that was confirmed before this session has had time to reach the box.

@@ -183,6 +183,7 @@ fn apply_action(
         edit.clone(),
         latest_version,
         Some(&session.members_view),
+        || session.list_unreachable_boxes(),
     )?;
     let is_republication = matches!(action, Action::Republish);
     let change =

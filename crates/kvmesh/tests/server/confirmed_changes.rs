@@ -378,6 +378,40 @@ fn substitute_origins_are_trusted_for_one_version_only() {
     assert_eq!(template["trusted_boxes"].as_array().unwrap().len(), 2);
 }
 
+#[test]
+fn stopped_boxes_are_neither_chosen_nor_counted_as_origins() {
+    let mut office_box = TestBox::start_with(|test_box| {
+        test_box.get_stand_in().model_version = Some(99);
+        test_box.enrol_box("office", None);
+    });
+    let mut boxes = ["1A", "1B", "1C"].map(|label| TestBox::start_member(label, Some(&office_box)));
+    (boxes.iter().chain([&office_box])).for_each(|test_box| test_box.wait_for_members(4));
+    office_box.close_invitation(&["office", "1A", "1B", "1C"]);
+    let ids = (boxes.each_ref())
+        .map(|test_box| test_box.run_json_command(&["status"])["membership"]["id"].take());
+    let key_option = office_box.write_operator_key();
+    let list_trusted_boxes = |office_box: &TestBox| {
+        let template = office_box.run_json_command(&["template", "show", "house"]);
+        template["trusted_boxes"].as_array().unwrap().clone()
+    };
+    office_box.publish_text("first", &[&key_option]);
+    let substitute_id = list_trusted_boxes(&office_box).pop().unwrap();
+    let stopped_index = ids.iter().position(|id| *id == substitute_id).unwrap();
+    boxes[stopped_index].publish_text("second", &[&key_option]);
+    boxes[stopped_index].stop_process(Signal::TERM);
+    // A restart discards the poll results, which are otherwise reused for 30 s.
+    office_box.stop_process(Signal::TERM);
+    office_box.start_process();
+    office_box.publish_text("third", &[&key_option]);
+    let trusted_boxes = list_trusted_boxes(&office_box);
+    for id in ids.iter().filter(|id| **id != substitute_id) {
+        assert!(
+            trusted_boxes.contains(id),
+            "{id} is not in {trusted_boxes:?}"
+        );
+    }
+}
+
 /// Returns the option `--url` of a proxy for `test_box`. It passes each request's path to
 /// `intercept_request`, and answers with the error message that this returns, if any.
 fn start_proxy(
