@@ -18,3 +18,5 @@ any member fewer than 32 tokens. `--ignore-small-contexts` overrides that, becau
 
 **Follow-up.** An independent model that tested this fix found the same bug for named templates. A naming is refused if its own box or half of all boxes lack the room:
 `named_text_that_leaves_no_room_for_a_chat_is_refused`.
+
+**Check of the tests.** With the publication of the size disabled, both tests with several boxes fail: the first reads 8,192 instead of 4,096, and the real model's edit is never refused.

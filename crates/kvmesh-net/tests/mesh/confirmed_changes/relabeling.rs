@@ -155,3 +155,31 @@ fn expelled_box_does_not_return_with_its_former_certificate() {
         }
     });
 }
+
+#[test]
+#[should_panic = "the expelled box is a member"]
+fn known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        let invitation = cluster.operator.create_invitation([4; 32]);
+        relabel_box(&cluster, &invitation, "stranger", UNIX_TIME_S).await;
+        assert_label_after_start(&mut cluster, 1, "stranger").await;
+        // Up to 0.6.0, no revocation accompanies the closure.
+        let closure = (cluster.operator).sign_closure_with_boxes(invitation.id(), Vec::new());
+        (cluster.meshes[0]
+            .submit_change(&closure.unwrap().encoded)
+            .await)
+            .unwrap();
+        relabel_box(&cluster, &cluster.invitation, "flat 3", UNIX_TIME_S + 1).await;
+        let platform = cluster.network.start_node(BOX_INDEX);
+        let config = MeshConfig {
+            credentials: Credentials::load(&*platform.disk).await.unwrap().unwrap(),
+            join_addresses: vec![get_node_address(0)],
+            fingerprint: Fingerprint([1; 32]),
+        };
+        cluster.meshes[BOX_INDEX] = Mesh::start(&platform, config).await.unwrap();
+        sleep_seconds(120).await;
+        let member = cluster.meshes[0].get_member(&cluster.get_id(BOX_INDEX));
+        assert!(member.is_none(), "the expelled box is a member");
+    });
+}
