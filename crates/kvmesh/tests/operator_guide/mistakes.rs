@@ -7,7 +7,7 @@ fn online_commands_refuse_bad_input() {
     let mut building = Building::start_boxes(2);
     building.follow_step(
         "laptop",
-        "echo Rules > house.txt; kvmesh template publish house.txt --yes",
+        "echo Rules > house.txt; kvmesh template publish house.txt --yes --accept-members",
         &[],
     );
     for (script, expected_message) in [
@@ -183,7 +183,7 @@ fn doctor_tells_a_revoked_box_that_it_was_admitted_before() {
 fn relabeling_needs_an_invitation_that_admits_the_box() {
     let mut building = Building::start_boxes(2);
     for script in [
-        "kvmesh invite /media/closed && kvmesh invite --close /media/closed --allow-empty --yes",
+        "kvmesh invite /media/closed && kvmesh invite --close /media/closed --allow-empty --yes --accept-members",
         "kvmesh init --operator-key other.key && kvmesh invite /media/foreign --operator-key other.key",
         "kvmesh invite --close /media/invitation --yes && kvmesh invite /media/open",
     ] {
