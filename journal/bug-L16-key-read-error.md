@@ -12,5 +12,5 @@ statistics and prefixes are not overwritten, and are merged once they are readab
 
 **Tests.** `private_blocks_stay_reachable_after_a_fault_on_the_key`, `unreadable_statistics_and_prefixes_are_kept_and_merged`.
 
-**Cost and limits.** Private text is not saved while the key is unreadable. A late merge restores the usage counts, but not the budgets and rendezvous
+**Cost and limits.** Private text is not saved while the key is unreadable. A late merge restores the usage counts and budgets, but not the rendezvous
 table, whose clock the process did not continue.

@@ -15,3 +15,6 @@ all files, and the evictor enforces a lower budget.
 The stricter check of removals then found a needless eviction in the saved case `summary-lacks-a-credential-after-a-power-cut`. The protection selects victims
 in two passes, and the second could refuse the block for which the first had made room. Evictions that the final selection does not need are dropped
 (`offer_that_a_one_off_block_displaces_evicts_nothing`).
+
+An independent model that tested the fix found that a lowered budget gave all popular blocks one value. They keep their order
+(`lowered_budget_keeps_the_most_used_of_the_popular_blocks`).

@@ -8,3 +8,6 @@
 which `/status` reports.
 
 **Tests.** `undeleted_files_count_against_the_budget`.
+
+An independent model that tested the fix found that one undeletable file made other saves fail, because the evictor did not count it. It counts such files
+up to a quarter of the budget (`few_undeletable_files_do_not_stop_saves`).

@@ -92,6 +92,12 @@ impl BackgroundBudgets {
         self.add_unsaved_share(size_bytes as f64 / MAX_DAILY_REPLICA_BYTES);
     }
 
+    /// Adds the spending that an earlier process saved at its `uptime_s`.
+    pub fn merge_spending(&self, saved: &Spending, uptime_s: f64) {
+        self.charge_compute(saved.compute.get_debt(COMPUTE_LIMIT, uptime_s));
+        self.charge_write(saved.writes.sum_amounts(uptime_s) as u64);
+    }
+
     fn add_unsaved_share(&self, share: f64) {
         let mut unsaved_share = self.unsaved_share.lock();
         *unsaved_share += share;

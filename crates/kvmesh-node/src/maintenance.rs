@@ -89,11 +89,15 @@ impl Maintenance {
         }
     }
 
-    /// Adds the usage of a file that was unreadable at the start. Its other tables refer to a clock
-    /// that this process did not continue.
+    /// Adds the usage and spending of a file that was unreadable at the start. Its rendezvous table
+    /// refers to a clock that this process did not continue.
     async fn merge_unread_state(&self) -> io::Result<()> {
         if self.cache.lock_usage().lacks_saved_entries {
-            let (_, usage, ..) = read_node_state(&self.env.store).await?;
+            let (uptime_s, usage, spending, _) = read_node_state(&self.env.store).await?;
+            // A concurrent call may have merged the file meanwhile.
+            if self.cache.lock_usage().lacks_saved_entries {
+                self.budgets.merge_spending(&spending, uptime_s);
+            }
             self.cache.lock_usage().merge_saved_table(usage);
         }
         Ok(())

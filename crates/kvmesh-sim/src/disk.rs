@@ -86,6 +86,7 @@ struct State {
     /// Of the file system, from which `count_free_bytes` subtracts the files.
     reported_size_bytes: Option<u64>,
     fails_removals: bool,
+    undeletable_paths: Vec<String>,
     pool: Option<PartPool>,
     written_bytes: u64,
     rng: Xoshiro256PlusPlus,
@@ -220,6 +221,7 @@ impl SimDisk {
             is_node_starting: false,
             reported_size_bytes: None,
             fails_removals: false,
+            undeletable_paths: Vec::new(),
             pool: None,
             written_bytes: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -241,6 +243,10 @@ impl SimDisk {
 
     pub fn set_reported_size(&self, size_bytes: u64) {
         self.0.lock().reported_size_bytes = Some(size_bytes);
+    }
+
+    pub fn set_undeletable_paths(&self, paths: Vec<String>) {
+        self.0.lock().undeletable_paths = paths;
     }
 
     pub fn set_removal_failure(&self, fails_removals: bool) {
@@ -407,7 +413,7 @@ impl Disk for SimDisk {
         let mut state = self.0.lock();
         state.inject_write_error(path)?;
         state.get_file(path)?;
-        if state.fails_removals {
+        if state.fails_removals || state.undeletable_paths.iter().any(|other| other == path) {
             return Err(io::Error::other(format!("injected I/O error on {path}")));
         }
         state.set_unsynced_entry(path, None);

@@ -211,6 +211,14 @@ impl Store {
         self.0.budget_bytes.load(Ordering::Relaxed)
     }
 
+    /// What the indexed blocks may use beside undeleted files. Those count up to a quarter of the
+    /// budget, so that a disk that deletes nothing does not lose the whole cache.
+    pub fn get_eviction_budget_bytes(&self) -> u64 {
+        let undeleted_bytes: u64 = self.0.index.lock().undeleted_files.values().sum();
+        let budget_bytes = self.0.config.budget_bytes;
+        (self.get_budget_bytes()).min(budget_bytes - undeleted_bytes.min(budget_bytes / 4))
+    }
+
     /// Resolves when the budget has fallen below the used bytes. The owner then removes blocks.
     pub async fn wait_for_exceeded_budget(&self) {
         self.0.budget_exceeded.notified().await;

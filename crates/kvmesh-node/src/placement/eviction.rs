@@ -17,6 +17,8 @@ use crate::environment::Environment;
 /// A new block must be this much more valuable than the one that it replaces. Every replacement
 /// costs flash writes and a delta to each neighbor.
 const REPLACEMENT_FACTOR: f64 = 2.0;
+/// Ranks popular blocks above all other unpinned ones, and keeps their order.
+const POPULARITY_FACTOR: f64 = 1e100;
 
 pub struct AdmissionPlan {
     pub admitted_keys: BTreeSet<BlockKey>,
@@ -42,17 +44,17 @@ impl Evictor {
             evicted_keys: Vec::new(),
         };
         let sizes = (offered_blocks.iter()).map(|block| self.env.store.compute_size_bytes(block));
-        if self.env.store.get_used_bytes() + sizes.sum::<u64>() <= self.cache.budget_bytes() {
+        let budget_bytes = self.env.store.get_eviction_budget_bytes();
+        if self.env.store.get_used_bytes() + sizes.sum::<u64>() <= budget_bytes {
             return plan;
         }
         let mut blocks = self.rank_blocks(offered_blocks);
-        let budget_bytes = self.cache.budget_bytes();
         let usage_table = self.cache.lock_usage();
         let is_popular = |id: &BlockId| usage_table.is_popular(&id.key.to_key_hash());
         let is_budget_lowered = self.env.store.get_used_bytes() > budget_bytes;
         for block in &mut blocks {
             if is_budget_lowered && is_popular(&block.id) {
-                block.value = block.value.max(f64::MAX);
+                block.value = (block.value + 1.0) * POPULARITY_FACTOR;
             } else if block.is_offered && self.env.policy.evicts_by_value {
                 block.value /= REPLACEMENT_FACTOR;
             }

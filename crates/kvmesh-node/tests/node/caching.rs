@@ -334,3 +334,38 @@ fn spending_is_saved_soon_after_background_work() {
         assert!(debt_s > 120.0, "debt_s is {debt_s}");
     });
 }
+
+#[test]
+fn lowered_budget_keeps_the_most_used_of_the_popular_blocks() {
+    run_simulation(async {
+        let (mut mesh, keys) = start_with_popular_blocks(Policy::DEFAULT).await;
+        for _ in 0..2 {
+            ask_one_off_prompts(&mesh, 10, 300).await;
+        }
+        mesh.nodes[0].flush().await;
+        mesh.settings.cache_budget_bytes = 8_000_000;
+        mesh.restart_node(0).await;
+        sleep_seconds(5).await;
+        assert!(has_all_blocks(&mesh, &keys));
+    });
+}
+
+#[test]
+fn spending_survives_a_read_error_at_the_start() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(1, Settings::default()).await;
+        let disk = mesh.network.get_disk(0);
+        mesh.publish_template("house", &create_text("w", 5500))
+            .await;
+        sleep_seconds(300).await;
+        mesh.nodes[0].flush().await;
+        disk.set_read_fault("state/node", Some(kvmesh_sim::ReadFault::Error));
+        mesh.restart_node(0).await;
+        disk.set_read_fault("state/node", None);
+        sleep_seconds(5).await;
+        mesh.nodes[0].flush().await;
+        let content = mesh.nodes[0].store().read_private_file("state/node").await;
+        let debt_s = f64::from_le_bytes(content.unwrap().unwrap()[43..51].try_into().unwrap());
+        assert!((120.0..140.0).contains(&debt_s), "debt_s is {debt_s}");
+    });
+}

@@ -251,3 +251,26 @@ fn undeleted_files_count_against_the_budget() {
         );
     });
 }
+
+#[test]
+fn few_undeletable_files_do_not_stop_saves() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::LOCAL_ONLY,
+            cache_budget_bytes: 24_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(1, settings).await;
+        let disk = mesh.network.get_disk(0);
+        mesh.ask(0, create_private_request("first")).await;
+        sleep_seconds(5).await;
+        disk.set_undeletable_paths(disk.list_paths("blocks/"));
+        fill_cache(&mesh).await;
+        let failed_save_count = mesh.nodes[0].get_status().failed_save_count;
+        fill_cache(&mesh).await;
+        assert_eq!(
+            mesh.nodes[0].get_status().failed_save_count,
+            failed_save_count
+        );
+    });
+}
