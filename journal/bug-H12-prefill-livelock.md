@@ -10,4 +10,4 @@
 
 **Test.** `prefill_progresses_although_each_interruption_discards_its_run`.
 
-**Cost.** Under such traffic, a short prompt can wait for up to about two batches or imports.
+**Cost.** Under such traffic, a short prompt can wait for up to about two batches or imports, and [longer with a large model](bug-H28-interruption-recomputes-prompt.md).

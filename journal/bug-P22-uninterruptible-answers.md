@@ -15,3 +15,5 @@
 **Tests.** `command_interrupts_an_answer_that_exceeds_the_free_snapshot_memory` and `replayed_tokens_give_the_logits_of_the_uninterrupted_answer`.
 
 **Cost.** Such an answer pauses for as long as the omitted tokens first took. If commands keep interrupting that, the [growing quantum](bug-H12-prefill-livelock.md) makes one of them wait for it.
+
+The second case passes only with a `max_tokens` added, because the box otherwise [ends its runaway answer](bug-H18-runaway-answer.md) early.

@@ -1,0 +1,15 @@
+# What the fixes of 0.7.0 cost
+
+**Method.** `bench/run_matrix.py --seeds 101 --policies default` with the stand-in, on 35f3932 and on 15b8acc, which has the periodic comparison of records but not the last fixes.
+The figures are in [the manual](../docs/performance.md#this-release). One seed is no headline figure: single seeds of `default-cache` ranged from 0.2 to 1.9 s with 0.6.0. Real processes were not compared.
+
+**The largest cost** is the p99 excess of `default-cache`. It was 0.3 s at 724ec5c, 1.7 s at 3e421b1, and 5.8 s at 15b8acc. The pacer charges unpaced packets 2.3 times, so the comparisons take more than half of its
+205 packets/s. Boxes had saved about half as many blocks by the end of the run.
+
+**A rejected remedy.** The comparisons have no bursts, so we tried charging them less (at 5b5a3b5). Both variants pass the flooding limit of 250 packets/s without any fault.
+
+| Weight of the comparisons | p99 excess (s) | Packets/s in the busiest five minutes |
+| --- | --- | --- |
+| 2.3 (kept) | 5.8 | 232 |
+| 1 | 3.3 | 251 |
+| 0 | 2.6 | 255 |
