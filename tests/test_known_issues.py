@@ -1,7 +1,7 @@
 """One test for each of the README's known issues. Each is expected to fail until its bug is fixed.
 
 A case exits with 0 if the promise holds, with 1 if the bug shows, and otherwise if the run is invalid.
-Cases that need root, minutes or hundreds of nodes run only with KVMESH_ALL_KNOWN_ISSUES=1.
+The cases need root, minutes or hundreds of nodes, so they run only with KVMESH_ALL_KNOWN_ISSUES=1.
 """
 
 import os
@@ -15,11 +15,23 @@ from conftest import BINARY_DIRECTORY, REPOSITORY
 from harness.lab_mesh import MODEL_PATH
 
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
-QUICK_CASES: dict[str, str] = {}
-SLOW_CASES = {
-    "P7": "one_way_traffic.py",
+# These have `should_panic`, and run with the other Rust tests.
+RUST_TESTS = {
+    "L10": "known_issue_name_on_an_old_disk_replaces_a_name_from_a_mesh_of_one",
+    "W25": "colluding_origin_and_verifier_change_no_answer",
+    "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
+    "P1": "block_is_advertised_only_after_its_second_signature",
 }
-CASES = QUICK_CASES | SLOW_CASES
+CASES = {
+    "L31": "operator/key_replacement_loses_names.py",
+    "H21": "engine/memory_with_f16.py",
+    "H28": "engine/interruption_recomputes_prompt.py",
+    "S34": "privacy/damaged_file_resets_member_share.py",
+    "P5": "simulator/3003.case.jsonl",
+    "P7": "network/one_way_traffic.py",
+    "P14": "records/lossy_join.py",
+    "P44": "operator/two_dead_boxes_not_revocable.py",
+}
 
 
 class BrokenPromiseError(Exception):
@@ -36,7 +48,7 @@ def create_command(case_path: Path) -> list[str | Path]:
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 @pytest.mark.parametrize("bug_id", CASES)
 def test_known_issue(bug_id: str) -> None:
-    if bug_id in SLOW_CASES and not os.environ.get("KVMESH_ALL_KNOWN_ISSUES"):
+    if not os.environ.get("KVMESH_ALL_KNOWN_ISSUES"):
         pytest.skip("requires KVMESH_ALL_KNOWN_ISSUES=1")
     environment = os.environ | {"KVMESH_BINARY_DIRECTORY": str(BINARY_DIRECTORY), "KVMESH_MODEL": str(MODEL_PATH)}
     command = create_command(CASE_DIRECTORY / CASES[bug_id])
@@ -48,5 +60,8 @@ def test_known_issue(bug_id: str) -> None:
 
 def test_readme_lists_exactly_the_known_issues() -> None:
     section = (REPOSITORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    assert sorted(re.findall(r"^\| ([A-Z]\d+) ", section, re.MULTILINE)) == sorted(CASES)
+    assert sorted(re.findall(r"^\| ([A-Z]\d+) ", section, re.MULTILINE)) == sorted(CASES | RUST_TESTS)
     assert all((CASE_DIRECTORY / name).is_file() for name in CASES.values())
+    source = "".join(path.read_text() for path in REPOSITORY.glob("crates/*/tests/**/*.rs"))
+    for name in RUST_TESTS.values():
+        assert re.search(rf"#\[should_panic.*\]\nfn {name}\(", source), name
