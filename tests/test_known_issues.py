@@ -20,16 +20,21 @@ RUST_TESTS = {
     "L10": "known_issue_name_on_an_old_disk_replaces_a_name_from_a_mesh_of_one",
     "W25": "colluding_origin_and_verifier_change_no_answer",
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
+    "S27": "known_issue_revoked_box_gets_no_summary_from_a_restarted_box_without_a_third",
+    "S29": "known_issue_replayed_handshake_is_not_delivered_after_a_restart",
     "P1": "block_is_advertised_only_after_its_second_signature",
 }
 CASES = {
     "L31": "operator/key_replacement_loses_names.py",
+    "H20": "simulator/hwmp_power_cut.workload.jsonl",
     "H21": "engine/memory_with_f16.py",
     "H28": "engine/interruption_recomputes_prompt.py",
     "S34": "privacy/damaged_file_resets_member_share.py",
     "P5": "simulator/3003.case.jsonl",
+    "P6": "simulator/hwmp_power_cut.workload.jsonl",
     "P7": "network/one_way_traffic.py",
     "P14": "records/lossy_join.py",
+    "P43": "../../crates/kvmesh-lab/tests/large_regressions/join-path-loses-95-percent-after-a-heal.case.jsonl",
     "P44": "operator/two_dead_boxes_not_revocable.py",
 }
 
@@ -38,7 +43,10 @@ class BrokenPromiseError(Exception):
     pass
 
 
-def create_command(case_path: Path) -> list[str | Path]:
+def create_command(case_path: Path, output_directory: Path) -> list[str | Path]:
+    if case_path.name.endswith(".workload.jsonl"):
+        options = ["--routing=hwmp", f"--output-directory={output_directory}"]
+        return [BINARY_DIRECTORY / "kvmesh-lab", "simulate", case_path, *options]
     if case_path.suffix == ".jsonl":
         return [BINARY_DIRECTORY / "kvmesh-lab", "fuzz", "--case", case_path]
     return [sys.executable, case_path]
@@ -47,11 +55,11 @@ def create_command(case_path: Path) -> list[str | Path]:
 # Not strict, because box IDs and timing are random.
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 @pytest.mark.parametrize("bug_id", CASES)
-def test_known_issue(bug_id: str) -> None:
+def test_known_issue(bug_id: str, tmp_path: Path) -> None:
     if not os.environ.get("KVMESH_ALL_KNOWN_ISSUES"):
         pytest.skip("requires KVMESH_ALL_KNOWN_ISSUES=1")
     environment = os.environ | {"KVMESH_BINARY_DIRECTORY": str(BINARY_DIRECTORY), "KVMESH_MODEL": str(MODEL_PATH)}
-    command = create_command(CASE_DIRECTORY / CASES[bug_id])
+    command = create_command(CASE_DIRECTORY / CASES[bug_id], tmp_path / "run")
     result = subprocess.run(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if result.returncode == 1:
         raise BrokenPromiseError(result.stdout)

@@ -267,3 +267,18 @@ fn request_waits_for_a_slow_first_sync_and_for_a_late_network() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "the revoked box gets a summary")]
+fn known_issue_revoked_box_gets_no_summary_from_a_restarted_box_without_a_third() {
+    run_simulation(async {
+        let mut cluster = create_stale_boxes(&[RESTORED]).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![RESTORED, REVOKED]));
+        cluster.start_box(REVOKED).await;
+        cluster.start_box(RESTORED).await;
+        start_servers(&cluster.meshes[RESTORED]);
+        sleep_seconds(60).await;
+        let services = list_served(&cluster, REVOKED, RESTORED).await;
+        assert_eq!(services, [], "the revoked box gets a summary");
+    });
+}

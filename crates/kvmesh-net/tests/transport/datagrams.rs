@@ -272,3 +272,25 @@ fn idle_session_expires_at_no_cost_in_packets() {
         assert_eq!(count_packets(&network).await, 2);
     });
 }
+
+#[test]
+#[should_panic(expected = "the message is delivered again")]
+fn known_issue_replayed_handshake_is_not_delivered_after_a_restart() {
+    run_simulation(async {
+        let (network, client, _server) = start_pair(LinkConfig::flat(2));
+        let packets = record_packets(&network);
+        client.transport.send(get_id(1), Service::Status, &[1]);
+        sleep(SECOND).await;
+        network.kill_node(0);
+        network.kill_node(1);
+        let server = TestNode::start_in_pair(&network, 1);
+        let socket = network.start_node(0).socket;
+        let handshake = packets.lock()[0].1.clone();
+        socket.send(get_node_address(1), handshake);
+        sleep(SECOND).await;
+        assert!(
+            server.received_payloads.lock().is_empty(),
+            "the message is delivered again"
+        );
+    });
+}
