@@ -20,3 +20,4 @@ The request is the template query of 0.5.0, so earlier boxes respond. They list 
 **Rejected on paper.** Neighbors alone leave a group uninformed whose members ask only each other. The ring alone sends 30 requests a second across the relays of 600 boxes.
 
 **Cost.** An idle mesh is not silent. A box whose peers are all switched off delays prompts with a template for up to 34 s, once.
+Among 600 simulated boxes, the comparisons add about 50 packets/s (seed 101).

@@ -122,6 +122,11 @@ impl Neighbors {
         self.0.state.lock().is_neighbor(peer) && self.0.get_status(peer).is_reachable()
     }
 
+    /// Whether no member has responded to this box for a minute.
+    pub fn is_box_isolated(&self) -> bool {
+        self.0.mesh.is_isolated()
+    }
+
     /// Whether discovery has nothing left to do for the members that this box knows.
     pub fn is_settled(&self) -> bool {
         self.0.state.lock().is_settled

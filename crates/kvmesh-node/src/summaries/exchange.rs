@@ -37,6 +37,9 @@ const MIN_ATTEMPT_COUNT: u32 = 10;
 /// neighbors mean a partition or a power cut, and each gets fewer extra attempts.
 const RETRANSMISSION_GAP: Duration = Duration::from_millis(900);
 const MAX_SHARED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(7);
+/// On a box that hears its neighbors' pings, but gets no response from any member. The mesh notices
+/// the end of that within seconds, which ends this wait too.
+const ISOLATED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(15);
 /// A neighbor is running if it was heard from since this long before the first attempt.
 const CONTACT_LEAD_TIME: Duration = Duration::from_secs(4);
 
@@ -135,6 +138,9 @@ impl Requester {
         };
         if progress.total_wait >= timeout && progress.attempt_count >= min_attempt_count {
             return RetryStep::FailAfter(Duration::ZERO);
+        }
+        if self.neighbors.is_box_isolated() && self.neighbors.is_reachable(peer) {
+            return RetryStep::RetryAfter(ISOLATED_ATTEMPT_INTERVAL);
         }
         let retry_factor = self.neighbors.get_retry_factor(peer, is_running);
         let part_count = self.part_count.load(Ordering::Relaxed);

@@ -143,3 +143,38 @@ fn neighbors_that_lost_their_records_exchange_summaries() {
         }
     });
 }
+
+#[test]
+fn boxes_that_nobody_hears_repeat_their_summaries_slowly() {
+    check_one_way_traffic(320);
+}
+
+#[test]
+#[should_panic(expected = "too many packets")]
+fn known_issue_one_way_loss_stays_within_the_packet_budget() {
+    check_one_way_traffic(250);
+}
+
+fn check_one_way_traffic(max_packets_per_s: u64) {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(60), 24).await;
+        cluster
+            .network
+            .set_packet_filter(|packet| packet.source % 5 != 4);
+        let count_sent_packets = || -> u64 {
+            let transports = cluster.nodes.iter().map(|node| node.mesh.transport());
+            transports
+                .map(|transport| transport.get_traffic().control.sent_packets)
+                .sum()
+        };
+        let initial_count = count_sent_packets();
+        for index in 0..60 {
+            cluster.save_blocks(index, 0..1, None).await;
+        }
+        sleep_seconds(300).await;
+        let packets_per_s = (count_sent_packets() - initial_count) / 300;
+        println!("{packets_per_s} packets/s");
+        // 415 with retries at the full rate.
+        assert!(packets_per_s < max_packets_per_s, "too many packets");
+    });
+}
