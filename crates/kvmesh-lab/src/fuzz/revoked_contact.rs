@@ -80,7 +80,7 @@ impl ContactChecker<'_> {
             };
             matches!(event.value, Event::SummaryUpdated { .. })
                 && event.time_s >= start_s + CATCH_UP_TIMEOUT_S
-                && !others().all(is_connected)
+                && !others().any(is_connected)
         };
         // The node may still receive messages, but must not send any.
         let contact = (self.list_contacts(self.revoked_node, member))
