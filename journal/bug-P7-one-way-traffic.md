@@ -11,3 +11,6 @@
 **Test.** `boxes_that_nobody_hears_repeat_their_summaries_slowly`.
 
 **Open.** That simulated test, in which every box saves a block at once, fell from 415 to 286 packets/s, which is still above 250: `known_issue_one_way_loss_stays_within_the_packet_budget`. Suspending the sweeps of an isolated box and slowing its pings gave 267, and was not kept. The traffic of the workload `faults` was not addressed.
+
+Two fixes of 0.7.0 made this worse. The periodic comparison of records [adds 50 packets/s](cost-of-0.7.0.md) among 600 boxes. And publications are not paced any more:
+1,000 texts a second apart take up to 1,692 packets per box in five minutes, against 114 before and a limit of 125.

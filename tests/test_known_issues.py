@@ -23,6 +23,7 @@ RUST_TESTS = {
     "S27": "known_issue_revoked_box_gets_no_summary_from_a_restarted_box_without_a_third",
     "S29": "known_issue_replayed_handshake_is_not_delivered_after_a_restart",
     "P1": "block_is_advertised_only_after_its_second_signature",
+    "P7": "known_issue_one_way_loss_stays_within_the_packet_budget",
 }
 CASES = {
     "L31": "operator/key_replacement_loses_names.py",
@@ -32,7 +33,6 @@ CASES = {
     "S34": "privacy/damaged_file_resets_member_share.py",
     "P5": "simulator/3003.case.jsonl",
     "P6": "simulator/hwmp_power_cut.workload.jsonl",
-    "P7": "network/one_way_traffic.py",
     "P14": "records/lossy_join.py",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/join-path-loses-95-percent-after-a-heal.case.jsonl",
     "P44": "operator/two_dead_boxes_not_revocable.py",
