@@ -17,6 +17,10 @@ pub enum Event {
     BlockSaved { id: BlockId },
     /// The store is about to delete the block, or suspends it after a read error.
     BlockRemoved { key: BlockKey },
+    /// The saved shared block lacks the signatures that a requester needs, so no summary must have it.
+    BlockWithheld { key: BlockKey },
+    /// The saved shared block has those signatures. Repeated after a start.
+    BlockServable { key: BlockKey },
     /// The whole neighbor set, reachable or not: at start, and after every change. The box drops
     /// the summaries of all other boxes.
     NeighborsChanged { neighbors: Vec<NodeId> },

@@ -13,9 +13,10 @@ use kvmesh_core::key::KeyHash;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::Neighbors;
 use kvmesh_platform::Platform;
-use kvmesh_store::Store;
+use kvmesh_store::{Store, StoreChange};
 use parking_lot::Mutex;
 use rand::RngExt;
+use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use self::state::SyncState;
@@ -29,6 +30,19 @@ pub struct Summaries {
 impl Summaries {
     /// Advertises the shared blocks of `store`.
     pub fn start(platform: &Platform, mesh: &Mesh, neighbors: &Neighbors, store: &Store) -> Self {
+        let (changes, store) = (store.subscribe(), store.clone());
+        let recovery = async move { store.wait_until_verified().await };
+        Self::start_with_changes(platform, mesh, neighbors, changes, recovery)
+    }
+
+    /// Advertises the shared blocks of `changes`, which has those of earlier runs when `recovery` resolves.
+    pub fn start_with_changes(
+        platform: &Platform,
+        mesh: &Mesh,
+        neighbors: &Neighbors,
+        changes: mpsc::UnboundedReceiver<StoreChange>,
+        recovery: impl Future<Output = ()> + Send + 'static,
+    ) -> Self {
         let state = Arc::new(Mutex::new(SyncState::new(
             platform.fork_rng().random(),
             neighbors.get_max_neighbor_count(),
@@ -38,7 +52,7 @@ impl Summaries {
         let stop_token = CancellationToken::new();
         let run = stop_token
             .clone()
-            .run_until_cancelled_owned(task.run(store.clone()));
+            .run_until_cancelled_owned(task.run(changes, recovery));
         platform.spawn(async move {
             run.await;
         });

@@ -16,7 +16,7 @@ use kvmesh_net::neighbors::{NeighborChange, Neighbors};
 use kvmesh_net::transport::{Datagram, SendPermit, Service};
 use kvmesh_platform::Platform;
 use kvmesh_platform::timing::{advance_deadline, take_expired};
-use kvmesh_store::{Store, StoreChange};
+use kvmesh_store::StoreChange;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -137,14 +137,17 @@ impl SyncTask {
         }
     }
 
-    pub async fn run(mut self, store: Store) {
+    pub async fn run(
+        mut self,
+        mut store_changes: mpsc::UnboundedReceiver<StoreChange>,
+        recovery: impl Future<Output = ()>,
+    ) {
         for neighbor in self.neighbors.get_neighbors() {
             let delay = CONFIRMATION_DELAY.mul_f64(self.rng.random_range(1.0..2.0));
             let schedule = self.schedules.entry(neighbor.id).or_default();
             schedule.confirmation_time = Some(Instant::now() + delay);
         }
-        let _ = timeout(VERIFICATION_TIMEOUT, store.wait_until_verified()).await;
-        let mut store_changes = store.subscribe();
+        let _ = timeout(VERIFICATION_TIMEOUT, recovery).await;
         while let Ok(change) = store_changes.try_recv() {
             self.handle_store_change(change);
         }
