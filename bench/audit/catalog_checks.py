@@ -141,6 +141,18 @@ def compute_socket_drain_time(record: Record, node: int) -> float:
     return drained_at
 
 
+def list_late_signatures(trace: Trace) -> list[tuple[float, str]]:
+    """Return the times and keys at which withheld blocks became servable."""
+    withheld_keys, signatures = set(), []
+    for event in trace:
+        if event["event"] == "block_withheld":
+            withheld_keys.add(event["key"])
+        elif event["event"] == "block_servable" and event["key"] in withheld_keys:
+            withheld_keys.remove(event["key"])
+            signatures.append((event["unix_time_s"], event["key"]))
+    return signatures
+
+
 def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> None:
     """Each neighbor's copy of a summary gains every shared block in time, and has no bit before its block is saved."""
     if not record.is_fully_linked():
@@ -151,7 +163,12 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
             for event in holder_trace
             if event["event"] == "block_saved" and event["id"]["scope"] == "shared"
         ]
-        removals = [(event["unix_time_s"], event["key"]) for event in holder_trace if event["event"] == "block_removed"]
+        removals = [
+            (event["unix_time_s"], event["key"])
+            for event in holder_trace
+            if event["event"] in ("block_removed", "block_withheld")
+        ]
+        additions = saves + list_late_signatures(holder_trace)
         damaged_keys = {
             get_block_key(fault.file_names[0])
             for fault in record.faults
@@ -199,7 +216,7 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
                 outages += list_unlinked_periods(holder_trace, record.node_ids[receiver])
                 outages += list_unlinked_periods(traces[receiver], record.node_ids[holder])
                 outages.sort()
-            for saved_at, key in saves:
+            for saved_at, key in additions:
                 deadline = compute_catalog_deadline(outages, saved_at)
                 is_removed = (
                     key in damaged_keys

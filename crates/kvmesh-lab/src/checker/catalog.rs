@@ -12,6 +12,7 @@ use kvmesh_core::key::Scope;
 use kvmesh_core::trace::Event;
 
 use super::holdings::Holding;
+use super::servability::list_servable_holdings;
 use super::{Intervals, Run};
 
 const MAX_CATALOG_DELAY_S: f64 = 30.0;
@@ -216,7 +217,8 @@ pub(super) fn find_late_summaries(run: &Run) -> Vec<String> {
         .collect();
     let mut descriptions = Vec::new();
     for (holder, holder_views) in views.iter().enumerate() {
-        let owed_holdings: Vec<_> = (run.holdings[holder].iter())
+        let holdings = list_servable_holdings(run, holder);
+        let owed_holdings: Vec<_> = (holdings.iter())
             .filter(|holding| holding.id.scope == Scope::Shared)
             .filter(|holding| holding.is_claimed && !holding.may_be_damaged)
             .collect();

@@ -28,6 +28,7 @@ mod intervals;
 mod lookups;
 mod privacy;
 mod removals;
+mod servability;
 mod summary_bits;
 #[cfg(test)]
 mod tests;

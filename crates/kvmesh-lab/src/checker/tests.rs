@@ -558,3 +558,14 @@ fn the_worst_catalog_delay_is_measured_within_and_past_the_limit() {
         assert_eq!(delays.get("catalog_delay").unwrap().delay_s, expected_s);
     }
 }
+
+#[test]
+fn a_withheld_block_is_due_30_s_after_it_becomes_servable() {
+    let key = derive_block(MARKED_TEXT).key;
+    for (summary_s, expected) in [(79.0, &[][..]), (81.0, &[CatalogDelay])] {
+        let mut fixture = Fixture::with_summary_at(summary_s);
+        fixture.add_event(10.0, HOLDER, Event::BlockWithheld { key });
+        fixture.add_event(50.0, HOLDER, Event::BlockServable { key });
+        fixture.assert_violations(expected);
+    }
+}
