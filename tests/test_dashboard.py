@@ -12,6 +12,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
+from audit.mesh import reserve_port
 from conftest import API_KEY, BINARY_DIRECTORY, run_box, wait_until
 from harness.lab_mesh import MODEL_PATH, Node, read_url, run_mesh
 from playwright.sync_api import Page, expect
@@ -32,28 +33,22 @@ def run_command(directory: Path, *arguments: str) -> str:
     return subprocess.check_output(command, cwd=directory, env=environment, text=True).strip()
 
 
-def find_free_udp_address() -> str:
-    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
-        udp_socket.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{udp_socket.getsockname()[1]}"
-
-
 @pytest.fixture(scope="module")
 def mesh_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     """Three boxes with the template "house". The last has another model version."""
     directory = tmp_path_factory.mktemp("mesh")
-    first_address = find_free_udp_address()
     key_option = "--operator-key=operator.key"
     run_command(directory, "init", key_option)
-    run_command(directory, "invite", "invitation", key_option, "--join-address", first_address)
     with ExitStack() as stack:
+        port = reserve_port(stack, socket.SOCK_DGRAM)
+        addresses = [f"127.79.0.{index + 1}:{port}" for index in range(len(LABELS))]
+        run_command(directory, "invite", "invitation", key_option, "--join-address", addresses[0])
         for index, label in enumerate(LABELS):
             run_command(
                 directory, "join", "invitation", "--keep-invitation", f"--label={label}", f"--data-directory=box{index}"
             )
-            address = find_free_udp_address() if index else first_address
             settings = (
-                f'mesh.listen_address = "{address}"\n'
+                f'mesh.listen_address = "{addresses[index]}"\n'
                 f"lab.stand_in = {{ prefill_tokens_per_s = 2000.0, decode_time_s = 0.0, model_version = {index // 2} }}"
             )
             stack.enter_context(run_box(directory / f"box{index}", settings))

@@ -3,7 +3,6 @@
 import copy
 import os
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -22,10 +21,12 @@ HOST_COUNT = 5
 REVOKED_BOX = 4
 
 
-def find_free_port() -> int:
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return int(listener.getsockname()[1])
+def list_ports() -> list[int]:
+    """Returns ports that the kernel never assigns, so that they stay free while a box is stopped."""
+    first_ephemeral_port = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    # The process ID separates concurrent runs of this test.
+    first_port = first_ephemeral_port - HOST_COUNT * (1 + os.getpid() % 1000)
+    return list(range(first_port, first_port + HOST_COUNT))
 
 
 @contextmanager
@@ -43,7 +44,7 @@ def run_script(name: str, *arguments: object) -> Iterator[subprocess.Popen[bytes
 def run_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """Five hosts of one box each. One is killed after a save and restarted, and one is revoked."""
     directory, binary = tmp_path_factory.mktemp("machines"), BINARY_DIRECTORY / "kvmesh"
-    ports = [find_free_port() for _ in range(HOST_COUNT)]
+    ports = list_ports()
     key_option = ["--operator-key", str(directory / "operator.key")]
     subprocess.run([binary, "init", *key_option], check=True)
     join_option = ["--join-address", f"127.0.0.1:{ports[0]}"]

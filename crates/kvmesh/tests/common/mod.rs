@@ -6,6 +6,8 @@ use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::Child;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use kvmesh::config::{Config, StandInSettings};
@@ -30,11 +32,14 @@ pub fn wait_until<T>(description: &str, mut poll_condition: impl FnMut() -> Opti
     }
 }
 
+/// Returns a loopback address that no other test gets, also while its box is stopped.
 pub fn find_free_udp_address() -> SocketAddr {
-    UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
-        .unwrap()
-        .local_addr()
-        .unwrap()
+    // Keeps other processes off the port. The boxes of this one differ in their IP address.
+    static PORT_RESERVATION: LazyLock<UdpSocket> =
+        LazyLock::new(|| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    static NEXT_IP: AtomicU32 = AtomicU32::new(Ipv4Addr::new(127, 79, 0, 1).to_bits());
+    let ip = Ipv4Addr::from_bits(NEXT_IP.fetch_add(1, Ordering::Relaxed));
+    (ip, PORT_RESERVATION.local_addr().unwrap().port()).into()
 }
 
 /// Returns the configuration of a box on free loopback ports, with no compute delay.

@@ -39,6 +39,8 @@ struct Building {
     directory: TempDir,
     /// Replaces the recorded port in every packet's destination, so that tests can run in parallel.
     mesh_port: u16,
+    /// Keeps other tests off `mesh_port` while no box runs.
+    _port_reservation: UdpSocket,
     servers: Vec<Child>,
 }
 
@@ -50,10 +52,11 @@ impl Building {
             .args([&fixture_directory.join("."), directory.path()])
             .status();
         assert!(status.unwrap().success());
-        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap();
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         Self {
             directory,
             mesh_port: socket.local_addr().unwrap().port(),
+            _port_reservation: socket,
             servers: Vec::new(),
         }
     }

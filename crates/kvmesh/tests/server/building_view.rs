@@ -1,6 +1,5 @@
 //! The building view as another member experiences it. That member runs in the test's process.
 
-use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use kvmesh_core::block::VerifiedBlock;
@@ -27,7 +26,7 @@ pub fn start_member_beside(test_box: TestBox) -> (TestBox, Mesh, Runtime) {
     let mesh = runtime.block_on(async {
         let platform = create_platform(OsConfig {
             data_directory: test_box.directory.path().join("member"),
-            listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
+            listen_address: crate::harness::find_free_udp_address(),
             relay_port: None,
             trace_file: None,
         });
