@@ -129,7 +129,8 @@ impl ProcessCluster {
     /// Moves a simulated node's files into the node's data directory.
     pub async fn move_files_from(&self, node: usize, source: &dyn Disk) -> Result<()> {
         let data_directory = self.nodes[node].get_data_directory();
-        for directory in IDENTITY_DIRECTORIES.into_iter().chain(CACHE_DIRECTORIES) {
+        let directories = IDENTITY_DIRECTORIES.into_iter().chain(CACHE_DIRECTORIES);
+        for directory in directories.chain([kvmesh_store::KEY_DIRECTORY]) {
             DirBuilder::new()
                 .recursive(true)
                 .mode(0o700)

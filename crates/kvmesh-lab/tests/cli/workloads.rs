@@ -120,6 +120,21 @@ fn run_replays_every_fault_action() {
 }
 
 #[test]
+fn processes_can_decrypt_the_private_blocks_of_the_simulated_history() {
+    const WORKLOAD: &str = r#"{"type":"scenario","name":"private","nodes":1,"topology":"flat","link_mbps":[8,8],"loss":0,"flash_mb":48,"duration_s":5,"seed":3}
+{"type":"prompt","at_s":-100,"node":0,"instructions":[],"private_tokens":300,"user_tokens":5,"max_tokens":4}
+{"type":"prompt","at_s":0,"node":0,"instructions":[],"private_tokens":300,"user_tokens":5,"max_tokens":4}"#;
+    let directory = tempfile::tempdir().unwrap();
+    let workload_path = directory.path().join("private.jsonl");
+    std::fs::write(&workload_path, WORKLOAD).unwrap();
+    replay_workload("run", &workload_path, "default", directory.path());
+    let report = read_json(&directory.path().join("report.json"));
+    assert_eq!(report["violations"]["durability"], 0);
+    let row = read_json(&directory.path().join("prompts.jsonl"));
+    assert!(row["local_tokens"].as_u64() >= Some(300), "{row}");
+}
+
+#[test]
 fn seed_reproduces_a_simulation() {
     let simulate_once = || {
         let directory = tempfile::tempdir().unwrap();
