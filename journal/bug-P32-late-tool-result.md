@@ -8,4 +8,4 @@
 
 **Test.** `late_tool_result_takes_the_position_of_its_call`.
 
-**An independent model's test of the fix** found that a result after a further call still failed. It moves back to its own turn too (`tool_result_may_follow_a_further_call`). If that leaves an assistant message last, the 400 remains, because the model would continue that message.
+**An independent model's test of the fix** found that a result after a further call still failed. It moves back to its own turn too (`tool_result_may_follow_a_further_call`). If that left an assistant message last, the model would continue it, so the call moves into that message instead (`final_tool_result_of_an_earlier_turn_starts_a_new_answer`).

@@ -25,7 +25,7 @@ pub struct LabeledMessage {
 
 /// Puts each run of tool results in the order of their calls.
 pub fn order_tool_results(messages: Vec<LabeledMessage>) -> Result<Vec<Message>, ApiError> {
-    let messages = move_late_results(messages)?;
+    let messages = move_late_results(messages);
     let mut ordered_messages = Vec::new();
     // `None` before the first call: a client that trims its history may keep only the results.
     let mut pending_calls = None;
@@ -44,7 +44,7 @@ pub fn order_tool_results(messages: Vec<LabeledMessage>) -> Result<Vec<Message>,
 }
 
 /// Moves a result that a later call or its result has overtaken back to its own call's turn.
-fn move_late_results(messages: Vec<LabeledMessage>) -> Result<Vec<LabeledMessage>, ApiError> {
+fn move_late_results(messages: Vec<LabeledMessage>) -> Vec<LabeledMessage> {
     // A turn is the start index of a run of assistant messages with calls. A call is identified by
     // its turn, its message's index and its index in that message.
     let (mut turns, mut calls_by_id) = (BTreeSet::new(), BTreeMap::new());
@@ -82,21 +82,41 @@ fn move_late_results(messages: Vec<LabeledMessage>) -> Result<Vec<LabeledMessage
             }
         }
     }
-    let ends_with = |messages: &[LabeledMessage], role| {
-        messages
-            .last()
-            .is_some_and(|last| last.message.role == role)
-    };
-    let ended_with_result = ends_with(&messages, Role::Tool);
+    let last_index = (0..messages.len()).max_by_key(|index| positions[*index]);
+    if let Some(index) = last_index.filter(|index| index + 1 < messages.len())
+        && messages[index].message.role == Role::Assistant
+    {
+        return move_late_results(move_late_calls(messages, index));
+    }
     let mut entries = Vec::from_iter(positions.into_iter().zip(messages));
     entries.sort_by_key(|(position, _)| *position);
-    let messages = Vec::from_iter(entries.into_iter().map(|(_, entry)| entry));
-    if ended_with_result && ends_with(&messages, Role::Assistant) {
-        return Err(ApiError::bad_request(
-            "messages: the last tool_call_id belongs to an earlier turn, and an assistant message precedes it; append a user message",
-        ));
+    entries.into_iter().map(|(_, entry)| entry).collect()
+}
+
+/// Moves the calls of all results after the assistant message at `target_index` into that message.
+fn move_late_calls(mut messages: Vec<LabeledMessage>, target_index: usize) -> Vec<LabeledMessage> {
+    let mut tail = messages.split_off(target_index);
+    let mut ids = BTreeSet::from_iter(tail[1..].iter().map(|entry| entry.result_label.id.clone()));
+    for index in (0..messages.len()).rev() {
+        let entry = &mut messages[index];
+        let call_count = entry.call_labels.len();
+        for call_index in (0..call_count).rev() {
+            if ids.remove(&entry.call_labels[call_index].id) {
+                tail[0]
+                    .call_labels
+                    .insert(0, entry.call_labels.remove(call_index));
+                tail[0]
+                    .message
+                    .tool_calls
+                    .insert(0, entry.message.tool_calls.remove(call_index));
+            }
+        }
+        if call_count > 0 && entry.call_labels.is_empty() && entry.message.content.is_empty() {
+            messages.remove(index);
+        }
     }
-    Ok(messages)
+    messages.extend(tail);
+    messages
 }
 
 /// Removes `calls` up to the last one with a result. A skipped call gets an empty result.

@@ -217,3 +217,33 @@ fn tool_result_may_follow_a_further_call() {
         );
     }
 }
+
+#[test]
+fn final_tool_result_of_an_earlier_turn_starts_a_new_answer() {
+    let test_box = TestBox::start_default();
+    let create_call = |id: &str, content: &str| json!({"role": "assistant", "content": content, "tool_calls": [{"id": id, "function": {"name": id}}]});
+    let create_result =
+        |id: &str| json!({"role": "tool", "tool_call_id": id, "content": format!("{id} is open")});
+    let question = json!({"role": "user", "content": "Which door is open?"});
+    let late_messages = [
+        question.clone(),
+        create_call("front", ""),
+        question.clone(),
+        create_call("back", ""),
+        create_result("back"),
+        json!({"role": "assistant", "content": "One moment."}),
+        create_result("front"),
+    ];
+    let ordered_messages = [
+        question.clone(),
+        question,
+        create_call("back", ""),
+        create_result("back"),
+        create_call("front", "One moment."),
+        create_result("front"),
+    ];
+    assert_eq!(
+        get_answer(&test_box, &late_messages, ANSWER_TOKENS),
+        get_answer(&test_box, &ordered_messages, ANSWER_TOKENS)
+    );
+}
