@@ -40,6 +40,8 @@ pub struct ModelInfo {
     pub prefill_step_tokens: usize,
     /// The tokens that all snapshots and state copies together may hold. 0 if the engine cannot suspend.
     pub max_snapshot_tokens: usize,
+    /// The fetched state that all prompts together may hold until the engine imports it.
+    pub max_fetched_bytes: usize,
     /// Measured when the model was loaded. The node refines it.
     pub prefill_tokens_per_s: f64,
     /// Measured and refined likewise.

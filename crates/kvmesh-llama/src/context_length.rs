@@ -26,6 +26,11 @@ pub fn select_context_tokens(
     }
 }
 
+/// A box with 512 MB can spare a sixteenth, which holds a whole context of coded state.
+pub fn select_max_fetched_bytes(memory_bytes: u64) -> usize {
+    (memory_bytes / 16) as usize
+}
+
 /// Returns the machine's memory, or the limit of this process's cgroup if that is less. The package's
 /// systemd unit hides `/proc/meminfo`, on which the `sysinfo` crate relies.
 pub fn read_memory_limit_bytes() -> u64 {

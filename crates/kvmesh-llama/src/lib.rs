@@ -33,7 +33,9 @@ use kvmesh_engine::{EngineError, Model, ModelInfo, StateReuse};
 use serde::{Deserialize, Serialize};
 
 pub use crate::context_length::MIN_DEFAULT_CONTEXT_TOKENS;
-use crate::context_length::{read_memory_limit_bytes, select_context_tokens};
+use crate::context_length::{
+    read_memory_limit_bytes, select_context_tokens, select_max_fetched_bytes,
+};
 use crate::ffi::Weights;
 pub use crate::scorer::Scorer;
 use crate::session::LlamaSession;
@@ -217,6 +219,7 @@ fn load_session(
             StateReuse::Unsupported { .. } => 0,
             _ => session.count_max_snapshot_tokens(),
         },
+        max_fetched_bytes: select_max_fetched_bytes(read_memory_limit_bytes()),
         state_reuse: report.state_reuse,
         state_bytes_per_token: session.count_state_bytes_per_token(),
         uncoded_state_bytes_per_token: session.count_cache_bytes_per_token(),

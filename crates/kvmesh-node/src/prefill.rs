@@ -207,6 +207,9 @@ impl<'a> Prefill<'a> {
                 self.report_computation();
             }
             is_computing = true;
+            if self.goal.as_prompt().is_some() {
+                self.sequence.save_oversized_prompt(self.layout).await?;
+            }
             self.compute_step(buffer).await?;
         }
         // A fetch may have been abandoned during the last step before a suspension.

@@ -203,6 +203,26 @@ impl EngineSequence {
         })
     }
 
+    /// Offers the computed blocks of the prompt with `layout` to flash if a snapshot and the memory
+    /// tier cannot hold it. Each suspension would otherwise discard them.
+    pub async fn save_oversized_prompt(&mut self, layout: &Layout) -> Result<(), EngineError> {
+        let model_info = &self.env.model_info;
+        let tier_tokens = MEMORY_TIER_BYTES
+            / (BLOCK_TOKENS * model_info.state_bytes_per_token).max(1)
+            * BLOCK_TOKENS;
+        let can_suspend = self.env.policy.preempts && model_info.max_snapshot_tokens > 0;
+        if !can_suspend || layout.tokens().len() <= model_info.max_snapshot_tokens + tier_tokens {
+            return Ok(());
+        }
+        let mut ids = layout.list_blocks();
+        ids.retain(|id| id.token_range().end <= self.tokens.len());
+        self.cache
+            .lock_usage()
+            .anticipate_first_use(layout, ids.clone());
+        self.deferred_blocks = ids;
+        self.write_deferred_blocks().await
+    }
+
     /// Requires at least the tokens before the snapshot of `suspended`.
     pub async fn resume(&mut self, suspended: SuspendedSequence) -> Result<(), EngineError> {
         let start = suspended.token_range().start;

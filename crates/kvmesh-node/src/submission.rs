@@ -15,7 +15,7 @@ use crate::jobs::{JobState, PromptJob};
 use crate::prompt_monitor::PromptMonitor;
 use crate::request::{Completion, CompletionRequest, SubmitError};
 use crate::templates::TemplateRegistry;
-use crate::transfer::reorder_buffer::ReorderBuffer;
+use crate::transfer::reorder_buffer::{BufferedBytes, ReorderBuffer};
 use crate::work_queue::WorkQueue;
 
 #[derive(new)]
@@ -25,6 +25,8 @@ pub struct Submitter {
     work: Arc<WorkQueue>,
     household: Arc<Household>,
     fetcher: Arc<Fetcher>,
+    #[new(default)]
+    buffered_bytes: BufferedBytes,
 }
 
 impl Submitter {
@@ -47,12 +49,23 @@ impl Submitter {
             layout.boundaries().count_shared_tokens(),
             self.env.get_prefill_tokens_per_s(),
         ));
+        let model_info = &self.env.model_info;
+        // The simulator's slices lack their padding.
+        let slice_bytes_per_token =
+            model_info.state_bytes_per_token - model_info.padding_bytes_per_token;
+        let max_buffered_bytes = model_info.max_fetched_bytes
+            / model_info.state_bytes_per_token.max(1)
+            * slice_bytes_per_token;
         let fetch = Fetch {
             fetcher: self.fetcher.clone(),
             layout,
             lookup_id,
             version: template.as_ref().map(|template| template.version),
-            buffer: Arc::new(ReorderBuffer::new(buffer_closed.clone())),
+            buffer: Arc::new(ReorderBuffer::new(
+                buffer_closed.clone(),
+                self.buffered_bytes.clone(),
+                max_buffered_bytes,
+            )),
             submitted_at,
         };
         self.work.push_prompt(PromptJob {

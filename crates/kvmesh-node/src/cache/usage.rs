@@ -1,6 +1,6 @@
 //! How this box's own prompts used each block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kvmesh_core::decay::compute_decay_factor;
@@ -49,6 +49,9 @@ impl Usage {
 pub struct UsageTable {
     prompt_count: u64,
     entries: BTreeMap<KeyHash, Usage>,
+    /// The entries whose prompt has yet to record its use.
+    #[serde(skip)]
+    anticipated_hashes: BTreeSet<KeyHash>,
     /// The saved table is unreadable so far, and must not be overwritten.
     #[serde(skip)]
     pub lacks_saved_entries: bool,
@@ -151,6 +154,14 @@ impl UsageTable {
         self.record_selected_blocks(layout, ids);
     }
 
+    /// Gives those of `ids` that are new the value of a first use, without counting it twice.
+    pub fn anticipate_first_use(&mut self, layout: &Layout, mut ids: Vec<BlockId>) {
+        ids.retain(|id| self.get(&id.key.to_key_hash()).is_none());
+        self.record_selected_blocks(layout, ids.clone());
+        self.anticipated_hashes
+            .extend(ids.iter().map(|id| id.key.to_key_hash()));
+    }
+
     fn record_selected_blocks(&mut self, layout: &Layout, ids: Vec<BlockId>) {
         let boundaries = layout.boundaries();
         let shared = boundaries.count_shared_tokens();
@@ -169,7 +180,8 @@ impl UsageTable {
                     layout.tokens().len() - shared.max(boundaries.preamble),
                 ),
             };
-            let previous = self.get(&key_hash);
+            let is_anticipated = self.anticipated_hashes.remove(&key_hash);
+            let previous = self.get(&key_hash).filter(|_| !is_anticipated);
             if previous.is_none_or(|usage| usage.last_prompt_number < self.prompt_count) {
                 let usage = Usage {
                     role,
@@ -195,6 +207,8 @@ impl UsageTable {
         self.entries.retain(|key_hash, usage| {
             is_stored(key_hash) || usage.decay_count(prompt_count) >= MIN_USE_COUNT
         });
+        self.anticipated_hashes
+            .retain(|key_hash| self.entries.contains_key(key_hash));
         if self.entries.len() > 2 * SPARE_ENTRY_COUNT {
             let mut spare: Vec<_> = (self
                 .entries

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use kvmesh_core::attestation::Provenance;
@@ -14,10 +14,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::trust::accepted_header::AcceptedHeader;
 
-/// The state that a prompt may hold before the engine takes it up.
-const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// The size of the slices in all buffers of a node.
+pub type BufferedBytes = Arc<AtomicUsize>;
 
 pub struct ReorderBuffer {
+    buffered_bytes: BufferedBytes,
+    max_buffered_bytes: usize,
     state: Mutex<State>,
     started: CancellationToken,
     is_suspended: AtomicBool,
@@ -39,7 +41,8 @@ struct State {
     was_abandoned: bool,
     /// By first token.
     slices: BTreeMap<usize, (VerifiedSlice, Arc<AcceptedHeader>)>,
-    received_bytes: usize,
+    /// This buffer's part of `buffered_bytes`.
+    held_bytes: usize,
     headers: Vec<Arc<AcceptedHeader>>,
     /// The tokens that the engine is computing. It has all earlier ones.
     step: Range<usize>,
@@ -62,8 +65,14 @@ impl State {
 
 impl ReorderBuffer {
     /// No slice arrives once `closed` is cancelled.
-    pub fn new(closed: CancellationToken) -> Self {
+    pub fn new(
+        closed: CancellationToken,
+        buffered_bytes: BufferedBytes,
+        max_buffered_bytes: usize,
+    ) -> Self {
         Self {
+            buffered_bytes,
+            max_buffered_bytes,
             state: Mutex::default(),
             started: CancellationToken::new(),
             is_suspended: AtomicBool::new(false),
@@ -72,7 +81,7 @@ impl ReorderBuffer {
     }
 
     pub fn new_closed() -> Self {
-        let buffer = Self::new(CancellationToken::new());
+        let buffer = Self::new(CancellationToken::new(), BufferedBytes::default(), 0);
         buffer.close();
         buffer
     }
@@ -105,8 +114,10 @@ impl ReorderBuffer {
         self.started.cancelled().await;
     }
 
+    /// Waiting prompts leave half of the memory to the running one.
     pub fn is_full(&self) -> bool {
-        !self.is_started() && self.state.lock().received_bytes >= MAX_QUEUED_BYTES
+        let limit_bytes = self.max_buffered_bytes / if self.is_started() { 1 } else { 2 };
+        self.buffered_bytes.load(Ordering::Relaxed) >= limit_bytes
     }
 
     pub fn close(&self) {
@@ -171,8 +182,8 @@ impl ReorderBuffer {
             time: Instant::now(),
             interval: (state.last_arrival).map_or(Duration::ZERO, |last| last.time.elapsed()),
         });
-        state.received_bytes += slice.bytes().len();
         state.slices.insert(range.start, (slice, header.clone()));
+        self.update_buffered_bytes(&mut state);
         if state.contains_step() {
             state.step_interrupt.cancel();
         }
@@ -203,6 +214,7 @@ impl ReorderBuffer {
         if let Some((slice, _)) = run.last() {
             state.step = slice.token_range().end..slice.token_range().end;
         }
+        self.update_buffered_bytes(&mut state);
         let mut provenance = Provenance::default();
         run.iter()
             .for_each(|(_, header)| provenance.merge(&header.provenance));
@@ -232,6 +244,27 @@ impl ReorderBuffer {
     /// Ends the fetch and frees the unused slices. Returns the headers of all that arrived.
     pub fn finish(&self) -> Vec<Arc<AcceptedHeader>> {
         self.close();
-        std::mem::take(&mut *self.state.lock()).headers
+        let mut state = self.state.lock();
+        state.slices.clear();
+        self.update_buffered_bytes(&mut state);
+        std::mem::take(&mut *state).headers
+    }
+
+    fn update_buffered_bytes(&self, state: &mut State) {
+        self.buffered_bytes
+            .fetch_sub(state.held_bytes, Ordering::Relaxed);
+        state.held_bytes = state
+            .slices
+            .values()
+            .map(|(slice, _)| slice.bytes().len())
+            .sum();
+        self.buffered_bytes
+            .fetch_add(state.held_bytes, Ordering::Relaxed);
+    }
+}
+
+impl Drop for ReorderBuffer {
+    fn drop(&mut self) {
+        self.finish();
     }
 }

@@ -422,3 +422,76 @@ fn command_interrupts_an_answer_that_exceeds_the_free_snapshot_memory() {
         });
     }
 }
+
+/// Like a model with 0.6 billion parameters: the memory tier holds one block.
+fn create_large_state_settings() -> Settings {
+    let mut settings = Settings::with_realistic_engine();
+    settings.engine.profile.state_bytes_per_token = 112 << 10;
+    settings.engine.profile.max_snapshot_tokens = 548;
+    settings.cache_budget_bytes = 500_000_000;
+    settings
+}
+
+#[test]
+fn interrupted_prefill_that_exceeds_all_memory_is_not_repeated() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, create_large_state_settings()).await;
+        let create_prompt =
+            |name: &str, token_count| create_request(&create_text(name, token_count), 0);
+        // They fill the cache, and lose their value.
+        for name in ["a", "b", "c", "d", "e", "f", "g", "h"]
+            .into_iter()
+            .chain(["popular"; 500])
+        {
+            mesh.ask(0, create_prompt(name, 600)).await;
+            sleep_seconds(60).await;
+        }
+        let (long, first, second) = futures::join!(
+            mesh.ask(0, create_prompt("long", 2560)),
+            ask_after(&mesh, 0, 40.0, create_request("lights", 0)),
+            ask_after(&mesh, 0, 55.0, create_request("heating", 0)),
+        );
+        // The prefill takes 60 s, and importing the omitted tokens twice takes 4 s.
+        let max_ttft_s = 66.0 + first.duration_s + second.duration_s;
+        assert!(long.ttft_s < max_ttft_s, "ttft_s is {}", long.ttft_s);
+        let popular = mesh.ask(0, create_prompt("popular", 600)).await;
+        assert!(popular.sources.local_tokens >= 600, "{popular:?}");
+    });
+}
+
+#[test]
+fn fetched_state_of_all_prompts_has_one_memory_limit() {
+    run_simulation(async {
+        let mut settings = Settings::with_realistic_engine();
+        // The default model with f16, on a CPU that is much slower than the links.
+        settings.engine.profile.state_bytes_per_token = 23_040;
+        settings.engine.prefill_tokens_per_s = Some(4.0);
+        (settings.policy, settings.cache_budget_bytes) = (
+            Policy {
+                attests: false,
+                ..Policy::NO_REPLICATION
+            },
+            1 << 30,
+        );
+        let mesh = TestMesh::start(3, settings).await;
+        let texts = ["first", "second", "third"].map(|name| create_text(name, 3000));
+        for text in &texts {
+            mesh.ask(0, create_marked_request(text)).await;
+            sleep_seconds(60).await;
+        }
+        let answers = join_all(
+            texts
+                .iter()
+                .map(|text| mesh.ask(1, create_marked_request(text))),
+        )
+        .await;
+        for answer in answers {
+            // A transfer runs from the back, so the engine imports all of it at once.
+            let fetched_mib = (answer.sources.fetched_tokens * 23_040) >> 20;
+            assert!(
+                (15..=33).contains(&fetched_mib),
+                "fetched_mib is {fetched_mib}"
+            );
+        }
+    });
+}
