@@ -4,9 +4,10 @@ import json
 import urllib.request
 from pathlib import Path
 
+import httpx
 import ollama
 import pytest
-from conftest import API_KEY, run_box
+from conftest import API_KEY, TIMEOUT_S, run_box
 from request_shapes import (
     SCHEMA,
     TOOL_CALL_ARGUMENTS,
@@ -110,3 +111,13 @@ def test_order_of_properties_does_not_depend_on_the_previous_request(model_url: 
         schema = SCHEMA | {"properties": {name: SCHEMA["properties"][name] for name in names}}
         response = create_client(model_url).generate("assistant", "Describe the hall.", format=schema)
         assert list(json.loads(response.response or "")) == names
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_calls_of_an_ollama_answer_have_distinct_indices(echo_url: str, is_streamed: bool) -> None:
+    """The official client drops the field that Open WebUI reads."""
+    messages = [{"role": "user", "content": '<tool_call>{"name": "lock", "arguments": {}}</tool_call>' * 3}]
+    body = {"messages": messages, "tools": [{"type": "function", "function": {"name": "lock"}}], "stream": is_streamed}
+    response = httpx.post(f"{echo_url}/api/chat", json=body, timeout=TIMEOUT_S, trust_env=False)
+    calls = [call for line in response.iter_lines() for call in json.loads(line)["message"].get("tool_calls", [])]
+    assert [call["function"].get("index") for call in calls] == [0, 1, 2]

@@ -251,6 +251,7 @@ async fn answer_prompt(
         model_name: server.normalize_model_name(fields.model.as_deref()),
         endpoint,
         answer_text: String::new(),
+        call_count: 0,
         progress_source: (fields.kvmesh_progress == Some(true)).then(|| wait_timer.clone()),
     };
     let Some(prompt) = prompt else {
@@ -291,7 +292,7 @@ async fn answer_prompt(
     let object = renderer.create_object(&answer.text);
     renderer.answer_text = answer.text;
     let object = renderer.finish_object(object, &answer.summary);
-    Ok(Json(add_tool_calls(object, &answer.tool_calls)).into_response())
+    Ok(Json(add_tool_calls(object, &answer.tool_calls, 0)).into_response())
 }
 
 enum Endpoint {
@@ -305,6 +306,7 @@ struct Renderer {
     model_name: String,
     endpoint: Endpoint,
     answer_text: String,
+    call_count: usize,
     /// `None` unless the client asked for progress.
     progress_source: Option<WaitTimer>,
 }
@@ -366,7 +368,9 @@ impl StreamFormat for Renderer {
                 self.create_object(&text)
             }
             AnswerEvent::ToolCall(call) => {
-                return encode_json_line(&add_tool_calls(self.create_object(""), &[call]));
+                let object = add_tool_calls(self.create_object(""), &[call], self.call_count);
+                self.call_count += 1;
+                return encode_json_line(&object);
             }
             AnswerEvent::Finished(summary) => self.finish_object(self.create_object(""), &summary),
         })
@@ -378,7 +382,7 @@ impl StreamFormat for Renderer {
 }
 
 /// The result is JSON text, because a `Value` would round the long numbers of arguments.
-fn add_tool_calls(mut object: Value, calls: &[GeneratedCall]) -> Box<RawValue> {
+fn add_tool_calls(mut object: Value, calls: &[GeneratedCall], first_index: usize) -> Box<RawValue> {
     #[derive(Serialize)]
     struct ExtendedObject<T> {
         #[serde(flatten)]
@@ -396,19 +400,21 @@ fn add_tool_calls(mut object: Value, calls: &[GeneratedCall]) -> Box<RawValue> {
     let result = match fields.and_then(|fields| fields.shift_remove("message")) {
         None => to_raw_value(&object),
         Some(message) => {
-            let render_call = |call: &GeneratedCall| {
+            let render_call = |(call, index): (&GeneratedCall, usize)| {
                 let arguments = RawValue::from_string(call.arguments_json.clone())
                     .expect("the arguments are JSON");
+                // Clients merge the calls that have the same index.
+                let function = json!({"index": index, "name": call.name});
                 add_field(
                     json!({}),
                     "function",
-                    add_field(json!({"name": call.name}), "arguments", arguments),
+                    add_field(function, "arguments", arguments),
                 )
             };
             let message = add_field(
                 message,
                 "tool_calls",
-                Vec::from_iter(calls.iter().map(render_call)),
+                Vec::from_iter(calls.iter().zip(first_index..).map(render_call)),
             );
             to_raw_value(&add_field(object, "message", message))
         }
