@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_core::filter::BloomFilter;
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::{BlockId, Scope};
+use kvmesh_core::key::{BlockId, BlockKey, Scope};
 use kvmesh_core::trace::Event;
 
 use super::sample::NodeSample;
@@ -27,7 +27,10 @@ pub fn check_drift(evidence: &Evidence, time_s: f64, samples: &[NodeSample], fin
             .any(|event| {
                 matches!(
                     event.value,
-                    Event::BlockSaved { .. } | Event::BlockRemoved { .. }
+                    Event::BlockSaved { .. }
+                        | Event::BlockRemoved { .. }
+                        | Event::BlockWithheld { .. }
+                        | Event::BlockServable { .. }
                 )
             });
         if has_changed {
@@ -45,7 +48,10 @@ pub fn check_drift(evidence: &Evidence, time_s: f64, samples: &[NodeSample], fin
                 index_keys.difference(&file_keys).count(),
             )
         });
-        stable_blocks.insert(evidence.node_ids[node], (node, &sample.indexed_blocks));
+        let withheld_keys = list_withheld_keys(get_trace(node));
+        let mut blocks = sample.indexed_blocks.clone();
+        blocks.retain(|id| !withheld_keys.contains(&id.key));
+        stable_blocks.insert(evidence.node_ids[node], (node, blocks));
     }
     for receiver in 0..samples.len() {
         let trace = get_trace(receiver);
@@ -65,6 +71,18 @@ pub fn check_drift(evidence: &Evidence, time_s: f64, samples: &[NodeSample], fin
             });
         }
     }
+}
+
+fn list_withheld_keys(trace: &[Timed<Event>]) -> BTreeSet<BlockKey> {
+    let mut keys = BTreeSet::new();
+    for event in trace {
+        match event.value {
+            Event::BlockWithheld { key } => keys.insert(key),
+            Event::BlockServable { key } => keys.remove(&key),
+            _ => continue,
+        };
+    }
+    keys
 }
 
 /// The neighbors that the node has listed throughout the settling time.

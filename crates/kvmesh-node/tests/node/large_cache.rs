@@ -36,6 +36,8 @@ impl Scenario {
             policy: kvmesh_node::Policy {
                 preloads_prefix: false,
                 keeps_decoded_blocks: false,
+                // The blocks of `save_block` belong to no template, and so have no certificate.
+                attests: false,
                 ..kvmesh_node::Policy::DEFAULT
             },
             ..Settings::default()
