@@ -212,13 +212,28 @@ fn edit_drops_the_unsaved_copies_of_its_old_text() {
         mesh.ask(0, request).await;
         sleep_seconds(30).await;
         // The house text takes 12 s and has 3 blocks. Its extension adds 6 s and 2 blocks.
-        let staging_nodes: Vec<_> = (mesh.nodes.iter())
+        let mut uninformed_nodes: Vec<_> = (mesh.nodes.iter())
             .filter(|node| node.get_status().background_compute_s > 17.0)
-            .filter(|node| node.get_status().shared_block_count == 3)
             .collect();
+        // A box may save its group while the edit is on its way.
+        let mut staging_nodes = Vec::new();
+        let sample_nodes = async {
+            while !uninformed_nodes.is_empty() {
+                let informed_nodes = uninformed_nodes.extract_if(.., |node| {
+                    node.get_status().published_templates[0].version > 1
+                });
+                staging_nodes.extend(
+                    informed_nodes.filter(|node| node.get_status().shared_block_count == 3),
+                );
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        };
+        let new_text = create_text("new", 512);
+        let sampling = tokio::time::timeout(std::time::Duration::from_secs(60), sample_nodes);
+        futures::join!(sampling, mesh.publish_template("house", &new_text))
+            .0
+            .unwrap();
         assert!(staging_nodes.len() >= 10, "{}", staging_nodes.len());
-        mesh.publish_template("house", &create_text("new", 512))
-            .await;
         sleep_seconds(600).await;
         let block_counts: Vec<_> = (staging_nodes.iter())
             .map(|node| node.get_status().shared_block_count)
