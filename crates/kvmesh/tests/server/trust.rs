@@ -156,9 +156,10 @@ fn wrong_state_of_a_marked_template_changes_no_answer_and_is_shown_to_the_operat
     // One text's state is replaced after its verification, and the other's before it is signed.
     dishonest.check_answer(&attested_text, "first", true);
     dishonest.wait_for_attestations("office", 1);
+    let blocks = wait_for_shared_blocks(&dishonest, 1);
     dishonest.restart_without_peers();
     dishonest.check_answer(&unattested_text, "first", true);
-    let blocks = wait_for_shared_blocks(&dishonest, 2);
+    wait_for_shared_blocks(&dishonest, 2);
     dishonest.config.lab.policy = Some(Policy::DEFAULT);
     replace_state(&mut dishonest);
     let path = dishonest.write_file("shared.txt", &unattested_text);
@@ -172,12 +173,14 @@ fn wrong_state_of_a_marked_template_changes_no_answer_and_is_shown_to_the_operat
     );
 
     let key_option = office.write_operator_key();
-    let building = wait_until("the operator sees the evidence", || {
-        Some(office.run_json_command(&["status", "--building", &key_option]))
-            .filter(|building| building["boxes"][0]["evidence"].is_array())
+    // The dishonest box accuses the office in turn, and either record may arrive first.
+    let accused = wait_until("the operator sees the evidence", || {
+        let building = office.run_json_command(&["status", "--building", &key_option]);
+        (building["boxes"].as_array()?.iter())
+            .find(|entry| entry["label"] == DISHONEST_LABEL && entry["evidence"].is_array())
+            .cloned()
     });
-    let (accused, evidence) = (&building["boxes"][0], &building["boxes"][0]["evidence"][0]);
-    assert_eq!(accused["label"], DISHONEST_LABEL);
+    let evidence = &accused["evidence"][0];
     assert_eq!(accused["problems"][0]["code"], "wrong_state");
     assert_eq!(evidence["accuser_label"], "office");
     let header: BlockHeader = from_value(evidence["header"].clone()).unwrap();
