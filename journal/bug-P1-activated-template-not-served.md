@@ -9,9 +9,26 @@ would have left the blocks unservable for the whole time of staging (P33). And a
 
 **Test.** `activated_text_is_served`. **Cost.** One more advertisement per staged edit.
 
-## What is not done
+## Blocks without their second signature
 
-A block still enters the summary when it is saved, which can be before its second signature. Withholding it until then would break the promise that a new block is in the
-catalogs within 30 s, because a verifier needs as long as the origin to compute a text. This was argued, not built. So a request in that interval is a miss, which the expected failure
-`block_is_advertised_only_after_its_second_signature` shows. And
-no checker asks a box for what it advertises (X6).
+**Cause.** The summary followed the store, so it listed a block before its second signature, after a signer's revocation, and in a mesh of two.
+A holder also offered a marked template's certificate for the blocks of its published base, which every requester rejects.
+
+**Fix.** `servable_blocks.rs` passes a saved block to the summary only while a certificate makes it acceptable, by the rule that uploads use. The trace reports `block_withheld` and
+`block_servable`. After a start, the certificates are read ahead of the blocks' verification.
+
+A refused request had triggered the repair of a certificate, and an unlisted block gets no requests. The new test showed the consequence: after an invitation's closure,
+no copy of a published text became servable. So an origin announces its signature again after a closure, and a box takes lost signatures from the advertisement by itself.
+
+**Tests.** `block_is_advertised_only_after_its_second_signature`, which was an expected failure, `summary_follows_a_closure_and_the_revocation_of_an_origin`, and
+`signed_blocks_are_advertised_in_time_after_a_restart_on_a_slow_card`, which guards against a regression.
+
+**Cost.** A block's 30 s count from its second signature if that is later than its save, and it then needs a delta of its own. A block that loses its signatures stays listed
+until the next addition, or for 1 to 2 s per member: 600 immediate deltas would be 28,800 packets.
+
+## The check (X6)
+
+`withheld_block` fails if a neighbor receives summary bits that only a withheld block explains. A holder could evade the catalog deadline by withholding everything, so
+`advertised_block_served` requests saved blocks at the end of each fuzz case, and judges the response as a prompt would: exactly the blocks that were reported as servable must be served.
+`advertising_a_block_without_its_signatures_is_reported` and `refusing_a_servable_block_and_withholding_a_served_one_are_reported` inject each violation.
+Seeds 0 to 199 passed, with 9,459 such requests. No check bounds the time to a signature, except in the scenarios of `serving.rs`.

@@ -36,6 +36,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_check_and_fault() {
         exercised_checks.extend(counts.filter(|(_, count)| *count > 0).map(|(name, _)| name));
     }
     let expected_checks = [
+        "advertised_block_served",
         "broadcast",
         "catalog_delay",
         "confirmed_change",
@@ -55,6 +56,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_check_and_fault() {
         "summary_bits",
         "surviving_change",
         "unanswered",
+        "withheld_block",
         "wrong_answer",
         "wrong_answer_with_fetched_state",
     ];

@@ -23,6 +23,7 @@ mod prompt_monitor;
 mod request;
 mod scheduler;
 mod sequence;
+mod servable_blocks;
 mod startup;
 mod status;
 mod submission;

@@ -5,18 +5,20 @@ use std::sync::Arc;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, Scope};
+use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateText;
-use kvmesh_engine::{Model, ModelInfo, PromptError, Tokenizer};
+use kvmesh_engine::{Model, ModelInfo, Prompt, PromptError, Tokenizer};
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::Neighbors;
 use kvmesh_platform::Platform;
 use kvmesh_store::Store;
+use rand::RngExt;
 
 use crate::request::{Completion, CompletionRequest, SubmitError};
 use crate::startup::{NodeConfig, NodeState};
 use crate::status::{NodeStatus, TemplateStatus};
 use crate::summaries::Summaries;
-use crate::transfer::download::download_whole_blocks;
+use crate::transfer::download::{Download, DownloadError, download_whole_blocks};
 
 #[derive(Clone)]
 pub struct Node(Arc<NodeState>);
@@ -96,6 +98,46 @@ impl Node {
     /// Fetches whole blocks from `holder`, as far as it serves them, for the lab's baselines.
     pub async fn fetch_blocks(&self, holder: NodeId, blocks: &[BlockId]) -> Vec<VerifiedBlock> {
         download_whole_blocks(&self.0.env, holder, blocks).await
+    }
+
+    pub fn lay_out_prompt(
+        &self,
+        prompt: &Prompt,
+        shared_prefix_bytes: usize,
+    ) -> Result<Layout, SubmitError> {
+        self.0.templates.lay_out_prompt(prompt, shared_prefix_bytes)
+    }
+
+    /// For the lab's checks: whether `holder` serves block `id` with signatures that a prompt with
+    /// `layout` accepts. Returns `None` if it is busy or unreachable, or this box has blocked a signer.
+    pub async fn probe_block(&self, holder: NodeId, layout: &Layout, id: BlockId) -> Option<bool> {
+        let (env, ranges) = (&self.0.env, [(id, 0..1)]);
+        let lookup_id = env.lock_rng().random();
+        let start = Download::start(
+            env,
+            env.peers.as_ref()?,
+            holder,
+            lookup_id,
+            u8::MAX,
+            &ranges,
+        );
+        let mut download = start.await.ok()?;
+        match download.read_header(&id).await {
+            Ok(header) => {
+                let certificate = download.certificate.as_deref();
+                let mut attestations = certificate.iter().flat_map(|entry| entry.attestations());
+                if attestations.any(|entry| self.0.trust.is_blocked(&entry.signer)) {
+                    return None;
+                }
+                Some(
+                    self.0
+                        .trust
+                        .accept_header(layout, &header, certificate)
+                        .is_some(),
+                )
+            }
+            Err(error) => matches!(error, DownloadError::Missing).then_some(false),
+        }
     }
 
     pub fn model_info(&self) -> &ModelInfo {

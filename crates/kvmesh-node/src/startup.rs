@@ -12,6 +12,8 @@ use kvmesh_net::transport::Service;
 use kvmesh_platform::Platform;
 use kvmesh_store::{Store, StoreConfig};
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
 
 use crate::answer::PromptRunner;
 use crate::background::JobRunner;
@@ -42,6 +44,7 @@ use crate::policy::Policy;
 use crate::prefill::Prefiller;
 use crate::scheduler::Scheduler;
 use crate::sequence::EngineSequence;
+use crate::servable_blocks::ServableBlocks;
 use crate::status::NodeStatus;
 use crate::submission::Submitter;
 use crate::summaries::Summaries;
@@ -72,6 +75,7 @@ pub struct NodeConfig {
 pub struct NodeState {
     pub env: Arc<Environment>,
     pub templates: Arc<TemplateRegistry>,
+    pub trust: Arc<Trust>,
     pub cache: Arc<BlockCache>,
     pub work: Arc<WorkQueue>,
     pub household: Arc<Household>,
@@ -114,10 +118,18 @@ impl NodeState {
         if let Some(mesh) = mesh.as_ref().filter(|_| !policy.uses_peers) {
             mesh.check_templates_eagerly();
         }
+        let (summary_sender, summary_changes) = mpsc::unbounded_channel();
+        let recovered = CancellationToken::new();
         let peers = match mesh.clone().filter(|_| policy.uses_peers) {
             Some(mesh) => {
                 let neighbors = Neighbors::start(platform, &mesh, neighbors).await;
-                let summaries = Summaries::start(platform, &mesh, &neighbors, &store);
+                let summaries = Summaries::start_with_changes(
+                    platform,
+                    &mesh,
+                    &neighbors,
+                    summary_changes,
+                    recovered.clone().cancelled_owned(),
+                );
                 Some(Peers {
                     mesh,
                     neighbors,
@@ -374,6 +386,14 @@ impl NodeState {
         }
         record_follower.load_records();
         if let Some(peers) = &env.peers {
+            let servable_blocks = ServableBlocks::new(
+                env.clone(),
+                templates.clone(),
+                trust.clone(),
+                advertisements,
+                summary_sender,
+            );
+            platform.spawn(servable_blocks.follow_changes(recovered));
             let transport = peers.mesh.transport();
             platform.spawn(uploader.run_upload_server(transport.accept_streams(Service::Blocks)));
             platform.spawn(
@@ -383,6 +403,7 @@ impl NodeState {
             platform.spawn(texts.run_text_server(transport.receive_datagrams(Service::Texts)));
             platform.spawn(member_shares.run_storage());
             platform.spawn(certifier.clone().repair_certificates());
+            platform.spawn(certifier.clone().poll_signer_changes(peers.mesh.clone()));
             if policy.replicates {
                 platform.spawn(replicator.run_planner());
                 platform.spawn(pacer.charge_unpaced_packets());
@@ -392,7 +413,7 @@ impl NodeState {
         platform.spawn(saver.clone().run_saver(write_requests));
         platform.spawn(scheduler.run_scheduler(EngineSequence::new(
             env.clone(),
-            trust,
+            trust.clone(),
             cache.clone(),
             engine,
         )));
@@ -403,6 +424,7 @@ impl NodeState {
         Self {
             env,
             templates,
+            trust,
             cache,
             work,
             household,

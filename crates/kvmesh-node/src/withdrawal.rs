@@ -78,7 +78,7 @@ impl Withdrawer {
                     withdrawer.cache.remove_cached_block(&id).await;
                 }
             }
-            // After a failure, the blocks may reappear in the summary, but are not served.
+            // After a failure, the blocks may reappear, but are not served.
             let _ = withdrawer
                 .env
                 .platform

@@ -117,6 +117,7 @@ pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> CheckR
             ViolationKind::Broadcast => lookups::find_broadcasts(run),
             ViolationKind::Durability => [
                 durability::find_lost_blocks(run),
+                servability::find_advertised_withheld_blocks(run),
                 removals::find_unjustified_removals(
                     run,
                     settings.scenario.get_cache_budget_bytes(),

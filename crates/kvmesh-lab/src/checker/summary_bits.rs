@@ -20,14 +20,13 @@ const USUAL_STALENESS_S: f64 = 60.0;
 /// A summary can arrive this long after its sender was killed.
 pub(crate) const MAX_PACKET_DELAY_S: f64 = 10.0;
 
-struct ReceivedSummary<'a> {
-    time_s: f64,
-    receiver: usize,
-    summary: &'a BloomFilter,
+pub(super) struct ReceivedSummary<'a> {
+    pub time_s: f64,
+    pub receiver: usize,
+    pub summary: &'a BloomFilter,
 }
 
-/// Reports at most one violation of each kind per holder.
-pub(super) fn find_unexplained_bits(run: &Run) -> Vec<Violation> {
+pub(super) fn group_summaries_by_holder<'a>(run: &Run<'a>) -> Vec<Vec<ReceivedSummary<'a>>> {
     let mut summaries_by_holder: Vec<Vec<_>> = run.holdings.iter().map(|_| Vec::new()).collect();
     for (receiver, trace) in run.evidence.traces.iter().enumerate() {
         for event in trace {
@@ -42,8 +41,13 @@ pub(super) fn find_unexplained_bits(run: &Run) -> Vec<Violation> {
             }
         }
     }
+    summaries_by_holder
+}
+
+/// Reports at most one violation of each kind per holder.
+pub(super) fn find_unexplained_bits(run: &Run) -> Vec<Violation> {
     let mut violations = Vec::new();
-    for (holder, mut summaries) in summaries_by_holder.into_iter().enumerate() {
+    for (holder, mut summaries) in group_summaries_by_holder(run).into_iter().enumerate() {
         summaries.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
         // All neighbors receive each version at about the same time.
         summaries.dedup_by(|later, earlier| {

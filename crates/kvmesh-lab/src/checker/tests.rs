@@ -569,3 +569,19 @@ fn a_withheld_block_is_due_30_s_after_it_becomes_servable() {
         fixture.assert_violations(expected);
     }
 }
+
+#[test]
+fn advertising_a_block_without_its_signatures_is_reported() {
+    let id = derive_block(MARKED_TEXT);
+    let mut fixture = Fixture::new();
+    fixture.add_event(10.0, HOLDER, Event::BlockWithheld { key: id.key });
+    fixture.assert_violations(&[Durability]);
+
+    let mut fixture = Fixture::new();
+    fixture.add_event(10.0, HOLDER, Event::BlockServable { key: id.key });
+    fixture.add_event(50.0, HOLDER, Event::BlockWithheld { key: id.key });
+    fixture.add_summary(129.0, &[id]);
+    fixture.assert_violations(&[]);
+    fixture.add_summary(131.0, &[id]);
+    fixture.assert_violations(&[Durability]);
+}

@@ -22,6 +22,7 @@ use super::dishonesty::{WrongPositions, forge_block_files};
 use super::final_state::check_final_state;
 use super::revocation::Revocation;
 use super::revoked_contact::ContactChecker;
+use super::serving::{PROBE_PERIOD_S, Probe, probe_holders};
 use crate::checker::Timeline;
 use crate::cluster::{
     Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, TrafficCounters,
@@ -38,6 +39,7 @@ const TIMER_TOLERANCE_S: f64 = 0.0015;
 pub struct FaultyCluster<'a> {
     pub inner: SimulatedCluster,
     pub(super) findings: Findings,
+    pub(super) probes: RefCell<Vec<Probe>>,
     case: &'a Case,
     settings: &'a ClusterSettings,
     /// The case's time 0.
@@ -70,6 +72,7 @@ impl<'a> FaultyCluster<'a> {
         Ok(Self {
             inner: start.await?,
             findings: Findings::default(),
+            probes: RefCell::default(),
             case,
             settings,
             origin: Instant::now(),
@@ -91,7 +94,19 @@ impl<'a> FaultyCluster<'a> {
             sleep_until(self.origin + Duration::from_secs_f64(injection.at_s)).await;
             self.inject(&injection.action).await;
         });
-        futures::join!(join_all(tasks), self.observe_revocation()).1
+        let probes = async {
+            let start_s = (self.settings.scenario.duration_s - PROBE_PERIOD_S).max(0.0);
+            sleep_until(self.origin + Duration::from_secs_f64(start_s)).await;
+            probe_holders(self.case, self, |probe| {
+                self.probes.borrow_mut().push(probe)
+            })
+            .await;
+        };
+        futures::join!(join_all(tasks), self.observe_revocation(), probes).1
+    }
+
+    pub fn get_revoked_node(&self) -> Option<usize> {
+        self.revocation.get().map(|revocation| revocation.node)
     }
 
     async fn inject(&self, action: &Action) {
@@ -383,7 +398,7 @@ impl Cluster for FaultyCluster<'_> {
     }
 
     fn end_measurement(&self) {
-        let revoked_node = self.revocation.get().map(|revocation| revocation.node);
+        let revoked_node = self.get_revoked_node();
         check_final_state(&self.inner, revoked_node, &self.change_log, &self.findings);
     }
 }

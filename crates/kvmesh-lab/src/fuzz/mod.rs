@@ -17,6 +17,7 @@ mod generator;
 mod prompt_delay;
 mod revocation;
 mod revoked_contact;
+mod serving;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
@@ -119,6 +120,7 @@ pub(crate) fn run_observed_case(
         let mut evidence = replay.finish().await?;
         cluster.complete_evidence(&mut evidence);
         cluster.check_revocation(&evidence);
+        serving::check_probes(&evidence, &cluster.probes.take(), &cluster.findings);
         let check_result = check_promises(settings, &evidence);
         if settings.node_policy.fetch_mode != FetchMode::Sequential {
             prompt_delay::check_prompt_delays(

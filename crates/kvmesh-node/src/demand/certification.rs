@@ -9,6 +9,7 @@ use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
+use kvmesh_net::mesh::Mesh;
 use kvmesh_platform::ReadPriority;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -262,6 +263,7 @@ impl Certifier {
     /// Call this when the members or the published templates have changed.
     pub fn handle_signer_change(&self) {
         std::mem::take(&mut *self.signers_changed.lock()).cancel();
+        self.trust.notify_signer_change();
     }
 
     /// Completes this box's certificates after a start, and whenever other signatures may be required.
@@ -280,7 +282,6 @@ impl Certifier {
             tokio::select! {
                 biased;
                 () = signers_changed.cancelled() => retry_count = 0,
-                () = self.wait_for_closure() => retry_count = 0,
                 () = sleep(RETRY_DELAY * (1 + retry_count)), if may_retry => retry_count += 1,
             }
             delay = match started_at.elapsed() < delay {
@@ -290,20 +291,28 @@ impl Certifier {
         }
     }
 
-    /// A closure makes signatures count, but changes no member.
-    async fn wait_for_closure(&self) {
-        if let Some(mesh) = &self.env.mesh {
+    /// A closure, or the late load of the blocklist, makes signatures count, but changes no member.
+    pub async fn poll_signer_changes(self: Arc<Self>, mesh: Mesh) {
+        loop {
+            let signers_changed = self.signers_changed.lock().clone();
             let mut open_ids =
                 BTreeSet::from_iter(mesh.get_members().iter().map(|member| member.invitation));
             open_ids.retain(|id| !mesh.is_invitation_closed(id));
-            while !open_ids.is_empty() {
-                sleep(REPAIR_DELAY).await;
-                if open_ids.iter().any(|id| mesh.is_invitation_closed(id)) {
-                    return self.handle_signer_change();
-                }
+            let was_loaded = self.trust.blocklist().is_loaded();
+            sleep(REPAIR_DELAY).await;
+            if open_ids.iter().any(|id| mesh.is_invitation_closed(id))
+                || self.trust.blocklist().is_loaded() != was_loaded
+            {
+                // A verifier advertises nothing while its signature does not count.
+                self.announced_versions.lock().clear();
+                self.handle_signer_change();
+            } else if signers_changed.is_cancelled() {
+                // A new member's invitation may have been closed since its arrival.
+                self.trust.notify_signer_change();
+            } else if open_ids.is_empty() && was_loaded {
+                signers_changed.cancelled().await;
             }
         }
-        std::future::pending().await
     }
 
     /// Makes the held block `id` servable, after another box was refused it.

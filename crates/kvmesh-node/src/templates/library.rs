@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use kvmesh_core::attestation::Certificate;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
@@ -11,7 +12,7 @@ use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
 /// Texts and certificates of templates, relative to the data directory.
@@ -23,6 +24,8 @@ const ENTRY_OVERHEAD_BYTES: usize = 1024;
 const UNUSED_LIFETIME_S: f64 = 2.0 * 86_400.0;
 /// Lets a template's text and its signatures share one write.
 const WRITE_DELAY: Duration = Duration::from_secs(3);
+/// Reads that queue at once. A single one would alternate with the verification of whole blocks.
+const READ_WINDOW_SIZE: usize = 256;
 /// After a failed read or write.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Each failed write is logged.
@@ -65,9 +68,16 @@ struct State {
     unsaved_mark_ids: BTreeSet<TemplateId>,
     /// The files that are not read yet. `None` until the directory is listed.
     unread_ids: Option<BTreeSet<TemplateId>>,
+    subscriber: Option<mpsc::UnboundedSender<TemplateId>>,
 }
 
 impl State {
+    fn notify_subscriber(&self, id: TemplateId) {
+        if let Some(subscriber) = &self.subscriber {
+            let _ = subscriber.send(id);
+        }
+    }
+
     fn is_withdrawn(&self, id: &TemplateId) -> bool {
         (self.entries.get(id)).is_some_and(|entry| entry.text.is_none())
     }
@@ -93,12 +103,21 @@ impl Library {
         let mut entry = state.entries.remove(&id);
         if change(&mut entry) {
             state.unsaved_ids.insert(id);
+            state.notify_subscriber(id);
             self.changed.notify_one();
         }
         if entry.as_ref().is_none_or(|entry| !entry.is_marked_here) {
             state.unsaved_mark_ids.remove(&id);
         }
         state.entries.extend(entry.map(|entry| (id, entry)));
+    }
+
+    /// Yields every template, and then each whose certificate may have changed. Call this once.
+    pub fn subscribe(&self) -> mpsc::UnboundedReceiver<TemplateId> {
+        let (mut state, (sender, receiver)) = (self.state.lock(), mpsc::unbounded_channel());
+        state.subscriber = Some(sender);
+        (state.entries.keys()).for_each(|id| state.notify_subscriber(*id));
+        receiver
     }
 
     /// Keeps a text that is published, or that another box has shared. Does nothing after a withdrawal.
@@ -263,9 +282,13 @@ impl Library {
     }
 
     pub fn get_certificate(&self, version: TemplateVersion) -> Option<Certificate> {
-        let state = self.state.lock();
-        let (anchor, certificate) = state.entries.get(&version.id)?.certificate.as_ref()?;
-        (*anchor == version.anchor).then(|| certificate.clone())
+        let (latest_version, certificate) = self.get_latest_certificate(version.id)?;
+        (latest_version == version).then_some(certificate)
+    }
+
+    pub fn get_latest_certificate(&self, id: TemplateId) -> Option<(TemplateVersion, Certificate)> {
+        let (anchor, certificate) = self.state.lock().entries.get(&id)?.certificate.clone()?;
+        Some((TemplateVersion { id, anchor }, certificate))
     }
 
     /// Keeps the earlier attestations of the same state. Does nothing without the template's text.
@@ -395,11 +418,15 @@ impl Library {
         }
         let ids = self.state.lock().unread_ids.clone();
         let mut result = Ok(());
-        for id in ids.into_iter().flatten() {
-            match open_file(&format!("{TEMPLATE_DIRECTORY}/{id}"))
-                .try_load(disk)
-                .await
-            {
+        let load_file = |id| async move {
+            let path = format!("{TEMPLATE_DIRECTORY}/{id}");
+            (id, open_file(&path).try_load(disk).await)
+        };
+        let mut files = futures::stream::iter(ids.unwrap_or_default())
+            .map(load_file)
+            .buffer_unordered(READ_WINDOW_SIZE);
+        while let Some((id, file)) = files.next().await {
+            match file {
                 Ok(Some(stored)) => self.merge_stored_entry(id, stored),
                 // Replaces or removes the damaged file.
                 Ok(None) => self.update_entry(id, |_| true),
@@ -436,6 +463,7 @@ impl Library {
             }
             false
         });
+        self.state.lock().notify_subscriber(id);
     }
 
     /// Returns whether all changes are durable. The next call repeats the others.

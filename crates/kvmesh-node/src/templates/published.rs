@@ -161,6 +161,17 @@ impl PublishedTexts {
         tokens.len()
     }
 
+    /// The number of leading `keys` of a chain that are full blocks of published texts.
+    pub fn count_matching_blocks(&self, fingerprint: &Fingerprint, keys: &[BlockKey]) -> usize {
+        let parents = [BlockKey::derive_root(fingerprint)]
+            .into_iter()
+            .chain(keys.iter().copied());
+        (parents.zip(keys))
+            .map(|(parent, key)| (parent.to_key_hash(), BLOCK_TOKENS as u16, *key))
+            .take_while(|edge| self.reference_counts.contains_key(edge))
+            .count()
+    }
+
     /// The longest text in effect that `text` starts with.
     pub fn find_base(&self, text: &str) -> Option<Arc<PublishedText>> {
         (self.texts.values())

@@ -140,6 +140,7 @@ impl Trust {
     pub(super) fn block_sources(&self, sources: &Provenance) {
         if self.blocklist.insert_sources(sources, &self.env.local_id()) {
             self.blocklist_changed.notify_one();
+            self.notify_signer_change();
         }
     }
 

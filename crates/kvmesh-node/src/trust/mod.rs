@@ -37,6 +37,8 @@ pub struct Trust {
     #[new(default)]
     blocklist_changed: Notify,
     #[new(default)]
+    signers_changed: Notify,
+    #[new(default)]
     rankings: Mutex<RankingCache>,
     /// The boxes that this process has published evidence against.
     #[new(default)]
@@ -179,17 +181,38 @@ impl Trust {
         })
     }
 
+    /// The blocks for which [`Self::accept_header`] accepts `certificate`. That of a marked template
+    /// covers its published base too, but does not count there.
+    pub fn list_certified_keys(&self, certificate: &Certificate) -> Vec<BlockKey> {
+        let mut keys: Vec<_> = certificate.digests().iter().map(|(key, _)| *key).collect();
+        let mut marked_anchor = None;
+        if self.find_trusted_origins(certificate).is_none() {
+            let published_count = (self.templates.get_published_index())
+                .count_matching_blocks(&self.env.key_space.fingerprint, &keys);
+            keys.drain(..published_count);
+            marked_anchor = keys.first().map(BlockKey::to_key_hash);
+        }
+        match self.select_signers(certificate, marked_anchor, |id| self.is_valid_signer(id)) {
+            Some(_) => keys,
+            None => Vec::new(),
+        }
+    }
+
     /// The certificate that this box sends with block `id`.
     pub fn find_certificate(&self, id: &BlockId) -> Option<Certificate> {
         let mut certificates = self.templates.library().list_certificates(id);
-        // A marked template's certificate covers its published base too, but does not count there.
-        certificates.sort_by_cached_key(|(_, certificate)| {
-            let is_marked = self.find_trusted_origins(certificate).is_none();
-            (is_marked, certificate.digests().len())
-        });
-        (certificates.into_iter())
-            .find(|(anchor, certificate)| self.select_own_signers(*anchor, certificate).is_some())
-            .map(|(_, certificate)| certificate)
+        certificates.sort_by_key(|(_, certificate)| certificate.digests().len());
+        (certificates.into_iter().map(|(_, certificate)| certificate))
+            .find(|certificate| self.list_certified_keys(certificate).contains(&id.key))
+    }
+
+    /// Call this when other signatures may count or be required.
+    pub fn notify_signer_change(&self) {
+        self.signers_changed.notify_one();
+    }
+
+    pub async fn wait_for_signer_change(&self) {
+        self.signers_changed.notified().await;
     }
 
     /// The boxes that holders ask in turn, any of which may thus advertise the template.

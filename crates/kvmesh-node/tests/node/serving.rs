@@ -340,9 +340,7 @@ fn lookup_sends_packets_to_at_most_three_dead_holders() {
     });
 }
 
-/// Expected to fail: see journal/bug-P1-activated-template-not-served.md.
 #[test]
-#[should_panic = "advertised but not served"]
 fn block_is_advertised_only_after_its_second_signature() {
     run_simulation(async {
         let (mesh, text) = (
@@ -361,5 +359,57 @@ fn block_is_advertised_only_after_its_second_signature() {
             holders.is_empty() || answer.sources.fetched_tokens > 0,
             "advertised but not served"
         );
+    });
+}
+
+fn is_advertised(mesh: &TestMesh, holder: usize, receiver: usize, text: &str) -> bool {
+    let summaries = mesh.nodes[receiver].summaries().unwrap();
+    (create_advertisement(text, false).key_hashes.iter()).all(|key_hash| {
+        summaries
+            .find_holders(*key_hash)
+            .contains(&mesh.get_id(holder))
+    })
+}
+
+#[test]
+fn summary_follows_a_closure_and_the_revocation_of_an_origin() {
+    run_simulation(async {
+        let mesh = TestMesh::start_with_open_invitation(5, Settings::default()).await;
+        let text = create_text("word", 1200);
+        mesh.publish_template("house", &text).await;
+        sleep_seconds(300).await;
+        assert_eq!(mesh.nodes[2].get_status().shared_block_count, 5);
+        assert!(!is_advertised(&mesh, 2, 1, &text));
+        mesh.close_invitation(0..5).await;
+        sleep_seconds(30).await;
+        assert!(is_advertised(&mesh, 2, 1, &text));
+        mesh.revoke_node(0, 1).await;
+        sleep_seconds(30).await;
+        assert!(!is_advertised(&mesh, 2, 1, &text));
+    });
+}
+
+#[test]
+fn signed_blocks_are_advertised_in_time_after_a_restart_on_a_slow_card() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::NO_REPLICATION,
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        let mut mesh = TestMesh::start(3, settings).await;
+        let texts = Vec::from_iter((0..60).map(|number| create_text(&format!("w{number}x"), 1200)));
+        for text in &texts {
+            mesh.ask(1, create_marked_request(text)).await;
+            sleep_seconds(3600).await;
+        }
+        mesh.network.get_disk(1).set_faults(kvmesh_sim::DiskFaults {
+            latency: Duration::from_millis(50),
+            ..Default::default()
+        });
+        let deadline = tokio::time::Instant::now() + Duration::from_secs(30);
+        mesh.restart_node(1).await;
+        tokio::time::sleep_until(deadline).await;
+        assert!(texts.iter().all(|text| is_advertised(&mesh, 1, 0, text)));
     });
 }
