@@ -4,15 +4,20 @@
 
 **Cause.** The box emptied a slot that a later name had reused. When that name's record arrived, the box signed the empty body above it.
 
-**Fix.** A withdrawal first catches up with a quorum, and a box never signs a named slot again by itself.
-A card that lists fewer than three members has no quorum to ask. Of the eight slots, it starts at the last if it lists one member and at the fifth if it lists two. All others start at the first.
+**Fix.** A withdrawal first catches up with a quorum, and a box never signs a named slot again because a higher version arrives.
 
-**Tests.** `withdrawal_on_an_old_disk_keeps_the_name_that_reused_its_slot` and `name_on_an_old_disk_that_lists_no_other_box_replaces_no_name`.
+**Failed attempts.** A card that lists no other box has no quorum to ask. Two fixes gave it other slots than a larger mesh uses, and an independent model showed that each still lost names.
+No choice of slot can work, because the card cannot know which are free.
 
-**Cost.** A box that is cut off cannot withdraw a name.
+**Fix for such a card.** It signs no record. The name is a file, `records/pending-name-*`, which the box serves. Once it lists another box, it catches up, takes a free slot, and
+deletes the file after the confirmation. If all eight slots are taken, the name stays on its own box until one is free.
 
-**Follow-up.** An independent model suspected that the first fix, which gave meshes of one and two the same slots, still lost names. It did: `name_on_an_old_disk_replaces_no_name_from_a_mesh_of_two`.
+A backup with that file must not bring back a name that was withdrawn since. So the file has a random tag, which becomes part of the slot's version, and which the increments of every release keep.
+A withdrawal on such a card stays as a file too, and ends the name that has its tag. Any withdrawal has exactly the next version, so it supersedes no later name.
 
-**Open.** An old card that lists and reaches no other box can still take an occupied slot: one that the box filled while it was alone, or after its other names reached the last slot. One of the two names is then lost.
-`known_issue_name_on_an_old_disk_replaces_a_name_from_a_mesh_of_one` is expected to fail. No choice of slot prevents this, because the card cannot know which are free.
-What remains is to refuse names on a box that lists no other, which would end naming in a building of one box.
+**Tests.** `withdrawal_on_an_old_disk_keeps_the_name_that_reused_its_slot`, `name_on_an_old_disk_replaces_no_name_from_a_mesh_of_one` and the four after it.
+
+**Cost.** A box that lists others and is cut off cannot withdraw a name. The second box of a building gets the first one's names a few seconds after it joins. Release 0.6.0 does not show a pending name.
+
+**Limits.** Several old cards that reach only each other are a quorum. Two of them fill the slots from the last, and so collide only with names from a mesh of two or with a box's last names.
+A tag is lost once all eight slots have had one and another pending name is published.

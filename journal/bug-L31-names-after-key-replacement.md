@@ -5,10 +5,15 @@ printed the text.
 
 **Cause.** A named text existed only as a record of the box's old key.
 
-**Fix.** A new enrolment first copies the box's own named texts to `former-names/`, and logs the command that names each again. A name depends only on
-its title and text, so clients keep their settings.
+**First attempt.** A new enrolment copied the texts to `former-names/`, and logged the command that names each again. The name was a 404 until someone ran it.
+Naming them at once would send them to another building if the box had moved, and an invitation does not show which it is.
 
-**Tests.** `named_text_regains_its_name_after_a_change_of_operator`.
+**Fix.** At an enrolment, the box's old key signs its new ID, and the box publishes that signature. Its names become [pending](bug-L10-withdrawal-deletes-other-name.md), with the former member list.
+It publishes them once the boxes that both meshes have are more than half of each. Until then it answers the names itself, and treats their texts as private.
 
-**Cost and limits.** The name is unavailable until someone runs that command. A box cannot tell a replaced key from another building's, so naming the
-texts automatically would send them where the resident did not choose.
+Labels and addresses were rejected as evidence, because two buildings can have the same. One former neighbor is too little, because two boxes can be sold together.
+
+**Tests.** `name_returns_in_its_own_building_and_stays_private_in_another` and `building_needs_a_majority_of_both_meshes_with_distinct_valid_keys`.
+
+**Cost and limits.** Each box that enrols again has a record of about 230 bytes, which shows members up to four of its former IDs. Other boxes get a name only after most of the building has moved.
+A box that enrols with 0.6.0 or earlier, or with damaged credentials, signs nothing and does not count. The command with the file in `former-names/` works at any time.

@@ -7,11 +7,13 @@ mod closure;
 mod content;
 mod credentials;
 mod error;
+mod former_keys;
 mod known_members;
 mod named_slots;
 mod named_template;
 mod operator;
 mod own_records;
+mod pending_name;
 mod quota;
 mod record;
 mod record_file;
@@ -32,11 +34,13 @@ pub use content::{
 };
 pub use credentials::{Certificate, Credentials, Invitation, MAX_LABEL_BYTES};
 pub use error::{InsertError, MeshError, RecordError};
+pub use former_keys::{FormerKeys, is_same_building};
 pub use known_members::KnownMembers;
 pub use named_slots::NamedTemplateEntry;
 pub use named_template::{NAME_SEPARATOR, NamedTemplate};
 pub use operator::{ChangeTarget, Operator, TemplateEdit};
 pub use own_records::OwnRecords;
+pub use pending_name::{FORMER_NAMES_DIRECTORY, PendingName};
 pub use record::{
     Header, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Record, RecordId, derive_slot,
 };

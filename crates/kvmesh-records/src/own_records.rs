@@ -12,7 +12,9 @@ use kvmesh_core::codec::{decode, encode};
 
 use crate::content::MembershipBody;
 use crate::credentials::{Certificate, Credentials};
-use crate::error::RecordError;
+use crate::error::{InsertError, MeshError, RecordError};
+use crate::named_slots::{NamedTemplateEntry, add_version_tag};
+use crate::pending_name::PendingName;
 use crate::record::{Header, Record};
 use crate::record_set::RecordSet;
 use crate::topic::{RecordKey, Topic, Urgency, is_named_slot};
@@ -59,6 +61,8 @@ fn compute_next_version(previous: &Record, body: &[u8]) -> u64 {
 
 pub struct OwnRecords {
     pub credentials: Credentials,
+    /// By name.
+    pub pending_names: BTreeMap<String, PendingName>,
     certificate_source: CertificateSource,
     /// What this process published, and how often it had to raise the version.
     published: BTreeMap<RecordKey, (Arc<Record>, u32)>,
@@ -69,6 +73,7 @@ impl OwnRecords {
         let mut own_records = Self {
             certificate_source: CertificateSource::StoredRecord,
             credentials,
+            pending_names: BTreeMap::new(),
             published: BTreeMap::new(),
         };
         if let Some(stored) = records.get_by_key(&own_records.get_membership_key())
@@ -131,6 +136,35 @@ impl OwnRecords {
         self.adopt_certificate(certificate)
     }
 
+    pub fn iter_pending_entries(
+        &self,
+        records: &RecordSet,
+    ) -> impl Iterator<Item = NamedTemplateEntry> {
+        let id = self.credentials.key_pair.public_key();
+        (self.pending_names.values()).filter_map(move |name| records.create_pending_entry(id, name))
+    }
+
+    /// Like [`RecordSet::allocate_named_slot`]. A new name leaves room for the pending ones.
+    pub fn allocate_slot_for_naming(
+        &self,
+        records: &RecordSet,
+        name: &str,
+        body: &[u8],
+    ) -> Result<u128, MeshError> {
+        let id = self.credentials.key_pair.public_key();
+        if !records.members().contains_key(&id) {
+            return Err(InsertError::Unauthorized.into());
+        }
+        let entries: Vec<_> = (self.iter_pending_entries(records))
+            .filter(|entry| !entry.is_private)
+            .collect();
+        let is_new = entries.iter().all(|entry| entry.template.name() != name);
+        let reserved_sizes: Vec<_> = (entries.iter().filter(|_| is_new))
+            .map(|entry| self.pending_names[entry.template.name()].body.len())
+            .collect();
+        records.allocate_named_slot(id, name, body, &reserved_sizes)
+    }
+
     /// Signs the next version of `key`. Returns the stored record if it has `body` already.
     pub fn sign_update(
         &self,
@@ -140,13 +174,20 @@ impl OwnRecords {
         urgency: Urgency,
     ) -> Result<Arc<Record>, RecordError> {
         let stored = records.get_by_key(&key);
-        if let Some(stored) = stored.filter(|stored| stored.body == body) {
+        let version_tag = (self.pending_names.values())
+            .find(|pending| is_named_slot(&key) && !body.is_empty() && pending.body == body)
+            .map(|pending| pending.version_tag)
+            .filter(|tag| records.find_tagged_slot(key.signer, *tag).is_none());
+        if let Some(stored) = stored.filter(|stored| stored.body == body && version_tag.is_none()) {
             return Ok(stored.clone());
         }
         // Other boxes may still hold a version that this box evicted.
         let previous = stored.or(self.published.get(&key).map(|(own, _)| own));
         let mut version = previous.map_or(1, |previous| compute_next_version(previous, &body));
-        if is_named_slot(&key) {
+        if let Some(tag) = version_tag {
+            version = add_version_tag(version, tag);
+        } else if is_named_slot(&key) && !body.is_empty() {
+            // A withdrawal has the next version, so that on an old disk it supersedes no later name.
             version = version.max(MIN_NAMED_SLOT_VERSION);
         } else if key.topic == Topic::Membership
             && let Some(generation) = self.get_relabeling_generation()

@@ -13,7 +13,7 @@ use crate::record_file::{commit_record_file, decode_record_file};
 use crate::seed_members::SeedMembers;
 use crate::topic::Topic;
 
-const DIRECTORY: &str = "records";
+pub(crate) const DIRECTORY: &str = "records";
 const SMALL_SEGMENT_BYTES: usize = 64 << 10;
 const MAX_SMALL_SEGMENT_COUNT: usize = 16;
 

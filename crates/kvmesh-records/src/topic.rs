@@ -117,7 +117,8 @@ pub enum Urgency {
     Lazy,
 }
 
-/// The slot of [`MemberTopic::Evidence`] with a box's context size. Every release forwards it.
+/// The slot of [`MemberTopic::Evidence`] with a box's context size and former keys. Every release
+/// forwards it.
 pub const CONTEXT_SIZE_SLOT: u16 = 3;
 
 pub const NAMED_TEMPLATE_TOPIC: Topic = Topic::Member(MemberTopic::TemplateAdvertisement);

@@ -130,14 +130,6 @@ impl MeshView {
             .collect()
     }
 
-    /// Omits the names that the operator has removed.
-    pub fn list_own_named_templates(&self) -> Vec<crate::NamedTemplate> {
-        (self.records.iter_named_templates())
-            .filter(|entry| entry.author.id == self.box_id && !entry.is_removed)
-            .map(|entry| entry.template)
-            .collect()
-    }
-
     /// Returns each revocation and closure.
     pub fn list_revocation_records(&self) -> Vec<SignedChange> {
         (self.records.iter_revocations(None))

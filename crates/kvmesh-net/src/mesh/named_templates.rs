@@ -1,5 +1,7 @@
 //! Names a text for the building, and withdraws it. See [`NamedTemplate`].
 
+mod pending;
+
 use std::io;
 use std::time::Duration;
 
@@ -28,11 +30,26 @@ fn format_withdrawal_path(name: &str) -> String {
 }
 
 impl Mesh {
-    /// In name order.
+    /// In name order. Among the entries of one name, a private one is last.
     pub fn list_named_templates(&self) -> Vec<NamedTemplateEntry> {
-        let mut entries: Vec<_> = self.lock_state().records.iter_named_templates().collect();
+        let state = self.lock_state();
+        let mut entries: Vec<_> = state.records.iter_named_templates().collect();
+        for pending in state.own_records.iter_pending_entries(&state.records) {
+            if !entries.iter().any(|entry| {
+                entry.author.id == self.local_id()
+                    && entry.template.name() == pending.template.name()
+            }) {
+                entries.push(pending);
+            }
+        }
+        drop(state);
         entries.sort_by(|left, right| left.template.name().cmp(right.template.name()));
         entries
+    }
+
+    fn find_own_entry(&self, name: &str) -> Option<NamedTemplateEntry> {
+        (self.list_named_templates().into_iter())
+            .find(|entry| entry.author.id == self.local_id() && entry.template.name() == name)
     }
 
     /// Spreads `text` under `title`. Resolves once it is on the flash of three boxes, or of all in
@@ -41,6 +58,12 @@ impl Mesh {
         let (template, body) = NamedTemplate::encode(title, text)?;
         // An old disk lacks this box's latest records, so it could take an occupied slot for free.
         self.catch_up().await?;
+        if self.get_members().len() < 2 {
+            self.save_pending_name(template.name(), body).await?;
+            return Ok(template);
+        }
+        // A pending withdrawal of the name would undo this naming.
+        self.cancel_pending_withdrawal(template.name()).await?;
         let slot = self.publish_named_template(template.name(), body)?;
         self.confirm_named_slot(slot).await?;
         Ok(template)
@@ -50,7 +73,7 @@ impl Mesh {
     fn publish_named_template(&self, name: &str, body: Bytes) -> Result<u128, MeshError> {
         let may_withhold = self.may_withhold_records();
         let (state, signer) = (&mut *self.lock_state(), self.local_id());
-        let slot = state.records.allocate_named_slot(signer, name, &body)?;
+        let slot = (state.own_records).allocate_slot_for_naming(&state.records, name, &body)?;
         let is_repetition = (state.records.get_by_key(&self.create_named_key(slot)))
             .is_some_and(|record| record.body == body);
         if !is_repetition && !(state.admission).admit_naming(signer, body.len(), &state.records) {
@@ -73,12 +96,16 @@ impl Mesh {
         // On an old disk, the slot of `name` may hold another text by now.
         self.catch_up().await?;
         let disk = &*self.inner.platform.disk;
-        let entry = (self.list_named_templates().into_iter())
-            .find(|entry| entry.author.id == self.local_id() && entry.template.name() == name);
-        let (slot, template) = match entry {
-            Some(entry) => {
-                self.publish_withdrawal(&entry).await?;
-                (entry.slot, entry.template)
+        let pending_entry = (self.find_own_entry(name)).filter(|entry| entry.slot.is_none());
+        self.withdraw_pending_name(name).await?;
+        // A pending name may have been published meanwhile.
+        let (slot, template) = match self.find_own_entry(name).or(pending_entry) {
+            Some(NamedTemplateEntry { slot, template, .. }) => {
+                let Some(slot) = slot else {
+                    return Ok(template);
+                };
+                self.publish_withdrawal(slot, &template).await?;
+                (slot, template)
             }
             None => self.load_unconfirmed_withdrawal(name).await?,
         };
@@ -88,28 +115,25 @@ impl Mesh {
         Ok(template)
     }
 
-    async fn publish_withdrawal(&self, entry: &NamedTemplateEntry) -> Result<(), MeshError> {
-        let NamedTemplateEntry { slot, template, .. } = entry;
+    async fn publish_withdrawal(
+        &self,
+        slot: u128,
+        template: &NamedTemplate,
+    ) -> Result<(), MeshError> {
         // An empty record does not show which name a repeated command refers to.
         let content = encode_versioned(WITHDRAWAL_FORMAT_VERSION, &(slot, template.text()));
         let path = format_withdrawal_path(template.name());
         commit_file(&*self.inner.platform.disk, &path, vec![content.into()]).await?;
-        let mut state = self.lock_state();
         // Concurrent commands may have given the slot to another name during the write.
-        let is_current = state.records.iter_named_templates().any(|other| {
-            (other.author.id, other.slot, other.template.name())
-                == (entry.author.id, *slot, template.name())
-        });
-        if is_current {
-            state.publish(
-                NAMED_TEMPLATE_TOPIC,
-                *slot,
-                Bytes::new(),
-                Urgency::Immediate,
-                false,
-            )?;
+        if (self.find_own_entry(template.name())).is_some_and(|entry| entry.slot == Some(slot)) {
+            self.publish_empty_slot(slot)?;
         }
         Ok(())
+    }
+
+    fn publish_empty_slot(&self, slot: u128) -> Result<(), MeshError> {
+        let (body, urgency) = (Bytes::new(), Urgency::Immediate);
+        (self.lock_state()).publish(NAMED_TEMPLATE_TOPIC, slot, body, urgency, false)
     }
 
     async fn load_unconfirmed_withdrawal(

@@ -56,6 +56,7 @@ impl Mesh {
         platform.spawn(mesh.clone().compare_with_neighbors());
         platform.spawn(mesh.clone().compare_with_successors());
         platform.spawn(mesh.clone().retry_unread_segments());
+        mesh.load_pending_names().await;
         Ok(mesh)
     }
 }

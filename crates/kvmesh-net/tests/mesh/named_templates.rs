@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kvmesh_core::codec::encode;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_net::mesh::{MemberTopic, Mesh, MeshError, Urgency};
@@ -10,7 +11,7 @@ use kvmesh_records::{
     Credentials, Header, MembershipBody, NAMED_TEMPLATE_TOPIC, NamedTemplate, OwnRecords, Record,
     RecordKey, RecordSet, Topic, commit_record_file, format_segment_path,
 };
-use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, get_node_address, run_simulation};
+use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, ReadFault, get_node_address, run_simulation};
 
 use crate::cluster::{Cluster, create_key_pair, sleep_seconds};
 
@@ -579,7 +580,102 @@ fn name_on_an_old_disk_replaces_no_name_from_a_mesh_of_two() {
 }
 
 #[test]
-#[should_panic = "lost the name"]
-fn known_issue_name_on_an_old_disk_replaces_a_name_from_a_mesh_of_one() {
+fn name_on_an_old_disk_replaces_no_name_from_a_mesh_of_one() {
     check_names_after_disk_loss(1);
+}
+
+/// Starts box 0 from `files`, cut off from the others.
+async fn restore_isolated_box(cluster: &mut Cluster, files: &[(String, Bytes)]) {
+    cluster.network.kill_node(0);
+    let disk = cluster.network.get_disk(0);
+    disk.delete_files("");
+    for (path, content) in files {
+        disk.set_file(path, content.clone());
+    }
+    cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
+    cluster.start_box(0).await;
+}
+
+async fn assert_texts_after_heal(cluster: &Cluster, expected_texts: &[&str]) {
+    cluster.network.apply_fault(&LinkFault::Heal);
+    sleep_seconds(300).await;
+    for mesh in &cluster.meshes {
+        let entries = mesh.list_named_templates();
+        let mut texts: Vec<_> = entries.iter().map(|entry| entry.template.text()).collect();
+        texts.sort_unstable();
+        assert_eq!(texts, expected_texts);
+    }
+}
+
+/// Names "soup" on a single box, and adds three boxes. Also returns the name and the single box's files.
+async fn grow_mesh_after_naming() -> (Cluster, String, Vec<(String, Bytes)>) {
+    let mut cluster = Cluster::start(LinkConfig::flat(4), 1).await;
+    let name = name_text(&cluster.meshes[0], "recipes", "soup").await;
+    cluster.network.power_off_node(0);
+    let files = cluster.network.get_disk(0).copy_files("");
+    for index in 0..4 {
+        cluster.start_box(index).await;
+    }
+    assert_texts_after_heal(&cluster, &["soup"]).await;
+    (cluster, name, files)
+}
+
+#[test]
+fn disk_of_a_single_box_undoes_no_later_withdrawal() {
+    run_simulation(async {
+        let (mut cluster, name, files) = grow_mesh_after_naming().await;
+        (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
+        name_text(&cluster.meshes[0], "homework", "sums").await;
+        restore_isolated_box(&mut cluster, &files).await;
+        assert!(find_text(&cluster.meshes[0], &name).is_some());
+        assert_texts_after_heal(&cluster, &["sums"]).await;
+    });
+}
+
+#[test]
+fn withdrawal_on_the_disk_of_a_single_box_ends_that_name_alone() {
+    run_simulation(async {
+        let (mut cluster, name, files) = grow_mesh_after_naming().await;
+        name_text(&cluster.meshes[0], "homework", "sums").await;
+        restore_isolated_box(&mut cluster, &files).await;
+        (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
+        name_text(&cluster.meshes[0], "recipes", "cake").await;
+        cluster.start_box(0).await;
+        assert_texts_after_heal(&cluster, &["cake", "sums"]).await;
+    });
+}
+
+#[test]
+fn name_on_an_old_disk_waits_for_a_free_slot() {
+    run_simulation(async {
+        let (mut cluster, first_name, _) = grow_mesh_after_naming().await;
+        for index in 0..7 {
+            name_text(&cluster.meshes[0], "number", &index.to_string()).await;
+        }
+        restore_isolated_box(&mut cluster, &[]).await;
+        let name = name_text(&cluster.meshes[0], "homework", "sums").await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(300).await;
+        let counts = (cluster.meshes.iter()).map(|mesh| mesh.list_named_templates().len());
+        assert_eq!(Vec::from_iter(counts), [9, 8, 8, 8]);
+        (cluster.meshes[0].withdraw_named_template(&first_name).await).unwrap();
+        (cluster.wait_until(0..4, 60, |mesh| find_text(mesh, &name).is_some())).await;
+    });
+}
+
+#[test]
+fn single_box_keeps_its_limit_and_its_names_through_a_read_error() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(1), 1).await;
+        for index in 0..8 {
+            name_text(&cluster.meshes[0], "number", &index.to_string()).await;
+        }
+        name_text(&cluster.meshes[0], "number", "0").await;
+        assert_refused(&cluster.meshes[0], "ninth", "text", "at most 8 texts").await;
+        let disk = cluster.network.get_disk(0);
+        disk.set_read_fault("records/pending", Some(ReadFault::Error));
+        cluster.start_box(0).await;
+        disk.set_read_fault("records/pending", None);
+        wait_for_entries(&cluster, 8).await;
+    });
 }

@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use kvmesh_engine::{Message, OutputFormat, Prompt, Role, split_answer_prefix};
-use kvmesh_net::mesh::{Mesh, NamedTemplate};
+use kvmesh_net::mesh::{Mesh, NamedTemplateEntry};
 use kvmesh_node::CompletionRequest;
 
 use super::sampling::SamplingOptions;
@@ -29,13 +29,14 @@ pub struct NamedModel {
     marks_text: bool,
 }
 
-impl From<&NamedTemplate> for NamedModel {
-    fn from(template: &NamedTemplate) -> Self {
+impl From<&NamedTemplateEntry> for NamedModel {
+    fn from(entry: &NamedTemplateEntry) -> Self {
+        let template = &entry.template;
         Self {
             name: template.name().to_owned(),
             template_text: Some(template.text().into()),
             template_version: None,
-            marks_text: true,
+            marks_text: !entry.is_private,
         }
     }
 }
@@ -78,16 +79,15 @@ impl Server {
     }
 
     /// Each usable name once.
-    fn list_named_templates(&self) -> Vec<NamedTemplate> {
+    fn list_named_templates(&self) -> Vec<NamedTemplateEntry> {
         let mut templates: Vec<_> = (self
             .node
             .mesh()
             .into_iter()
             .flat_map(Mesh::list_named_templates))
         .filter(|entry| !entry.is_removed)
-        .map(|entry| entry.template)
         .collect();
-        templates.dedup_by(|left, right| left.name() == right.name());
+        templates.dedup_by(|left, right| left.template.name() == right.template.name());
         templates
     }
 
@@ -143,10 +143,10 @@ impl Server {
         let templates = self.list_named_templates();
         let template = templates
             .iter()
-            .find(|template| is_requested(template.name()));
+            .find(|entry| is_requested(entry.template.name()));
         template.map(NamedModel::from).ok_or_else(|| {
             let names: Vec<&str> = (models.iter().map(|model| model.name.as_str()))
-                .chain(templates.iter().map(NamedTemplate::name))
+                .chain(templates.iter().map(|entry| entry.template.name()))
                 .collect();
             let message = format!(
                 "model {name:?} not found; this box has: {}",

@@ -7,16 +7,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_net::mesh::{Credentials, MeshView};
+use kvmesh_net::mesh::{Credentials, FORMER_NAMES_DIRECTORY, FormerKeys, MeshView, PendingName};
 use kvmesh_platform::os::{OsDisk, open_disk};
 use kvmesh_platform::{Disk, commit_file, read_optional_file};
 use serde_json::json;
 
 use super::invitation::InvitationFile;
 use crate::cli::ConfigOptions;
-use crate::data_directory::{
-    DirectoryLock, FORMER_NAMES_DIRECTORY, OPERATOR_PATH, STATE_DIRECTORY, erase_directories,
-};
+use crate::data_directory::{DirectoryLock, OPERATOR_PATH, STATE_DIRECTORY, erase_directories};
 use crate::label::parse_label;
 use crate::shared_texts::RESIDENT_DIRECTORY;
 use crate::terminal::Output;
@@ -186,7 +184,7 @@ async fn enrol_box(
     let (disk, operator) = (&open_disk(data_directory), file.invitation.operator());
     if data_directory.join(IDENTITY_DIRECTORY).try_exists()? {
         let earlier_operator = load_operator(disk).await?;
-        export_named_templates(disk, data_directory).await?;
+        export_named_templates(disk, data_directory, &credentials).await?;
         update_former_operators(disk, earlier_operator, operator).await?;
         // Whoever had a leaked operator key could have enrolled the signers of wrong state.
         // The saved neighbors are those of the old key.
@@ -217,22 +215,40 @@ async fn enrol_box(
     Ok(credentials)
 }
 
-/// Keeps the texts that the box has named, whose records belong to its old key. They are not named
-/// again, because the new mesh may be another building.
-async fn export_named_templates(disk: &dyn Disk, data_directory: &Path) -> anyhow::Result<()> {
+/// Keeps the texts that the box has named, whose records belong to its old key. Under a new operator,
+/// it names them again once it recognizes its building. Otherwise a revocation ends them.
+async fn export_named_templates(
+    disk: &dyn Disk,
+    data_directory: &Path,
+    new_credentials: &Credentials,
+) -> anyhow::Result<()> {
     let credentials = match Credentials::load(disk).await {
         Ok(Some(credentials)) => credentials,
         Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
         _ => return Ok(()),
     };
-    for template in (MeshView::load(disk, &credentials).await?).list_own_named_templates() {
+    let new_id = new_credentials.key_pair.public_key();
+    FormerKeys::save_replacement(disk, &credentials.key_pair, new_id).await?;
+    let has_new_operator = credentials.operator() != new_credentials.operator();
+    let view = MeshView::load(disk, &credentials).await?;
+    for pending in PendingName::collect_own_names(disk, &view, rand::random).await? {
+        if has_new_operator {
+            pending.save(disk).await?;
+        }
+        let Some(template) = pending.decode_template() else {
+            continue;
+        };
         let path = format!("{FORMER_NAMES_DIRECTORY}/{}.txt", template.name());
         commit_file(disk, &path, vec![template.text().to_owned().into()]).await?;
         let title = template.name().split(':').next().unwrap_or_default();
+        let condition = match has_new_operator {
+            true => "if the box has moved to another building",
+            false => "once the box has joined",
+        };
         // The log of a starting box may be unwritable, and `eprintln!` would then panic.
         let _ = writeln!(
             io::stderr(),
-            "warning: to keep offering {}, run `kvmesh template name --name {title} {}` once the box has joined",
+            "warning: to keep offering {}, run `kvmesh template name --name {title} {}` {condition}",
             template.name(),
             data_directory.join(path).display()
         );

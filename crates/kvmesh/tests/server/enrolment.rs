@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -181,6 +181,51 @@ fn named_text_regains_its_name_after_a_change_of_operator() {
     let directory = test_box.config.data_directory.display();
     let path = format!("{directory}/former-names/{}.txt", name.as_str().unwrap());
     assert_eq!(name_text(&test_box, &path), name);
+}
+
+/// Enrols `boxes` with a new operator, whose files are called `operator_name`.
+fn move_to_new_operator(boxes: &mut [&mut TestBox], operator_name: &str) {
+    let (_, path) = create_operator_with_invitation(boxes[0], operator_name);
+    let address = boxes[0].config.mesh.listen_address;
+    for test_box in boxes.iter_mut() {
+        test_box.stop_process(Signal::TERM);
+        test_box.config.mesh.join_addresses = vec![address];
+        fs::copy(&path, test_box.config.data_directory.join("invitation")).unwrap();
+        test_box.start_process();
+    }
+    for test_box in boxes.iter() {
+        test_box.wait_for_members(boxes.len());
+    }
+}
+
+#[test]
+fn name_returns_in_its_own_building_and_stays_private_in_another() {
+    let mut office_box = TestBox::start_member("office", None);
+    let mut author_box = TestBox::start_member("1A", Some(&office_box));
+    let name_text = |test_box: &TestBox, topic: &str| {
+        let path = test_box.write_file(topic, &create_text(topic, 300));
+        test_box.run_json_command(&["template", "name", "--yes", &path])["name"].take()
+    };
+    let send_chat = |test_box: &TestBox, name: &Value| {
+        let mut request = create_chat_request("Be brief.", "question");
+        request["model"] = name.clone();
+        test_box.post_json(CHAT_PATH, &request).status
+    };
+    let name = name_text(&author_box, "recipes");
+
+    let mut foreign_box = TestBox::start_default();
+    move_to_new_operator(&mut [&mut foreign_box, &mut author_box], "foreign");
+    assert_eq!(send_chat(&author_box, &name), 200);
+    assert_eq!(author_box.get_json("/status")["marked_texts"], json!([]));
+    // It succeeds only after the boxes have exchanged their records.
+    let foreign_name = name_text(&author_box, "homework");
+    assert_eq!(send_chat(&foreign_box, &name), 404);
+
+    move_to_new_operator(&mut [&mut office_box, &mut author_box], "replaced");
+    wait_until("the name has returned", || {
+        (send_chat(&office_box, &name) == 200).then_some(())
+    });
+    assert_eq!(send_chat(&office_box, &foreign_name), 404);
 }
 
 #[test]

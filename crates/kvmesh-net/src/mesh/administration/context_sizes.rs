@@ -1,18 +1,22 @@
-//! Tells the box of an edit each member's context size, also while that member is off.
+//! Tells the box of an edit each member's context size, also while that member is off. The same
+//! record carries its [`FormerKeys`], because releases up to 0.6.0 forward no further slot.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{CONTEXT_SIZE_SLOT, Member, MemberTopic, Urgency};
+use kvmesh_platform::retry_until_success;
+use kvmesh_records::{CONTEXT_SIZE_SLOT, FormerKeys, Member, MemberTopic, Urgency};
 use tokio::time::sleep;
 
 use crate::mesh::handle::Mesh;
 use crate::mesh::state::MeshChange;
 
-/// A body is this and the number of tokens.
-const BODY_PREFIX: &str = "kvmesh context tokens 1\n";
+/// A body is this, and the encoding of the number of tokens and the former keys.
+const BODY_PREFIX: &[u8] = b"kvmesh context tokens 1\n";
 /// Of a member without a record. It is the largest default.
 const IMPLIED_CONTEXT_TOKENS: usize = 8192;
 const REPUBLICATION_DELAY: Duration = Duration::from_secs(600);
@@ -22,14 +26,16 @@ impl Mesh {
     /// record can arrive at any time.
     pub async fn publish_context_size(self, context_tokens: usize) {
         let mut changes = self.subscribe();
+        let disk = &*self.inner.platform.disk;
+        let keys = retry_until_success("read the former keys", || FormerKeys::load(disk)).await;
+        let is_implied = context_tokens == IMPLIED_CONTEXT_TOKENS && keys.is_empty();
+        let body = Bytes::from([BODY_PREFIX, &encode(&(context_tokens, keys))].concat());
         loop {
-            let listed_tokens = self.collect_context_sizes().remove(&self.local_id());
-            if listed_tokens.unwrap_or(IMPLIED_CONTEXT_TOKENS) != context_tokens {
-                let body = format!("{BODY_PREFIX}{context_tokens}").into();
+            if !is_implied || self.decode_context_records().contains_key(&self.local_id()) {
                 if let Err(error) = self.publish_record(
                     MemberTopic::Evidence,
                     CONTEXT_SIZE_SLOT,
-                    body,
+                    body.clone(),
                     Urgency::Normal,
                 ) {
                     tracing::warn!(%error, "cannot publish the context size");
@@ -54,21 +60,31 @@ impl Mesh {
 
     /// Returns each member with its context size in tokens.
     pub fn list_context_sizes(&self) -> Vec<(Arc<Member>, usize)> {
-        let sizes = self.collect_context_sizes();
-        let get_size = |id| sizes.get(&id).copied().unwrap_or(IMPLIED_CONTEXT_TOKENS);
+        let sizes = self.decode_context_records();
+        let get_size = |id| {
+            sizes
+                .get(&id)
+                .map_or(IMPLIED_CONTEXT_TOKENS, |(size, _)| *size)
+        };
         (self.get_members().iter())
             .map(|member| (member.clone(), get_size(member.id)))
             .collect()
     }
 
-    fn collect_context_sizes(&self) -> BTreeMap<NodeId, usize> {
+    /// Has an entry for each member.
+    pub(in crate::mesh) fn collect_former_keys(&self) -> BTreeMap<NodeId, FormerKeys> {
+        let mut records = self.decode_context_records();
+        (self.get_members().iter())
+            .map(|member| (member.id, records.remove(&member.id).unwrap_or_default().1))
+            .collect()
+    }
+
+    fn decode_context_records(&self) -> BTreeMap<NodeId, (usize, FormerKeys)> {
         let records = self.get_records(MemberTopic::Evidence).into_iter();
         records
             .filter_map(|record| {
-                let text = str::from_utf8(&record.body)
-                    .ok()?
-                    .strip_prefix(BODY_PREFIX)?;
-                Some((record.signer, text.parse().ok()?))
+                let content = decode(record.body.strip_prefix(BODY_PREFIX)?).ok()?;
+                Some((record.signer, content))
             })
             .collect()
     }

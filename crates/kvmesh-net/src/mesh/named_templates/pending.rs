@@ -1,0 +1,193 @@
+//! Keeps each [`PendingName`] of this box, and publishes it once a quorum shows a free slot.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_control::backoff::Backoff;
+use kvmesh_platform::retry_until_success;
+use kvmesh_records::{MeshError, PendingName, is_same_building};
+use rand::RngExt;
+use tokio::time::sleep;
+
+use crate::mesh::handle::Mesh;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// All boxes recognize their building at once, so each waits up to this long per member.
+const MAX_DELAY_PER_MEMBER: Duration = Duration::from_millis(500);
+/// Bounds the files of a box that never lists another.
+const MAX_PENDING_WITHDRAWAL_COUNT: usize = 64;
+
+impl Mesh {
+    /// Repeats failed reads in the background.
+    pub(in crate::mesh) async fn load_pending_names(&self) {
+        if self.read_pending_names().await.is_err() {
+            let mesh = self.clone();
+            self.inner.platform.spawn(async move {
+                retry_until_success("read a named text", || mesh.read_pending_names()).await;
+            });
+        }
+    }
+
+    async fn read_pending_names(&self) -> io::Result<()> {
+        let _writer = self.inner.storage.lock().await;
+        let (names, result) = PendingName::load_all(&*self.inner.platform.disk).await;
+        for pending in names {
+            if self.get_pending_name(&pending.name).is_none() {
+                self.insert_pending_name(pending);
+            }
+        }
+        result
+    }
+
+    pub(super) fn get_pending_name(&self, name: &str) -> Option<PendingName> {
+        (self.lock_state().own_records.pending_names.get(name)).cloned()
+    }
+
+    fn insert_pending_name(&self, pending: PendingName) {
+        let name = pending.name.clone();
+        let replaced = (self.lock_state().own_records.pending_names).insert(name.clone(), pending);
+        if replaced.is_none() {
+            (self.inner.platform).spawn(self.clone().run_publication(name));
+        }
+    }
+
+    pub(super) async fn save_pending_name(&self, name: &str, body: Bytes) -> Result<(), MeshError> {
+        let _writer = self.inner.storage.lock().await;
+        let version_tag = {
+            let state = &mut *self.lock_state();
+            (state.own_records).allocate_slot_for_naming(&state.records, name, &body)?;
+            state.rng.random()
+        };
+        let pending = PendingName {
+            name: name.to_owned(),
+            body,
+            version_tag,
+            author: self.local_id(),
+            former_member_ids: BTreeSet::new(),
+        };
+        pending.save(&*self.inner.platform.disk).await?;
+        self.insert_pending_name(pending);
+        Ok(())
+    }
+
+    /// Does nothing unless `name` is pending.
+    pub(super) async fn withdraw_pending_name(&self, name: &str) -> io::Result<()> {
+        let _writer = self.inner.storage.lock().await;
+        let Some(mut pending) = self.get_pending_name(name) else {
+            return Ok(());
+        };
+        pending.body = Bytes::new();
+        pending.save(&*self.inner.platform.disk).await?;
+        self.insert_pending_name(pending);
+        let excess_name = (self.lock_state().own_records.pending_names.values())
+            .filter(|other| other.body.is_empty() && other.name != name)
+            .nth(MAX_PENDING_WITHDRAWAL_COUNT)
+            .map(|other| other.name.clone());
+        match excess_name {
+            Some(name) => self.remove_pending_name(&name).await,
+            None => Ok(()),
+        }
+    }
+
+    pub(super) async fn cancel_pending_withdrawal(&self, name: &str) -> io::Result<()> {
+        let is_withdrawn =
+            || (self.get_pending_name(name)).is_some_and(|name| name.body.is_empty());
+        if is_withdrawn() {
+            let _writer = self.inner.storage.lock().await;
+            if is_withdrawn() {
+                self.remove_pending_name(name).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The caller holds the lock of the storage.
+    async fn remove_pending_name(&self, name: &str) -> io::Result<()> {
+        PendingName::remove_files(&*self.inner.platform.disk, name).await?;
+        self.lock_state().own_records.pending_names.remove(name);
+        Ok(())
+    }
+
+    async fn run_publication(self, name: String) {
+        let mut failure_count = 0;
+        while let Some(pending) = self.get_pending_name(&name) {
+            if !self.is_publishable(&pending, false) {
+                sleep(POLL_INTERVAL).await;
+            } else if let Err(error) = self.publish_pending_name(&pending).await {
+                if failure_count == 0 {
+                    tracing::warn!(%error, "cannot offer a named text to the other boxes; retrying");
+                }
+                sleep(Backoff::LINK_SYNC.compute_interval(failure_count)).await;
+                failure_count += 1;
+            }
+        }
+    }
+
+    fn is_publishable(&self, pending: &PendingName, verifies_signatures: bool) -> bool {
+        let PendingName { name, body, .. } = pending;
+        {
+            let (records, id) = (&self.lock_state().records, self.local_id());
+            if records.members().len() < 2 {
+                return false;
+            }
+            if body.is_empty() || records.find_tagged_slot(id, pending.version_tag).is_some() {
+                return true;
+            }
+            if records.allocate_named_slot(id, name, body, &[]).is_err() {
+                return false;
+            }
+        }
+        pending.author == self.local_id()
+            || is_same_building(
+                &pending.former_member_ids,
+                &self.collect_former_keys(),
+                verifies_signatures,
+            )
+    }
+
+    /// Succeeds without effect if a command has changed `pending` meanwhile.
+    async fn publish_pending_name(&self, pending: &PendingName) -> Result<(), MeshError> {
+        let PendingName { name, body, .. } = pending;
+        let is_current = || {
+            self.get_pending_name(name).is_some_and(|current| {
+                (current.version_tag, &current.body) == (pending.version_tag, body)
+            })
+        };
+        if pending.author != self.local_id() {
+            let max_delay = MAX_DELAY_PER_MEMBER * self.get_members().len() as u32;
+            let delay = max_delay.mul_f64(self.lock_state().rng.random());
+            sleep(delay).await;
+        }
+        self.catch_up().await?;
+        if !is_current() {
+            return Ok(());
+        }
+        if !self.is_publishable(pending, true) {
+            return Err(MeshError::Naming(
+                "this box has no free slot, or is in another building".into(),
+            ));
+        }
+        let mut slot =
+            (self.lock_state().records).find_tagged_slot(self.local_id(), pending.version_tag);
+        if body.is_empty() {
+            // A later naming of the same text, on another disk, stays in effect.
+            if let Some(entry) = self.find_own_entry(name)
+                && let Some(slot) = slot.filter(|slot| entry.slot == Some(*slot))
+            {
+                self.publish_empty_slot(slot)?;
+            }
+        } else if slot.is_none() {
+            slot = Some(self.publish_named_template(name, body.clone())?);
+        }
+        if let Some(slot) = slot {
+            self.confirm_named_slot(slot).await?;
+        }
+        let _writer = self.inner.storage.lock().await;
+        if is_current() {
+            self.remove_pending_name(name).await?;
+        }
+        Ok(())
+    }
+}

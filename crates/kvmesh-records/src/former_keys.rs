@@ -1,0 +1,106 @@
+//! Proof of the IDs that a box had before its new enrolments. It lets boxes tell a replaced
+//! operator key from another building.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use kvmesh_core::identity::{KeyPair, NodeId, Signature};
+use kvmesh_platform::{Disk, HeaderOrder, StateFile};
+use serde::{Deserialize, Serialize};
+
+const FILE: StateFile = StateFile {
+    path: "identity/former-keys",
+    header_order: HeaderOrder::ChecksumFirst,
+    max_read_count: 3,
+};
+const SIGNATURE_CONTEXT: &str = "successor key";
+const MAX_KEY_COUNT: usize = 4;
+
+/// Newest first. Each key has signed the ID that replaced it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct FormerKeys(Vec<(NodeId, Signature)>);
+
+impl FormerKeys {
+    pub async fn load(disk: &dyn Disk) -> io::Result<Self> {
+        Ok(FILE.try_load(disk).await?.unwrap_or_default())
+    }
+
+    /// Adds `former_key`, which the key with `new_id` is about to replace, to the file on `disk`.
+    pub async fn save_replacement(
+        disk: &dyn Disk,
+        former_key: &KeyPair,
+        new_id: NodeId,
+    ) -> io::Result<()> {
+        let (mut keys, former_id) = (Self::load(disk).await?, former_key.public_key());
+        // An interrupted enrolment has signed another ID.
+        keys.0.retain(|(id, _)| *id != former_id);
+        (keys.0).insert(0, (former_id, former_key.sign(SIGNATURE_CONTEXT, &new_id)));
+        keys.0.truncate(MAX_KEY_COUNT);
+        FILE.save(disk, &keys).await
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns the first ID in `former_ids` from which the keys lead to `member_id`.
+    fn find_former_id(
+        &self,
+        member_id: NodeId,
+        former_ids: &BTreeSet<NodeId>,
+        verifies_signatures: bool,
+    ) -> Option<NodeId> {
+        let mut successor = member_id;
+        for (id, signature) in self.0.iter().take(MAX_KEY_COUNT) {
+            if verifies_signatures {
+                id.verify(SIGNATURE_CONTEXT, &successor, signature).ok()?;
+            }
+            if former_ids.contains(id) {
+                return Some(*id);
+            }
+            successor = *id;
+        }
+        None
+    }
+}
+
+/// Whether the boxes that both meshes have are more than half of `former_ids` and of `members`.
+/// Without `verifies_signatures`, it is a cheap upper bound.
+pub fn is_same_building(
+    former_ids: &BTreeSet<NodeId>,
+    members: &BTreeMap<NodeId, FormerKeys>,
+    verifies_signatures: bool,
+) -> bool {
+    let common_ids: BTreeSet<_> = (members.iter())
+        .filter_map(|(id, keys)| {
+            (former_ids.get(id).copied())
+                .or_else(|| keys.find_former_id(*id, former_ids, verifies_signatures))
+        })
+        .collect();
+    2 * common_ids.len() > former_ids.len().max(members.len())
+}
+
+#[test]
+fn building_needs_a_majority_of_both_meshes_with_distinct_valid_keys() {
+    let create_key = |seed: u8| KeyPair::from_seed([seed; 32]);
+    let former_ids = BTreeSet::from([1, 2, 3].map(|seed| create_key(seed).public_key()));
+    // Each member claims the first seed's ID, with a signature of the second seed's key.
+    let check_members = |claims: &[(u8, u8)]| {
+        let members = (10..)
+            .zip(claims)
+            .map(|(seed, (claimed_seed, signer_seed))| {
+                let id = create_key(seed).public_key();
+                let signature = create_key(*signer_seed).sign(SIGNATURE_CONTEXT, &id);
+                (
+                    id,
+                    FormerKeys(vec![(create_key(*claimed_seed).public_key(), signature)]),
+                )
+            });
+        is_same_building(&former_ids, &members.collect(), true)
+    };
+    assert!(check_members(&[(1, 1), (2, 2), (7, 7)]));
+    assert!(!check_members(&[(1, 1)]));
+    assert!(!check_members(&[(1, 1), (1, 1)]));
+    assert!(!check_members(&[(1, 1), (2, 7)]));
+    assert!(!check_members(&[(1, 1), (2, 2), (7, 7), (8, 8)]));
+}

@@ -1,0 +1,139 @@
+//! A name that is on its author's disk, and has no slot yet.
+//!
+//! Only a quorum knows which slots are free. A box that lists no other may have an old disk, and one
+//! with a new operator may be in another building. See journal/bug-L10-withdrawal-deletes-other-name.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use bytes::Bytes;
+use kvmesh_core::digest::Digest;
+use kvmesh_core::identity::NodeId;
+use kvmesh_platform::{Disk, HeaderOrder, StateFile, TEMPORARY_SUFFIX};
+use serde::{Deserialize, Serialize};
+
+use crate::content::Content;
+use crate::named_template::NamedTemplate;
+use crate::topic::NAMED_TEMPLATE_TOPIC;
+use crate::view::MeshView;
+
+/// The texts that the box had named before a new enrolment. `kvmesh reset` erases them.
+pub const FORMER_NAMES_DIRECTORY: &str = "former-names";
+/// If both have a file of one name, that in the first is newer.
+const DIRECTORIES: [&str; 2] = [crate::storage::DIRECTORY, FORMER_NAMES_DIRECTORY];
+const FILE_NAME_PREFIX: &str = "pending-name-";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PendingName {
+    pub name: String,
+    /// Of its record. Empty after a withdrawal, because a copy of this disk may have published the name.
+    pub body: Bytes,
+    /// Random. The versions of its slot contain it, so a restored disk does not publish the name again.
+    pub version_tag: u32,
+    /// The box's ID when it named the text.
+    pub author: NodeId,
+    /// The members of the mesh of `author`, once the box has left it for another operator's.
+    pub former_member_ids: BTreeSet<NodeId>,
+}
+
+fn describe_file(path: &str) -> StateFile<'_> {
+    StateFile {
+        path,
+        header_order: HeaderOrder::ChecksumFirst,
+        max_read_count: 3,
+    }
+}
+
+fn format_path(directory: &str, name: &str) -> String {
+    let digest = Digest::compute(name.as_bytes());
+    format!("{directory}/{FILE_NAME_PREFIX}{digest}")
+}
+
+/// Durably removes the file of `name` from `directory`, if it exists.
+async fn remove_file(disk: &dyn Disk, directory: &str, name: &str) -> io::Result<()> {
+    let _guard = disk.lock_directory(directory).await;
+    match disk.remove(&format_path(directory, name)).await {
+        Ok(()) => disk.sync_directory(directory).await,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+impl PendingName {
+    /// Returns the readable names, and the first error. The first entry of a name is current.
+    pub async fn load_all(disk: &dyn Disk) -> (Vec<Self>, io::Result<()>) {
+        let (mut names, mut result) = (Vec::new(), Ok(()));
+        for directory in DIRECTORIES {
+            let mut files = Vec::new();
+            result = result.and(disk.list(directory).await.map(|listed| files = listed));
+            for file in files {
+                if file.name.starts_with(FILE_NAME_PREFIX) && !file.name.ends_with(TEMPORARY_SUFFIX)
+                {
+                    let path = format!("{directory}/{}", file.name);
+                    let loaded = describe_file(&path).try_load::<Self>(disk).await;
+                    result = result.and(loaded.map(|name| names.extend(name)));
+                }
+            }
+        }
+        (names, result)
+    }
+
+    /// Returns the names, pending or not, that the stopped box of `view` has under its current key.
+    /// Those that it has withdrawn while pending, or that the operator has removed, have no body.
+    pub async fn collect_own_names(
+        disk: &dyn Disk,
+        view: &MeshView,
+        create_tag: impl Fn() -> u32,
+    ) -> io::Result<Vec<Self>> {
+        let (records, author) = (&view.records, view.box_id);
+        let (pending_names, result) = Self::load_all(disk).await;
+        result?;
+        let mut bodies = BTreeMap::new();
+        for mut pending in pending_names {
+            if (records.find_tagged_slot(author, pending.version_tag)).is_some() {
+                (pending.author, pending.body) = (author, Bytes::new());
+            }
+            if pending.author == author {
+                bodies.entry(pending.name).or_insert(pending.body);
+            }
+        }
+        for record in records.iter_topic(NAMED_TEMPLATE_TOPIC) {
+            if let Content::NamedTemplate(template) = &record.content
+                && record.header.key.signer == author
+            {
+                bodies.insert(template.name().to_owned(), record.body.clone());
+            }
+        }
+        let create_name = |(name, body): (String, Bytes)| Self {
+            body: match records.get_template_version(&name) {
+                0 => body,
+                _ => Bytes::new(),
+            },
+            name,
+            version_tag: create_tag(),
+            author,
+            // A box that was killed early may not have saved its own membership.
+            former_member_ids: records.members().keys().copied().chain([author]).collect(),
+        };
+        Ok(bodies.into_iter().map(create_name).collect())
+    }
+
+    /// Returns `None` after a withdrawal.
+    pub fn decode_template(&self) -> Option<NamedTemplate> {
+        NamedTemplate::decode(&self.body)
+    }
+
+    pub async fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        let index = usize::from(!self.former_member_ids.is_empty());
+        let path = format_path(DIRECTORIES[index], &self.name);
+        describe_file(&path).save(disk, self).await?;
+        remove_file(disk, DIRECTORIES[1 - index], &self.name).await
+    }
+
+    pub async fn remove_files(disk: &dyn Disk, name: &str) -> io::Result<()> {
+        for directory in DIRECTORIES.into_iter().rev() {
+            remove_file(disk, directory, name).await?;
+        }
+        Ok(())
+    }
+}
