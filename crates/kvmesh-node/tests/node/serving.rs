@@ -328,14 +328,25 @@ fn lookup_sends_packets_to_at_most_three_dead_holders() {
         }
         sleep_seconds(1).await;
         (0..REQUESTER).for_each(|index| mesh.network.kill_node(index));
-        let (sender, destinations) = std::sync::mpsc::channel();
+        let (sender, receiver) = std::sync::mpsc::channel();
         mesh.network.set_packet_filter(move |packet| {
             let _ = sender.send(packet.destination);
             true
         });
         let _completion = mesh.nodes[REQUESTER].submit(create_request(&text, 0));
-        sleep_seconds(4).await;
-        let destinations = std::collections::BTreeSet::from_iter(destinations.try_iter());
+        let mut destinations = std::collections::BTreeSet::new();
+        // Records have a second periodic exchange, which the wait above does not exclude.
+        let mut periodic_count = mesh.get_mesh(REQUESTER).count_periodic_packets();
+        for _ in 0..4000 {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            for destination in receiver.try_iter() {
+                if periodic_count < mesh.get_mesh(REQUESTER).count_periodic_packets() {
+                    periodic_count += 1;
+                } else {
+                    destinations.insert(destination);
+                }
+            }
+        }
         assert!((1..=3).contains(&destinations.len()), "{destinations:?}");
     });
 }
