@@ -8,5 +8,4 @@
 
 **Tests.** `revoke_resolves_a_label_after_a_catch_up`.
 
-**Cost and limits.** An independent model that tested the fix found that two dead boxes of three cannot be revoked by label. They look exactly like the
-unreachable boxes of the original case, so the command still refuses, but prints the command with the ID (`revoke_offers_the_id_if_it_cannot_check_the_label`).
+**Cost and limits.** An independent model that tested the fix found that two dead boxes of three cannot be revoked by label. See [P44](bug-P44-revoke-two-dead-boxes.md).

@@ -27,16 +27,16 @@ impl Mesh {
     /// Resolves once this box has the records of a quorum, and so every change that was confirmed
     /// in its partition.
     pub async fn catch_up(&self) -> Result<(), MeshError> {
-        self.catch_up_without(None).await
+        self.catch_up_without(&[]).await
     }
 
-    /// Like [`Self::catch_up`], with the quorum that remains once `excluded_id` is revoked.
-    pub async fn catch_up_without(&self, excluded_id: Option<NodeId>) -> Result<(), MeshError> {
+    /// Like [`Self::catch_up`], with the quorum that remains once `excluded_ids` are revoked.
+    pub async fn catch_up_without(&self, excluded_ids: &[NodeId]) -> Result<(), MeshError> {
         let policy = RetryPolicy::NORMAL.with_urgency(true);
-        self.reach_quorum(excluded_id, |peer| async move {
+        self.reach_quorum(excluded_ids, |peer| async move {
             let result = self.sync_with_peer(peer, policy).await;
-            let is_last_peer = self.list_quorum_members(excluded_id).1 < REPLICA_COUNT;
-            if result.is_none() && excluded_id.is_some() && is_last_peer {
+            let is_last_peer = self.list_quorum_members(excluded_ids).1 < REPLICA_COUNT;
+            if result.is_none() && !excluded_ids.is_empty() && is_last_peer {
                 // Without a third box, a restarted peer serves only its own membership record.
                 return self.request_join(peer, policy).await;
             }
@@ -51,7 +51,7 @@ impl Mesh {
         if (self.get_members().iter()).all(|member| self.may_retain_revisions(&member.id)) {
             return Ok(());
         }
-        self.reach_quorum(None, |peer| async move {
+        self.reach_quorum(&[], |peer| async move {
             (self.ping_peer(peer).await && self.may_retain_revisions(&peer)).then_some(())
         })
         .await
@@ -143,7 +143,7 @@ impl Mesh {
     ) -> Result<(), MeshError> {
         self.check_current(records)?;
         self.save_records().await?;
-        if self.list_quorum_members(None).1 < REPLICA_COUNT {
+        if self.list_quorum_members(&[]).1 < REPLICA_COUNT {
             // An old disk can understate the size of the mesh.
             self.catch_up().await?;
         }
@@ -155,7 +155,7 @@ impl Mesh {
         tokio::select! {
             biased;
             () = wait_until_superseded => Err(MeshError::Superseded),
-            result = self.reach_quorum(None, save_on_peer) => self.check_current(records).and(result),
+            result = self.reach_quorum(&[], save_on_peer) => self.check_current(records).and(result),
         }
     }
 

@@ -60,7 +60,7 @@ async fn export_view(
 ) -> Result<Json<ViewResponse>, ApiError> {
     let mesh = get_mesh(&server)?;
     if request.requires_catch_up {
-        (mesh.catch_up_without(request.excluded_id).await).map_err(convert_error)?;
+        (mesh.catch_up_without(&request.excluded_ids).await).map_err(convert_error)?;
     }
     Ok(Json(ViewResponse {
         operator: mesh.operator_key(),

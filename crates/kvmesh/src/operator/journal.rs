@@ -22,6 +22,7 @@ const UNCONFIRMED_EXTENSION: &str = "unconfirmed";
 const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
 const REVOCATIONS_EXTENSION: &str = "revocations";
+const UNCHECKED_LABELS_EXTENSION: &str = "unchecked-labels";
 /// Has the public key to which the other files belong.
 const OWNER_EXTENSION: &str = "owner";
 /// Exists from the creation of a key until its first backup.
@@ -155,6 +156,21 @@ impl Journal {
                     .map(|change| hex::encode(&change.encoded)),
             );
         })
+    }
+
+    /// Returns the labels that `revoke` could not check since the last confirmed change.
+    pub fn load_unchecked_labels(&self) -> anyhow::Result<BTreeMap<String, PublicKey>> {
+        Ok((self.load_file(UNCHECKED_LABELS_EXTENSION)?).unwrap_or_default())
+    }
+
+    /// Removes `label` if `id` is `None`.
+    pub fn save_unchecked_label(&self, label: &str, id: Option<PublicKey>) -> anyhow::Result<()> {
+        self.save_entry(UNCHECKED_LABELS_EXTENSION, label, id)
+    }
+
+    pub fn clear_unchecked_labels(&self) -> anyhow::Result<()> {
+        (self.load_unchecked_labels()?.keys())
+            .try_for_each(|label| self.save_unchecked_label(label, None))
     }
 
     /// A key that replaces another at the same path has its ID in the names of its files.

@@ -1,14 +1,16 @@
 //! `kvmesh members` and `kvmesh revoke`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{anyhow, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::PublicKey;
-use kvmesh_net::mesh::{Member, MeshView, ViewScope};
+use kvmesh_net::mesh::{Member, MeshView, REPLICA_COUNT, ViewScope};
 use serde_json::json;
 
 use super::invitation::{count_boxes, record_invitations};
+use super::journal::warn_if_unsaved;
 use super::requests::fetch_view;
 use super::session::{ChangeOptions, OperatorSession, record_members};
 use crate::label::{create_sort_key, find_duplicates};
@@ -139,27 +141,20 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         id != view.box_id,
         "a box cannot spread its own revocation; pass the --url of another box"
     );
-    // An outdated member list can give the label to another box.
-    if member
-        .as_ref()
-        .is_some_and(|member| member.label == *target)
-    {
-        let current_view = session.fetch_members_without(id).map_err(|error| {
-            anyhow!(
-                "nothing was changed: cannot check which box has the label {target:?}: {error:#}; \
-                 if the other boxes are gone for good and none was relabeled, run `kvmesh revoke {id}`"
-            )
-        })?;
-        let current_id = find_member(&current_view, target)?.id;
-        ensure!(
-            current_id == id,
-            "nothing was changed: the label {target:?} has moved to the box {current_id:?}; check `kvmesh members`, and repeat this command"
-        );
-    }
     let label = member.as_ref().map(|member| &member.label);
-    let description = label.map_or(format!("the box {id:?}"), |label| {
+    let other_boxes = match label == Some(target) {
+        true => check_label(&session, target, id)?,
+        false => BTreeMap::new(),
+    };
+    let mut description = label.map_or(format!("the box {id:?}"), |label| {
         format!("the box {id:?} of {label:?}")
     });
+    let mut change = session.operator.sign_revocation(id)?;
+    for (label, id) in &other_boxes {
+        description += &format!(" and the box {id:?} of {label:?}");
+        let revocation = session.operator.sign_revocation(*id)?;
+        change.encoded = [change.encoded, revocation.encoded].concat().into();
+    }
     let question = format!("Revoke {description} permanently?");
     options
         .change_options
@@ -167,7 +162,7 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         .require_answer(&question)?;
     record_invitations(&session.journal, view);
     session
-        .submit_change(&session.operator.sign_revocation(id)?, None)
+        .submit_change(&change, None)
         .map_err(|error| anyhow!("{error:#}; to repeat it, run `kvmesh revoke {id}`"))?;
     if let Some(member) = member
         .as_ref()
@@ -178,8 +173,54 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
             member.invitation
         );
     }
-    output.print_result(
-        json!({"id": id, "label": label, "is_revoked": true}),
-        &format!("Revoked {description}."),
-    )
+    let mut result = json!({"id": id, "label": label, "is_revoked": true});
+    if !other_boxes.is_empty() {
+        result["other_revoked_boxes"] = json!(other_boxes);
+    }
+    output.print_result(result, &format!("Revoked {description}."))
+}
+
+/// Fails unless `label` is still that of the box `id`. Returns the boxes that are revoked with it.
+///
+/// Boxes that do not respond may have exchanged their labels. That is harmless once the operator has
+/// asked to revoke them all, so a label that cannot be checked waits for the others.
+fn check_label(
+    session: &OperatorSession,
+    label: &str,
+    id: PublicKey,
+) -> anyhow::Result<BTreeMap<String, PublicKey>> {
+    let mut other_boxes = session.journal.load_unchecked_labels()?;
+    other_boxes.retain(|label, other_id| {
+        *other_id != id
+            && find_member(&session.members_view, label).is_ok_and(|member| member.id == *other_id)
+    });
+    if !other_boxes.is_empty() {
+        // The operator may want to keep a box that has returned.
+        let unreachable_ids = session.list_unreachable_boxes();
+        other_boxes.retain(|_, other_id| unreachable_ids.contains(other_id));
+    }
+    // While a quorum of three remains without them, they need not be revoked together.
+    if session.members_view.get_members().len() > other_boxes.len() + REPLICA_COUNT {
+        other_boxes.clear();
+    }
+    // Saved first, because the operator may interrupt the wait.
+    warn_if_unsaved(session.journal.save_unchecked_label(label, Some(id)));
+    let excluded_ids = other_boxes.values().copied().chain([id]).collect();
+    let current_view = session.fetch_members_without(excluded_ids).map_err(|error| {
+        anyhow!(
+            "nothing was changed: cannot check which box has the label {label:?}: {error:#}; \
+             if other boxes are gone for good too, revoke each of them, and the last command also revokes {label:?}; \
+             if no box was relabeled, you can instead run `kvmesh revoke {id}`"
+        )
+    })?;
+    warn_if_unsaved(session.journal.clear_unchecked_labels());
+    let labels = other_boxes.iter().map(|(label, id)| (&**label, *id));
+    for (label, id) in labels.chain([(label, id)]) {
+        let current_id = find_member(&current_view, label)?.id;
+        ensure!(
+            current_id == id,
+            "nothing was changed: the label {label:?} has moved to the box {current_id:?}; check `kvmesh members`, and repeat this command"
+        );
+    }
+    Ok(other_boxes)
 }

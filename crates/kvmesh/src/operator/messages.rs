@@ -15,9 +15,9 @@ pub struct ViewRequest {
     pub scope: ViewScope,
     /// Whether the box must first compare its records with those of a quorum.
     pub requires_catch_up: bool,
-    /// A member that is about to be revoked, and that the quorum does not need.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub excluded_id: Option<PublicKey>,
+    /// The members that are about to be revoked, and that the quorum does not need.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub excluded_ids: Vec<PublicKey>,
 }
 
 #[derive(Serialize, Deserialize)]

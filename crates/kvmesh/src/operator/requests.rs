@@ -26,7 +26,7 @@ pub fn fetch_records(
         let request = ViewRequest {
             scope,
             requires_catch_up: std::mem::take(&mut requires_catch_up),
-            excluded_id: None,
+            excluded_ids: Vec::new(),
         };
         let response: ViewResponse = client.exchange_json(VIEW_PATH, &request)?;
         views.push(hex::decode(&response.view_hex)?);
@@ -37,12 +37,15 @@ pub fn fetch_records(
     Ok((view, response.retains_revisions))
 }
 
-/// Returns the member list after a catch-up that does not need the box `excluded_id`.
-pub fn fetch_members_without(client: &Client, excluded_id: PublicKey) -> anyhow::Result<MeshView> {
+/// Returns the member list after a catch-up that does not need the boxes `excluded_ids`.
+pub fn fetch_members_without(
+    client: &Client,
+    excluded_ids: Vec<PublicKey>,
+) -> anyhow::Result<MeshView> {
     let request = ViewRequest {
         scope: ViewScope::Members,
         requires_catch_up: true,
-        excluded_id: Some(excluded_id),
+        excluded_ids,
     };
     let response: ViewResponse = client.exchange_json(VIEW_PATH, &request)?;
     Ok(MeshView::decode(

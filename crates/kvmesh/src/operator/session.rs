@@ -128,10 +128,10 @@ impl OperatorSession {
         })
     }
 
-    /// Like [`Self::fetch_members`], with the quorum that remains once `excluded_id` is revoked.
-    pub fn fetch_members_without(&self, excluded_id: PublicKey) -> anyhow::Result<MeshView> {
+    /// Like [`Self::fetch_members`], with the quorum that remains once `excluded_ids` are revoked.
+    pub fn fetch_members_without(&self, excluded_ids: Vec<PublicKey>) -> anyhow::Result<MeshView> {
         wait_for_quorum(&self.viewer_options, CATCH_UP_MESSAGE, || {
-            fetch_members_without(&self.client, excluded_id)
+            fetch_members_without(&self.client, excluded_ids)
         })
     }
 
@@ -173,6 +173,7 @@ impl OperatorSession {
         wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
             submit_change(&self.client, &complete_change, base)
         })?;
+        warn_if_unsaved(self.journal.clear_unchecked_labels());
         // A closure is saved only now, when a quorum has synchronized with its box.
         let revocations = self.members_view.list_revocation_records();
         let new_revocation =

@@ -286,6 +286,22 @@ fn revoke_offers_the_id_if_it_cannot_check_the_label() {
 }
 
 #[test]
+fn two_dead_boxes_of_three_are_revoked_once_both_labels_are_given() {
+    let office_box = TestBox::start_member("office", None);
+    let dead_boxes = ["1A", "1B"].map(|label| TestBox::start_member(label, Some(&office_box)));
+    office_box.wait_for_members(3);
+    drop(dead_boxes);
+    let key_option = &office_box.write_operator_key();
+    office_box.abort_command(&["revoke", "1A", "--yes", key_option], "Does not answer");
+    office_box.wait_for_members(3);
+    let result = office_box.run_json_command(&["revoke", "1B", "--yes", key_option]);
+    let expected_id = create_credentials("1A").key_pair.public_key();
+    assert_eq!(result["other_revoked_boxes"], json!({"1A": expected_id}));
+    office_box.wait_for_members(1);
+    office_box.publish_text("Be brief.", &[key_option]);
+}
+
+#[test]
 fn revoke_refuses_unlisted_ids_and_keeps_the_invitation_closable() {
     let office_box = TestBox::start_member("office", None);
     office_box.close_invitation(&["office"]);

@@ -48,10 +48,10 @@ fn has_quorum(members: &[NodeId], outcomes: &BTreeMap<NodeId, Outcome>, size: us
 
 impl Mesh {
     /// Runs `operation` on peers until it has succeeded on a quorum, which may include this box.
-    /// The member `excluded_id` counts as revoked.
+    /// The members `excluded_ids` count as revoked.
     pub(in crate::mesh) async fn reach_quorum<F>(
         &self,
-        excluded_id: Option<NodeId>,
+        excluded_ids: &[NodeId],
         operation: impl Fn(NodeId) -> F,
     ) -> Result<(), MeshError>
     where
@@ -83,7 +83,7 @@ impl Mesh {
         let (mut window_size, mut widening_time) = (CANDIDATE_COUNT, start_time);
         loop {
             // The member list can grow meanwhile, on a box that is joining.
-            let (mut members, required_count) = self.list_quorum_members(excluded_id);
+            let (mut members, required_count) = self.list_quorum_members(excluded_ids);
             if start_time.elapsed() >= LOWEST_ID_TIMEOUT {
                 let links = &self.lock_state().link_table.links;
                 members.sort_by_cached_key(|id| {
@@ -136,11 +136,11 @@ impl Mesh {
         }
     }
 
-    /// Returns this box and the members other than `excluded_id` in ID order, and their quorum's size.
-    pub(super) fn list_quorum_members(&self, excluded_id: Option<NodeId>) -> (Vec<NodeId>, usize) {
+    /// Returns this box and the members other than `excluded_ids` in ID order, and their quorum's size.
+    pub(super) fn list_quorum_members(&self, excluded_ids: &[NodeId]) -> (Vec<NodeId>, usize) {
         let state = self.lock_state();
         let mut members: Vec<_> = state.records.members().keys().copied().collect();
-        members.retain(|id| Some(*id) != excluded_id);
+        members.retain(|id| !excluded_ids.contains(id));
         if let Err(index) = members.binary_search(&state.local_id) {
             members.insert(index, state.local_id);
         }
