@@ -8,6 +8,7 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_platform::rate_limiter::NestedRateLimiter;
 
 use crate::content::Content;
+use crate::name_version::are_concurrent_names;
 use crate::record::{MAX_MEMBER_COUNT, Record, RecordId};
 use crate::record_set::RecordSet;
 use crate::topic::Topic;
@@ -70,7 +71,11 @@ impl Admission {
             return true;
         }
         let stored = records.get_by_key(&key);
-        if stored.is_some_and(|stored| !record.is_newer_than(stored)) {
+        if records.get_by_id(&record.id).is_some()
+            || stored.is_some_and(|stored| {
+                !record.is_newer_than(stored) && !are_concurrent_names(record, stored)
+            })
+        {
             return true;
         }
         if let Content::Membership(member) = &record.content
@@ -90,7 +95,7 @@ impl Admission {
         // Each withdrawal follows a naming, which was charged.
         if is_named
             && record.body.is_empty()
-            && stored.is_some_and(|stored| !stored.body.is_empty())
+            && stored.is_some_and(|stored| !stored.body.is_empty() && record.is_newer_than(stored))
         {
             return true;
         }

@@ -9,6 +9,7 @@ mod credentials;
 mod error;
 mod former_keys;
 mod known_members;
+mod name_version;
 mod named_slots;
 mod named_template;
 mod operator;

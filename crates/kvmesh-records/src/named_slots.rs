@@ -6,13 +6,14 @@ use kvmesh_core::identity::NodeId;
 
 use crate::content::{Content, Member};
 use crate::error::MeshError;
+use crate::name_version::NameVersion;
 use crate::named_template::NamedTemplate;
 use crate::pending_name::PendingName;
-use crate::record::Record;
-use crate::record_set::{REPLICA_COUNT, RecordSet};
+use crate::record::{Header, Record};
+use crate::record_set::RecordSet;
 use crate::topic::{
-    MAX_NAMED_TOTAL_BYTES, NAMED_TEMPLATE_LIMITS, NAMED_TEMPLATE_SLOTS, NAMED_TEMPLATE_TOPIC,
-    RecordKey,
+    MAX_NAMED_MEMBER_BYTES, MAX_NAMED_TOTAL_BYTES, NAMED_TEMPLATE_LIMITS, NAMED_TEMPLATE_SLOTS,
+    NAMED_TEMPLATE_TOPIC, RecordKey,
 };
 
 /// One member's record. Members that choose the same title and text have the same name.
@@ -23,29 +24,17 @@ pub struct NamedTemplateEntry {
     /// By the operator. The name must not be used, but occupies its slot until it is withdrawn.
     pub is_removed: bool,
     /// `None` for a [`PendingName`].
-    pub slot: Option<u128>,
+    pub header: Option<Header>,
     /// Named in a former mesh, which may be another building's. Its use must not share the text.
     pub is_private: bool,
 }
 
-/// The version of a published [`PendingName`] has a generation above 0, its tag, and a counter that
-/// the later records of the slot increment.
-const GENERATION_SHIFT: u32 = 48;
-const TAG_SHIFT: u32 = 16;
-
-fn get_version_tag(version: u64) -> Option<u32> {
-    (version >> GENERATION_SHIFT > 0).then_some((version >> TAG_SHIFT) as u32)
-}
-
-/// Returns a version with `tag` that is at least `min_version`.
-pub(crate) fn add_version_tag(min_version: u64, tag: u32) -> u64 {
-    let generation = (min_version >> GENERATION_SHIFT) + 1;
-    min_version.max(generation << GENERATION_SHIFT | u64::from(tag) << TAG_SHIFT)
-}
-
 impl RecordSet {
+    /// An author's name can have several records, if different disks signed them.
     pub fn iter_named_templates(&self) -> impl Iterator<Item = NamedTemplateEntry> {
-        self.iter_topic(NAMED_TEMPLATE_TOPIC).filter_map(|record| {
+        let latest_records = self.iter_topic(NAMED_TEMPLATE_TOPIC);
+        let records = latest_records.flat_map(|latest| self.iter_versions(latest));
+        records.filter_map(|record| {
             let Content::NamedTemplate(template) = &record.content else {
                 return None;
             };
@@ -53,7 +42,7 @@ impl RecordSet {
                 template: template.clone(),
                 author: self.members().get(&record.header.key.signer)?.clone(),
                 is_removed: self.get_template_version(template.name()) > 0,
-                slot: Some(record.header.key.slot),
+                header: Some(record.header),
                 is_private: false,
             })
         })
@@ -65,30 +54,26 @@ impl RecordSet {
         local_id: NodeId,
         pending: &PendingName,
     ) -> Option<NamedTemplateEntry> {
-        if (self.find_tagged_slot(local_id, pending.version_tag)).is_some() {
+        if (self.find_tagged_record(local_id, pending.version_tag)).is_some() {
             return None;
         }
         Some(NamedTemplateEntry {
             template: pending.decode_template()?,
             author: self.members().get(&local_id)?.clone(),
             is_removed: self.get_template_version(&pending.name) > 0,
-            slot: None,
+            header: None,
             is_private: pending.author != local_id,
         })
     }
 
-    /// Returns the slot in which `signer` has published the [`PendingName`] with `tag`. The name
-    /// may be withdrawn since.
-    pub fn find_tagged_slot(&self, signer: NodeId, tag: u32) -> Option<u128> {
-        (NAMED_TEMPLATE_SLOTS.into_iter())
-            .find(|slot| self.get_slot_tag(signer, *slot) == Some(tag))
+    /// Returns the record in which `signer` published the [`PendingName`] with `tag`, or its successor.
+    pub fn find_tagged_record(&self, signer: NodeId, tag: u32) -> Option<&Arc<Record>> {
+        (NAMED_TEMPLATE_SLOTS.filter_map(|slot| self.get_named_record(signer, slot)))
+            .flat_map(|latest| self.iter_versions(latest))
+            .find(|record| NameVersion::decode(record.header.version).contains_tag(tag))
     }
 
-    fn get_slot_tag(&self, signer: NodeId, slot: u128) -> Option<u32> {
-        get_version_tag(self.get_named_record(signer, slot)?.header.version)
-    }
-
-    fn get_named_record(&self, signer: NodeId, slot: u128) -> Option<&Arc<Record>> {
+    pub(crate) fn get_named_record(&self, signer: NodeId, slot: u128) -> Option<&Arc<Record>> {
         let record = self.get_by_key(&RecordKey {
             topic: NAMED_TEMPLATE_TOPIC,
             signer,
@@ -122,22 +107,24 @@ impl RecordSet {
             + NAMED_TEMPLATE_SLOTS
                 .map(|slot| get_body(slot).len())
                 .sum::<usize>();
+        let iter_versions = |slot| {
+            let latest = self.get_named_record(signer, slot).into_iter();
+            latest.flat_map(|latest| self.iter_versions(latest))
+        };
         let mut free_slots: Vec<_> = NAMED_TEMPLATE_SLOTS
-            .filter(|slot| get_body(*slot).is_empty())
+            .filter(|slot| iter_versions(*slot).all(|record| record.body.is_empty()))
             .collect();
-        // Two old disks that list only each other may lack the names from a larger mesh.
-        if self.members().len() < REPLICA_COUNT {
-            free_slots.reverse();
-        }
-        // A new tag would replace the slot's earlier one.
-        free_slots.sort_by_key(|slot| self.get_slot_tag(signer, *slot).is_some());
+        // A version identifies only the last two namings of its slot, so the slots take turns.
+        free_slots.sort_by_key(|slot| {
+            let latest = self.get_named_record(signer, *slot);
+            latest.map(|record| NameVersion::decode(record.header.version).generation)
+        });
         let Some(&slot) = free_slots.first().filter(|_| {
-            free_slots.len() > reserved_sizes.len()
-                && required_bytes <= NAMED_TEMPLATE_LIMITS.member_bytes
+            free_slots.len() > reserved_sizes.len() && required_bytes <= MAX_NAMED_MEMBER_BYTES
         }) else {
             return Err(MeshError::Naming(format!(
                 "a box names at most {} texts with {} bytes in total; withdraw one first",
-                NAMED_TEMPLATE_LIMITS.slot_count, NAMED_TEMPLATE_LIMITS.member_bytes
+                NAMED_TEMPLATE_LIMITS.slot_count, MAX_NAMED_MEMBER_BYTES
             )));
         };
         // Beyond the total, the record would evict another resident's.

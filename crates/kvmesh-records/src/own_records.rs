@@ -13,17 +13,16 @@ use kvmesh_core::codec::{decode, encode};
 use crate::content::MembershipBody;
 use crate::credentials::{Certificate, Credentials};
 use crate::error::{InsertError, MeshError, RecordError};
-use crate::named_slots::{NamedTemplateEntry, add_version_tag};
+use crate::name_version::NameVersion;
+use crate::named_slots::NamedTemplateEntry;
 use crate::pending_name::PendingName;
 use crate::record::{Header, Record};
 use crate::record_set::RecordSet;
-use crate::topic::{RecordKey, Topic, Urgency, is_named_slot};
+use crate::topic::{NAMED_TEMPLATE_TOPIC, RecordKey, Topic, Urgency, is_named_slot};
 
 const GENERATION_SHIFT: u32 = 32;
 /// `relabel` stores its time as the generation. Up to 0.6.0, generations counted from 0.
 pub(crate) const MIN_DATED_GENERATION: u64 = 1 << 24;
-/// Above the version of any advertisement that a release before 0.5.0 left in the slot.
-const MIN_NAMED_SLOT_VERSION: u64 = 1 << 27;
 /// Bounds the conflict between two boxes with a copy of one key.
 const MAX_REPUBLISH_COUNT: u32 = 3;
 
@@ -174,22 +173,13 @@ impl OwnRecords {
         urgency: Urgency,
     ) -> Result<Arc<Record>, RecordError> {
         let stored = records.get_by_key(&key);
-        let version_tag = (self.pending_names.values())
-            .find(|pending| is_named_slot(&key) && !body.is_empty() && pending.body == body)
-            .map(|pending| pending.version_tag)
-            .filter(|tag| records.find_tagged_slot(key.signer, *tag).is_none());
-        if let Some(stored) = stored.filter(|stored| stored.body == body && version_tag.is_none()) {
+        if let Some(stored) = stored.filter(|stored| stored.body == body) {
             return Ok(stored.clone());
         }
         // Other boxes may still hold a version that this box evicted.
         let previous = stored.or(self.published.get(&key).map(|(own, _)| own));
         let mut version = previous.map_or(1, |previous| compute_next_version(previous, &body));
-        if let Some(tag) = version_tag {
-            version = add_version_tag(version, tag);
-        } else if is_named_slot(&key) && !body.is_empty() {
-            // A withdrawal has the next version, so that on an old disk it supersedes no later name.
-            version = version.max(MIN_NAMED_SLOT_VERSION);
-        } else if key.topic == Topic::Membership
+        if key.topic == Topic::Membership
             && let Some(generation) = self.get_relabeling_generation()
         {
             version = version.max(generation << GENERATION_SHIFT);
@@ -199,25 +189,64 @@ impl OwnRecords {
             version,
             urgency,
         };
-        Record::sign(
-            &self.credentials.operator,
-            &self.credentials.key_pair,
-            header,
-            body,
-        )
+        self.sign_record(header, body)
+    }
+
+    /// Returns the stored record of `slot` if it has `body`, unless that name is pending. `tag` is random.
+    pub fn sign_name(
+        &self,
+        records: &RecordSet,
+        slot: u128,
+        body: Bytes,
+        tag: u32,
+    ) -> Result<Arc<Record>, RecordError> {
+        let signer = self.credentials.key_pair.public_key();
+        let pending_tag = (self.pending_names.values())
+            .find(|pending| pending.body == body)
+            .map(|pending| pending.version_tag)
+            .filter(|tag| records.find_tagged_record(signer, *tag).is_none());
+        let stored = records.get_named_record(signer, slot);
+        if let Some(stored) = stored.filter(|stored| stored.body == body && pending_tag.is_none()) {
+            return Ok(stored.clone());
+        }
+        let previous_version = stored.map(|stored| stored.header.version);
+        let header = Header {
+            key: RecordKey {
+                topic: NAMED_TEMPLATE_TOPIC,
+                signer,
+                slot,
+            },
+            version: NameVersion::compute_next(previous_version, pending_tag.unwrap_or(tag)),
+            urgency: Urgency::Immediate,
+        };
+        self.sign_record(header, body)
+    }
+
+    /// It ends the name with `name_header`, and no other of the slot.
+    pub fn sign_withdrawal(&self, name_header: Header) -> Result<Arc<Record>, RecordError> {
+        let header = Header {
+            version: name_header.version.saturating_add(1),
+            urgency: Urgency::Immediate,
+            ..name_header
+        };
+        self.sign_record(header, Bytes::new())
+    }
+
+    fn sign_record(&self, header: Header, body: Bytes) -> Result<Arc<Record>, RecordError> {
+        let Credentials {
+            operator, key_pair, ..
+        } = &self.credentials;
+        Record::sign(operator, key_pair, header, body)
     }
 
     /// Signs the stored membership record again, with the next version.
     pub fn sign_membership_renewal(&self, records: &RecordSet) -> Option<Arc<Record>> {
-        let Credentials {
-            operator, key_pair, ..
-        } = &self.credentials;
-        let stored = records.get_membership_record(key_pair.public_key())?;
+        let stored = records.get_by_key(&self.get_membership_key())?;
         let header = Header {
             version: compute_next_version(stored, &stored.body),
             ..stored.header
         };
-        Record::sign(operator, key_pair, header, stored.body.clone()).ok()
+        self.sign_record(header, stored.body.clone()).ok()
     }
 
     pub fn register_publication(&mut self, record: Arc<Record>) {

@@ -13,7 +13,9 @@ use kvmesh_platform::{Disk, HeaderOrder, StateFile, TEMPORARY_SUFFIX};
 use serde::{Deserialize, Serialize};
 
 use crate::content::Content;
+use crate::name_version::NameVersion;
 use crate::named_template::NamedTemplate;
+use crate::record::Record;
 use crate::topic::NAMED_TEMPLATE_TOPIC;
 use crate::view::MeshView;
 
@@ -28,7 +30,7 @@ pub struct PendingName {
     pub name: String,
     /// Of its record. Empty after a withdrawal, because a copy of this disk may have published the name.
     pub body: Bytes,
-    /// Random. The versions of its slot contain it, so a restored disk does not publish the name again.
+    /// Random. The version of its record contains it, so a restored disk does not publish the name again.
     pub version_tag: u32,
     /// The box's ID when it named the text.
     pub author: NodeId,
@@ -90,14 +92,16 @@ impl PendingName {
         result?;
         let mut bodies = BTreeMap::new();
         for mut pending in pending_names {
-            if (records.find_tagged_slot(author, pending.version_tag)).is_some() {
+            if (records.find_tagged_record(author, pending.version_tag)).is_some() {
                 (pending.author, pending.body) = (author, Bytes::new());
             }
             if pending.author == author {
                 bodies.entry(pending.name).or_insert(pending.body);
             }
         }
-        for record in records.iter_topic(NAMED_TEMPLATE_TOPIC) {
+        for record in (records.iter_topic(NAMED_TEMPLATE_TOPIC))
+            .flat_map(|latest| records.iter_versions(latest))
+        {
             if let Content::NamedTemplate(template) = &record.content
                 && record.header.key.signer == author
             {
@@ -116,6 +120,12 @@ impl PendingName {
             former_member_ids: records.members().keys().copied().chain([author]).collect(),
         };
         Ok(bodies.into_iter().map(create_name).collect())
+    }
+
+    /// Whether `record` is this very naming, and neither its withdrawal nor a later one.
+    pub fn is_published_in(&self, record: &Record) -> bool {
+        matches!(&record.content, Content::NamedTemplate(template) if template.name() == self.name)
+            && NameVersion::decode(record.header.version).has_tag(self.version_tag)
     }
 
     /// Returns `None` after a withdrawal.

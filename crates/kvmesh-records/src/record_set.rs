@@ -14,7 +14,7 @@ use crate::quota::Quota;
 use crate::record::{MAX_MEMBER_COUNT, Record, RecordId, derive_slot};
 use crate::superseded::SupersededRecords;
 use crate::template_history::SeenRevisions;
-use crate::topic::{MemberTopic, NAMED_TEMPLATE_LIMITS, RecordKey, Topic};
+use crate::topic::{CONCURRENT_NAME_LIMITS, MemberTopic, NAMED_TEMPLATE_LIMITS, RecordKey, Topic};
 
 /// The boxes that must have an operator change on flash before it is confirmed.
 pub const REPLICA_COUNT: usize = 3;
@@ -32,12 +32,17 @@ pub struct RecordSet {
     admitted_boxes: BTreeMap<PublicKey, Vec<NodeId>>,
     quotas: BTreeMap<MemberTopic, Quota>,
     pub(crate) named_template_quota: Quota,
+    concurrent_name_quota: Quota,
     bucket_digests: [u64; BUCKET_COUNT],
     confirmed_digest: u64,
     members: BTreeMap<NodeId, Arc<Member>>,
     member_list: OnceLock<Arc<[Arc<Member>]>>,
     /// The encoded size of all records that were ever removed or replaced.
     pub removed_bytes: u64,
+}
+
+fn may_be_retained(record: &Record) -> bool {
+    record.header.key.topic.retains_superseded() || record.is_name_or_withdrawal()
 }
 
 impl RecordSet {
@@ -52,6 +57,7 @@ impl RecordSet {
             admitted_boxes: BTreeMap::new(),
             quotas: BTreeMap::new(),
             named_template_quota: Quota::new(NAMED_TEMPLATE_LIMITS),
+            concurrent_name_quota: Quota::new(CONCURRENT_NAME_LIMITS),
             bucket_digests: [0; BUCKET_COUNT],
             confirmed_digest: 0,
             members: BTreeMap::new(),
@@ -99,8 +105,13 @@ impl RecordSet {
             .iter()
             .filter_map(|key| self.remove(key))
             .collect();
-        if let Some(replaced) = removed.pop_if(|_| key.topic.retains_superseded()) {
-            removed = self.retain_superseded(replaced, record);
+        if let Some(replaced) =
+            removed.pop_if(|last| last.header.key == key && may_be_retained(last))
+        {
+            removed.extend(self.retain_superseded(replaced, record));
+        }
+        for evicted_key in replaced_keys.iter().filter(|other| **other != key) {
+            removed.extend(self.remove_concurrent_names(evicted_key));
         }
         self.records_by_key.insert(key, record.clone());
         self.records_by_id.insert(record.id, record.clone());
@@ -131,7 +142,7 @@ impl RecordSet {
         latest: &Record,
     ) -> Result<Vec<Arc<Record>>, InsertError> {
         let topic = record.header.key.topic;
-        if !topic.retains_superseded() {
+        if !may_be_retained(record) {
             return Err(InsertError::Outdated);
         }
         let mut removed = self.retain_superseded(record.clone(), latest);
@@ -152,11 +163,44 @@ impl RecordSet {
 
     fn evict_superseded(&mut self, latest: &Record) -> Vec<Arc<Record>> {
         let seen_revisions = SeenRevisions::load_for_record(self, latest);
-        let evicted = self.superseded.evict_records(latest, &seen_revisions);
+        let mut evicted = self.superseded.evict_records(latest, &seen_revisions);
         for record in &evicted {
             self.removed_bytes += record.encoded.len() as u64;
         }
+        if latest.is_name_or_withdrawal() {
+            evicted.extend(self.apply_concurrent_name_quota(latest.header.key));
+        }
         evicted
+    }
+
+    /// Call after a change of the concurrent names of `key`. Returns the evicted records.
+    fn apply_concurrent_name_quota(&mut self, key: RecordKey) -> Vec<Arc<Record>> {
+        let sizes = (self.superseded.get_by_key(&key).iter()).map(|record| record.encoded.len());
+        let evicted_slots = (sizes.reduce(|sum, size| sum + size))
+            .and_then(|size| (self.concurrent_name_quota).allocate_slot(key.signer, key.slot, size))
+            .unwrap_or_else(|| vec![(key.signer, key.slot)]);
+        (evicted_slots.into_iter())
+            .flat_map(|(signer, slot)| {
+                self.remove_concurrent_names(&RecordKey {
+                    signer,
+                    slot,
+                    ..key
+                })
+            })
+            .collect()
+    }
+
+    /// `key` is that of a member's record.
+    fn remove_concurrent_names(&mut self, key: &RecordKey) -> Vec<Arc<Record>> {
+        if !key.requires_confirmation() {
+            return Vec::new();
+        }
+        self.concurrent_name_quota.free_slot(key.signer, key.slot);
+        let records = self.superseded.remove_key(key);
+        for record in &records {
+            self.removed_bytes += record.encoded.len() as u64;
+        }
+        records
     }
 
     /// Removes the records of the boxes that a revocation or an invitation closure excludes.
@@ -211,6 +255,7 @@ impl RecordSet {
                     quota.free_slot(key.signer, key.slot);
                 }
                 removed.push(record);
+                removed.extend(self.remove_concurrent_names(key));
             }
         }
     }
@@ -357,11 +402,12 @@ impl RecordSet {
         self.records_by_key.get(key)
     }
 
-    /// Whether the record `id` is stored and in effect. All closures of an invitation are in effect.
+    /// Whether the record `id` is stored and in effect. All closures of an invitation are in effect,
+    /// and so are concurrent names.
     pub fn is_in_effect(&self, id: &RecordId) -> bool {
         self.records_by_id.contains_key(id)
             || (self.superseded.get_by_id(id))
-                .is_some_and(|record| record.header.key.topic == Topic::InvitationClosure)
+                .is_some_and(|record| record.header.key.topic != Topic::Template)
     }
 
     /// Includes superseded records.

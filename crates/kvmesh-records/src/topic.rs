@@ -127,10 +127,18 @@ pub(crate) const NAMED_TEMPLATE_SLOTS: Range<u128> = 24..32;
 pub(crate) const NAMED_TEMPLATE_LIMITS: TopicLimits = TopicLimits {
     slot_count: NAMED_TEMPLATE_SLOTS.end - NAMED_TEMPLATE_SLOTS.start,
     body_bytes: 64 << 10,
-    member_bytes: 64 << 10,
+    // A box with an old disk does not see its earlier names.
+    member_bytes: 2 * MAX_NAMED_MEMBER_BYTES,
     // A box sees neither concurrent namings nor those across a partition, which must evict nothing.
     total_bytes: 2 * MAX_NAMED_TOTAL_BYTES,
 };
+/// For the names that share a slot with a newer one.
+pub(crate) const CONCURRENT_NAME_LIMITS: TopicLimits = TopicLimits {
+    total_bytes: 2 << 20,
+    ..NAMED_TEMPLATE_LIMITS
+};
+/// A box refuses to name a text beyond this size of its own names' bodies.
+pub(crate) const MAX_NAMED_MEMBER_BYTES: usize = 64 << 10;
 /// A box refuses to name a text beyond this memory for all members' named templates.
 pub(crate) const MAX_NAMED_TOTAL_BYTES: usize = 8 << 20;
 

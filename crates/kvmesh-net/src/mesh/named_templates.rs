@@ -2,7 +2,9 @@
 
 mod pending;
 
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,10 +13,11 @@ use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::{Disk, commit_file};
 use kvmesh_records::{
-    MeshError, NAME_SEPARATOR, NAMED_TEMPLATE_TOPIC, NamedTemplate, NamedTemplateEntry, RecordKey,
-    Urgency,
+    InsertError, MeshError, NAME_SEPARATOR, NamedTemplate, NamedTemplateEntry, Record, RecordId,
+    RecordKey,
 };
 use parking_lot::Mutex;
+use rand::RngExt;
 use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
@@ -24,7 +27,7 @@ use super::handle::Mesh;
 const SAVE_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 const WITHDRAWAL_FORMAT_VERSION: u8 = 1;
 
-/// The file has the slot and the text of `name` until its withdrawal is confirmed.
+/// The file has the withdrawals and the text of `name` until they are confirmed.
 fn format_withdrawal_path(name: &str) -> String {
     format!("records/withdrawal-{}", Digest::compute(name.as_bytes()))
 }
@@ -33,23 +36,16 @@ impl Mesh {
     /// In name order. Among the entries of one name, a private one is last.
     pub fn list_named_templates(&self) -> Vec<NamedTemplateEntry> {
         let state = self.lock_state();
-        let mut entries: Vec<_> = state.records.iter_named_templates().collect();
-        for pending in state.own_records.iter_pending_entries(&state.records) {
-            if !entries.iter().any(|entry| {
-                entry.author.id == self.local_id()
-                    && entry.template.name() == pending.template.name()
-            }) {
-                entries.push(pending);
-            }
-        }
+        let mut entries: Vec<_> = (state.records.iter_named_templates())
+            .chain(state.own_records.iter_pending_entries(&state.records))
+            .collect();
         drop(state);
         entries.sort_by(|left, right| left.template.name().cmp(right.template.name()));
-        entries
-    }
-
-    fn find_own_entry(&self, name: &str) -> Option<NamedTemplateEntry> {
-        (self.list_named_templates().into_iter())
-            .find(|entry| entry.author.id == self.local_id() && entry.template.name() == name)
+        let mut keys = BTreeSet::new();
+        (entries.iter())
+            .filter(|entry| keys.insert((entry.template.name(), entry.author.id)))
+            .cloned()
+            .collect()
     }
 
     /// Spreads `text` under `title`. Resolves once it is on the flash of three boxes, or of all in
@@ -64,82 +60,98 @@ impl Mesh {
         }
         // A pending withdrawal of the name would undo this naming.
         self.cancel_pending_withdrawal(template.name()).await?;
-        let slot = self.publish_named_template(template.name(), body)?;
-        self.confirm_named_slot(slot).await?;
+        let record = self.publish_named_template(template.name(), body)?;
+        self.confirm_named_records(&[record]).await?;
         Ok(template)
     }
 
-    /// Returns the slot of the template.
-    fn publish_named_template(&self, name: &str, body: Bytes) -> Result<u128, MeshError> {
+    fn publish_named_template(&self, name: &str, body: Bytes) -> Result<Arc<Record>, MeshError> {
         let may_withhold = self.may_withhold_records();
         let (state, signer) = (&mut *self.lock_state(), self.local_id());
         let slot = (state.own_records).allocate_slot_for_naming(&state.records, name, &body)?;
-        let is_repetition = (state.records.get_by_key(&self.create_named_key(slot)))
-            .is_some_and(|record| record.body == body);
-        if !is_repetition && !(state.admission).admit_naming(signer, body.len(), &state.records) {
+        let record =
+            (state.own_records).sign_name(&state.records, slot, body, state.rng.random())?;
+        if state.records.get_by_id(&record.id).is_some() {
+            return Ok(record);
+        }
+        if !(state.admission).admit_naming(signer, record.body.len(), &state.records) {
             return Err(MeshError::Naming(
                 "nothing was changed: the rate limit for naming texts is reached; repeat the command in a few hours".into(),
             ));
         }
-        state.publish(
-            NAMED_TEMPLATE_TOPIC,
-            slot,
-            body,
-            Urgency::Immediate,
-            may_withhold,
-        )?;
-        Ok(slot)
+        if may_withhold {
+            state.broadcast.withhold_new_record(&record, &state.records);
+        }
+        state.insert(&record, &[])?;
+        Ok(record)
     }
 
-    /// Empties this box's record of `name`, and confirms that like [`Self::name_template`].
+    /// Empties this box's records of `name`, and confirms that like [`Self::name_template`].
     pub async fn withdraw_named_template(&self, name: &str) -> Result<NamedTemplate, MeshError> {
-        // On an old disk, the slot of `name` may hold another text by now.
+        // An old disk may lack a record of `name`.
         self.catch_up().await?;
-        let disk = &*self.inner.platform.disk;
-        let pending_entry = (self.find_own_entry(name)).filter(|entry| entry.slot.is_none());
-        self.withdraw_pending_name(name).await?;
-        // A pending name may have been published meanwhile.
-        let (slot, template) = match self.find_own_entry(name).or(pending_entry) {
-            Some(NamedTemplateEntry { slot, template, .. }) => {
-                let Some(slot) = slot else {
-                    return Ok(template);
-                };
-                self.publish_withdrawal(slot, &template).await?;
-                (slot, template)
-            }
-            None => self.load_unconfirmed_withdrawal(name).await?,
+        let (disk, path) = (&*self.inner.platform.disk, format_withdrawal_path(name));
+        let is_selected = |entry: &NamedTemplateEntry| {
+            entry.author.id == self.local_id() && entry.template.name() == name
         };
-        self.confirm_named_slot(slot).await?;
+        let entry = self.list_named_templates().into_iter().find(is_selected);
+        self.withdraw_pending_name(name).await?;
+        let (withdrawals, template) = if let Some(NamedTemplateEntry { template, .. }) = entry {
+            let withdrawals: Vec<_> = {
+                let state = self.lock_state();
+                (state.records.iter_named_templates().filter(is_selected))
+                    .filter_map(|entry| Some(state.own_records.sign_withdrawal(entry.header?)))
+                    .collect::<Result<_, _>>()?
+            };
+            if withdrawals.is_empty() {
+                return Ok(template);
+            }
+            // An empty record does not show which name a repeated command refers to.
+            let ids = Vec::from_iter(
+                withdrawals
+                    .iter()
+                    .map(|record| (record.header.key, record.id)),
+            );
+            let content = encode_versioned(WITHDRAWAL_FORMAT_VERSION, &(ids, template.text()));
+            commit_file(disk, &path, vec![content.into()]).await?;
+            (self.insert_withdrawals(&withdrawals)?, template)
+        } else {
+            self.load_unconfirmed_withdrawal(name).await?
+        };
+        self.confirm_named_records(&withdrawals).await?;
         // A file that remains only keeps the command repeatable.
-        _ = disk.remove(&format_withdrawal_path(name)).await;
+        _ = disk.remove(&path).await;
         Ok(template)
     }
 
-    async fn publish_withdrawal(
+    /// Returns each of `withdrawals`, or the record with which a concurrent command has reused its slot.
+    fn insert_withdrawals(
         &self,
-        slot: u128,
-        template: &NamedTemplate,
-    ) -> Result<(), MeshError> {
-        // An empty record does not show which name a repeated command refers to.
-        let content = encode_versioned(WITHDRAWAL_FORMAT_VERSION, &(slot, template.text()));
-        let path = format_withdrawal_path(template.name());
-        commit_file(&*self.inner.platform.disk, &path, vec![content.into()]).await?;
-        // Concurrent commands may have given the slot to another name during the write.
-        if (self.find_own_entry(template.name())).is_some_and(|entry| entry.slot == Some(slot)) {
-            self.publish_empty_slot(slot)?;
-        }
-        Ok(())
+        withdrawals: &[Arc<Record>],
+    ) -> Result<Vec<Arc<Record>>, MeshError> {
+        let insert_withdrawal = |record: &Arc<Record>| {
+            let result = self.lock_state().insert(record, &[]);
+            match result {
+                Ok(()) | Err(InsertError::Outdated) => {
+                    self.find_withdrawal((record.header.key, record.id))
+                }
+                Err(error) => Err(error.into()),
+            }
+        };
+        withdrawals.iter().map(insert_withdrawal).collect()
     }
 
-    fn publish_empty_slot(&self, slot: u128) -> Result<(), MeshError> {
-        let (body, urgency) = (Bytes::new(), Urgency::Immediate);
-        (self.lock_state()).publish(NAMED_TEMPLATE_TOPIC, slot, body, urgency, false)
+    /// Returns the record `id`, or else the latest of `key`.
+    fn find_withdrawal(&self, (key, id): (RecordKey, RecordId)) -> Result<Arc<Record>, MeshError> {
+        let records = &self.lock_state().records;
+        let record = records.get_by_id(&id).or(records.get_by_key(&key));
+        record.cloned().ok_or(MeshError::Superseded)
     }
 
     async fn load_unconfirmed_withdrawal(
         &self,
         name: &str,
-    ) -> Result<(u128, NamedTemplate), MeshError> {
+    ) -> Result<(Vec<Arc<Record>>, NamedTemplate), MeshError> {
         let content = match self
             .inner
             .platform
@@ -151,31 +163,23 @@ impl Mesh {
             result => Some(result?),
         };
         let decode_withdrawal = |content: Bytes| {
-            let (slot, text): (u128, String) =
+            let (ids, text): (Vec<(RecordKey, RecordId)>, String) =
                 decode_versioned(WITHDRAWAL_FORMAT_VERSION, &content).ok()?;
             let (title, _) = name.split_once(NAME_SEPARATOR)?;
-            Some((slot, NamedTemplate::encode(title, &text).ok()?.0))
+            Some((ids, NamedTemplate::encode(title, &text).ok()?.0))
         };
-        content.and_then(decode_withdrawal).ok_or_else(|| {
+        let (ids, template) = content.and_then(decode_withdrawal).ok_or_else(|| {
             MeshError::Naming(
                 "this box has shared no text under that name; pass the whole name, with its digest"
                     .into(),
             )
-        })
+        })?;
+        let withdrawals = ids.into_iter().map(|id| self.find_withdrawal(id));
+        Ok((withdrawals.collect::<Result<_, _>>()?, template))
     }
 
-    fn create_named_key(&self, slot: u128) -> RecordKey {
-        RecordKey {
-            topic: NAMED_TEMPLATE_TOPIC,
-            signer: self.local_id(),
-            slot,
-        }
-    }
-
-    async fn confirm_named_slot(&self, slot: u128) -> Result<(), MeshError> {
-        let key = self.create_named_key(slot);
-        let record = self.lock_state().records.get_by_key(&key).cloned();
-        let (records, renewal_time) = (&[record.ok_or(MeshError::Superseded)?], &Mutex::new(None));
+    async fn confirm_named_records(&self, records: &[Arc<Record>]) -> Result<(), MeshError> {
+        let renewal_time = &Mutex::new(None);
         let save_on_peer = |peer| async move {
             tokio::select! {
                 biased;

@@ -679,3 +679,94 @@ fn single_box_keeps_its_limit_and_its_names_through_a_read_error() {
         wait_for_entries(&cluster, 8).await;
     });
 }
+
+/// Box 0 names `first_text` while boxes 1 and 2 are off. With their quorum, and a disk from before
+/// that, it names `second_text`. That disk has `withdrawal_count` withdrawn names.
+async fn name_texts_with_disjoint_quorums(
+    withdrawal_count: usize,
+    [first_text, second_text]: [&str; 2],
+) -> (Cluster, [String; 2]) {
+    let mut cluster = Cluster::start(LinkConfig::flat(6), 6).await;
+    for index in 0..withdrawal_count {
+        let name = name_text(&cluster.meshes[0], "number", &index.to_string()).await;
+        (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
+    }
+    sleep_seconds(30).await;
+    let files = cluster.network.get_disk(0).copy_files("");
+    (1..3).for_each(|index| cluster.network.kill_node(index));
+    let first_name = name_text(&cluster.meshes[0], "recipes", first_text).await;
+    restore_isolated_box(&mut cluster, &files).await;
+    (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 1, 2]));
+    for index in 1..3 {
+        cluster.start_box(index).await;
+    }
+    let second_name = name_text(&cluster.meshes[0], "recipes", second_text).await;
+    (cluster, [first_name, second_name])
+}
+
+#[test]
+fn names_that_share_a_slot_both_last_until_their_own_withdrawals() {
+    for (withdrawal_count, index) in [(0, 0), (0, 1), (8, 0), (8, 1)] {
+        run_simulation(async {
+            let texts = ["cake", "soup"];
+            let (mut cluster, names) =
+                name_texts_with_disjoint_quorums(withdrawal_count, texts).await;
+            assert_texts_after_heal(&cluster, &texts).await;
+            for index in 0..6 {
+                cluster.network.power_off_node(index);
+            }
+            for index in 0..6 {
+                cluster.start_box(index).await;
+            }
+            assert_texts_after_heal(&cluster, &texts).await;
+            cluster.network.kill_node(5);
+            (cluster.meshes[0]
+                .withdraw_named_template(&names[index])
+                .await)
+                .unwrap();
+            for number in 0..24 {
+                let name = name_text(&cluster.meshes[0], "later", &number.to_string()).await;
+                (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
+            }
+            cluster.start_box(5).await;
+            assert_texts_after_heal(&cluster, &[texts[1 - index]]).await;
+            cluster.revoke_box(1, 0).await;
+            (cluster.wait_until(1..6, 60, |mesh| mesh.list_named_templates().is_empty())).await;
+        });
+    }
+}
+
+#[test]
+fn one_withdrawal_ends_a_name_that_two_disks_have_signed() {
+    run_simulation(async {
+        let (cluster, [name, _]) = name_texts_with_disjoint_quorums(0, ["soup"; 2]).await;
+        assert_texts_after_heal(&cluster, &["soup"]).await;
+        (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
+        assert_texts_after_heal(&cluster, &[]).await;
+    });
+}
+
+#[test]
+fn name_of_an_earlier_release_survives_only_if_the_newer_name_lacks_its_withdrawal() {
+    for (version, expected_count) in [(1, 8), (3, 9)] {
+        run_simulation(async {
+            let mut cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+            sleep_seconds(30).await;
+            let (_, body) = NamedTemplate::encode("recipes", "soup").unwrap();
+            for (index, version, body) in [(0, 2, Vec::new()), (3, version, body.to_vec())] {
+                cluster.network.kill_node(index);
+                let record = sign_named_slot(&cluster, 0, FIRST_NAMED_SLOT, version, body);
+                let (disk, path) = (cluster.network.get_disk(index), format_segment_path(100));
+                commit_record_file(&disk, &path, &[record]).await.unwrap();
+            }
+            cluster.start_box(0).await;
+            for index in 0..8 {
+                name_text(&cluster.meshes[0], "number", &index.to_string()).await;
+            }
+            sleep_seconds(120).await;
+            cluster.start_box(3).await;
+            sleep_seconds(120).await;
+            wait_for_entries(&cluster, expected_count).await;
+        });
+    }
+}

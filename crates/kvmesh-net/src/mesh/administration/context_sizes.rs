@@ -31,15 +31,15 @@ impl Mesh {
         let is_implied = context_tokens == IMPLIED_CONTEXT_TOKENS && keys.is_empty();
         let body = Bytes::from([BODY_PREFIX, &encode(&(context_tokens, keys))].concat());
         loop {
-            if !is_implied || self.decode_context_records().contains_key(&self.local_id()) {
-                if let Err(error) = self.publish_record(
+            if (!is_implied || self.decode_context_records().contains_key(&self.local_id()))
+                && let Err(error) = self.publish_record(
                     MemberTopic::Evidence,
                     CONTEXT_SIZE_SLOT,
                     body.clone(),
                     Urgency::Normal,
-                ) {
-                    tracing::warn!(%error, "cannot publish the context size");
-                }
+                )
+            {
+                tracing::warn!(%error, "cannot publish the context size");
             }
             loop {
                 match changes.recv().await {

@@ -132,7 +132,11 @@ impl Mesh {
             if records.members().len() < 2 {
                 return false;
             }
-            if body.is_empty() || records.find_tagged_slot(id, pending.version_tag).is_some() {
+            if body.is_empty()
+                || records
+                    .find_tagged_record(id, pending.version_tag)
+                    .is_some()
+            {
                 return true;
             }
             if records.allocate_named_slot(id, name, body, &[]).is_err() {
@@ -169,20 +173,23 @@ impl Mesh {
                 "this box has no free slot, or is in another building".into(),
             ));
         }
-        let mut slot =
-            (self.lock_state().records).find_tagged_slot(self.local_id(), pending.version_tag);
-        if body.is_empty() {
-            // A later naming of the same text, on another disk, stays in effect.
-            if let Some(entry) = self.find_own_entry(name)
-                && let Some(slot) = slot.filter(|slot| entry.slot == Some(*slot))
-            {
-                self.publish_empty_slot(slot)?;
+        let tagged_record = (self.lock_state().records)
+            .find_tagged_record(self.local_id(), pending.version_tag)
+            .cloned();
+        let records = match tagged_record {
+            None if body.is_empty() => Vec::new(),
+            None => vec![self.publish_named_template(name, body.clone())?],
+            Some(record) if body.is_empty() && pending.is_published_in(&record) => {
+                let withdrawal = self
+                    .lock_state()
+                    .own_records
+                    .sign_withdrawal(record.header)?;
+                self.insert_withdrawals(&[withdrawal])?
             }
-        } else if slot.is_none() {
-            slot = Some(self.publish_named_template(name, body.clone())?);
-        }
-        if let Some(slot) = slot {
-            self.confirm_named_slot(slot).await?;
+            Some(record) => vec![record],
+        };
+        if !records.is_empty() {
+            self.confirm_named_records(&records).await?;
         }
         let _writer = self.inner.storage.lock().await;
         if is_current() {

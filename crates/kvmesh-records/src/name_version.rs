@@ -1,0 +1,92 @@
+//! The version of a record in a named slot, which shows whether its author knew an older record.
+//!
+//! After a start from an old disk, a box can use a slot twice. Boxes then keep both names in effect.
+//! A withdrawal has the next version after its name's, as has every record of a release up to 0.6.0.
+
+use crate::record::Record;
+
+const GENERATION_BITS: u32 = 12;
+const ROOT_BITS: u32 = 8;
+const TAG_BITS: u32 = 21;
+const COUNTER_BITS: u32 = u64::BITS - GENERATION_BITS - ROOT_BITS - 2 * TAG_BITS;
+
+/// The fields from the highest bits down. A counter follows them.
+#[derive(Clone, Copy)]
+pub(crate) struct NameVersion {
+    /// Counts the slot's namings. It is 0 for those of releases up to 0.6.0.
+    pub generation: u64,
+    /// Drawn by a box that has no record of the slot, and otherwise inherited.
+    root: u64,
+    /// Drawn for each naming.
+    tag: u64,
+    /// The tag of the previous generation, or the last version of generation 0.
+    parent: u64,
+}
+
+fn keep_low_bits(value: u64, bit_count: u32) -> u64 {
+    value & ((1 << bit_count) - 1)
+}
+
+impl NameVersion {
+    pub fn decode(version: u64) -> Self {
+        let mut shift = u64::BITS;
+        let [generation, root, tag, parent] =
+            [GENERATION_BITS, ROOT_BITS, TAG_BITS, TAG_BITS].map(|bit_count| {
+                shift -= bit_count;
+                keep_low_bits(version >> shift, bit_count)
+            });
+        Self {
+            generation,
+            root,
+            tag,
+            parent,
+        }
+    }
+
+    /// Returns the version of a naming with the low bits of the random `tag`, after `previous`.
+    pub fn compute_next(previous: Option<u64>, tag: u32) -> u64 {
+        let max_root = keep_low_bits(u64::MAX, ROOT_BITS);
+        let (generation, root, parent) =
+            match previous.map(|version| (version, Self::decode(version))) {
+                None => (1, 1 + u64::from(tag) % max_root, 0),
+                Some((version, Self { generation: 0, .. })) => {
+                    (1, 0, version.min(keep_low_bits(u64::MAX, TAG_BITS)))
+                }
+                Some((version, fields)) if fields.generation + 1 == 1 << GENERATION_BITS => {
+                    return version.saturating_add(1);
+                }
+                Some((_, fields)) => (fields.generation + 1, fields.root, fields.tag),
+            };
+        let tag = keep_low_bits(tag.into(), TAG_BITS);
+        (((generation << ROOT_BITS | root) << TAG_BITS | tag) << TAG_BITS | parent) << COUNTER_BITS
+    }
+
+    pub fn has_tag(self, tag: u32) -> bool {
+        self.generation > 0 && self.tag == keep_low_bits(tag.into(), TAG_BITS)
+    }
+
+    /// Whether this naming or the previous one had `tag`.
+    pub fn contains_tag(self, tag: u32) -> bool {
+        self.has_tag(tag)
+            || (self.generation > 1 && self.parent == keep_low_bits(tag.into(), TAG_BITS))
+    }
+}
+
+/// Whether the author of two records with one key evidently signed `newer` without knowing `older`.
+pub(crate) fn are_concurrent_names(older: &Record, newer: &Record) -> bool {
+    if !older.is_name_or_withdrawal() {
+        return false;
+    }
+    let [old, new] = [older, newer].map(|record| NameVersion::decode(record.header.version));
+    match (
+        old.generation,
+        new.generation.saturating_sub(old.generation),
+    ) {
+        (0, 0) => false,
+        (0, 1) => new.root != 0 || older.header.version > new.parent,
+        (0, _) => new.root != 0,
+        (_, 0) => (old.root, old.tag) != (new.root, new.tag),
+        (_, 1) => (old.root, old.tag) != (new.root, new.parent),
+        _ => old.root != new.root,
+    }
+}
