@@ -74,7 +74,9 @@ Commit `bcbd64f`, seeds 101 to 116 unless stated. p99 excess TTFT in seconds wit
 
 Only the last run had violations: 9,590 late catalogs.
 
-## What still collapses
+## What collapsed in 0.6.0
+
+[The fix](bug-H20-power-cut-under-hwmp.md) came in 0.7.0.
 
 After a power cut of all 600 boxes, each asks its successor at once, and those floods block the channel for about 9 s. Control traffic then stayed above 10,000 packets/s
 for the 200 to 300 s that I simulated, with either interval and with roots. Two thirds were record messages, and the rest summaries.

@@ -8,6 +8,7 @@
 
 mod dissemination;
 mod gate;
+mod local_period;
 mod sampling;
 mod search;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use tokio::time::Instant;
 
 use dissemination::Dissemination;
 pub use gate::RevocationSyncGate;
+pub use local_period::select_direct_peers;
 pub use sampling::{ReconcilerInput, SAMPLING_DURATION, Transmit};
 pub use search::MAX_SMALL_MESH_MEMBER_COUNT;
 pub use search::PeerSearch;

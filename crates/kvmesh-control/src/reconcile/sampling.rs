@@ -96,9 +96,8 @@ impl Sampling {
         others.retain(|id| !neighbors.contains(id));
         others.shuffle(context.rng);
         neighbors.retain(|id| context.records.members().contains_key(id));
-        let get_attempt_count = |id: &NodeId| self.attempt_counts.get(id).copied().unwrap_or(0);
         let unasked_count = (neighbors.iter())
-            .filter(|id| get_attempt_count(id) == 0)
+            .filter(|id| !self.attempt_counts.contains_key(id))
             .count();
         // A peer whose revocations are being downloaded has responded, though it does not count yet.
         let is_waiting = unasked_count == 0 && is_downloading;
@@ -114,14 +113,18 @@ impl Sampling {
             0 => self.window_size,
             count => self.window_size.min(count),
         };
-        let mut peers: Vec<_> = (neighbors.into_iter().chain(others))
-            .filter(|id| !self.respondents.contains(id))
-            .collect();
-        peers.sort_by_key(get_attempt_count);
-        peers.truncate(max_count);
+        let peers = self.select_least_asked([neighbors, others].concat(), max_count);
         if !context.is_congested && !peers.is_empty() && !is_waiting {
             self.window_size = MAX_WINDOW_SIZE.min(2 * self.window_size);
         }
+        peers
+    }
+
+    /// Returns up to `max_count` of `peers` that have not responded, those with the fewest attempts.
+    pub fn select_least_asked(&self, mut peers: Vec<NodeId>, max_count: usize) -> Vec<NodeId> {
+        peers.retain(|id| !self.respondents.contains(id));
+        peers.sort_by_key(|id| self.attempt_counts.get(id));
+        peers.truncate(max_count);
         peers
     }
 

@@ -12,9 +12,11 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::Instant;
 
 use super::gate::{CATCH_UP_TIMEOUT, RevocationSyncGate, SYNCED_PEER_COUNT};
+use super::local_period::{LOCAL_PERIOD, LocalPeriod, select_direct_peers};
 use super::sampling::{ReconcilerInput, SAMPLING_DURATION, Sampling, Transmit};
 use crate::backoff::Backoff;
 use crate::links::NEARBY_LINK_COUNT;
+use crate::push::MIN_GOSSIP_MEMBER_COUNT;
 
 /// In a larger mesh, a starting box waits for its neighbors, because other members are distant.
 pub const MAX_SMALL_MESH_MEMBER_COUNT: usize = 25;
@@ -40,6 +42,10 @@ const ROUNDS_PER_LATE_REQUEST: u32 = 2;
 const ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(5);
 /// The same for a box that lacks only a sync, which is also slow after every large power cut.
 const UNSYNCED_ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(30);
+/// With the first round, this covers the direct peers.
+const LOCAL_WINDOW_SIZE: usize = 5;
+/// Makes up for the local period, so that a silent box asks the last of 600 members within 30 s.
+const DISTANT_WINDOW_SIZE: usize = 120;
 
 /// What a box has found since its start, or since the last loss of its links.
 pub struct PeerSearch {
@@ -57,6 +63,8 @@ pub struct PeerSearch {
     pub has_only_one_peer: bool,
     /// When the first round is due if the neighbors are loaded.
     earliest_time: Instant,
+    /// `None` in a small mesh, on a joining box, and once a loss of links has started a new sampling.
+    local_period: Option<LocalPeriod>,
     run: Option<SearchRun>,
 }
 
@@ -103,12 +111,18 @@ impl PeerSearch {
             moved_members: BTreeSet::new(),
             has_only_one_peer: false,
             earliest_time,
+            local_period: (member_count >= MIN_GOSSIP_MEMBER_COUNT).then(|| LocalPeriod::new(now)),
             run: Some(SearchRun::new(start_time)),
         }
     }
 
     pub fn has_respondent(&self) -> bool {
         !self.respondents.is_empty()
+    }
+
+    /// Whether this box may have started together with all boxes of a large mesh.
+    pub fn paces_first_contacts(&self) -> bool {
+        self.local_period.is_some()
     }
 
     pub fn is_respondent(&self, peer: &NodeId) -> bool {
@@ -168,6 +182,7 @@ impl PeerSearch {
             self.respondents.clear();
             self.sampling_deadline = now + SAMPLING_DURATION;
             run.sampling = Sampling::new(run.sampling.round_deadline, NEARBY_LINK_COUNT);
+            self.local_period = None;
         }
         self.sync_time.get_or_insert(now);
     }
@@ -232,6 +247,14 @@ impl PeerSearch {
         is_downloading: bool,
         context: &mut ReconcilerInput,
     ) -> BTreeSet<NodeId> {
+        let local_deadline =
+            (self.local_period.as_mut()).and_then(|period| period.update_deadline(context));
+        if let Some(deadline) = local_deadline
+            && context.now < self.sampling_deadline
+        {
+            self.sampling_deadline =
+                (self.sampling_deadline).max(deadline + (SAMPLING_DURATION - LOCAL_PERIOD));
+        }
         let sampling = &mut run.sampling;
         let mut peers: BTreeSet<_> = (self.join_peer.iter())
             .filter(|_| run.round_count.is_multiple_of(ROUNDS_PER_JOIN_PEER_REQUEST))
@@ -245,11 +268,22 @@ impl PeerSearch {
                 // Neighbors often share an outage, and then lack the same revocation.
                 peers.extend(context.list_successors().first());
             }
-            peers.extend(sampling.select_window(
-                context.neighbors.to_vec(),
-                is_downloading,
-                context,
-            ));
+            if local_deadline.is_some_and(|deadline| context.now < deadline) {
+                let members = context.records.members();
+                let mut neighbors = select_direct_peers(context.neighbors).to_vec();
+                neighbors.retain(|id| members.contains_key(id));
+                let window_size = std::mem::replace(&mut sampling.window_size, LOCAL_WINDOW_SIZE);
+                peers.extend(sampling.select_least_asked(neighbors, window_size));
+            } else {
+                if local_deadline.is_some() && !context.is_congested {
+                    sampling.window_size = DISTANT_WINDOW_SIZE;
+                }
+                peers.extend(sampling.select_window(
+                    context.neighbors.to_vec(),
+                    is_downloading,
+                    context,
+                ));
+            }
         } else if needs_respondents && run.round_count.is_multiple_of(ROUNDS_PER_LATE_REQUEST) {
             // The only member that kept its address may start last.
             let window_size = std::mem::replace(&mut sampling.window_size, 1);

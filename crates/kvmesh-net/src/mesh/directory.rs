@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use kvmesh_control::reconcile::select_direct_peers;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, is_invitation_full};
@@ -49,6 +50,14 @@ impl PeerDirectory for Mutex<State> {
             Service::Summaries if state.reconciler.gate.is_overdue(Instant::now()) => true,
             _ => state.may_serve_records(peer),
         }
+    }
+
+    fn list_direct_peers(&self) -> Vec<NodeId> {
+        let state = self.lock();
+        if !state.reconciler.search.paces_first_contacts() {
+            return Vec::new();
+        }
+        select_direct_peers(state.link_table.nearby_peers()).to_vec()
     }
 
     fn get_address(&self, peer: &NodeId) -> Option<SocketAddr> {

@@ -265,7 +265,9 @@ impl TemplateCheck<'_> {
                     && now < peer.window_deadline
             })
             .count();
-        if pending_count > 0 && peers.len() <= SAMPLE_SIZE {
+        if (pending_count > 0 && peers.len() <= SAMPLE_SIZE)
+            || self.mesh.transport().has_waiting_first_contact()
+        {
             return Vec::new();
         }
         let (mut coordinators, mut failed_peers, mut unqueried_peers) =

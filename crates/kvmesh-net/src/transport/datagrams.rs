@@ -9,10 +9,13 @@ use kvmesh_control::peers::PeerTable;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::{Platform, Spawner};
 use parking_lot::Mutex;
-use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::congestion::CongestionControl;
+use super::first_contact::ContactPacer;
 use super::limits::PeerLimiter;
 use super::message::{ONE_WAY, PING, REQUEST, RESPONSE, RequestId, TYPE_MASK, encode_message};
 use super::packet::{PacketSocket, take_array};
@@ -52,13 +55,14 @@ impl Responder {
 }
 
 pub(super) struct DatagramLayer {
-    local_id: NodeId,
+    pub local_id: NodeId,
     spawner: Arc<dyn Spawner>,
     directory: Arc<dyn PeerDirectory>,
     limiter: Arc<PeerLimiter>,
     pub sessions: Mutex<SessionTable>,
     pub peers: PeerTable,
     pub congestion_control: CongestionControl,
+    pub contact_pacer: ContactPacer,
     pub queues: ServiceQueues<Datagram>,
     /// Starts at random, so that a response from before a restart matches no request.
     next_request_id: Mutex<u32>,
@@ -74,13 +78,15 @@ impl DatagramLayer {
         limiter: Arc<PeerLimiter>,
     ) -> Arc<Self> {
         let mut rng = platform.fork_rng();
+        let first_request_id: u32 = rng.random();
         let (probe_sender, mut probes) = mpsc::unbounded_channel();
         let layer = Arc::new(Self {
             local_id: key_pair.public_key(),
             spawner: platform.spawner.clone(),
             directory: directory.clone(),
             limiter,
-            next_request_id: Mutex::new(rng.random()),
+            contact_pacer: ContactPacer::new(StdRng::seed_from_u64(first_request_id.into())),
+            next_request_id: Mutex::new(first_request_id),
             sessions: Mutex::new(SessionTable::new(
                 key_pair,
                 socket,
@@ -178,7 +184,10 @@ impl DatagramLayer {
                 .delays
                 .record_request(request_id);
         }
-        response.await.ok_or_else(|| {
+        let start_time = Instant::now();
+        let response =
+            (response.await).inspect(|_| self.contact_pacer.record_response(start_time.elapsed()));
+        response.ok_or_else(|| {
             self.sessions.lock().reset_address(&peer);
             TransportError::Timeout { peer, timeout }
         })

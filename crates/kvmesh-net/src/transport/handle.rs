@@ -34,7 +34,7 @@ const IDENTIFY_REQUEST_COUNT: u32 = 12;
 #[derive(Clone)]
 pub struct Transport {
     pub(super) socket: Arc<PacketSocket>,
-    directory: Arc<dyn PeerDirectory>,
+    pub(super) directory: Arc<dyn PeerDirectory>,
     identifier: Arc<Identifier>,
     pub(super) datagrams: Arc<DatagramLayer>,
     control_endpoint: Arc<QuicEndpoint>,

@@ -4,6 +4,7 @@ mod chacha_poly;
 mod congestion;
 mod datagrams;
 mod endpoint;
+mod first_contact;
 mod handle;
 mod identify;
 mod limits;

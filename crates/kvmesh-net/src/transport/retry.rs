@@ -90,6 +90,7 @@ impl Transport {
         let priority = permit.priority;
         self.lock_congestion_state()
             .record_request(permit, payload.len());
+        Box::pin(self.pace_first_contact(peer)).await;
         let mut attempts = FuturesUnordered::new();
         let mut progress = CallProgress::default();
         loop {

@@ -97,6 +97,12 @@ pub trait PeerDirectory: Send + Sync {
 
     /// The listed address. The transport prefers the source of a peer's last authenticated packet.
     fn get_address(&self, peer: &NodeId) -> Option<SocketAddr>;
+
+    /// The peers that are within radio range. Unless there are none, the first requests to other
+    /// peers after a start are paced.
+    fn list_direct_peers(&self) -> Vec<NodeId> {
+        Vec::new()
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -4,6 +4,7 @@ mod cluster;
 mod discovery;
 mod joining;
 mod outages;
+mod power_cut;
 mod recovery;
 mod scale;
 mod summaries;

@@ -1,0 +1,41 @@
+//! A power cut of all boxes of a large mesh.
+
+use kvmesh_sim::{HwmpConfig, LinkConfig, LinkFault, run_simulation};
+
+use crate::cluster::{Cluster, PROMISED_DELAY_S, sleep_seconds};
+
+/// The smallest mesh that paces its start.
+const BOX_COUNT: usize = 200;
+
+/// Restarts all boxes, and their radios `radio_delay_s` later.
+async fn check_recovery(cluster: &mut Cluster, radio_delay_s: u64) {
+    let boxes = Vec::from_iter(0..BOX_COUNT);
+    (0..BOX_COUNT).for_each(|index| cluster.network.power_off_node(index));
+    sleep_seconds(10).await;
+    cluster.start_nodes(0..BOX_COUNT).await;
+    (cluster.network).apply_fault(&LinkFault::PowerOff(boxes.clone()));
+    sleep_seconds(radio_delay_s).await;
+    cluster.network.apply_fault(&LinkFault::PowerOn(boxes));
+    sleep_seconds(PROMISED_DELAY_S).await;
+    assert!(
+        cluster.are_catalogs_current(0..BOX_COUNT),
+        "catalogs are late with radio_delay_s {radio_delay_s}"
+    );
+    sleep_seconds(60).await;
+    let packets_per_s = cluster.count_packets_during(30).await / 30;
+    assert!(packets_per_s < 50, "packets_per_s is {packets_per_s}");
+}
+
+#[test]
+fn catalogs_are_current_after_a_power_cut_with_late_radios_or_path_discovery() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::building(BOX_COUNT), 24).await;
+        for index in 0..BOX_COUNT {
+            cluster.save_blocks(index, 0..1, None).await;
+        }
+        check_recovery(&mut cluster, 12).await;
+        (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
+        check_recovery(&mut cluster, 0).await;
+        check_recovery(&mut cluster, 12).await;
+    });
+}
