@@ -17,7 +17,7 @@ use crate::own_records::get_generation;
 use crate::record::{
     COMPATIBILITY_CLOSURE_VERSION, Header, MAX_TEMPLATE_BYTES, Record, derive_slot,
 };
-use crate::template_history::{SeenRevisions, TemplateHistory, derive_discard_slot};
+use crate::template_history::{RevisionId, SeenRevisions, TemplateHistory, derive_discard_slot};
 use crate::topic::{RecordKey, Topic, Urgency};
 use crate::view::{MeshView, SignedChange, ViewScope};
 
@@ -54,6 +54,8 @@ pub struct Operator {
     key_pair: KeyPair,
     /// The highest version of each template that this value or its clones have signed.
     signed_versions: Arc<Mutex<BTreeMap<String, u64>>>,
+    /// Earlier edits by the same computer, which a later one supersedes without a conflict.
+    own_revision_ids: Vec<RevisionId>,
 }
 
 impl Operator {
@@ -61,6 +63,14 @@ impl Operator {
         Self {
             key_pair,
             signed_versions: Arc::default(),
+            own_revision_ids: Vec::new(),
+        }
+    }
+
+    pub fn with_own_revisions(&self, own_revision_ids: Vec<RevisionId>) -> Self {
+        Self {
+            own_revision_ids,
+            ..self.clone()
         }
     }
 
@@ -232,12 +242,33 @@ impl Operator {
         mut change: SignedChange,
         resolves_conflicts: bool,
     ) -> Result<SignedChange, MeshError> {
-        if let Some(list) = TemplateHistory::new(view, name).list_seen_revisions(resolves_conflicts)
-        {
+        if let Some(list) = TemplateHistory::new(view, name).list_seen_revisions(
+            change.version,
+            &self.own_revision_ids,
+            resolves_conflicts,
+        ) {
             let (slot, body) = (
                 SeenRevisions::derive_slot(name),
                 list.create_body(name, change.version),
             );
+            let encoded = self.sign_record(Topic::TemplateHistory, slot, change.version, &body)?;
+            change.encoded = [encoded, change.encoded].concat().into();
+        }
+        Ok(change)
+    }
+
+    /// Makes boxes flag the edit `change` if the template `name` turns out to have a longer history.
+    /// An edit with a list of seen revisions is left unchanged, so that it replaces no such marker.
+    pub fn sign_early_revision_marker(
+        &self,
+        name: &str,
+        mut change: SignedChange,
+    ) -> Result<SignedChange, MeshError> {
+        let has_list = (Record::verify_all(&self.public_key(), &change.encoded).flatten())
+            .any(|record| SeenRevisions::get_template_name(&record).is_some());
+        if !has_list {
+            let body = SeenRevisions::default().create_body(name, change.version);
+            let slot = SeenRevisions::derive_marker_slot(name);
             let encoded = self.sign_record(Topic::TemplateHistory, slot, change.version, &body)?;
             change.encoded = [encoded, change.encoded].concat().into();
         }

@@ -20,6 +20,7 @@ use crate::topic::Topic;
 use crate::view::{MeshView, ViewScope};
 use legacy::{LegacyHistory, format_index_name};
 pub use revision::{Revision, RevisionId};
+use seen_revisions::MAX_REVISION_COUNT;
 pub(crate) use seen_revisions::SeenRevisions;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -106,7 +107,7 @@ impl TemplateHistory {
             revisions,
             unchanged_versions,
             replaced_versions,
-            seen_revisions: SeenRevisions::load(&view.records, name),
+            seen_revisions: SeenRevisions::load(&view.records, name, version),
             discard_version: (view
                 .records
                 .get_operator_record(Topic::TemplateHistory, derive_discard_slot(name)))
@@ -146,13 +147,30 @@ impl TemplateHistory {
             && (has_conflict(revisions) || seen_ids.iter().any(is_evicted))
     }
 
-    /// Returns the list that must accompany the next edit, if that resolves a conflict or can evict a revision.
-    pub(crate) fn list_seen_revisions(&self, resolves_conflicts: bool) -> Option<SeenRevisions> {
+    /// Returns the list that must accompany the edit with `next_version`, if that resolves a conflict,
+    /// skips a version or can evict a revision.
+    pub(crate) fn list_seen_revisions(
+        &self,
+        next_version: u64,
+        own_ids: &[RevisionId],
+        resolves_conflicts: bool,
+    ) -> Option<SeenRevisions> {
         let unresolved_ids = self.list_unresolved_ids();
-        if unresolved_ids.is_empty() && self.revisions.len() <= usize::from(HISTORY_LENGTH) {
+        let skipped_versions = self.version.saturating_add(1)..next_version;
+        if unresolved_ids.is_empty()
+            && skipped_versions.is_empty()
+            && self.revisions.len() <= usize::from(HISTORY_LENGTH)
+        {
             return None;
         }
         let mut seen_revisions = self.seen_revisions.clone();
+        // Any other revision of a skipped version is then unresolved.
+        for version in skipped_versions.rev().take(MAX_REVISION_COUNT) {
+            let own_id = own_ids.iter().rfind(|id| id.version == version);
+            seen_revisions
+                .0
+                .push(own_id.copied().unwrap_or(version.into()));
+        }
         for Revision { id, .. } in &self.revisions {
             // The bare version equals none of its revisions, so they all stay unresolved.
             let is_seen = resolves_conflicts || !unresolved_ids.contains(id);

@@ -13,7 +13,7 @@ use crate::error::{MeshError, RecordError};
 use crate::record::{Record, derive_slot};
 use crate::record_set::RecordSet;
 use crate::storage::Storage;
-use crate::template_history::SeenRevisions;
+use crate::template_history::{RevisionId, SeenRevisions};
 use crate::topic::Topic;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +71,13 @@ pub struct SignedChange {
 }
 
 impl SignedChange {
+    /// Returns `None` unless it edits a template.
+    pub fn find_revision_id(&self, operator: &PublicKey) -> Option<RevisionId> {
+        let mut records = Record::verify_all(operator, &self.encoded).flatten();
+        let record = records.find(|record| record.header.key.topic == Topic::Template)?;
+        Some(RevisionId::new(record.header.version, &record))
+    }
+
     /// Whether it has a revocation or a closure.
     pub fn has_revocation(&self, operator: &PublicKey) -> bool {
         (Record::verify_all(operator, &self.encoded).flatten())

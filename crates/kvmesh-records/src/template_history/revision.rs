@@ -24,7 +24,7 @@ impl From<u64> for RevisionId {
 }
 
 impl RevisionId {
-    pub(super) fn new(version: u64, record: &Record) -> Self {
+    pub(crate) fn new(version: u64, record: &Record) -> Self {
         let record_id_prefix = record.id.0.first_chunk().copied().map(u32::from_be_bytes);
         Self {
             version,

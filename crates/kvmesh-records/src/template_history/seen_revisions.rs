@@ -8,10 +8,11 @@ use super::revision::RevisionId;
 use crate::content::{Content, TemplateRevision};
 use crate::record::{Record, derive_slot};
 use crate::record_set::RecordSet;
+use crate::superseded::HISTORY_LENGTH;
 use crate::topic::Topic;
 
 /// A partition may last for this many edits. The list then has about 1.3 KB.
-const MAX_REVISION_COUNT: usize = 100;
+pub(super) const MAX_REVISION_COUNT: usize = 100;
 
 #[derive(Clone, Default)]
 pub(crate) struct SeenRevisions(pub Vec<RevisionId>);
@@ -21,31 +22,51 @@ impl SeenRevisions {
         derive_slot(&(name, "seen"))
     }
 
-    pub fn load(records: &RecordSet, name: &str) -> Self {
+    /// Its record has the version of the last edit that needed no list.
+    pub fn derive_marker_slot(name: &str) -> u128 {
+        derive_slot(&(name, "early"))
+    }
+
+    pub fn load(records: &RecordSet, name: &str, latest_version: u64) -> Self {
         let record = records.get_operator_record(Topic::TemplateHistory, Self::derive_slot(name));
-        match record.map(|record| &record.content) {
+        let mut list = match record.map(|record| &record.content) {
             Some(Content::TemplateHistory(body)) => {
                 Self(body.text.split(' ').flat_map(str::parse).collect())
             }
             _ => Self::default(),
+        };
+        // A later edit of the same history would have listed the marked version by now.
+        let marker =
+            records.get_operator_record(Topic::TemplateHistory, Self::derive_marker_slot(name));
+        if let Some(version) = marker.map(|marker| marker.header.version)
+            && latest_version.saturating_sub(version) > HISTORY_LENGTH.into()
+            && list.0.len() < MAX_REVISION_COUNT
+            && list.0.iter().all(|id| id.version != version)
+        {
+            list.0.push(version.into());
         }
+        list
     }
 
     /// Returns the list for the template of `record`, which is empty for any other topic.
     pub fn load_for_record(records: &RecordSet, record: &Record) -> Self {
         match &record.content {
-            Content::Template(template) => Self::load(records, &template.name),
+            Content::Template(template) => {
+                Self::load(records, &template.name, record.header.version)
+            }
             _ => Self::default(),
         }
     }
 
-    /// Returns the name of the template whose list `record` is.
+    /// Returns the name of the template whose list or marker `record` is.
     pub fn get_template_name(record: &Record) -> Option<&str> {
         let Content::TemplateHistory(body) = &record.content else {
             return None;
         };
-        (body.name.strip_suffix(&format_index_name("")))
-            .filter(|name| Self::derive_slot(name) == record.header.key.slot)
+        (body.name.strip_suffix(&format_index_name(""))).filter(|name| {
+            [Self::derive_slot(name), Self::derive_marker_slot(name)]
+                .contains(&record.header.key.slot)
+        })
     }
 
     /// Returns the body of the record that accompanies `version` of the template `name`.

@@ -271,3 +271,57 @@ fn losing_edit_stays_stored_and_flagged_until_an_edit_has_seen_it() {
         }
     }
 }
+
+/// Asserts that the edit with "urgent" is flagged until an edit other than a republication.
+fn assert_flagged_until_resolved(mut records: Vec<Bytes>) {
+    for resolves_conflicts in [false, true] {
+        assert!(load_history(&records, &[ViewScope::Templates]).has_conflict());
+        let history = load_history(&records, &TemplateHistory::get_scopes(NAME));
+        assert!(
+            (history.iter_concurrent_edits())
+                .any(|revision| revision.text.as_deref() == Some("urgent"))
+        );
+        append_edit(&mut records, "later text", resolves_conflicts);
+    }
+    assert!(!load_history(&records, &[ViewScope::Templates]).has_conflict());
+}
+
+#[test]
+fn edit_in_a_skipped_version_is_flagged_unless_the_same_computer_signed_it() {
+    let (mut records, operator) = (Vec::new(), create_operator());
+    append_edit(&mut records, "first", true);
+    let view = decode_view(&records);
+    let sign_edit = |edit| operator.sign_template_edit(&view, NAME, edit, 0).unwrap();
+    let skipped = sign_edit(TemplateEdit::Publish("urgent".into()));
+    records.push(skipped.encoded.clone());
+    let append_staging = |operator: Operator| {
+        let change = create_operator().sign_template_edit(
+            &view,
+            NAME,
+            TemplateEdit::Stage("draft".into()),
+            2,
+        );
+        let change = operator.sign_seen_revisions(&view, NAME, change.unwrap(), true);
+        [&records[..], &[change.unwrap().encoded]].concat()
+    };
+    assert_flagged_until_resolved(append_staging(create_operator()));
+    let own_ids = Vec::from_iter(skipped.find_revision_id(&operator.public_key()));
+    let records = append_staging(operator.with_own_revisions(own_ids));
+    assert!(!load_history(&records, &[ViewScope::Templates]).has_conflict());
+}
+
+#[test]
+fn edit_of_a_separate_mesh_is_flagged_beside_a_long_history_of_an_earlier_release() {
+    let edits =
+        Vec::from_iter((0..12).map(|index| TemplateEdit::Publish(format!("text {index}").into())));
+    // Boxes have evicted the first three.
+    let mut records = sign_edits(&edits, 0, 0).0.split_off(3);
+    assert!(!load_history(&records, &[ViewScope::Templates]).has_conflict());
+    let operator = create_operator();
+    let blank_view = MeshView::decode(operator.public_key(), &[7; 32]).unwrap();
+    let change =
+        operator.sign_template_edit(&blank_view, NAME, TemplateEdit::Publish("urgent".into()), 0);
+    let change = operator.sign_early_revision_marker(NAME, change.unwrap());
+    records.push(change.unwrap().encoded);
+    assert_flagged_until_resolved(records);
+}

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use kvmesh_net::mesh::NAME_SEPARATOR;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -38,10 +39,15 @@ pub struct WithdrawOptions {
 }
 
 pub fn name_template(options: NameOptions, output: Output) -> anyhow::Result<()> {
-    let request = NamingRequest {
+    let has_title = options.name.is_some();
+    let mut request = NamingRequest {
         text: read_template_file(&options.file)?,
         title: choose_template_name(options.name, &options.file),
     };
+    // The files in `former-names/` have whole names.
+    if !has_title && let Some(index) = request.title.find(NAME_SEPARATOR) {
+        request.title.truncate(index);
+    }
     let client = options.client_options.connect()?;
     confirm_sharing(&request.text, options.confirmation)?;
     let response: TemplateName = run_with_progress(SAVE_MESSAGE, || {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_net::mesh::{KnownMembers, SignedChange};
+use kvmesh_net::mesh::{KnownMembers, RevisionId, SignedChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ use crate::text_file::{read_text_file, replace_text_file};
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
 const VERSIONS_EXTENSION: &str = "versions";
+const REVISIONS_EXTENSION: &str = "revisions";
+/// Of one template.
+const MAX_REVISION_COUNT: usize = 100;
 const UNCONFIRMED_EXTENSION: &str = "unconfirmed";
 const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
@@ -97,6 +100,23 @@ impl Journal {
         self.save_entry(VERSIONS_EXTENSION, name, Some(version))
     }
 
+    /// Oldest first.
+    pub fn load_signed_revisions(&self, name: &str) -> anyhow::Result<Vec<RevisionId>> {
+        let ids: Option<Vec<String>> = self.load_entry(REVISIONS_EXTENSION, name)?;
+        Ok(ids.iter().flatten().flat_map(|id| id.parse()).collect())
+    }
+
+    pub fn save_signed_revision(&self, name: &str, id: RevisionId) -> anyhow::Result<()> {
+        self.update_file(
+            REVISIONS_EXTENSION,
+            |entries: &mut BTreeMap<String, Vec<String>>| {
+                let ids = entries.entry(name.to_owned()).or_default();
+                ids.push(id.to_string());
+                ids.drain(..ids.len().saturating_sub(MAX_REVISION_COUNT));
+            },
+        )
+    }
+
     pub fn load_unconfirmed_edit(&self, name: &str) -> anyhow::Result<Option<UnconfirmedEdit>> {
         self.load_entry(UNCONFIRMED_EXTENSION, name)
     }
@@ -130,6 +150,11 @@ impl Journal {
         let is_single_copy = path.try_exists()?;
         let members = self.load_file(MEMBERS_EXTENSION)?;
         Ok(members.filter(|members| is_single_copy || *members != KnownMembers::default()))
+    }
+
+    /// Whether the key was restored here, and has not been used with a mesh since.
+    pub fn is_newly_restored(&self) -> anyhow::Result<bool> {
+        Ok(self.load_file::<KnownMembers>(MEMBERS_EXTENSION)?.is_none())
     }
 
     pub fn update_known_members(

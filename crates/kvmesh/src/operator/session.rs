@@ -12,7 +12,7 @@ use kvmesh_net::mesh::{
 use super::journal::{Journal, warn_if_unsaved};
 use super::messages::TemplateVersion;
 use super::quorum::wait_for_quorum;
-use super::requests::{fetch_members_without, fetch_records, submit_change};
+use super::requests::{fetch_members_without, fetch_records, fetch_view, submit_change};
 use super::template_view::TemplateView;
 use crate::client::Client;
 use crate::status::ProblemKind;
@@ -104,6 +104,19 @@ impl OperatorSession {
             start_time,
             viewer_options,
         })
+    }
+
+    /// Fails if new cards may have formed a mesh beside the building, whose templates would win.
+    pub fn check_established_building(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.accepts_members
+                || !may_be_new_batch(&self.journal, &self.members_view)?
+                || !fetch_view(&self.client, ViewScope::Templates)?
+                    .get_template_names()
+                    .is_empty(),
+            "the box has no template and no closed invitation, and this computer has seen no member list, so the box may list only new cards; {LOST_MEMBERS_ADVICE}"
+        );
+        Ok(())
     }
 
     /// Fails if closing `invitation` would expel a box that this computer has seen.
@@ -205,11 +218,21 @@ fn is_possibly_blank(members_view: &MeshView) -> bool {
     members_view.get_members().len() < REPLICA_COUNT
 }
 
+fn may_be_new_batch(journal: &Journal, members_view: &MeshView) -> anyhow::Result<bool> {
+    let members = members_view.get_members();
+    let has_closure =
+        (members.iter()).any(|member| members_view.is_invitation_closed(&member.invitation));
+    Ok(!has_closure && journal.is_newly_restored()?)
+}
+
 /// Adds the boxes of `members_view` to those that a box must list before it confirms a change.
 pub fn record_members(journal: &Journal, members_view: &MeshView) {
     let is_incomplete = match journal.load_known_members() {
         Ok(Some(known_members)) => known_members.check_quorum(members_view).is_err(),
-        _ => is_possibly_blank(members_view),
+        _ => {
+            is_possibly_blank(members_view)
+                || may_be_new_batch(journal, members_view).unwrap_or(true)
+        }
     };
     if is_incomplete {
         return;

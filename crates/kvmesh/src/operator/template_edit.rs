@@ -21,6 +21,8 @@ use crate::terminal::Output;
 
 /// With `--yes`, no decision depends on the counts, so unreachable boxes must not delay the change.
 const UNATTENDED_POLL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A larger mesh is no batch of new cards beside a building, and one more record per edit costs it airtime.
+const MAX_SEPARATE_MESH_MEMBER_COUNT: usize = 200;
 
 #[derive(Args)]
 pub struct EditOptions {
@@ -131,6 +133,7 @@ fn apply_action(
     let OperatorSession {
         client, journal, ..
     } = session;
+    session.check_established_building()?;
     let view = if action.copies_text() {
         session.wait_for_propagation();
         session.fetch_template(name)?
@@ -186,13 +189,21 @@ fn apply_action(
         || session.list_unreachable_boxes(),
     )?;
     let is_republication = matches!(action, Action::Republish);
-    let change =
-        (session.operator).sign_seen_revisions(&view.mesh_view, name, change, !is_republication)?;
+    let change = (session
+        .operator
+        .with_own_revisions(journal.load_signed_revisions(name)?))
+    .sign_seen_revisions(&view.mesh_view, name, change, !is_republication)?;
     let change = match action {
         Action::Publish(text)
             if view.get_text() == Some(text) && view.get_staged_text().is_some() =>
         {
             session.operator.sign_discarded_staging(name, change)?
+        }
+        _ => change,
+    };
+    let change = match session.members_view.get_members().len() {
+        ..=MAX_SEPARATE_MESH_MEMBER_COUNT => {
+            session.operator.sign_early_revision_marker(name, change)?
         }
         _ => change,
     };
@@ -328,6 +339,9 @@ fn submit_edit(
             .context("nothing was changed; keep the key in a writable directory, or pass --to")?;
     }
     warn_if_unsaved(journal.save_signed_version(name, change.version));
+    if let Some(id) = change.find_revision_id(&session.operator.public_key()) {
+        warn_if_unsaved(journal.save_signed_revision(name, id));
+    }
     (session.submit_change(change, Some(view.get_version()))).inspect_err(|error| {
         // No box has this version, so later commands must not wait for it.
         if error.to_string().starts_with(UNCHANGED_PREFIX) {

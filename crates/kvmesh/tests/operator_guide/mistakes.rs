@@ -150,6 +150,18 @@ fn unused_computer_with_a_backup_confirms_no_change_on_a_blank_card() {
 }
 
 #[test]
+fn restored_computer_confirms_no_edit_on_a_batch_of_new_cards() {
+    let mut building = Building::start_boxes(3);
+    let restore = "mv .config/kvmesh old && kvmesh init --restore old/operator.key";
+    building.follow_step("laptop", restore, &[]);
+    building.follow_step("laptop", "kvmesh members", &["Boxes: 3"]);
+    let publish = "echo Rules >> house.txt; kvmesh template publish house.txt --yes";
+    building.assert_failure("laptop", publish, "--accept-members");
+    building.follow_step("laptop", &format!("{publish} --accept-members"), &[]);
+    building.follow_step("laptop", publish, &["in effect as of version 2"]);
+}
+
+#[test]
 fn closure_keeps_only_the_listed_boxes_and_doctor_tells_the_others() {
     let mut building = Building::start_boxes(3);
     let script = "printf 'box1\\r\\nbox2\\r\\n' > flats; kvmesh invite --close /media/invitation --keep flats";

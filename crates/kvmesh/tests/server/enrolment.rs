@@ -181,6 +181,8 @@ fn named_text_regains_its_name_after_a_change_of_operator() {
     let directory = test_box.config.data_directory.display();
     let path = format!("{directory}/former-names/{}.txt", name.as_str().unwrap());
     assert_eq!(name_text(&test_box, &path), name);
+    let result = test_box.run_json_command(&["template", "name", "--yes", &path]);
+    assert_eq!(result["name"], name);
 }
 
 /// Enrols `boxes` with a new operator, whose files are called `operator_name`.

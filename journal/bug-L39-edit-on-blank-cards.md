@@ -1,0 +1,18 @@
+# L39: An edit that three new cards confirmed vanished after the merge
+
+**Found** by a model that tested the fixes, with `operator/blank_cards_lose_edit`.
+
+**Causes.** A restored computer took three new boxes for the whole building. And an old version was retained as a conflict only if a list of seen revisions named it, which 0.6.0 never wrote.
+
+**Fixes.** A restored computer that has seen no building publishes no template in a mesh without templates and closures, unless it gets `--accept-members`.
+In a mesh of up to 200 boxes, an edit without a list of seen revisions has a marker record. Boxes retain and flag the marked version if it leaves the stored history without any list naming it.
+
+**Failed attempt.** An edit inherits the trusted boxes, which can show without any marker that a revision is no ancestor. That retained more revisions than the property test of retention allows.
+
+**Tests.** `restored_computer_confirms_no_edit_on_a_batch_of_new_cards` and `edit_of_a_separate_mesh_is_flagged_beside_a_long_history_of_an_earlier_release`.
+
+**Limits.** Two situations equal the installation of a new building: the operator first closes the new cards' invitation, or the key's only known copy was copied without `init --backup`.
+The edit is then confirmed, and after the merge it is a flagged concurrent edit. Refusing it would refuse every first installation.
+
+**Cost.** One small record with each of a template's first nine edits. If a computer with 0.6.0 makes the next nine, the marked version is flagged once without cause.
+The building's own evicted revision of that version can return from a file at a restart, and is then flagged too.
