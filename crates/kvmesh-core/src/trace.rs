@@ -1,6 +1,8 @@
 //! Events that a node reports to an outside observer, such as the lab's promise checker.
 //! They contain no prompt text.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::filter::BloomFilter;
@@ -34,6 +36,11 @@ pub enum Event {
         requester: NodeId,
         lookup_id: LookupId,
         keys: Vec<BlockKey>,
+    },
+    /// The simulator, and not the box, saw the first packet of a lookup to `destination`.
+    LookupPacketSent {
+        lookup_id: LookupId,
+        destination: IpAddr,
     },
     /// This box gave up a transfer for a prompt.
     FetchAbandoned { lookup_id: LookupId, holder: NodeId },

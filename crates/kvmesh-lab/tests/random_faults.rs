@@ -45,6 +45,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_check_and_fault() {
         "has_neighbors",
         "member_list",
         "peer_limit",
+        "peer_limit_by_packets",
         "privacy_of_files",
         "privacy_of_requested_keys",
         "prompt_delay",

@@ -325,7 +325,7 @@ impl PromptRunner {
         self.cache.request_write(WriteRequest {
             blocks,
             is_background: false,
-            template_use: template.map(|template| (template.version, job.lookup_id)),
+            template_use: template.map(|template| (template.version, job.lookup.clone())),
         });
         if let Some(template) = template {
             let last_key = template.chain.last().map(|id| &id.key);
@@ -341,7 +341,8 @@ impl PromptRunner {
                 self.trust
                     .store_certificate(template.version, (**certificate).clone());
             }
-            self.certifier.start_certification(template.clone());
+            self.certifier
+                .start_certification(template.clone(), Some(job.lookup.clone()));
         }
         if !sequence.fetched_headers.is_empty()
             && self.env.lock_rng().random_ratio(1, FETCHES_PER_AUDIT)

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use derive_new::new;
 use kvmesh_core::Token;
 use kvmesh_core::block::get_slice_range;
-use kvmesh_core::fetch::{CostModel, Failure, Plan, Transfer};
+use kvmesh_core::fetch::{CostModel, Failure, Lookup, Plan, Transfer};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Layout, count_common_tokens};
 use kvmesh_core::template::TemplateVersion;
-use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_core::trace::Event;
 use kvmesh_net::neighbors::LinkState;
 use kvmesh_platform::ReadPriority;
+use kvmesh_platform::lookup_scope::run_in_lookup;
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -57,7 +58,7 @@ pub struct Fetcher {
 pub struct Fetch {
     pub fetcher: Arc<Fetcher>,
     pub layout: Layout,
-    pub lookup_id: LookupId,
+    pub lookup: Lookup,
     /// Set if the prompt has a template and the policy uses rendezvous boxes.
     pub version: Option<TemplateVersion>,
     pub buffer: Arc<ReorderBuffer>,
@@ -88,7 +89,7 @@ impl Fetch {
             tokio::select! {
                 biased;
                 () = self.buffer.wait_until_closed() => {}
-                () = self.run_rounds(peers) => {}
+                () = run_in_lookup(self.lookup.id, self.run_rounds(peers)) => {}
             }
         }
         self.buffer.close();
@@ -108,6 +109,7 @@ impl Fetch {
             ),
             peak_rates: BTreeMap::new(),
         };
+        session.plan.lookup = self.lookup.clone();
         session.read_summaries();
         session.apply_locator().await;
         if !session.plan.is_overlapped {
@@ -285,7 +287,7 @@ impl FetchSession<'_> {
             .locate_holders(
                 self.peers,
                 &fetcher.env.model_info,
-                self.fetch.lookup_id,
+                self.fetch.lookup.id,
                 &ids,
             )
             .await;
@@ -314,7 +316,7 @@ impl FetchSession<'_> {
         let Fetch {
             ref fetcher,
             ref layout,
-            lookup_id,
+            lookup: Lookup { id: lookup_id, .. },
             ..
         } = *self.fetch;
         for rendezvous in fetcher.rendezvous.select_rendezvous_boxes(version.anchor) {
@@ -414,7 +416,7 @@ impl FetchSession<'_> {
         // A queued prompt loses nothing: it cannot be computed yet, and gets another round.
         if self.fetch.buffer.is_started() {
             fetcher.env.record_event(Event::FetchAbandoned {
-                lookup_id: self.fetch.lookup_id,
+                lookup_id: self.fetch.lookup.id,
                 holder,
             });
             self.fetch.buffer.set_abandoned_flag();
@@ -437,7 +439,7 @@ impl FetchSession<'_> {
         } = *transfer;
         let Fetch {
             ref fetcher,
-            lookup_id,
+            lookup: Lookup { id: lookup_id, .. },
             ..
         } = *self.fetch;
         let max_upload_count = if has_alternative { 0 } else { u8::MAX };

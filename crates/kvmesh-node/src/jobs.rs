@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::fetch::Lookup;
 use kvmesh_core::layout::{KeySpace, Layout};
 use kvmesh_core::trace::LookupId;
 use kvmesh_engine::{Prompt, Sampling};
@@ -25,6 +26,7 @@ pub struct PromptJob {
     pub layout: Layout,
     pub template: Option<Arc<Template>>,
     pub lookup_id: LookupId,
+    pub lookup: Lookup,
     pub prompt: Prompt,
     pub shared_prefix_bytes: usize,
     /// The leading tokens that repeat a recent conversation with its last answer.

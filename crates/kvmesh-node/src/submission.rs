@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use derive_new::new;
+use kvmesh_core::fetch::Lookup;
 use rand::RngExt;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -59,7 +60,7 @@ impl Submitter {
         let fetch = Fetch {
             fetcher: self.fetcher.clone(),
             layout,
-            lookup_id,
+            lookup: Lookup::new(lookup_id),
             version: template.as_ref().map(|template| template.version),
             buffer: Arc::new(ReorderBuffer::new(
                 buffer_closed.clone(),
@@ -72,6 +73,7 @@ impl Submitter {
             layout: fetch.layout.clone(),
             template,
             lookup_id,
+            lookup: fetch.lookup.clone(),
             prompt: request.prompt,
             shared_prefix_bytes: request.shared_prefix_bytes,
             sampling: request.sampling,

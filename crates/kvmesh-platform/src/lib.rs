@@ -9,6 +9,7 @@ mod disk;
 mod disk_deadline;
 mod disk_scheduler;
 mod lock_map;
+pub mod lookup_scope;
 pub mod os;
 pub mod rate_limiter;
 mod read_throttle;

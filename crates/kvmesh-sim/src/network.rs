@@ -1,14 +1,15 @@
 //! Drives the link model on tokio's paused clock, and gives each node its [`Platform`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_core::trace::Event;
+use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_platform::lookup_scope::get_current_lookup;
 use kvmesh_platform::{DiskScheduler, Observer, Platform, Socket, Spawner};
 use parking_lot::Mutex;
 use rand::rngs::{StdRng, Xoshiro256PlusPlus};
@@ -58,6 +59,8 @@ struct State {
     /// Keyed by delivery time and a random tie-breaker.
     delayed_packets: BTreeMap<(Duration, u64), Packet>,
     trace: Trace,
+    /// The source, lookup and destination of each `LookupPacketSent` event.
+    lookup_contacts: BTreeSet<(usize, LookupId, IpAddr)>,
     rng: Xoshiro256PlusPlus,
     driver_waker: Option<Waker>,
     driver_deadline: Option<Duration>,
@@ -163,6 +166,7 @@ impl SimNetwork {
             delivery_faults: DeliveryFaults::default(),
             delayed_packets: BTreeMap::new(),
             trace: Trace::default(),
+            lookup_contacts: BTreeSet::new(),
             rng,
             driver_waker: None,
             driver_deadline: None,
@@ -363,6 +367,15 @@ impl Socket for NodeHandle {
         let mut state = self.network.state.lock();
         let class = (state.classify_packet)(&payload);
         allocate_for(None, || {
+            if let Some(lookup_id) = get_current_lookup()
+                && (state.lookup_contacts).insert((self.node, lookup_id, destination.ip()))
+            {
+                let event = Event::LookupPacketSent {
+                    lookup_id,
+                    destination: destination.ip(),
+                };
+                state.trace.copy_event(now, self.node, &event);
+            }
             state.model.advance_to(now);
             state
                 .model

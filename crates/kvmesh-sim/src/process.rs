@@ -8,6 +8,7 @@ use std::task::{Poll, Waker};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use kvmesh_platform::Spawner;
+use kvmesh_platform::lookup_scope::{get_current_lookup, run_in_lookup};
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 
@@ -61,6 +62,10 @@ impl Process {
 
 impl Spawner for Process {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
+        let task = match get_current_lookup() {
+            Some(lookup_id) => run_in_lookup(lookup_id, task).boxed(),
+            None => task,
+        };
         let mut task = AssertUnwindSafe(task).catch_unwind();
         let task_id = {
             let mut state = self.0.lock();

@@ -4,14 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{Contention, CostModel, Progress};
+use super::{Contention, CostModel, Lookup, Progress};
 use crate::block::{SLICE_TOKENS, count_slices, get_slice_range};
 use crate::identity::NodeId;
 use crate::key::{BLOCK_TOKENS, BlockId, BlockKey};
 use crate::path::{MAX_DATAGRAM_TIME, MAX_NEIGHBOR_DATAGRAM_TIME, compute_goodput};
 
-/// Promise 3. A rendezvous box counts, and so does a holder that refuses or does not respond.
-const MAX_CONTACTS_PER_BLOCK: usize = 3;
 /// A holder this much slower than the best is as good: not worth a switch, and worth a try if the
 /// best is busy.
 const SIMILAR_RATE_FACTOR: f64 = 0.75;
@@ -36,20 +34,11 @@ struct SharedBlock {
     /// Ascending indexes.
     needed_slices: Vec<usize>,
     holders: Vec<NodeId>,
-    contacts: BTreeSet<NodeId>,
 }
 
 impl SharedBlock {
     fn is_needed(&self) -> bool {
         !self.needed_slices.is_empty()
-    }
-
-    fn may_contact(&self, peer: &NodeId) -> bool {
-        self.contacts.len() < MAX_CONTACTS_PER_BLOCK || self.contacts.contains(peer)
-    }
-
-    fn has_two_contacts_left(&self) -> bool {
-        self.contacts.len() + 2 <= MAX_CONTACTS_PER_BLOCK
     }
 }
 
@@ -102,6 +91,7 @@ pub struct Plan {
     /// They get no request in this round, which leaves the time to the others.
     deferred_holders: BTreeSet<NodeId>,
     pub is_overlapped: bool,
+    pub lookup: Lookup,
 }
 
 impl Plan {
@@ -112,7 +102,6 @@ impl Plan {
             cached_end: 0,
             needed_slices: Vec::new(),
             holders: Vec::new(),
-            contacts: BTreeSet::new(),
         };
         if is_overlapped {
             ids.reverse();
@@ -131,6 +120,7 @@ impl Plan {
             productive_holders: BTreeSet::new(),
             deferred_holders: BTreeSet::new(),
             is_overlapped,
+            lookup: Lookup::default(),
         }
     }
 
@@ -220,20 +210,19 @@ impl Plan {
             .then(|| Duration::from_secs_f64(self.model.estimate_compute_s(token_count)))
     }
 
-    /// Returns the needed blocks after `position` that can afford two contacts: `rendezvous`, which
-    /// this counts, and the holder that it names. `None` stands for this box.
+    /// Returns the needed blocks after `position`, if the lookup can afford two contacts: `rendezvous`,
+    /// which this counts, and the holder that it names. `None` stands for this box.
     pub fn claim_lookup(&mut self, rendezvous: Option<NodeId>, position: usize) -> Vec<BlockKey> {
-        let blocks = self.blocks.iter_mut().filter(|block| {
-            block.id.token_range().end > position
-                && (rendezvous.is_some_and(|id| block.contacts.contains(&id))
-                    || block.has_two_contacts_left())
-                && block.is_needed()
-        });
-        let claim_block = |block: &mut SharedBlock| {
-            block.contacts.extend(rendezvous);
-            block.id.key
-        };
-        blocks.map(claim_block).collect()
+        let is_affordable = self.lookup.count_free_contacts() >= 2
+            || rendezvous.is_some_and(|id| self.lookup.has_contacted(&id));
+        let keys: Vec<_> = (self.list_needed_blocks().iter())
+            .filter(|id| is_affordable && id.token_range().end > position)
+            .map(|id| id.key)
+            .collect();
+        if let Some(rendezvous) = rendezvous.filter(|_| !keys.is_empty()) {
+            self.lookup.claim_contact(rendezvous);
+        }
+        keys
     }
 
     fn convert_to_rate(&self, datagram_time: Duration) -> f64 {
@@ -266,7 +255,9 @@ impl Plan {
             (failure_count < MAX_FAILURE_COUNT && rate > min_rate).then_some((*holder, rate))
         };
         let mut holders: Vec<_> = (block.holders.iter())
-            .filter(|holder| block.may_contact(holder) && !self.deferred_holders.contains(holder))
+            .filter(|holder| {
+                self.lookup.may_contact(holder) && !self.deferred_holders.contains(holder)
+            })
             .filter_map(estimate_rate)
             .collect();
         holders.sort_by(|left, right| right.1.total_cmp(&left.1).then(left.0.cmp(&right.0)));
@@ -304,7 +295,7 @@ impl Plan {
         let first_index = options.iter().position(|(_, holders)| {
             !self.is_overlapped || holders[0].1 >= SIMILAR_RATE_FACTOR * best_rate
         })?;
-        let (first_block, first_holders) = &options[first_index];
+        let (_, first_holders) = &options[first_index];
         let (holder, rate) = first_holders[0];
         let is_good_holder = |holders: &[(NodeId, f64)]| {
             holders.iter().any(|(other, _)| *other == holder)
@@ -315,7 +306,7 @@ impl Plan {
             .map(|(block, _)| *block)
             .collect();
         let has_alternative = !self.busy_holders.contains(&holder)
-            && first_block.has_two_contacts_left()
+            && self.lookup.count_free_contacts() >= 2
             && (first_holders.get(1))
                 .is_some_and(|(_, other_rate)| *other_rate >= SIMILAR_RATE_FACTOR * rate);
         if !self.is_worth_airtime(&holder, self.rates[&holder]) {
@@ -329,11 +320,7 @@ impl Plan {
             && !self.checked_holders.contains(&holder);
         let blocks = self.order_slices(&blocks, rate);
         self.checked_holders.insert(holder);
-        for block in &mut self.blocks {
-            if blocks.iter().any(|(id, _)| *id == block.id) {
-                block.contacts.insert(holder);
-            }
-        }
+        self.lookup.claim_contact(holder);
         Some(Transfer {
             holder,
             blocks,
@@ -458,8 +445,11 @@ impl Plan {
             self.rates.insert(transfer.holder, rate / 2.0);
         }
         let is_new = |peer: &NodeId| {
-            (self.blocks.iter())
-                .all(|block| !block.contacts.contains(peer) && !block.holders.contains(peer))
+            !self.lookup.has_contacted(peer)
+                && self
+                    .blocks
+                    .iter()
+                    .all(|block| !block.holders.contains(peer))
         };
         if let Some(other_holder) = other_holder.filter(|peer| self.is_overlapped && is_new(peer)) {
             let rate = self.rates.get(&other_holder).copied().unwrap_or(rate / 2.0);

@@ -1,10 +1,12 @@
 //! Promise 3: a lookup contacts few peers, and nothing is broadcast or forwarded.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockKey;
 use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_sim::get_node_ip;
 
 use super::Run;
 use crate::evidence::Evidence;
@@ -74,6 +76,45 @@ pub(super) fn find_excess_contacts(run: &Run) -> Vec<String> {
     let groups = group_lookups(run.evidence).into_values();
     run.count_cases("peer_limit", groups.len());
     groups.filter_map(check_group).collect()
+}
+
+/// Counts the destinations of the packets that the simulator saw, whether they arrived or not.
+pub(super) fn find_excess_destinations(run: &Run) -> Vec<String> {
+    let mut destinations_by_lookup = BTreeMap::<_, (f64, BTreeSet<IpAddr>)>::new();
+    for (trace, id) in run.evidence.traces.iter().zip(&run.evidence.node_ids) {
+        for event in trace {
+            if let Event::LookupPacketSent {
+                lookup_id,
+                destination,
+            } = event.value
+            {
+                let entry = destinations_by_lookup.entry((*id, lookup_id));
+                entry
+                    .or_insert((event.time_s, BTreeSet::new()))
+                    .1
+                    .insert(destination);
+            }
+        }
+    }
+    // The packets of a reused connection belong to the lookup that opened it.
+    for request in list_received_lookups(run.evidence) {
+        if let Some((_, destinations)) =
+            destinations_by_lookup.get_mut(&(request.requester, request.lookup_id))
+        {
+            destinations.insert(get_node_ip(request.receiver).into());
+        }
+    }
+    run.count_cases("peer_limit_by_packets", destinations_by_lookup.len());
+    (destinations_by_lookup.into_iter())
+        .filter(|(_, (_, destinations))| destinations.len() > MAX_CONTACTS)
+        .map(|((requester, _), (time_s, destinations))| {
+            format!(
+                "{} sent packets to {destinations:?} in one lookup at {time_s:.1} s; the limit is \
+                 {MAX_CONTACTS} peers",
+                run.describe_node(&requester)
+            )
+        })
+        .collect()
 }
 
 pub(super) fn find_broadcasts(run: &Run) -> Vec<String> {

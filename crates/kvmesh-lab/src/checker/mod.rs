@@ -6,7 +6,7 @@
 //!
 //! The checks have these limits:
 //! - Packets are encrypted, so privacy is checked on keys, files and summary bits, not on payloads.
-//! - A request that is lost before it arrives does not count as a contact.
+//! - A request that is lost counts as a contact only in a simulation, and not on a reused connection.
 //! - A text counts as public if any node marked it, or the operator published it, at any time.
 //! - `flood` keeps no catalogs after the history, so `catalog_delay` is not checked for it.
 //!
@@ -113,7 +113,11 @@ pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> CheckR
             ViolationKind::WrongAnswer => answers::find_wrong_answers(run),
             ViolationKind::Unanswered => answers::find_unanswered_prompts(run),
             ViolationKind::SlowFallback => answers::find_slow_fallbacks(run),
-            ViolationKind::PeerLimit => lookups::find_excess_contacts(run),
+            ViolationKind::PeerLimit => [
+                lookups::find_excess_contacts(run),
+                lookups::find_excess_destinations(run),
+            ]
+            .concat(),
             ViolationKind::Broadcast => lookups::find_broadcasts(run),
             ViolationKind::Durability => [
                 durability::find_lost_blocks(run),

@@ -585,3 +585,16 @@ fn advertising_a_block_without_its_signatures_is_reported() {
     fixture.add_summary(131.0, &[id]);
     fixture.assert_violations(&[Durability]);
 }
+
+#[test]
+fn a_fourth_destination_is_reported_although_no_packet_arrived() {
+    let mut fixture = Fixture::new();
+    for (node, expected) in [(1, &[][..]), (2, &[]), (3, &[PeerLimit])] {
+        let event = Event::LookupPacketSent {
+            lookup_id: 7,
+            destination: kvmesh_sim::get_node_ip(node).into(),
+        };
+        fixture.add_event(100.0, REQUESTER, event);
+        fixture.assert_violations(expected);
+    }
+}

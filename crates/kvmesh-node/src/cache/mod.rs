@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use kvmesh_core::block::VerifiedBlock;
+use kvmesh_core::fetch::Lookup;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash};
 use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateVersion;
-use kvmesh_core::trace::LookupId;
 use kvmesh_platform::ReadPriority;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, watch};
@@ -34,7 +34,7 @@ pub struct WriteRequest {
     pub blocks: Vec<VerifiedBlock>,
     pub is_background: bool,
     /// A use to report to the rendezvous box once the blocks are saved.
-    pub template_use: Option<(TemplateVersion, LookupId)>,
+    pub template_use: Option<(TemplateVersion, Lookup)>,
 }
 
 /// Finds and reads cached blocks. The saver decides which of them reach flash.

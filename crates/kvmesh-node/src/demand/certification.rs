@@ -6,20 +6,24 @@ use std::time::Duration;
 
 use derive_new::new;
 use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation};
+use kvmesh_core::fetch::Lookup;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_net::mesh::Mesh;
 use kvmesh_platform::ReadPriority;
+use kvmesh_platform::lookup_scope::run_in_lookup;
 use parking_lot::Mutex;
+use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::advertisements::Advertisements;
 use super::advertiser::Advertiser;
 use super::rendezvous::client::RendezvousClient;
+use super::rendezvous::messages::Reply;
 use super::verifier::Verifier;
 use crate::budgets::BackgroundBudgets;
 use crate::cache::BlockCache;
@@ -46,6 +50,15 @@ const MAX_REPAIR_DELAY: Duration = Duration::from_secs(20);
 const REPAIR_RETRY_COUNT: u32 = 3;
 /// Concurrent certifications of new publications. Some wait for verifiers while one computes.
 const PUBLICATION_WINDOW_SIZE: usize = 4;
+/// A lookup that has spent its contacts without finding a signer is repeated this long after its start.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(new)]
+struct SignerSearch {
+    lookup: Lookup,
+    #[new(value = "Instant::now()")]
+    started_at: Instant,
+}
 
 #[derive(new)]
 #[allow(clippy::too_many_arguments)]
@@ -82,8 +95,9 @@ pub struct Certifier {
 }
 
 impl Certifier {
-    /// Makes this box's state of `template` servable, in the background.
-    pub fn start_certification(self: &Arc<Self>, template: Arc<Template>) {
+    /// Makes this box's state of `template` servable, in the background. `lookup` is that of the
+    /// prompt that used it.
+    pub fn start_certification(self: &Arc<Self>, template: Arc<Template>, lookup: Option<Lookup>) {
         let version = template.version;
         let needs_announcement = self.needs_announcement(version);
         if !self.env.policy.attests
@@ -104,9 +118,11 @@ impl Certifier {
                         .run_job(Purpose::Attestation, template.clone()))
                     .await;
                 }
+                let mut search =
+                    SignerSearch::new(lookup.unwrap_or_else(|| certifier.create_lookup()));
                 loop {
                     let signers_changed = certifier.signers_changed.lock().clone();
-                    certifier.collect_attestations(&template).await;
+                    certifier.collect_attestations(&template, &mut search).await;
                     certifier.advertiser.update_advertisement(version);
                     if certifier.trust.is_attested(version) {
                         break;
@@ -170,7 +186,11 @@ impl Certifier {
         Some(())
     }
 
-    async fn collect_attestations(&self, template: &Template) -> Option<()> {
+    async fn collect_attestations(
+        &self,
+        template: &Template,
+        search: &mut SignerSearch,
+    ) -> Option<()> {
         let version = template.version;
         let own = self
             .trust
@@ -201,7 +221,10 @@ impl Certifier {
                 break;
             }
             // A verifier that is off costs no computation, and so does not count.
-            let Some(has_signed) = self.poll_signer(verifier, version, own, timeout).await else {
+            let Some(has_signed) = self
+                .poll_signer(search, verifier, version, own, timeout)
+                .await
+            else {
                 continue;
             };
             response_count += 1;
@@ -215,14 +238,14 @@ impl Certifier {
                 .find_missing_origin(version)
                 .filter(|_| !std::mem::replace(&mut has_asked_origin, true))
             {
-                self.poll_signer(origin, version, own, timeout).await;
+                self.poll_signer(search, origin, version, own, timeout)
+                    .await;
                 if let Some(attestation) = self
                     .trust
                     .get_signed_certificate(version)?
                     .get_attestation(&origin)
                 {
-                    self.rendezvous
-                        .request_attestations(verifier, version, attestation)
+                    self.request_attestations(search, verifier, version, attestation)
                         .await;
                 }
             }
@@ -234,22 +257,23 @@ impl Certifier {
     /// Returns whether it has signed, or `None` if it does not respond.
     async fn poll_signer(
         &self,
+        search: &mut SignerSearch,
         signer: NodeId,
         version: TemplateVersion,
         own: Attestation,
         timeout: Duration,
     ) -> Option<bool> {
-        let (deadline, mut interval) = (Instant::now() + 2 * timeout, INITIAL_POLL_INTERVAL);
+        self.wait_for_contact(search, signer, version).await?;
+        let started_at = Instant::now();
         loop {
-            let request = self.rendezvous.request_attestations(signer, version, own);
+            let request = self.request_attestations(search, signer, version, own);
             let reply = request.await?;
             (self.verifier).receive_attestations(version, signer, &reply.attestations);
             if reply.is_pending {
-                sleep(interval).await;
-                interval = (2 * interval).min(timeout / 4);
+                sleep((started_at.elapsed() / 4).max(INITIAL_POLL_INTERVAL)).await;
             }
             let is_finished = self.trust.is_attested(version) && !self.needs_announcement(version);
-            if !reply.is_pending || is_finished || Instant::now() >= deadline {
+            if !reply.is_pending || is_finished || started_at.elapsed() >= 2 * timeout {
                 return Some(
                     reply
                         .attestations
@@ -258,6 +282,40 @@ impl Certifier {
                 );
             }
         }
+    }
+
+    async fn request_attestations(
+        &self,
+        search: &mut SignerSearch,
+        signer: NodeId,
+        version: TemplateVersion,
+        attestation: Attestation,
+    ) -> Option<Reply> {
+        self.wait_for_contact(search, signer, version).await?;
+        let request = (self.rendezvous).request_attestations(signer, version, attestation);
+        run_in_lookup(search.lookup.id, request).await
+    }
+
+    /// Waits for the next lookup if the current one cannot afford `signer`. Returns `None` if the
+    /// signatures of `version` have arrived meanwhile.
+    async fn wait_for_contact(
+        &self,
+        search: &mut SignerSearch,
+        signer: NodeId,
+        version: TemplateVersion,
+    ) -> Option<()> {
+        while !self.rendezvous.claim_contact(&search.lookup, signer) {
+            sleep_until(search.started_at + LOOKUP_INTERVAL).await;
+            *search = SignerSearch::new(self.create_lookup());
+            if self.trust.is_attested(version) && !self.needs_announcement(version) {
+                return None;
+            }
+        }
+        Some(())
+    }
+
+    fn create_lookup(&self) -> Lookup {
+        Lookup::new(self.env.lock_rng().random())
     }
 
     /// Call this when the members or the published templates have changed.
@@ -343,7 +401,7 @@ impl Certifier {
                     .apply_advertised_attestations(version);
                 let template = certifier.templates.resolve_in_background(text).await;
                 if let Some(template) = template.filter(|template| template.version == version) {
-                    certifier.start_certification(template);
+                    certifier.start_certification(template, None);
                 }
                 sleep(RETRY_DELAY).await;
             });
@@ -382,7 +440,7 @@ impl Certifier {
             .filter_map(resolve_unattested)
             .filter(|template| self.has_last_block(template))
             .take(MAX_RETRIED_TEMPLATE_COUNT)
-            .for_each(|template| self.start_certification(template));
+            .for_each(|template| self.start_certification(template, None));
     }
 
     /// Call this when a published text has changed, and with it the versions of its extensions.
@@ -415,7 +473,7 @@ impl Certifier {
 
     fn certify_anchor(self: &Arc<Self>, anchor: KeyHash) {
         if let Some(template) = self.templates.resolve_published(anchor) {
-            self.start_certification(template);
+            self.start_certification(template, None);
         }
     }
 

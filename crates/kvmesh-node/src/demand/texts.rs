@@ -9,13 +9,16 @@ use bytes::Bytes;
 use derive_new::new;
 use kvmesh_core::codec::{decode, decode_versioned, encode, encode_versioned};
 use kvmesh_core::compression::{compress, decompress};
+use kvmesh_core::fetch::MAX_CONTACT_COUNT;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::memo::{memoize_bytes, try_memoize_bytes};
 use kvmesh_core::template::{
     Advertisement, MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText, TemplateVersion,
 };
 use kvmesh_net::transport::{Datagram, Priority, SAFE_DATAGRAM_BYTES, Service};
+use kvmesh_platform::lookup_scope::run_in_lookup;
 use parking_lot::Mutex;
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -115,10 +118,13 @@ impl TextExchange {
             .into_iter()
             .chain(guesses)
             .map(|(id, _)| id)
+            .take(MAX_CONTACT_COUNT - 1)
             .chain([advertiser])
             .collect();
+        let lookup_id = self.env.lock_rng().random();
         for source in sources {
-            if let Some(template) = self.obtain_template(source, advertisement.version).await {
+            let request = self.obtain_template(source, advertisement.version);
+            if let Some(template) = run_in_lookup(lookup_id, request).await {
                 return Some(template);
             }
         }

@@ -464,7 +464,7 @@ impl Planner {
         if advertisement.attestations.is_empty()
             && replicator.templates.library().has_certificate(version)
         {
-            replicator.certifier.start_certification(template);
+            replicator.certifier.start_certification(template, None);
         }
         // One copy hardly changes the price in a large cache.
         if self.price == 0.0 || size_bytes as u64 > replicator.cache.budget_bytes() / 64 {

@@ -63,8 +63,8 @@ impl Saver {
             self.cache.finish_write_request(payload_bytes);
             let is_stored = |key_hash: &_| self.env.store.contains_hash(*key_hash);
             self.cache.lock_usage().prune_entries(is_stored);
-            if let Some((version, lookup_id)) = request.template_use {
-                self.rendezvous.report_use(version, lookup_id);
+            if let Some((version, lookup)) = request.template_use {
+                self.rendezvous.report_use(version, lookup);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::{TemplateEdit, ViewScope};
 use kvmesh_node::{CompletionRequest, Policy};
 use kvmesh_sim::run_simulation;
@@ -422,5 +423,35 @@ fn signed_blocks_are_advertised_in_time_after_a_restart_on_a_slow_card() {
         mesh.restart_node(1).await;
         tokio::time::sleep_until(deadline).await;
         assert!(texts.iter().all(|text| is_advertised(&mesh, 1, 0, text)));
+    });
+}
+
+#[test]
+fn use_reports_and_signature_requests_share_the_contacts_of_their_prompt() {
+    run_simulation(async {
+        let mesh = TestMesh::start(
+            NODE_COUNT,
+            Settings {
+                policy: Policy::NO_REPLICATION,
+                ..Settings::default()
+            },
+        )
+        .await;
+        let text = create_text_without_roles();
+        for holder in 0..2 {
+            mesh.ask(holder, create_marked_request(&text)).await;
+            sleep_seconds(60).await;
+        }
+        (0..REQUESTER).for_each(|index| mesh.network.kill_node(index));
+        mesh.network.take_events();
+        mesh.ask(REQUESTER, create_marked_request(&text)).await;
+        sleep_seconds(25).await;
+        let destinations: Vec<_> = (mesh.network.take_events().into_iter())
+            .filter_map(|traced| match traced.event {
+                Event::LookupPacketSent { destination, .. } => Some(destination),
+                _ => None,
+            })
+            .collect();
+        assert_eq!(destinations.len(), 3, "{destinations:?}");
     });
 }

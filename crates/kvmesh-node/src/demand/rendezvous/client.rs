@@ -7,12 +7,14 @@ use std::time::Duration;
 use derive_new::new;
 use kvmesh_core::attestation::Attestation;
 use kvmesh_core::codec::{decode, encode_versioned};
+use kvmesh_core::fetch::Lookup;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockKey, KeyHash};
 use kvmesh_core::template::{Advertisement, TemplateVersion};
 use kvmesh_core::trace::LookupId;
 use kvmesh_net::mesh::Urgency;
 use kvmesh_net::transport::{Priority, Service};
+use kvmesh_platform::lookup_scope::run_in_lookup;
 use parking_lot::Mutex;
 
 use super::messages::{FORMAT_VERSION, RENDEZVOUS_BOX_COUNT, Reply, Request, RequestKind};
@@ -102,7 +104,9 @@ impl RendezvousClient {
     }
 
     /// Tells the rendezvous boxes, in the background, about a use and whether this box is a holder.
-    pub fn report_use(self: &Arc<Self>, version: TemplateVersion, lookup_id: LookupId) {
+    /// Skips those that `lookup` cannot afford.
+    pub fn report_use(self: &Arc<Self>, version: TemplateVersion, lookup: Lookup) {
+        let lookup_id = lookup.id;
         if self.advertisements.get_sample_weight(version, lookup_id) == 0 {
             return;
         }
@@ -119,23 +123,33 @@ impl RendezvousClient {
             ))
         });
         let client = self.clone();
-        self.env.platform.spawn(async move {
-            let mut is_backup = false;
-            for rendezvous in client.select_rendezvous_boxes(version.anchor) {
-                is_backup |= client
-                    .call_rendezvous(
-                        rendezvous,
-                        version,
-                        lookup_id,
-                        RequestKind::Report {
-                            is_holder,
-                            is_backup,
-                        },
-                    )
-                    .await
-                    .is_some();
-            }
-        });
+        self.env
+            .platform
+            .spawn(run_in_lookup(lookup_id, async move {
+                let mut is_backup = false;
+                for rendezvous in client.select_rendezvous_boxes(version.anchor) {
+                    if !client.claim_contact(&lookup, rendezvous) {
+                        continue;
+                    }
+                    is_backup |= client
+                        .call_rendezvous(
+                            rendezvous,
+                            version,
+                            lookup_id,
+                            RequestKind::Report {
+                                is_holder,
+                                is_backup,
+                            },
+                        )
+                        .await
+                        .is_some();
+                }
+            }));
+    }
+
+    /// A request to this box itself sends no packet.
+    pub fn claim_contact(&self, lookup: &Lookup, peer: NodeId) -> bool {
+        peer == self.env.local_id() || lookup.claim_contact(peer)
     }
 
     pub fn is_holder(&self, template: &Advertisement) -> bool {
