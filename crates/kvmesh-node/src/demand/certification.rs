@@ -52,10 +52,14 @@ const REPAIR_RETRY_COUNT: u32 = 3;
 const PUBLICATION_WINDOW_SIZE: usize = 4;
 /// A lookup that has spent its contacts without finding a signer is repeated this long after its start.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
+/// For a marked template that no prompt is using. Its advertisement then expires within six hours.
+const UNKNOWN_IDLE_TIME: Duration = Duration::from_secs(66 * 3600);
 
 #[derive(new)]
 struct SignerSearch {
     lookup: Lookup,
+    /// What a signer that does not know the template assumes as the time since its last use.
+    idle_time: Duration,
     #[new(value = "Instant::now()")]
     started_at: Instant,
 }
@@ -118,8 +122,12 @@ impl Certifier {
                         .run_job(Purpose::Attestation, template.clone()))
                     .await;
                 }
-                let mut search =
-                    SignerSearch::new(lookup.unwrap_or_else(|| certifier.create_lookup()));
+                let idle_time = match lookup.is_some() || template.is_published() {
+                    true => Duration::ZERO,
+                    false => UNKNOWN_IDLE_TIME,
+                };
+                let lookup = lookup.unwrap_or_else(|| certifier.create_lookup());
+                let mut search = SignerSearch::new(lookup, idle_time);
                 loop {
                     let signers_changed = certifier.signers_changed.lock().clone();
                     certifier.collect_attestations(&template, &mut search).await;
@@ -292,7 +300,8 @@ impl Certifier {
         attestation: Attestation,
     ) -> Option<Reply> {
         self.wait_for_contact(search, signer, version).await?;
-        let request = (self.rendezvous).request_attestations(signer, version, attestation);
+        let request =
+            (self.rendezvous).request_attestations(signer, version, attestation, search.idle_time);
         run_in_lookup(search.lookup.id, request).await
     }
 
@@ -306,7 +315,7 @@ impl Certifier {
     ) -> Option<()> {
         while !self.rendezvous.claim_contact(&search.lookup, signer) {
             sleep_until(search.started_at + LOOKUP_INTERVAL).await;
-            *search = SignerSearch::new(self.create_lookup());
+            *search = SignerSearch::new(self.create_lookup(), search.idle_time);
             if self.trust.is_attested(version) && !self.needs_announcement(version) {
                 return None;
             }

@@ -268,6 +268,13 @@ fn text_that_ends_with_the_current_minute_is_advertised_once() {
 /// Each edit moves the template to another rendezvous box, which must not count that as a use.
 #[test]
 fn unused_template_loses_its_advertisement_despite_daily_edits_of_its_base() {
+    // The text selects the verifiers, and with them which boxes ask for signatures.
+    for name in ["extension", "second", "third", "fourth"] {
+        assert_advertisement_expires(name);
+    }
+}
+
+fn assert_advertisement_expires(name: &str) {
     use kvmesh_core::codec::decode;
     use kvmesh_core::template::Advertisement;
     use kvmesh_net::mesh::MemberTopic;
@@ -277,7 +284,7 @@ fn unused_template_loses_its_advertisement_despite_daily_edits_of_its_base() {
         let house = create_text("house", 100);
         mesh.publish_template("house", &house).await;
         sleep_seconds(60).await;
-        let request = create_marked_request(&(house + &create_text("extension", 900)));
+        let request = create_marked_request(&(house + &create_text(name, 900)));
         for index in 0..8 {
             mesh.ask(index, request.clone()).await;
         }

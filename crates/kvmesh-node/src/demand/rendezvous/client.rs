@@ -70,9 +70,15 @@ impl RendezvousClient {
         verifier: NodeId,
         version: TemplateVersion,
         own: Attestation,
+        idle_time: Duration,
     ) -> Option<Reply> {
-        self.call_rendezvous(verifier, version, 0, RequestKind::Attest(Box::new(own)))
-            .await
+        self.call_rendezvous(
+            verifier,
+            version,
+            idle_time.as_secs(),
+            RequestKind::Attest(Box::new(own)),
+        )
+        .await
     }
 
     pub async fn report_withdrawal(&self, version: TemplateVersion) {

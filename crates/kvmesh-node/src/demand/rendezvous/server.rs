@@ -107,7 +107,10 @@ impl RendezvousServer {
             RequestKind::Attest(attestation) => {
                 // An edit of the base causes such requests without any use.
                 let mut table = self.advertiser.lock_table();
-                let idle_time_s = table.get_idle_time_s(&template_id, now_s);
+                let idle_time_s = match table.contains(&template_id) {
+                    true => table.get_idle_time_s(&template_id, now_s),
+                    false => lookup_id as f64,
+                };
                 table.adopt_template(template_id, requester, 1.0, idle_time_s, now_s);
                 drop(table);
                 reply.attestations =
