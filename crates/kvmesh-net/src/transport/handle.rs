@@ -41,7 +41,8 @@ pub struct Transport {
     block_endpoint: Arc<QuicEndpoint>,
     stream_sink: Arc<StreamSink>,
     /// The time of the start, or of the end of the last pause.
-    pub(super) resumptions: watch::Sender<Instant>,
+    /// One, and one more per subscriber, because a channel wakes its receivers in random order.
+    pub(super) resumptions: Arc<parking_lot::Mutex<Vec<watch::Sender<Instant>>>>,
 }
 
 impl Transport {
@@ -94,7 +95,7 @@ impl Transport {
             control_endpoint,
             block_endpoint,
             stream_sink,
-            resumptions: watch::Sender::new(Instant::now()),
+            resumptions: Arc::new(vec![watch::Sender::new(Instant::now())].into()),
         };
         platform.spawn(transport.clone().receive_packets());
         transport

@@ -23,12 +23,16 @@ impl Transport {
     /// Changes after each pause of this process. Peers have then given up on this box, and the
     /// packets that they sent meanwhile are lost, so it must contact them as after a start.
     pub fn subscribe_to_resumptions(&self) -> watch::Receiver<Instant> {
-        self.resumptions.subscribe()
+        let mut senders = self.resumptions.lock();
+        let sender = watch::Sender::new(*senders[0].borrow());
+        let receiver = sender.subscribe();
+        senders.push(sender);
+        receiver
     }
 
     /// The time since the start, or since the end of the last pause.
     pub fn get_running_time(&self) -> Duration {
-        self.resumptions.borrow().elapsed()
+        self.resumptions.lock()[0].borrow().elapsed()
     }
 
     pub(super) async fn receive_packets(self) {
@@ -64,6 +68,8 @@ impl Transport {
         });
         // The task's budget would otherwise make the socket look empty after 128 packets.
         tokio::task::coop::unconstrained(discard_packets).await;
-        self.resumptions.send_replace(Instant::now());
+        for sender in self.resumptions.lock().iter() {
+            sender.send_replace(Instant::now());
+        }
     }
 }
