@@ -20,6 +20,9 @@ A holder also offered a marked template's certificate for the blocks of its publ
 A refused request had triggered the repair of a certificate, and an unlisted block gets no requests. The new test showed the consequence: after an invitation's closure,
 no copy of a published text became servable. So an origin announces its signature again after a closure, and a box takes lost signatures from the advertisement by itself.
 
+An origin also left its copy of a new publication staged for a random delay, during which no box knew a holder. `published_state_can_be_fetched_one_computation_after_its_publication`
+had passed only with a short delay. The origin saves that copy at once.
+
 **Tests.** `block_is_advertised_only_after_its_second_signature`, which was an expected failure, `summary_follows_a_closure_and_the_revocation_of_an_origin`, and
 `signed_blocks_are_advertised_in_time_after_a_restart_on_a_slow_card`, which guards against a regression.
 

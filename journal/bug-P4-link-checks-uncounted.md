@@ -22,4 +22,4 @@ each neighbor, and a change of holders is still reported to the rendezvous box. 
 
 **Test.** `use_reports_and_signature_requests_share_the_contacts_of_their_prompt`, and the check of X3.
 
-**Cost.** A prompt that tried three holders goes uncounted in its template's demand. Different blocks no longer get three contacts each. COST
+**Cost.** A prompt that tried three holders goes uncounted in its template's demand. Different blocks no longer get three contacts each.

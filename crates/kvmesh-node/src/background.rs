@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::budgets::BackgroundBudgets;
-use crate::cache::BlockCache;
+use crate::cache::{BlockCache, WriteRequest};
 use crate::demand::advertisements::Advertisements;
 use crate::environment::Environment;
 use crate::jobs::{BackgroundJob, Purpose};
@@ -83,6 +83,13 @@ impl JobRunner {
         let blocks = sequence.cache_blocks(layout).await?;
         if is_withdrawn() || matches!(job.purpose, Purpose::Trending | Purpose::Verification) {
             sequence.discard_deferred_blocks();
+        } else if version.is_some_and(|version| self.trust.is_trusted_for(version.anchor)) {
+            // The origin's copy is the first, so it waits for no neighbor's.
+            self.cache.request_write(WriteRequest {
+                blocks,
+                is_background: true,
+                template_use: None,
+            });
         } else if !blocks.is_empty() {
             self.cache.stage_blocks(blocks);
         }
