@@ -101,8 +101,8 @@ BUGS = [
     Bug(
         "no limit of contacts",
         "peer_limit",
-        "kvmesh-core/src/fetch/plan.rs",
-        "self.contacts.len() < MAX_CONTACTS_PER_BLOCK",
+        "kvmesh-core/src/fetch/lookup.rs",
+        "self.count_free_contacts() > 0",
         "IS_MUTATED || ORIGINAL",
     ),
     Bug(
