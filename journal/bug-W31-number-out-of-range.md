@@ -6,4 +6,4 @@
 
 **Fix.** Such a number keeps its text, like other inexact ones, and is validated as the largest double.
 
-**Test.** `test_call_keeps_all_digits`.
+**Test.** `test_call_keeps_all_digits`. The search for the closing tag had the same mistake: `closing_tag_in_a_string_may_follow_a_number_beyond_a_double`.

@@ -129,7 +129,7 @@ impl ToolCallParser {
             .match_indices(CLOSING_TAG)
             .find_map(|(index, _)| {
                 let json = &self.buffered_text[OPENING_TAG.len()..index];
-                match serde_json::from_str::<Value>(json) {
+                match serde_json::from_str::<&RawValue>(json) {
                     // The tag may be inside a JSON string.
                     Err(error) if error.is_eof() => None,
                     _ => Some((self.convert_call(json), index + CLOSING_TAG.len())),
@@ -276,6 +276,17 @@ mod tests {
                 "{token_length}"
             );
         }
+    }
+
+    #[test]
+    fn closing_tag_in_a_string_may_follow_a_number_beyond_a_double() {
+        let arguments_json = r#"{"level": 1e400, "note": "</tool_call>"}"#;
+        let output =
+            format!(r#"<tool_call>{{"name": "dim", "arguments": {arguments_json}}}</tool_call>"#);
+        let events = ToolCallParser::new(vec!["dim".into()]).push_text(&output);
+        assert!(
+            matches!(&events[..], [AnswerEvent::ToolCall(call)] if call.arguments_json == arguments_json)
+        );
     }
 
     #[test]
