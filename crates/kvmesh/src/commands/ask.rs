@@ -100,7 +100,7 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
         let text = event["response"].as_str().unwrap_or_default();
         answer += text;
         if !output.is_json {
-            print_text(text)?;
+            print_answer(text)?;
         }
         if event["done"] == true {
             break;
@@ -131,6 +131,15 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+/// Another box's template can dictate the answer, which therefore must not control a terminal.
+fn print_answer(text: &str) -> anyhow::Result<()> {
+    if !io::stdout().is_terminal() {
+        return print_text(text);
+    }
+    let is_unsafe = |character: char| character.is_control() && !matches!(character, '\n' | '\t');
+    print_text(&text.replace('\r', "").replace(is_unsafe, "\u{fffd}"))
 }
 
 /// Reads one line from a terminal, and all of any other input.

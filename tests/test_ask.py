@@ -1,0 +1,16 @@
+"""`kvmesh ask`, with a model that echoes the question."""
+
+import os
+import subprocess
+
+from conftest import BINARY_DIRECTORY
+
+
+def test_answer_cannot_control_a_terminal(echo_url: str) -> None:
+    text = "a\x1b[2Jb\tc"
+    command = [str(BINARY_DIRECTORY / "kvmesh"), "ask", "--url", echo_url, text]
+    assert subprocess.check_output(command, text=True).strip() == text
+    reader, writer = os.openpty()
+    with open(reader, encoding="utf-8") as screen, open(writer, "wb") as terminal:
+        subprocess.run(command, stdout=terminal, check=True)
+        assert screen.readline().strip() == "a\ufffd[2Jb\tc"
