@@ -121,3 +121,11 @@ def test_calls_of_an_ollama_answer_have_distinct_indices(echo_url: str, is_strea
     response = httpx.post(f"{echo_url}/api/chat", json=body, timeout=TIMEOUT_S, trust_env=False)
     calls = [call for line in response.iter_lines() for call in json.loads(line)["message"].get("tool_calls", [])]
     assert [call["function"].get("index") for call in calls] == [0, 1, 2]
+
+
+def test_late_error_is_visible_to_a_client_that_reads_only_the_content(echo_url: str) -> None:
+    body = {"messages": [{"role": "user", "content": "70"}], "format": {"type": "integer", "maximum": 28}}
+    response = httpx.post(f"{echo_url}/api/chat", json=body, timeout=TIMEOUT_S, trust_env=False)
+    *_, last_event = map(json.loads, response.iter_lines())
+    assert last_event["message"]["content"] == f"\n\n[Error: {last_event['error']}]"
+    assert not last_event["done"]

@@ -68,6 +68,7 @@ fn format_json_rule(schema: &Value) -> Result<String, SchemaError> {
     // keywords that a grammar cannot express, such as `uniqueItems`. Validation enforces those.
     schema["x-guidance"] = json!({
         "whitespace_flexible": false, "item_separator": ", ", "key_separator": ": ", "lenient": true,
+        "json_allow_general_unicode_escapes": true,
     });
     Ok(format!("%json {schema}"))
 }

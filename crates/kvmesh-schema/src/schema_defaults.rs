@@ -139,6 +139,7 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
     }
     fields.retain(|keyword, value| is_compilable(keyword, value));
     adapt_patterns(&mut fields);
+    allow_decimal_points(&mut fields);
     encode_reference(&mut fields);
     if let Some(names) = allowed_names
         && let Value::Object(properties) = fields.entry("properties").or_insert(json!({}))
@@ -149,6 +150,35 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
         fields.insert("additionalProperties".into(), false.into());
     }
     fields.into()
+}
+
+/// The compiler allows the constant 21.0 only as `21`, so that a model's `21.` would become 21.5.
+fn allow_decimal_points(fields: &mut Map<String, Value>) {
+    /// Keeps the bounds exact to a tenth.
+    const MAX_MAGNITUDE: f64 = 1e12;
+    for keyword in ["const", "enum"] {
+        let values = match (keyword, fields.get(keyword)) {
+            ("enum", Some(Value::Array(values))) => &values[..],
+            ("const", Some(value)) => std::slice::from_ref(value),
+            _ => continue,
+        };
+        let get_whole_number = |value: &Value| {
+            value
+                .as_f64()
+                .filter(|number| number.fract() == 0.0 && number.abs() < MAX_MAGNITUDE)
+        };
+        let mut alternatives: Vec<_> = (values.iter().filter_map(get_whole_number))
+            .map(|number| json!({"type": "number", "minimum": number - 0.0625, "maximum": number + 0.0625, "multipleOf": 0.1}))
+            .collect();
+        if alternatives.is_empty() || !values.iter().any(Value::is_f64) {
+            continue;
+        }
+        alternatives.push(json!({"enum": values}));
+        if let Value::Array(operands) = fields.entry("allOf").or_insert(json!([])) {
+            operands.push(json!({"anyOf": alternatives}));
+            fields.shift_remove(keyword);
+        }
+    }
 }
 
 /// The grammar compiler skips the keywords that it lacks, but fails on these values of others.

@@ -98,3 +98,44 @@ fn one_of_is_any_of() {
 fn empty_negation_allows_nothing() {
     check_agreement(json!({"anyOf": [{"not": {}}, {"const": 1}]}), "1", "2");
 }
+
+#[test]
+fn string_may_escape_any_character() {
+    check_agreement(
+        json!({"maxLength": 3}),
+        r#""M\u00e1\ud83d\ude00""#,
+        r#""M\u00e1la""#,
+    );
+}
+
+#[test]
+fn escape_that_a_pattern_turned_into_a_control_character_is_a_violation() {
+    let mut process = SchemaProcess::default();
+    for (pattern, text, is_valid) in [
+        ("^.+$", r#""M\u0000aga""#, false),
+        ("^.+$", r#""Málaga \\u0000""#, true),
+        (r"^\x1b", r#""\u001b""#, true),
+    ] {
+        process
+            .load_validator(&json!({"pattern": pattern}).to_string())
+            .unwrap();
+        assert_eq!(
+            process.find_violation(text).unwrap().is_none(),
+            is_valid,
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn whole_number_among_decimals_may_have_a_decimal_point() {
+    for values in [
+        json!([-1.0, 0.0, 21.0, 21.5, "off"]),
+        json!([-1, 0, 21, 21.5, "off"]),
+    ] {
+        for valid_value in ["-1.0", "0", "0.0", "21", "21.0", "21.5", r#""off""#] {
+            check_agreement(json!({"enum": values}), valid_value, "21.1");
+        }
+    }
+    check_agreement(json!({"type": "number", "const": 2.0}), "2.0", "2.01");
+}

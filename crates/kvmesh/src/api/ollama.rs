@@ -376,8 +376,15 @@ impl StreamFormat for Renderer {
         })
     }
 
+    /// Open WebUI ignores `error`, and would show the text so far as complete.
     fn render_error(&self, error: &ApiError) -> String {
-        encode_json_line(&error.to_ollama_json())
+        let message = error.to_ollama_json()["error"].take();
+        let mut object = self.create_object(&format!(
+            "\n\n[Error: {}]",
+            message.as_str().unwrap_or_default()
+        ));
+        object["error"] = message;
+        encode_json_line(&object)
     }
 }
 

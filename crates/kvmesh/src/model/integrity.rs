@@ -80,7 +80,9 @@ pub async fn verify_model_files(config: &Config, disk: &dyn Disk) -> anyhow::Res
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             result => result.with_context(|| format!("cannot read the model file {name}"))?,
         };
-        if let Some(saved) = saved_records.get(&name) {
+        let is_repaired =
+            |saved: &FileRecord| record.is_valid_calibration && !saved.is_valid_calibration;
+        if let Some(saved) = saved_records.get(&name).filter(|saved| !is_repaired(saved)) {
             ensure!(
                 record.is_valid_calibration || !saved.is_valid_calibration,
                 "{name} is damaged or incomplete; copy it again"
@@ -136,11 +138,13 @@ async fn changed_content_is_refused_unless_the_file_was_written() {
 }
 
 #[cfg(test)]
+const CONTENT: &[u8] = include_bytes!(
+    "../../../kvmesh-llama/calibrations/SmolLM2-135M-Instruct-Q8_0.gguf.calibration"
+);
+
+#[cfg(test)]
 #[tokio::test]
 async fn truncated_calibration_is_refused() {
-    const CONTENT: &[u8] = include_bytes!(
-        "../../../kvmesh-llama/calibrations/SmolLM2-135M-Instruct-Q8_0.gguf.calibration"
-    );
     let directory = tempfile::tempdir().unwrap();
     let disk = kvmesh_platform::os::OsDisk::new(directory.path());
     let mut config = Config::default();
@@ -150,5 +154,26 @@ async fn truncated_calibration_is_refused() {
         std::fs::write(path, &CONTENT[..size_bytes]).unwrap();
         let result = verify_model_files(&config, &disk).await;
         assert_eq!(result.is_ok(), size_bytes == CONTENT.len());
+    }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn repair_of_an_invalid_calibration_is_accepted() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = kvmesh_platform::os::OsDisk::new(directory.path());
+    let mut config = Config::default();
+    config.model.path = Some(directory.path().join("model.gguf"));
+    let mut damaged_content = CONTENT.to_vec();
+    damaged_content[..4096].fill(0);
+    let path = directory.path().join("model.gguf.calibration");
+    for content in [&damaged_content, CONTENT] {
+        std::fs::write(&path, content).unwrap();
+        // As after `cp --preserve`.
+        File::open(&path)
+            .unwrap()
+            .set_modified(std::time::UNIX_EPOCH)
+            .unwrap();
+        verify_model_files(&config, &disk).await.unwrap();
     }
 }

@@ -1,0 +1,9 @@
+# H36: A repaired calibration kept the box from starting
+
+**Found by** a model, which copied an intact calibration over one with a zeroed page. This was a regression from the fix of L15.
+
+**Cause.** Any change in one place counted as damage, also one from an invalid file to a valid one.
+
+**Fix.** A calibration that has become valid is accepted, also if the copy preserved the modification time.
+
+**Test.** `repair_of_an_invalid_calibration_is_accepted`.
