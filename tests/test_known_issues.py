@@ -17,25 +17,20 @@ from harness.lab_mesh import MODEL_PATH
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
-    "L10": "known_issue_name_on_an_old_disk_replaces_a_name_from_a_mesh_of_one",
     "W25": "colluding_origin_and_verifier_change_no_answer",
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
     "S27": "known_issue_revoked_box_gets_no_summary_from_a_restarted_box_without_a_third",
     "S29": "known_issue_replayed_handshake_is_not_delivered_after_a_restart",
-    "P1": "block_is_advertised_only_after_its_second_signature",
     "P7": "known_issue_one_way_loss_stays_within_the_packet_budget",
 }
 CASES = {
-    "L31": "operator/key_replacement_loses_names.py",
     "H20": "simulator/hwmp_power_cut.workload.jsonl",
     "H21": "engine/memory_with_f16.py",
-    "H28": "engine/interruption_recomputes_prompt.py",
     "S34": "privacy/damaged_file_resets_member_share.py",
     "P5": "simulator/3003.case.jsonl",
     "P6": "simulator/hwmp_power_cut.workload.jsonl",
     "P14": "records/lossy_join.py",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/join-path-loses-95-percent-after-a-heal.case.jsonl",
-    "P44": "operator/two_dead_boxes_not_revocable.py",
 }
 
 
