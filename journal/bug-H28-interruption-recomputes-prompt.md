@@ -11,3 +11,4 @@ The blocks count as used once. A second count, when the prompt ends, would make 
 **Test.** `interrupted_prefill_that_exceeds_all_memory_is_not_repeated`: a prefill of 60 s with two interruptions took 98 s, and now stays within 6 s and the interruptions' own time.
 
 **Cost and limit.** Each resumption reads the omitted blocks from flash. They evict only what a one-off prompt may evict. With a cache that eight recent prompts had filled, it refused some, and the prefill took 75 s.
+On a loaded machine whose CPU computes almost as fast as it imports, the case took 41 s instead of 53, and its short prompts waited up to 1.4 s.
