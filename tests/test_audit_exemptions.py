@@ -12,7 +12,9 @@ from audit.catalog_checks import (
     list_unlinked_periods,
     was_queued_before_revocation,
 )
-from audit.record import NEVER, Exchange, Fault, LinkFault, Record
+from audit.findings import Findings
+from audit.record import NEVER, Exchange, Fault, LinkFault, Record, Trace
+from audit.trace_checks import check_fetches_from_stopped_holder
 
 REVOKED_NODE = 4
 
@@ -78,3 +80,14 @@ def test_partition_excuses_a_replaced_text_only_if_it_can_hide_the_edit(
     record.link_faults.append(LinkFault(partitioned_nodes, "partition", partitioned_at, 140))
     exchange = Exchange(0, "model", "", "openai", False, [], [], 1, started_at=requested_at, ended_at=requested_at + 2)
     assert get_settled_template_text(record, exchange) == (None if is_exempt else "new")
+
+
+@pytest.mark.parametrize(("computed_at", "expected_count"), [(12.9, 0), (13.1, 1)])
+def test_slow_fallback_needs_no_report_of_the_requester(computed_at: float, expected_count: int) -> None:
+    traces: list[Trace] = [
+        [{"event": "lookup_received", "unix_time_s": 10, "requester": "b", "lookup_id": 7}],
+        [{"event": "compute_started", "unix_time_s": computed_at, "lookup_id": 7}],
+    ]
+    findings = Findings()
+    check_fetches_from_stopped_holder(create_record(Fault(0, "kill", 11, 20)), 0, traces, findings)
+    assert len(findings.violations) == expected_count

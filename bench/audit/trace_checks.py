@@ -43,9 +43,32 @@ def check_traces(record: Record, traces: list[Trace], findings: Findings) -> Non
                 if not record.has_fault(node, STOPPING_ACTIONS | {"pause"}, event_time, deadline):
                     findings.add_trial("fallback", is_resumed, f"node {node}: {event}")
         check_durability(record, node, trace, findings)
+        check_fetches_from_stopped_holder(record, node, traces, findings)
     for lookup, nodes in contacts.items():
         findings.add_trial("peer_limit", len(nodes) <= MAX_CONTACT_COUNT, f"{lookup}: nodes {nodes}")
         findings.add_trial("private_keys", lookup[2] not in private_keys, f"{lookup}: nodes {nodes}")
+
+
+def check_fetches_from_stopped_holder(record: Record, holder: int, traces: list[Trace], findings: Findings) -> None:
+    """A requester computes soon after its holder stops, whether or not it reports the fetch as abandoned."""
+    outage_actions = STOPPING_ACTIONS | {"pause"}
+    stop_times = [
+        fault.started_at for fault in record.faults if fault.node == holder and fault.action in outage_actions
+    ]
+    for request in traces[holder]:
+        if request["event"] != "lookup_received" or request["requester"] not in record.node_ids:
+            continue
+        requester = record.node_ids.index(request["requester"])
+        ready_at = min((time for time in stop_times if time >= request["unix_time_s"]), default=NEVER)
+        for event in traces[requester] if ready_at < NEVER else []:
+            event_time, is_own = event["unix_time_s"], event.get("lookup_id") == request["lookup_id"]
+            if not is_own and event["event"] in ("prompt_finished", "prompt_suspended"):
+                ready_at = max(ready_at, event_time)
+            elif is_own and event["event"] in ("compute_started", "prompt_finished"):
+                if not record.has_fault(requester, outage_actions, ready_at, event_time):
+                    is_resumed = event_time <= ready_at + FALLBACK_LIMIT_S
+                    findings.add_trial("fallback", is_resumed, f"node {requester}: {event}")
+                break
 
 
 def check_durability(record: Record, node: int, trace: Trace, findings: Findings) -> None:

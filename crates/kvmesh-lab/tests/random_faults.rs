@@ -54,6 +54,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_check_and_fault() {
         "revoked_contact_after_start",
         "revoked_fetch",
         "slow_fallback",
+        "starvation",
         "summary_bits",
         "surviving_change",
         "unanswered",

@@ -22,7 +22,7 @@ pub struct PromptDelay {
     /// From the end of the wait behind earlier prompts to the first token.
     pub period: Range<f64>,
     pub has_abandoned_fetch: bool,
-    pub prompt_tokens: usize,
+    pub local_tokens: usize,
     pub delay_s: f64,
     /// The part of `delay_s` that was spent on state whose signer was then revoked or caught.
     pub discarded_time_s: f64,
@@ -88,7 +88,7 @@ pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {
         .collect()
 }
 
-fn describe_prompt(prompt: &PromptEvidence) -> String {
+pub(super) fn describe_prompt(prompt: &PromptEvidence) -> String {
     format!(
         "the prompt of line {} on node {} at {:.1} s",
         prompt.line, prompt.node, prompt.at_s
@@ -121,6 +121,47 @@ pub(super) fn find_slow_fallbacks(run: &Run) -> Vec<String> {
     descriptions
 }
 
+/// Needs no report of the requester: each fetch that a peer or the simulator saw may have failed.
+/// Valid only for nodes that compute while they fetch.
+pub(super) fn find_unreported_slow_fallbacks(run: &Run) -> Vec<String> {
+    let mut request_times_s = vec![Vec::new(); run.evidence.traces.len()];
+    for (node, trace) in run.evidence.traces.iter().enumerate() {
+        for event in trace {
+            let requester = match &event.value {
+                Event::LookupReceived { requester, .. } => run.node_indexes.get(requester),
+                Event::LookupPacketSent { .. } => Some(&node),
+                _ => None,
+            };
+            if let Some(&requester) = requester {
+                request_times_s[requester].push(event.time_s);
+            }
+        }
+    }
+    let mut descriptions = Vec::new();
+    for prompts in group_prompts_by_node(run.evidence) {
+        for prompt in &prompts {
+            let period = prompt.sent_s..get_wait_end_s(prompt);
+            let is_reported = || has_abandoned_fetch(&run.evidence.traces[prompt.node], &period);
+            let request_s = (request_times_s[prompt.node].iter().copied())
+                .filter(|time_s| period.contains(time_s))
+                .reduce(f64::min);
+            let Some(request_s) = request_s.filter(|_| !is_reported()) else {
+                continue;
+            };
+            run.count_cases("slow_fallback", 1);
+            let delay_s = measure_idle_time_s(run, &prompts, prompt, request_s);
+            if delay_s > MAX_FALLBACK_DELAY_S && !run.timeline.was_down(prompt.node, &period) {
+                descriptions.push(format!(
+                    "{} waited {delay_s:.1} s longer after its request at {request_s:.1} s than \
+                     computing takes; the limit is {MAX_FALLBACK_DELAY_S} s",
+                    describe_prompt(prompt)
+                ));
+            }
+        }
+    }
+    descriptions
+}
+
 /// The time until the prompt's first computation. It is negative if that began during the fetch.
 fn measure_traced_delay_s(
     trace: &[Timed<Event>],
@@ -142,32 +183,32 @@ fn measure_client_delay_s(run: &Run, prompts: &[&PromptEvidence], abandon_s: f64
     let running_prompt = (prompts.iter())
         .filter(|prompt| (prompt.at_s..get_wait_end_s(prompt)).contains(&abandon_s))
         .min_by(|left, right| get_wait_end_s(left).total_cmp(&get_wait_end_s(right)));
-    let Some(
-        prompt @ PromptEvidence {
-            outcome: PromptOutcome::Answered { sources, .. },
-            ..
-        },
-    ) = running_prompt
-    else {
+    running_prompt.map_or(0.0, |prompt| {
+        measure_idle_time_s(run, prompts, prompt, abandon_s)
+    })
+}
+
+fn measure_idle_time_s(
+    run: &Run,
+    prompts: &[&PromptEvidence],
+    prompt: &PromptEvidence,
+    mut start_s: f64,
+) -> f64 {
+    let PromptOutcome::Answered { sources, .. } = &prompt.outcome else {
         return 0.0;
     };
-    // The tokens of a discarded run are not in `sources`. The fuzzer's delay check, whose limit is
-    // lower, judges whether the restart was justified.
-    let restart_s =
-        prompt.sent_s + find_discarded_time_s(&run.evidence.traces[prompt.node], prompt);
-    let has_injected_cause = (run.evidence.removal_cause_periods.iter())
-        .any(|(node, period)| *node == prompt.node && period.contains(&restart_s));
-    let start_s = if has_injected_cause {
-        abandon_s.max(restart_s)
-    } else {
-        abandon_s
-    };
+    // The tokens of a discarded run are not in `sources`.
+    if let Some(delay) = measure_prompt_delay(run, prompts, prompt)
+        && (run.is_restart_justified)(&delay)
+    {
+        start_s = start_s.max(delay.period.start + delay.discarded_time_s);
+    }
     let (_, own_time_s) = measure_own_wait(run, prompts, prompt, start_s);
     own_time_s - compute_local_ttft_s(run, sources)
 }
 
 /// The time of the first token, or of the failure.
-fn get_wait_end_s(prompt: &PromptEvidence) -> f64 {
+pub(super) fn get_wait_end_s(prompt: &PromptEvidence) -> f64 {
     match prompt.outcome {
         PromptOutcome::Answered { ttft_s, .. } => prompt.at_s + ttft_s,
         _ => prompt.finished_s,
@@ -270,7 +311,7 @@ fn list_newly_lost_signers(run: &Run, prompt: &PromptEvidence) -> Vec<usize> {
         .collect()
 }
 
-fn compute_local_ttft_s(run: &Run, sources: &TokenSources) -> f64 {
+pub(super) fn compute_local_ttft_s(run: &Run, sources: &TokenSources) -> f64 {
     let missing_tokens = sources.fetched_tokens + sources.computed_tokens;
     let profile = &run.engine_profile;
     profile.compute_restore_time_s(sources.local_tokens)
@@ -279,7 +320,7 @@ fn compute_local_ttft_s(run: &Run, sources: &TokenSources) -> f64 {
 }
 
 /// Each node's prompts are in the order in which they were sent.
-fn group_prompts_by_node(evidence: &Evidence) -> Vec<Vec<&PromptEvidence>> {
+pub(super) fn group_prompts_by_node(evidence: &Evidence) -> Vec<Vec<&PromptEvidence>> {
     let mut prompts_by_node = vec![Vec::new(); evidence.traces.len()];
     for prompt in &evidence.prompts {
         prompts_by_node[prompt.node].push(prompt);
@@ -292,33 +333,43 @@ fn group_prompts_by_node(evidence: &Evidence) -> Vec<Vec<&PromptEvidence>> {
 
 /// Measures, on the client's clock, each answered prompt.
 pub(super) fn measure_prompt_delays(run: &Run) -> Vec<PromptDelay> {
-    let mut delays = Vec::new();
-    for (node, prompts) in group_prompts_by_node(run.evidence).into_iter().enumerate() {
-        let abandon_times_s: Vec<f64> = (run.evidence.traces[node].iter())
-            .filter(|event| matches!(event.value, Event::FetchAbandoned { .. }))
-            .map(|event| event.time_s)
-            .collect();
-        for prompt in &prompts {
-            let (start_s, own_time_s) = measure_own_wait(run, &prompts, prompt, prompt.sent_s);
-            let PromptOutcome::Answered {
-                ttft_s, sources, ..
-            } = &prompt.outcome
-            else {
-                continue;
-            };
-            let period = start_s..prompt.at_s + ttft_s;
-            delays.push(PromptDelay {
-                line: prompt.line,
-                node,
-                has_abandoned_fetch: abandon_times_s.iter().any(|time_s| period.contains(time_s)),
-                prompt_tokens: sources.count_prompt_tokens(),
-                delay_s: own_time_s - compute_local_ttft_s(run, sources),
-                lost_signer_nodes: list_newly_lost_signers(run, prompt),
-                sent_s: prompt.sent_s,
-                discarded_time_s: find_discarded_time_s(&run.evidence.traces[node], prompt),
-                period,
-            });
-        }
-    }
-    delays
+    (group_prompts_by_node(run.evidence).iter())
+        .flat_map(|prompts| {
+            prompts
+                .iter()
+                .filter_map(|prompt| measure_prompt_delay(run, prompts, prompt))
+        })
+        .collect()
+}
+
+fn measure_prompt_delay(
+    run: &Run,
+    prompts: &[&PromptEvidence],
+    prompt: &PromptEvidence,
+) -> Option<PromptDelay> {
+    let PromptOutcome::Answered { sources, .. } = &prompt.outcome else {
+        return None;
+    };
+    let (start_s, own_time_s) = measure_own_wait(run, prompts, prompt, prompt.sent_s);
+    let (trace, period) = (
+        &run.evidence.traces[prompt.node],
+        start_s..get_wait_end_s(prompt),
+    );
+    Some(PromptDelay {
+        line: prompt.line,
+        node: prompt.node,
+        has_abandoned_fetch: has_abandoned_fetch(trace, &period),
+        local_tokens: sources.local_tokens,
+        delay_s: own_time_s - compute_local_ttft_s(run, sources),
+        lost_signer_nodes: list_newly_lost_signers(run, prompt),
+        sent_s: prompt.sent_s,
+        discarded_time_s: find_discarded_time_s(trace, prompt),
+        period,
+    })
+}
+
+fn has_abandoned_fetch(trace: &[Timed<Event>], period: &Range<f64>) -> bool {
+    (trace.iter()).any(|event| {
+        matches!(event.value, Event::FetchAbandoned { .. }) && period.contains(&event.time_s)
+    })
 }

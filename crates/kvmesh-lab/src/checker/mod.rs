@@ -29,6 +29,7 @@ mod lookups;
 mod privacy;
 mod removals;
 mod servability;
+mod starvation;
 mod summary_bits;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ use std::collections::BTreeMap;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_engine::EngineProfile;
+use kvmesh_node::FetchMode;
 
 use crate::cluster::ClusterSettings;
 use crate::evidence::{Evidence, Violation, ViolationKind};
@@ -77,6 +79,7 @@ struct Run<'a> {
     evidence: &'a Evidence,
     engine_profile: EngineProfile,
     timeline: Timeline,
+    is_restart_justified: &'a dyn Fn(&PromptDelay) -> bool,
     /// By node index.
     holdings: Vec<Vec<Holding>>,
     node_indexes: BTreeMap<NodeId, usize>,
@@ -98,12 +101,25 @@ impl Run<'_> {
 }
 
 pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> CheckResult {
+    check_promises_with_restarts(settings, evidence, &|_| false)
+}
+
+/// Excuses the discarded runs of the prompts for which `is_restart_justified` holds.
+pub(crate) fn check_promises_with_restarts(
+    settings: &ClusterSettings,
+    evidence: &Evidence,
+    is_restart_justified: &dyn Fn(&PromptDelay) -> bool,
+) -> CheckResult {
+    // A real model's speed is unknown.
+    let is_speed_known = evidence.real_model.is_none();
+    let is_overlapped = settings.node_policy.fetch_mode != FetchMode::Sequential;
     let timeline = Timeline::new(&settings.scenario, evidence);
     let run = &Run {
         evidence,
         engine_profile: settings.engine_profile.unwrap_or_default(),
         holdings: holdings::list_holdings(evidence, &timeline),
         timeline,
+        is_restart_justified,
         node_indexes: evidence.node_ids.iter().copied().zip(0..).collect(),
         case_counts: RefCell::default(),
         worst_delays: RefCell::default(),
@@ -111,7 +127,17 @@ pub fn check_promises(settings: &ClusterSettings, evidence: &Evidence) -> CheckR
     let check_kind = |kind| {
         let descriptions = match kind {
             ViolationKind::WrongAnswer => answers::find_wrong_answers(run),
+            ViolationKind::Unanswered if is_speed_known => [
+                answers::find_unanswered_prompts(run),
+                starvation::find_starved_prompts(run),
+            ]
+            .concat(),
             ViolationKind::Unanswered => answers::find_unanswered_prompts(run),
+            ViolationKind::SlowFallback if is_speed_known && is_overlapped => [
+                answers::find_slow_fallbacks(run),
+                answers::find_unreported_slow_fallbacks(run),
+            ]
+            .concat(),
             ViolationKind::SlowFallback => answers::find_slow_fallbacks(run),
             ViolationKind::PeerLimit => [
                 lookups::find_excess_contacts(run),

@@ -598,3 +598,56 @@ fn a_fourth_destination_is_reported_although_no_packet_arrived() {
         fixture.assert_violations(expected);
     }
 }
+
+#[test]
+fn a_slow_fallback_is_reported_without_any_event_of_the_requester() {
+    for (ttft_s, expected) in [(2.3, &[][..]), (2.4, &[SlowFallback])] {
+        let mut fixture = Fixture::new();
+        fixture.settings.node_policy = kvmesh_node::Policy::DEFAULT;
+        fixture.evidence.prompts[0].outcome = create_answer(ttft_s, true);
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn only_a_justified_restart_excuses_a_slow_fallback() {
+    let mut fixture = Fixture::new();
+    fixture.abandon_fetch(101.0);
+    fixture.evidence.prompts[0].outcome = create_answer(5.0, true);
+    // A disk fault justifies no restart.
+    fixture.evidence.removal_cause_periods = vec![(REQUESTER, 0.0..300.0)];
+    let event = Event::PromptRestarted {
+        lookup_id: 7,
+        discarded_time_s: 4.0,
+        lost_signers: vec![fixture.evidence.node_ids[HOLDER]],
+    };
+    fixture.add_event(104.0, REQUESTER, event);
+    fixture.add_event(110.0, REQUESTER, Event::PromptFinished { lookup_id: 7 });
+    fixture.assert_violations(&[SlowFallback]);
+    let is_restart_justified = |delay: &super::PromptDelay| delay.lost_signer_nodes == [HOLDER];
+    let result = super::check_promises_with_restarts(
+        &fixture.settings,
+        &fixture.evidence,
+        &is_restart_justified,
+    );
+    assert!(result.violations.is_empty(), "{:#?}", result.violations);
+}
+
+#[test]
+fn a_prompt_that_later_ones_overtake_for_minutes_is_reported() {
+    for (other_count, expected) in [(20_u32, &[][..]), (150, &[Unanswered])] {
+        let mut fixture = Fixture::new();
+        let prompts = &mut fixture.evidence.prompts;
+        let ttft_s = f64::from(other_count) + 0.4;
+        (prompts[0].outcome, prompts[0].finished_s) = (create_answer(ttft_s, true), 100.0 + ttft_s);
+        prompts.extend((100..100 + other_count).map(|sent_s| PromptEvidence {
+            line: sent_s as usize,
+            at_s: sent_s.into(),
+            sent_s: sent_s.into(),
+            finished_s: (sent_s + 1).into(),
+            outcome: create_answer(1.0, true),
+            ..create_prompt()
+        }));
+        fixture.assert_violations(expected);
+    }
+}

@@ -33,7 +33,7 @@ pub(crate) use cluster::FaultyCluster;
 pub use fault_counts::{FaultCounts, count_faults};
 pub use generator::{generate_case, generate_collusion_case};
 
-use crate::checker::{CaseCounts, WorstDelays, check_promises};
+use crate::checker::{CaseCounts, PromptDelay, WorstDelays, check_promises_with_restarts};
 use crate::cluster::ClusterSettings;
 use crate::evidence::Evidence;
 use crate::replay::Replay;
@@ -121,14 +121,18 @@ pub(crate) fn run_observed_case(
         cluster.complete_evidence(&mut evidence);
         cluster.check_revocation(&evidence);
         serving::check_probes(&evidence, &cluster.probes.take(), &cluster.findings);
-        let check_result = check_promises(settings, &evidence);
+        let is_restart_justified = |delay: &PromptDelay| {
+            let knew_revocation = cluster.knows_revocation(delay.node, delay.sent_s);
+            prompt_delay::is_restart_justified(&case.injections, delay, knew_revocation)
+        };
+        let check_result = check_promises_with_restarts(settings, &evidence, &is_restart_justified);
         if settings.node_policy.fetch_mode != FetchMode::Sequential {
             prompt_delay::check_prompt_delays(
                 case,
                 &evidence,
                 &check_result.prompt_delays,
                 &cluster.findings,
-                |node, time_s| cluster.knows_revocation(node, time_s),
+                is_restart_justified,
             );
         }
         let failures = (check_result.violations.iter()).map(ToString::to_string);

@@ -8,24 +8,20 @@ use super::{Action, Case, Findings};
 use crate::checker::{MAX_FETCH_DELAY_S, PromptDelay};
 use crate::evidence::Evidence;
 
-/// A prompt without a fetch would also wait for slow flash: to read each block, and to remove each
+/// A prompt without a fetch would also wait for slow flash: to read each cached block, and to remove each
 /// damaged one.
 ///
 /// A prompt must restart if a signer of its state is revoked or caught. Only the discarded runs are
-/// excused. `knows_revocation` takes a node and a time.
+/// excused.
 pub fn check_prompt_delays(
     case: &Case,
     evidence: &Evidence,
     delays: &[PromptDelay],
     findings: &Findings,
-    knows_revocation: impl Fn(usize, f64) -> bool,
+    is_restart_justified: impl Fn(&PromptDelay) -> bool,
 ) {
     for delay in delays {
-        let excused_s = if is_restart_justified(
-            &case.injections,
-            delay,
-            knows_revocation(delay.node, delay.sent_s),
-        ) {
+        let excused_s = if is_restart_justified(delay) {
             delay.discarded_time_s
         } else {
             0.0
@@ -51,7 +47,7 @@ pub fn check_prompt_delays(
             .filter(|event| delay.period.contains(&event.time_s))
             .filter(|event| matches!(event.value, Event::BlockRemoved { .. }))
             .count();
-        let operation_count = delay.prompt_tokens.div_ceil(BLOCK_TOKENS) + removal_count;
+        let operation_count = delay.local_tokens.div_ceil(BLOCK_TOKENS) + removal_count;
         let check_name = if delay.has_abandoned_fetch {
             "fetch_delay"
         } else {
@@ -74,7 +70,7 @@ pub fn check_prompt_delays(
 
 /// A dishonest node finds honest signers wrong. An honest one must have lost a signer that is
 /// dishonest, or whose revocation it lacked when the prompt arrived.
-fn is_restart_justified(
+pub fn is_restart_justified(
     injections: &[Injection],
     delay: &PromptDelay,
     knew_revocation: bool,
@@ -131,5 +127,34 @@ fn restart_is_excused_only_for_a_signer_that_an_injection_affected() {
             expected,
             "{delay:?}"
         );
+    }
+}
+
+#[test]
+fn slow_flash_excuses_only_the_reads_of_cached_blocks() {
+    let mut case = Case::parse(&super::generate_case(0, None)).unwrap();
+    case.injections = vec![Injection {
+        at_s: 0.0,
+        action: Action::DiskFaults {
+            node: 0,
+            latency_ms: 500,
+            read_error_share: 0.0,
+            write_error_share: 0.0,
+            capacity_bytes: None,
+        },
+    }];
+    let evidence = Evidence {
+        traces: vec![Vec::new()],
+        ..Evidence::default()
+    };
+    for (local_tokens, expected_failure_count) in [(1024, 0), (0, 1)] {
+        let delay = PromptDelay {
+            local_tokens,
+            delay_s: 2.0,
+            ..PromptDelay::default()
+        };
+        let findings = Findings::default();
+        check_prompt_delays(&case, &evidence, &[delay], &findings, |_| false);
+        assert_eq!(findings.failures.borrow().len(), expected_failure_count);
     }
 }
