@@ -23,3 +23,5 @@ each neighbor, and a change of holders is still reported to the rendezvous box. 
 **Test.** `use_reports_and_signature_requests_share_the_contacts_of_their_prompt`, and the check of X3.
 
 **Cost.** A prompt that tried three holders goes uncounted in its template's demand. Different blocks no longer get three contacts each.
+In one simulation each of `faults-building`, the p99 of the first token was 18.7 s before the fixes of P1 and P4, 16.3 s with the first, and 19.8 s with both.
+Control traffic was 214, 207 and 201 packets/s. No run had a violation.

@@ -52,7 +52,14 @@ fn group_lookups(evidence: &Evidence) -> BTreeMap<(LookupId, NodeId), Vec<Receiv
     groups
 }
 
+/// Reports each lookup once.
 pub(super) fn find_excess_contacts(run: &Run) -> Vec<String> {
+    let mut descriptions = find_excess_destinations(run);
+    descriptions.extend(find_excess_receivers(run));
+    descriptions.into_values().collect()
+}
+
+fn find_excess_receivers(run: &Run) -> BTreeMap<(NodeId, LookupId), String> {
     let check_group = |requests: Vec<ReceivedLookup>| {
         let mut receivers_by_key = BTreeMap::<_, BTreeSet<_>>::new();
         for request in &requests {
@@ -64,13 +71,14 @@ pub(super) fn find_excess_contacts(run: &Run) -> Vec<String> {
         let (key, receivers) =
             (receivers_by_key.into_iter()).max_by_key(|(_, receivers)| receivers.len())?;
         (receivers.len() > MAX_CONTACTS).then(|| {
-            format!(
+            let description = format!(
                 "{} asked {} peers for block {key:?} in one lookup at {:.1} s; the limit is \
                  {MAX_CONTACTS}",
                 run.describe_node(&requests[0].requester),
                 receivers.len(),
                 requests[0].time_s
-            )
+            );
+            ((requests[0].requester, requests[0].lookup_id), description)
         })
     };
     let groups = group_lookups(run.evidence).into_values();
@@ -79,7 +87,7 @@ pub(super) fn find_excess_contacts(run: &Run) -> Vec<String> {
 }
 
 /// Counts the destinations of the packets that the simulator saw, whether they arrived or not.
-pub(super) fn find_excess_destinations(run: &Run) -> Vec<String> {
+fn find_excess_destinations(run: &Run) -> BTreeMap<(NodeId, LookupId), String> {
     let mut destinations_by_lookup = BTreeMap::<_, (f64, BTreeSet<IpAddr>)>::new();
     for (trace, id) in run.evidence.traces.iter().zip(&run.evidence.node_ids) {
         for event in trace {
@@ -107,12 +115,13 @@ pub(super) fn find_excess_destinations(run: &Run) -> Vec<String> {
     run.count_cases("peer_limit_by_packets", destinations_by_lookup.len());
     (destinations_by_lookup.into_iter())
         .filter(|(_, (_, destinations))| destinations.len() > MAX_CONTACTS)
-        .map(|((requester, _), (time_s, destinations))| {
-            format!(
+        .map(|((requester, lookup_id), (time_s, destinations))| {
+            let description = format!(
                 "{} sent packets to {destinations:?} in one lookup at {time_s:.1} s; the limit is \
                  {MAX_CONTACTS} peers",
                 run.describe_node(&requester)
-            )
+            );
+            ((requester, lookup_id), description)
         })
         .collect()
 }

@@ -139,11 +139,7 @@ pub(crate) fn check_promises_with_restarts(
             ]
             .concat(),
             ViolationKind::SlowFallback => answers::find_slow_fallbacks(run),
-            ViolationKind::PeerLimit => [
-                lookups::find_excess_contacts(run),
-                lookups::find_excess_destinations(run),
-            ]
-            .concat(),
+            ViolationKind::PeerLimit => lookups::find_excess_contacts(run),
             ViolationKind::Broadcast => lookups::find_broadcasts(run),
             ViolationKind::Durability => [
                 durability::find_lost_blocks(run),
