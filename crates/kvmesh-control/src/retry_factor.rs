@@ -26,6 +26,12 @@ const MIN_HOP_PROBE_US: f64 = 2000.0;
 const BASE_HOP_COUNT: f64 = 2.0;
 const FACTOR_PER_HOP: f64 = 4.0 / 3.0;
 const MAX_PATH_FACTOR: f64 = 3.0;
+/// From this path factor, about eight hops, faster retries do not suffice, and attempts are copied.
+const MIN_DISTANT_PATH_FACTOR: f64 = 5.0;
+/// Gives 300 packets in 24 s. Of those, 15 hops that each lose a quarter deliver four.
+const MAX_COPY_COUNT: f64 = 16.0;
+/// For all distant neighbors together. If most seem distant, the box or its link is slow instead.
+const MAX_TOTAL_COPY_COUNT: f64 = 3.0 * MAX_COPY_COUNT;
 
 /// The largest loss factor of any neighbor, and its time. Paths share hops.
 #[derive(Default)]
@@ -39,8 +45,22 @@ fn compute_loss_factor(attempt_count: f64) -> f64 {
 /// The factor that a box can afford before it has seen any loss.
 pub fn compute_prior_factor(member_count: usize, probe_us: u32) -> f64 {
     let mesh_factor = LARGE_MESH_MEMBER_COUNT / member_count as f64;
-    let path_factor = FACTOR_PER_HOP.powf(f64::from(probe_us) / MIN_HOP_PROBE_US - BASE_HOP_COUNT);
+    let path_factor = compute_path_factor(probe_us);
     mesh_factor.clamp(1.0, MAX_SMALL_MESH_FACTOR) * path_factor.clamp(1.0, MAX_PATH_FACTOR)
+}
+
+fn compute_path_factor(probe_us: u32) -> f64 {
+    FACTOR_PER_HOP.powf(f64::from(probe_us) / MIN_HOP_PROBE_US - BASE_HOP_COUNT)
+}
+
+/// The copies of an attempt to a peer with `probe_us`, beside neighbors with `other_probes_us`.
+pub fn compute_max_copy_count(probe_us: u32, other_probes_us: impl Iterator<Item = u32>) -> u8 {
+    let is_distant = |probe_us: &u32| compute_path_factor(*probe_us) >= MIN_DISTANT_PATH_FACTOR;
+    if !is_distant(&probe_us) {
+        return 1;
+    }
+    let share = MAX_TOTAL_COPY_COUNT / (1 + other_probes_us.filter(is_distant).count()) as f64;
+    (compute_path_factor(probe_us).min(share)).clamp(1.0, MAX_COPY_COUNT) as u8
 }
 
 /// The factor for a path that is known to be lossy.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kvmesh_control::freshness::ISOLATION_TIMEOUT;
 use kvmesh_control::retry_factor;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{PathEstimate, Position};
@@ -9,6 +10,7 @@ use kvmesh_platform::Platform;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
+use tokio::time::Instant;
 
 use super::link_check::LinkState;
 use super::service::NeighborService;
@@ -124,7 +126,10 @@ impl Neighbors {
 
     /// Whether no member has responded to this box for a minute.
     pub fn is_box_isolated(&self) -> bool {
-        self.0.mesh.is_isolated()
+        // On a lossy path, the mesh's few requests can all fail while neighbors still respond.
+        let response_time = self.0.state.lock().response_time;
+        response_time.is_none_or(|time| time.elapsed() >= ISOLATION_TIMEOUT)
+            && self.0.mesh.is_isolated()
     }
 
     /// Whether discovery has nothing left to do for the members that this box knows.
@@ -152,11 +157,9 @@ impl Neighbors {
     /// Reports that `peer` answered attempt number `attempt_count` of a request.
     pub fn report_success(&self, peer: &NodeId, attempt_count: u32) {
         (self.0.mesh.transport().peers()).record_success(peer, attempt_count);
-        self.0
-            .state
-            .lock()
-            .shared_loss
-            .record_success(attempt_count);
+        let mut state = self.0.state.lock();
+        state.shared_loss.record_success(attempt_count);
+        state.response_time = Some(Instant::now());
     }
 
     /// How many times its base rate a request to `peer` should be repeated: 1 to 16, by the
@@ -167,6 +170,11 @@ impl Neighbors {
         } else {
             self.0.get_retry_factor(peer)
         }
+    }
+
+    /// How often each later attempt of a request to `peer` should be sent: 1 to 16, by its distance.
+    pub fn get_max_copy_count(&self, peer: &NodeId) -> u8 {
+        self.0.state.lock().saved.table.compute_max_copy_count(peer)
     }
 
     /// Reports a message that only a neighbor would send. Returns whether `peer` is one; if not,

@@ -192,8 +192,14 @@ async fn restore_on_return(service: Arc<NeighborService>, peer: NodeId, measurem
 async fn send_ping(service: &NeighborService, peer: NodeId) {
     let transport = service.mesh.transport();
     let permit = transport.acquire_permit(None, Priority::Deadline).await;
-    if !service.get_status(&peer).is_reachable() {
-        transport.send_with_permit(peer, Service::Neighbors, &encode(&Message::Ping), permit);
+    if let Some(timeout_time) = service.get_status(&peer).timeout_time {
+        let copy_count = if timeout_time.elapsed() < LONG_OUTAGE {
+            (service.state.lock().saved.table).compute_max_copy_count(&peer)
+        } else {
+            1
+        };
+        let payload = encode(&Message::Ping);
+        transport.send_with_copies(peer, Service::Neighbors, &payload, permit, copy_count);
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::messages::{MAX_LISTED_PEERS, Message, PeerList, decode, encode, get_id_prefix};
 use super::service::NeighborService;
@@ -36,7 +37,7 @@ impl NeighborService {
                     state.received_probes.record_probe();
                 }
             }
-            Message::Pong => {}
+            Message::Pong => self.state.lock().response_time = Some(Instant::now()),
             Message::ListPeers { measurement } => {
                 self.record_measurement(peer, measurement);
                 return encode(&self.create_peer_list(&peer));

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kvmesh_control::retry_factor;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{PathEstimate, compute_goodput};
 use serde::{Deserialize, Serialize};
@@ -189,6 +190,15 @@ impl PeerTable {
         costs.sort_by(f64::total_cmp);
         (costs.get(neighbor_count.saturating_sub(1)))
             .map_or(f64::INFINITY, |cost| cost * REPLACEMENT_COST_RATIO)
+    }
+
+    /// The copies of each later attempt of a request to `id`, which need not be a neighbor.
+    pub fn compute_max_copy_count(&self, id: &NodeId) -> u8 {
+        let other_probes_us = (self.neighbors.iter().filter(|other| *other != id))
+            .map(|other| self.peers[other].measurement.probe_us);
+        self.peers.get(id).map_or(1, |peer| {
+            retry_factor::compute_max_copy_count(peer.measurement.probe_us, other_probes_us)
+        })
     }
 
     pub fn is_isolated(&self, neighbor_count: usize) -> bool {

@@ -17,6 +17,7 @@ mod pool;
 mod quic_config;
 mod quic_runtime;
 mod receiver;
+mod repeated_call;
 mod repeated_path;
 mod repetition;
 mod replay;

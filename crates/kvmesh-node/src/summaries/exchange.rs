@@ -3,6 +3,7 @@
 //! A QUIC handshake is larger than most snapshots, and one per pair of neighbors congests the mesh
 //! after a power cut.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -12,6 +13,8 @@ use futures::future::BoxFuture;
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::neighbors::Neighbors;
 use kvmesh_net::transport::{CallProgress, Priority, RetryStep, SendPermit, Service, Transport};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::messages::{Request, Response, decode, encode};
 
@@ -19,11 +22,15 @@ use super::messages::{Request, Response, decode, encode};
 const PART_TIMEOUT: Duration = Duration::from_secs(24);
 /// The same while the neighbor is heard from.
 const RUNNING_PART_TIMEOUT: Duration = Duration::from_secs(48);
-/// The same for a neighbor that has timed out before, and is being pinged.
+/// The same for a neighbor that is being pinged after the timeout of an exchange. The timeouts of
+/// other services follow too few attempts to tell a dead neighbor from a lossy path.
 const UNREACHABLE_PART_TIMEOUT: Duration = Duration::from_millis(750);
-/// Leaves 10 attempts without any evidence of loss. On a link that loses a quarter of the packets,
-/// they all fail for one delta in a million.
-const MAX_UNCONGESTED_INTERVAL: Duration = Duration::from_millis(2750);
+/// Leaves 13 attempts without any evidence of loss. Through a relay whose two links lose a quarter
+/// of the packets, they all fail for one delta in 46,000.
+const MAX_UNCONGESTED_INTERVAL: Duration = Duration::from_secs(2);
+/// The retry factor divides that interval by at most this. Over three such links, the 18 attempts
+/// fail for one delta in 19,000.
+const MAX_UNSHARED_RETRY_FACTOR: f64 = 1.5;
 /// For this long after a start or a pause, no interval is longer than the first. The box knows
 /// nothing of its paths' loss yet, and its first attempts begin up to 11 s into the deadline.
 const START_PERIOD: Duration = Duration::from_secs(30);
@@ -49,6 +56,8 @@ pub struct Requester {
     neighbors: Neighbors,
     /// The datagrams that are awaiting a response.
     part_count: Arc<AtomicU32>,
+    /// When an exchange with each peer last timed out. Has entries only for members.
+    timeout_times: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
 }
 
 /// Counts one datagram until its exchange ends or is cancelled.
@@ -73,6 +82,7 @@ impl Requester {
             transport,
             neighbors,
             part_count: Arc::default(),
+            timeout_times: Arc::default(),
         }
     }
 
@@ -111,10 +121,22 @@ impl Requester {
 
     async fn send_part(&self, peer: NodeId, payload: &[u8], permit: SendPermit) -> Option<Bytes> {
         let _registration = PartRegistration::new(&self.part_count);
+        let max_copy_count = self.neighbors.get_max_copy_count(&peer);
         let choose_step = |progress| self.choose_step(&peer, progress);
         let response = (self.transport)
-            .call_with_retries(peer, Service::Summaries, payload, permit, choose_step)
-            .await?;
+            .call_with_copies(
+                peer,
+                Service::Summaries,
+                payload,
+                permit,
+                max_copy_count,
+                choose_step,
+            )
+            .await;
+        let Some(response) = response else {
+            self.timeout_times.lock().insert(peer, Instant::now());
+            return None;
+        };
         // Drops from full queues are no reason to retry faster.
         let is_congested = self.transport.is_congested();
         let attempt_count = if is_congested {
@@ -128,10 +150,12 @@ impl Requester {
 
     fn choose_step(&self, peer: &NodeId, progress: CallProgress) -> RetryStep {
         let contact_period = PART_TIMEOUT.min(progress.total_wait + CONTACT_LEAD_TIME);
-        let is_running = (self.transport.peers().get_status(peer)).is_running(contact_period);
+        let status = self.transport.peers().get_status(peer);
+        let is_running = status.is_running(contact_period);
+        let has_timed_out = self.timeout_times.lock().get(peer).copied() > status.receive_time;
         let (timeout, min_attempt_count) = if is_running {
             (RUNNING_PART_TIMEOUT, MIN_ATTEMPT_COUNT)
-        } else if self.neighbors.is_reachable(peer) {
+        } else if !has_timed_out {
             (PART_TIMEOUT, MIN_ATTEMPT_COUNT)
         } else {
             (UNREACHABLE_PART_TIMEOUT, 1)
@@ -139,7 +163,7 @@ impl Requester {
         if progress.total_wait >= timeout && progress.attempt_count >= min_attempt_count {
             return RetryStep::FailAfter(Duration::ZERO);
         }
-        if self.neighbors.is_box_isolated() && self.neighbors.is_reachable(peer) {
+        if self.neighbors.is_box_isolated() && !has_timed_out {
             return RetryStep::RetryAfter(ISOLATED_ATTEMPT_INTERVAL);
         }
         let retry_factor = self.neighbors.get_retry_factor(peer, is_running);
@@ -161,7 +185,9 @@ fn compute_attempt_interval(attempt_count: u32, part_count: u32, retry_factor: f
     let base_interval = (INITIAL_ATTEMPT_INTERVAL * (attempt_count - 1))
         .min(MAX_ATTEMPT_INTERVAL)
         .max(MAX_SHARED_ATTEMPT_INTERVAL.min(RETRANSMISSION_GAP * part_count));
-    (base_interval.div_f64(retry_factor)).clamp(MIN_ATTEMPT_INTERVAL, MAX_UNCONGESTED_INTERVAL)
+    let max_interval =
+        MAX_UNCONGESTED_INTERVAL.div_f64(retry_factor.min(MAX_UNSHARED_RETRY_FACTOR));
+    (base_interval.div_f64(retry_factor)).clamp(MIN_ATTEMPT_INTERVAL, max_interval)
 }
 
 #[test]
@@ -174,5 +200,15 @@ fn silent_neighbor_gets_ten_attempts_however_many_others_are_silent() {
             tenth_attempt_time < PART_TIMEOUT,
             "part_count is {part_count}"
         );
+    }
+}
+
+#[test]
+fn neighbor_behind_a_lossy_path_gets_more_attempts_however_many_others_are_silent() {
+    for (retry_factor, expected_count) in [(1.0, 13), (1.5, 18)] {
+        let last_attempt_time: Duration = (1..expected_count)
+            .map(|attempt_count| compute_attempt_interval(attempt_count, 27, retry_factor))
+            .sum();
+        assert!(last_attempt_time < PART_TIMEOUT);
     }
 }

@@ -263,3 +263,91 @@ fn heal_is_noticed_in_time_on_a_lossy_path() {
         assert!(late_count <= 2);
     });
 }
+
+fn set_path(cluster: &Cluster, index: usize, mbps: f64, loss: f64) {
+    cluster.network.apply_fault(&LinkFault::Degrade {
+        nodes: vec![index],
+        mbps,
+        loss,
+        corruption: 0.0,
+    });
+}
+
+/// The link has the probe time of 15 hops, and then the loss of 11 that each lose a quarter.
+async fn start_distant_pair(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(
+        LinkConfig {
+            seed,
+            ..LinkConfig::flat(2)
+        },
+        24,
+    );
+    set_path(&cluster, 1, 0.4, 0.0);
+    cluster.start_nodes(0..2).await;
+    sleep_seconds(120).await;
+    set_path(&cluster, 1, 0.4, 0.96);
+    cluster
+}
+
+#[test]
+fn distant_neighbor_is_current_after_its_path_becomes_lossy() {
+    for seed in 1..=10 {
+        run_simulation(async {
+            let cluster = start_distant_pair(seed).await;
+            let key = cluster.save_blocks(0, 0..1, None).await[0];
+            (cluster.wait_until(PROMISED_DELAY_S, || cluster.is_in_catalog(1, 0, &key))).await;
+        });
+    }
+}
+
+#[test]
+fn distant_neighbor_is_current_after_a_heal() {
+    for seed in 1..=10 {
+        run_simulation(async {
+            let cluster = start_distant_pair(seed).await;
+            cluster.network.apply_fault(&LinkFault::Partition(vec![1]));
+            let key = cluster.save_blocks(0, 0..1, None).await[0];
+            sleep_seconds(40).await;
+            cluster.network.apply_fault(&LinkFault::Heal);
+            (cluster.wait_until(PROMISED_DELAY_S, || cluster.is_in_catalog(1, 0, &key))).await;
+        });
+    }
+}
+
+#[test]
+fn timeout_of_another_service_does_not_end_the_attempts_of_a_delta() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        cluster.network.apply_fault(&LinkFault::Partition(vec![1]));
+        sleep_seconds(10).await;
+        cluster.nodes[0]
+            .neighbors
+            .report_timeout(&cluster.get_id(1));
+        let key = cluster.save_blocks(0, 0..1, None).await[0];
+        sleep_seconds(10).await;
+        // The pongs are still lost.
+        (cluster.network).apply_fault(&LinkFault::OneWayPartition(vec![1]));
+        (cluster.wait_until(20, || cluster.is_in_catalog(1, 0, &key))).await;
+    });
+}
+
+/// A dead neighbor looks the same, and gets too few attempts for this loss.
+#[test]
+#[should_panic(expected = "condition is false after 30 s")]
+fn known_issue_first_delta_crosses_a_near_link_that_begins_to_lose_90_percent() {
+    for seed in 1..=40 {
+        run_simulation(async {
+            let cluster = Cluster::start(
+                LinkConfig {
+                    seed,
+                    ..LinkConfig::flat(12)
+                },
+                24,
+            )
+            .await;
+            set_path(&cluster, 1, 8.0, 0.9);
+            cluster.save_blocks(1, 0..1, None).await;
+            (cluster.wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..12))).await;
+        });
+    }
+}
