@@ -36,7 +36,6 @@ impl Backoff {
     pub const SEGMENT_READ: Self = Self::from_millis(100, 15_000, 2.0);
     /// A box recovers from an outage in a fraction of its length, and a permanent one costs little.
     pub const FALLBACK_LINK: Self = Self::from_millis(2000, 3_600_000, 1.0 + 1.0 / 32.0);
-    pub const UNLINK: Self = Self::from_millis(20_000, 540_000, 3.0);
     /// Exchanges that repeat one version of a summary, so that a faulty neighbor cannot cause a
     /// loop or request snapshots without limit.
     pub const SUMMARY_EXCHANGE: Self = Self::from_millis(250, 8000, 2.0);

@@ -4,22 +4,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_control::backoff::Backoff;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
-use tokio::time::sleep;
 
 use super::messages::{Message, decode, encode};
 use super::service::NeighborService;
 use super::state::State;
 use super::table::{LinkDecision, compute_max_neighbor_count};
 use super::types::NeighborChange;
-use crate::transport::{Priority, Service};
+use crate::transport::{CallProgress, Priority, RetryStep, Service};
 
 const REQUEST_ATTEMPT_COUNT: u32 = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-const UNLINK_CALL_COUNT: u32 = 5;
+/// An `Unlink` is repeated for each duration at that interval, like a summary and then the pings to
+/// an unreachable neighbor. The peer then learns of it within 30 s, also of a heal.
+const UNLINK_SCHEDULE: [(Duration, Duration); 3] = [
+    (Duration::from_secs(30), Duration::from_millis(750)),
+    (Duration::from_secs(600), Duration::from_secs(3)),
+    (Duration::from_secs(6 * 3600), Duration::from_secs(14)),
+];
 /// How often one peer becomes a neighbor. Each time it can displace another, at the cost of snapshots.
 pub(super) const ADMISSION_LIMIT: BudgetLimit = BudgetLimit {
     burst: 16.0,
@@ -118,15 +122,38 @@ impl NeighborService {
     fn send_unlink(self: &Arc<Self>, peer: NodeId) {
         let service = self.clone();
         self.platform.spawn(async move {
-            for retry_count in 0..UNLINK_CALL_COUNT {
-                let is_obsolete = {
-                    let state = service.state.lock();
-                    state.is_neighbor(&peer) || state.proposals.contains(&peer)
+            let is_obsolete = || {
+                let is_revoked = service.mesh.is_revoked(&peer);
+                let state = service.state.lock();
+                is_revoked || state.is_neighbor(&peer) || state.proposals.contains(&peer)
+            };
+            let (transport, payload) = (service.mesh.transport(), encode(&Message::Unlink));
+            let mut copy_count = service
+                .state
+                .lock()
+                .saved
+                .table
+                .compute_max_copy_count(&peer);
+            for (duration, interval) in UNLINK_SCHEDULE {
+                let choose_step = |progress: CallProgress| {
+                    if progress.total_wait >= duration || is_obsolete() {
+                        return RetryStep::FailAfter(Duration::ZERO);
+                    }
+                    RetryStep::RetryAfter(interval)
                 };
-                if is_obsolete || service.call(peer, &Message::Unlink).await.is_some() {
+                let permit = transport.acquire_permit(None, Priority::Immediate).await;
+                let call = transport.call_with_copies(
+                    peer,
+                    Service::Neighbors,
+                    &payload,
+                    permit,
+                    copy_count,
+                    choose_step,
+                );
+                if is_obsolete() || call.await.is_some() {
                     return;
                 }
-                sleep(Backoff::UNLINK.compute_interval(retry_count)).await;
+                copy_count = 1;
             }
         });
     }

@@ -49,8 +49,8 @@ struct Search<'a> {
     typical_probe_us: u32,
 }
 
-/// Adds measurements to the peer table. Returns whether every probed peer answered.
-pub async fn search_peers(service: &Arc<NeighborService>, prober: &mut Prober) -> bool {
+/// Adds measurements to the peer table.
+pub async fn search_peers(service: &Arc<NeighborService>, prober: &mut Prober) {
     let mut random_members: Vec<NodeId> = (service.mesh.get_members().iter())
         .map(|member| member.id)
         .filter(|id| *id != service.mesh.local_id())
@@ -75,7 +75,6 @@ pub async fn search_peers(service: &Arc<NeighborService>, prober: &mut Prober) -
         search.measure_seeds().await;
         search.run_rounds().await;
     }
-    search.silent_peers.is_empty()
 }
 
 impl Search<'_> {

@@ -22,8 +22,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
 
 pub struct SearchSchedule {
     service: Arc<NeighborService>,
-    /// Whether the last search met peers that did not answer, or none has run since the start.
-    may_have_missed_peers: bool,
     /// Whether the last search was no retry. A box that it left with few neighbors is either slow,
     /// or measured during congestion, which a second search tells apart.
     is_first_attempt: bool,
@@ -35,7 +33,6 @@ impl SearchSchedule {
     pub fn new(service: Arc<NeighborService>) -> Self {
         Self {
             service,
-            may_have_missed_peers: true,
             is_first_attempt: false,
             retry_delay: MIN_RETRY_DELAY,
             retry_time: None,
@@ -62,7 +59,7 @@ impl SearchSchedule {
             && self.list_minority_peers().is_some();
         self.is_first_attempt = false;
         if !has_only_changed_model && !self.has_regained_neighbors() {
-            self.may_have_missed_peers = !search_peers(&self.service, prober).await;
+            search_peers(&self.service, prober).await;
             self.is_first_attempt = !is_retry;
         }
         let saved = &mut self.service.state.lock().saved;
@@ -100,9 +97,7 @@ impl SearchSchedule {
         let has_few_neighbors = 3 * table.neighbors.len() < 2 * config.neighbor_count;
         config.uses_discovery()
             && table.neighbors.len() + 1 < member_count
-            && (is_small_mesh
-                || (is_isolated && self.may_have_missed_peers)
-                || (has_few_neighbors && self.is_first_attempt))
+            && (is_small_mesh || is_isolated || (has_few_neighbors && self.is_first_attempt))
     }
 
     fn has_grown(&self, member_count: usize) -> bool {

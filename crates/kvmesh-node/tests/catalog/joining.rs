@@ -6,7 +6,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, PROMISED_DELAY_S, create_operator, sleep_seconds};
+use crate::cluster::{Cluster, PROMISED_DELAY_S, create_operator, run_with_seeds, sleep_seconds};
 
 const OTHER_FINGERPRINT: Fingerprint = Fingerprint([1; 32]);
 /// The head start of the search, and a few attempts.
@@ -217,5 +217,44 @@ fn new_mesh_settles_within_its_packet_budget() {
         println!("a new mesh sent {packet_count} packets");
         assert!(packet_count < 70_000, "packet_count is {packet_count}");
         assert!(cluster.count_packets_during(300).await < 200);
+    });
+}
+
+#[test]
+fn neighbor_that_is_replaced_during_a_long_partition_learns_of_it_in_time() {
+    for partition_duration_s in [120, 400, 1800] {
+        run_simulation(async {
+            let mut cluster = Cluster::new(LinkConfig::flat(3), 1);
+            set_link_rate(&cluster, 1, 1.0);
+            cluster.start_nodes(0..2).await;
+            sleep_seconds(60).await;
+            cluster.network.apply_fault(&LinkFault::Partition(vec![1]));
+            cluster.start_nodes([2]).await;
+            sleep_seconds(partition_duration_s).await;
+            assert_eq!(cluster.list_asymmetric_pairs(), [(1, 0)]);
+            cluster.network.apply_fault(&LinkFault::Heal);
+            let is_symmetric = || cluster.list_asymmetric_pairs().is_empty();
+            cluster.wait_until(PROMISED_DELAY_S, is_symmetric).await;
+        });
+    }
+}
+
+#[test]
+fn slow_box_replaces_the_neighbors_that_it_loses_to_faster_boxes() {
+    run_with_seeds(async |seed| {
+        let config = LinkConfig {
+            seed,
+            link_mbps: [3.0, 8.0],
+            ..LinkConfig::flat(60)
+        };
+        let mut cluster = Cluster::new(config, 12);
+        set_link_rate(&cluster, 5, 0.3);
+        cluster.start_nodes(0..50).await;
+        sleep_seconds(450).await;
+        // Too few for the growth that makes every box search again.
+        cluster.start_nodes(50..60).await;
+        sleep_seconds(180).await;
+        let neighbors = cluster.list_neighbors(5);
+        assert!(neighbors.len() >= 12 / 3, "neighbors are {neighbors:?}");
     });
 }
