@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from functools import cache
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from operator import or_
 
 from audit.file_checks import get_block_key
@@ -12,6 +12,8 @@ from audit.stand_in import mix_hash
 
 CATALOG_LIMIT_S = 30.0
 CATCH_UP_TIMEOUT_S = 10.0
+# A pair that is unlinked after a block has waited this long has evaded its deadline, unless another node took the slot.
+MAX_WAIT_BEFORE_UNLINK_S = 15.0
 
 
 @cache
@@ -55,6 +57,58 @@ def list_unlinked_periods(trace: Trace, neighbor_id: str) -> list[tuple[float, f
             periods.append((unlinked_at, event["unix_time_s"]))
             unlinked_at = None
     return periods if unlinked_at is None else [*periods, (unlinked_at, NEVER)]
+
+
+def list_released_periods(record: Record, traces: list[Trace], holder: int, receiver: int) -> list[tuple[float, float]]:
+    """Return the periods in which holder owed receiver no summary, because they were not neighbors.
+
+    A holder that drops receiver must tell it. One that lost its state in a restart cannot.
+    """
+    periods = list_unlinked_periods(traces[receiver], record.node_ids[holder])
+    releases = periods + [
+        (fault.started_at, fault.ended_at + PACKET_LIFETIME_S)
+        for fault in record.faults
+        if fault.node == holder and fault.action in STOPPING_ACTIONS
+    ]
+    for unlinked_at, linked_at in list_unlinked_periods(traces[holder], record.node_ids[receiver]):
+        released_at = min((max(start, unlinked_at) for start, end in releases if end > unlinked_at), default=NEVER)
+        if released_at < linked_at:
+            periods.append((released_at, linked_at))
+    return sorted(periods)
+
+
+def list_replacement_times(trace: Trace, neighbor_id: str) -> list[float]:
+    """Return the times at which the node of trace gave the slot of neighbor_id to another node."""
+    events = [event for event in trace if event["event"] == "neighbors_changed"]
+    return [
+        new["unix_time_s"]
+        for old, new in pairwise(events)
+        if neighbor_id in set(old["neighbors"]) - set(new["neighbors"])
+        and set(new["neighbors"]) - set(old["neighbors"])
+    ]
+
+
+def has_evaded_deadline(
+    outages: list[tuple[float, float]],
+    released_periods: list[tuple[float, float]],
+    replacement_times: list[float],
+    saved_at: float,
+    resolved_at: float,
+) -> bool:
+    """Whether unlinks ended or divided too long a wait for a block, which arrived or was removed at resolved_at."""
+    wait_s, resumed_at = 0.0, saved_at
+    for started_at, ended_at in sorted(outages + released_periods):
+        if ended_at <= saved_at or started_at >= resolved_at:
+            continue
+        if (started_at, ended_at) in outages:
+            wait_s = 0.0
+        elif started_at > resumed_at:
+            wait_s += started_at - resumed_at
+            is_replaced = any(started_at - CATALOG_LIMIT_S <= time <= started_at for time in replacement_times)
+            if wait_s > (CATALOG_LIMIT_S if is_replaced else MAX_WAIT_BEFORE_UNLINK_S):
+                return True
+        resumed_at = max(resumed_at, ended_at)
+    return wait_s > 0 and wait_s + resolved_at - resumed_at > CATALOG_LIMIT_S
 
 
 def check_neighbors(record: Record, traces: list[Trace], findings: Findings) -> None:
@@ -102,6 +156,12 @@ def find_arrival_time(summaries: list[tuple[float, bytes]], key: str, deadline: 
                 break
             arrived_at = updated_at
     return arrived_at
+
+
+def find_first_arrival_time(summaries: list[tuple[float, bytes]], key: str, saved_at: float) -> float:
+    """Return the first time from saved_at at which the copy contained key."""
+    start_index = max(0, bisect_right(summaries, saved_at, key=lambda update: update[0]) - 1)
+    return next((max(time, saved_at) for time, summary in summaries[start_index:] if contains_key(summary, key)), NEVER)
 
 
 def has_no_synced_peer(record: Record, node: int, sent_at: float) -> bool:
@@ -169,6 +229,9 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
             if event["event"] in ("block_removed", "block_withheld")
         ]
         additions = saves + list_late_signatures(holder_trace)
+        erasure_times = [
+            fault.started_at for fault in record.faults if fault.node == holder and fault.action in ERASING_ACTIONS
+        ]
         damaged_keys = {
             get_block_key(fault.file_names[0])
             for fault in record.faults
@@ -212,12 +275,22 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
             if record.revoked_node in (holder, receiver):
                 continue
             outages = list_outages(record, {holder, receiver})
+            released_periods, replacement_times = [], []
             if not record.is_fully_linked():
-                outages += list_unlinked_periods(holder_trace, record.node_ids[receiver])
-                outages += list_unlinked_periods(traces[receiver], record.node_ids[holder])
-                outages.sort()
+                released_periods = list_released_periods(record, traces, holder, receiver)
+                replacement_times = list_replacement_times(holder_trace, record.node_ids[receiver])
+                replacement_times += list_replacement_times(traces[receiver], record.node_ids[holder])
             for saved_at, key in additions:
-                deadline = compute_catalog_deadline(outages, saved_at)
+                deadline = compute_catalog_deadline(sorted(outages + released_periods), saved_at)
+                if key not in damaged_keys and any(saved_at < start < deadline for start, _ in released_periods):
+                    resolved_at = min(
+                        record.ended_at,
+                        find_first_arrival_time(summaries, key, saved_at),
+                        *(time for time, other_key in removals if other_key == key and time >= saved_at),
+                        *(time for time in erasure_times if time >= saved_at),
+                    )
+                    if has_evaded_deadline(outages, released_periods, replacement_times, saved_at, resolved_at):
+                        findings.add_trial("catalog_delay", False, f"{name} was unlinked while it lacked {key}")
                 is_removed = (
                     key in damaged_keys
                     or any(key == other_key and saved_at <= time <= deadline for time, other_key in removals)

@@ -1,8 +1,9 @@
 //! Promise 5: a saved block appears in the neighbors' copies of the summary within 30 s, and
 //! stays in them.
 //!
-//! A summary is owed while two nodes list each other as neighbors, both run, and packets can travel
-//! between them. The 30 s count from the save, or from the start of such a period.
+//! A summary is owed from when two nodes list each other as neighbors until the receiver drops the
+//! holder, while both run and packets can travel between them. The 30 s count from the save, or from
+//! the start of such a period. Dropping a neighbor only pauses them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,12 +19,18 @@ use super::{Intervals, Run};
 const MAX_CATALOG_DELAY_S: f64 = 30.0;
 /// For the blocks from before a power cut of all nodes, after which every catalog is rebuilt at once.
 const MAX_POWER_CUT_RECOVERY_S: f64 = 60.0;
+/// A pair that is unlinked after a block has waited this long has evaded its deadline, unless
+/// another neighbor took the slot. A first exchange or a publication begins within 11 s.
+const MAX_WAIT_BEFORE_UNLINK_S: f64 = 15.0;
 
 /// What one node knew of one neighbor.
 #[derive(Default)]
 struct NeighborView<'a> {
     /// When the node listed the neighbor.
     listed_periods: Intervals,
+    restart_times_s: Vec<f64>,
+    /// When the node gave the neighbor's slot to another.
+    replacement_times_s: Vec<f64>,
     /// The node's copy of the neighbor's summary from each time on, in order of time.
     summaries: Vec<(f64, Option<&'a BloomFilter>)>,
     /// The elements of `summaries` that may lack a key of their predecessor.
@@ -90,7 +97,10 @@ fn list_views<'a>(run: &Run<'a>, node: usize) -> BTreeMap<usize, NeighborView<'a
     for event in &run.evidence.traces[node] {
         // A new process has no neighbors and no summaries until it reports them.
         while let Some(start_s) = start_times_s.next_if(|&start_s| start_s <= event.time_s) {
-            (views.values_mut()).for_each(|view| view.set_listed(start_s, false));
+            for view in views.values_mut() {
+                view.set_listed(start_s, false);
+                view.restart_times_s.push(start_s);
+            }
             // Before time 0, `run` launches all processes at once, which can take its machine minutes.
             restart_s = (start_s >= 0.0).then_some(start_s);
         }
@@ -103,8 +113,14 @@ fn list_views<'a>(run: &Run<'a>, node: usize) -> BTreeMap<usize, NeighborView<'a
                 }
                 // The time that a process takes to load its neighbors counts as delay.
                 let time_s = restart_s.take().unwrap_or(event.time_s);
+                let has_new_neighbor =
+                    (indexes.iter()).any(|neighbor| !views[neighbor].listed_periods.is_active());
                 for (neighbor, view) in &mut views {
-                    view.set_listed(time_s, indexes.contains(neighbor));
+                    let is_listed = indexes.contains(neighbor);
+                    if has_new_neighbor && !is_listed && view.listed_periods.is_active() {
+                        view.replacement_times_s.push(time_s);
+                    }
+                    view.set_listed(time_s, is_listed);
                 }
             }
             Event::SummaryUpdated { neighbor, summary } => {
@@ -120,20 +136,58 @@ fn list_views<'a>(run: &Run<'a>, node: usize) -> BTreeMap<usize, NeighborView<'a
     views
 }
 
-/// Returns the periods in which `holder` owed its summary to `receiver`.
+/// A period in which a holder owed its summary to a receiver.
+struct ConnectedPeriod {
+    period: Range<f64>,
+    end_cause: EndCause,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum EndCause {
+    /// An injected fault, or the end of the run.
+    Outage,
+    /// One of the nodes gave the slot to another neighbor.
+    Replacement,
+    Unlink,
+}
+
+/// Returns the periods in which `holder` owed its summary to `receiver`, in order of time.
 fn list_connected_periods(
     run: &Run,
     [holder, receiver]: [usize; 2],
     [holder_view, receiver_view]: [&NeighborView; 2],
-) -> Vec<Range<f64>> {
+) -> Vec<ConnectedPeriod> {
     let mut periods = Vec::new();
-    for first in holder_view.listed_periods.iter() {
-        for second in receiver_view.listed_periods.iter() {
-            let end_s = first.end.min(second.end).min(run.evidence.end_s);
-            periods.push(first.start.max(second.start)..end_s);
+    let mut previous_end_s = f64::NEG_INFINITY;
+    for second in receiver_view.listed_periods.iter() {
+        for first in holder_view.listed_periods.iter() {
+            let start_s = first.start.max(second.start);
+            if start_s >= first.end.min(second.end) || start_s < previous_end_s {
+                continue;
+            }
+            // A holder that drops the receiver must tell it. One that lost its state cannot.
+            let restart_s = (holder_view.restart_times_s.iter().copied())
+                .find(|time_s| *time_s >= first.end)
+                .unwrap_or(f64::INFINITY);
+            let linked = start_s..second.end.min(restart_s).min(run.evidence.end_s);
+            previous_end_s = linked.end;
+            let is_replaced = ([holder_view, receiver_view].iter())
+                .flat_map(|view| &view.replacement_times_s)
+                .any(|time_s| (linked.start..=linked.end).contains(time_s));
+            for period in (run.timeline).subtract_outages([holder, receiver], vec![linked]) {
+                let is_outage =
+                    period.end < second.end || receiver_view.restart_times_s.contains(&period.end);
+                let end_cause = match (is_outage, is_replaced) {
+                    (true, _) => EndCause::Outage,
+                    (false, true) => EndCause::Replacement,
+                    (false, false) => EndCause::Unlink,
+                };
+                periods.push(ConnectedPeriod { period, end_cause });
+            }
         }
     }
-    run.timeline.subtract_outages([holder, receiver], periods)
+    periods.retain(|connected| !connected.period.is_empty());
+    periods
 }
 
 /// The time in which a block must reach a catalog.
@@ -210,6 +264,41 @@ fn check_arrival(
     ))
 }
 
+/// Describes a wait for `holding` that the nodes ended or divided by dropping each other.
+fn check_unlinks(
+    [holder, receiver]: [usize; 2],
+    view: &NeighborView,
+    periods: &[ConnectedPeriod],
+    holding: &Holding,
+) -> Option<String> {
+    let key = FilterKey::from(holding.id.key.to_key_hash());
+    let mut earlier_wait_s = 0.0;
+    for ConnectedPeriod { period, end_cause } in periods {
+        let owed = period.start.max(holding.period.start)..period.end.min(holding.period.end);
+        if owed.is_empty() || (earlier_wait_s == 0.0 && *end_cause == EndCause::Outage) {
+            continue;
+        }
+        let arrival_s = (view.find_arrival_s(key, &(owed.start..owed.start)))
+            .filter(|time_s| *time_s <= owed.end);
+        let time_s = arrival_s.unwrap_or(owed.end);
+        let wait_s = earlier_wait_s + time_s - owed.start;
+        let is_unlinked =
+            arrival_s.is_none() && owed.end == period.end && *end_cause == EndCause::Unlink;
+        if (is_unlinked && wait_s > MAX_WAIT_BEFORE_UNLINK_S)
+            || (earlier_wait_s > 0.0 && wait_s > MAX_CATALOG_DELAY_S)
+        {
+            return Some(format!(
+                "at {time_s:.1} s, node {receiver}'s catalog had lacked block {:?} of node {holder} \
+                 for {wait_s:.1} s as its neighbor, and they were unlinked during that wait",
+                holding.id.key
+            ));
+        }
+        let is_pending = arrival_s.is_none() && *end_cause != EndCause::Outage;
+        earlier_wait_s = if is_pending { wait_s } else { 0.0 };
+    }
+    None
+}
+
 /// Reports at most one block per pair of nodes and connected period.
 pub(super) fn find_late_summaries(run: &Run) -> Vec<String> {
     let views: Vec<_> = (0..run.holdings.len())
@@ -227,7 +316,11 @@ pub(super) fn find_late_summaries(run: &Run) -> Vec<String> {
                 continue;
             };
             let pair_views = [holder_view, receiver_view];
-            for period in list_connected_periods(run, [holder, receiver], pair_views) {
+            let periods = list_connected_periods(run, [holder, receiver], pair_views);
+            descriptions.extend(owed_holdings.iter().find_map(|holding| {
+                check_unlinks([holder, receiver], receiver_view, &periods, holding)
+            }));
+            for ConnectedPeriod { period, .. } in periods {
                 let late_arrivals: Vec<_> = (owed_holdings.iter())
                     .filter_map(|holding| {
                         check_arrival(run, [holder, receiver], receiver_view, &period, holding)

@@ -472,6 +472,61 @@ fn a_restarted_neighbor_needs_the_summary_again() {
     fixture.assert_violations(&[]);
 }
 
+fn create_unlink_event() -> Event {
+    let neighbors = Vec::new();
+    Event::NeighborsChanged { neighbors }
+}
+
+#[test]
+fn a_dropped_neighbor_is_owed_the_summary_until_it_learns_of_the_unlink() {
+    let mut fixture = Fixture::with_summary_at(299.0);
+    fixture.add_event(5.0, HOLDER, create_unlink_event());
+    fixture.assert_violations(&[CatalogDelay]);
+    fixture.add_event(20.0, REQUESTER, create_unlink_event());
+    fixture.assert_violations(&[]);
+}
+
+#[test]
+fn an_unlink_before_the_deadline_excuses_a_delay_only_for_a_replacement() {
+    let mut fixture = Fixture::with_summary_at(299.0);
+    fixture.add_event(35.0, REQUESTER, create_unlink_event());
+    fixture.assert_violations(&[CatalogDelay]);
+    fixture.add_neighbor(34.0, HOLDER, 1);
+    fixture.assert_violations(&[]);
+}
+
+#[test]
+fn an_unlink_pauses_a_deadline_and_does_not_restart_it() {
+    for (summary_s, expected) in [(44.0, &[][..]), (46.0, &[CatalogDelay])] {
+        let mut fixture = Fixture::with_summary_at(summary_s);
+        for (node, neighbor) in [(HOLDER, REQUESTER), (REQUESTER, HOLDER)] {
+            fixture.add_event(20.0, node, create_unlink_event());
+            fixture.add_neighbor(25.0, node, neighbor);
+        }
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn loss_excuses_a_delay_only_from_95_percent() {
+    let cases = [
+        (0.5, 0.0, &[CatalogDelay][..]),
+        (0.94, 0.0, &[CatalogDelay]),
+        (0.6, 0.6, &[CatalogDelay]),
+        (0.95, 0.0, &[]),
+    ];
+    for (loss, corruption, expected) in cases {
+        let mut fixture = Fixture::with_summary_at(41.0);
+        let fault = LinkFault::Degrade {
+            mbps: 2.0,
+            loss,
+            corruption,
+        };
+        fixture.add_fault(5.0, FaultAction::Link(fault), &[HOLDER]);
+        fixture.assert_violations(expected);
+    }
+}
+
 #[test]
 fn a_summary_is_due_60_s_after_a_power_cut_of_all_nodes() {
     let all_nodes: Vec<usize> = (0..NODE_COUNT).collect();

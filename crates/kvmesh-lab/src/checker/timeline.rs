@@ -10,8 +10,9 @@ use crate::evidence::{Evidence, Timed};
 use crate::links::create_link_config;
 use crate::workload::{FaultAction, LinkFault, Scenario, Topology};
 
-/// Links that lose or corrupt this share of frames count as disconnected.
-const MAX_CONNECTED_LOSS: f64 = 0.5;
+/// Links that lose or corrupt this share of frames count as disconnected. It is the lowest loss at
+/// which `docs/guarantees.md` excuses a deadline.
+const MAX_CONNECTED_LOSS: f64 = 0.95;
 /// Slower links count as disconnected: a full queue of 64 frames then takes over 7 s to drain.
 const MIN_CONNECTED_MBPS: f64 = 0.1;
 /// Longer than the link model's routes take to adapt.
@@ -213,8 +214,8 @@ impl NodeTimeline {
                 loss,
                 corruption,
             }) => {
-                let is_usable =
-                    mbps >= MIN_CONNECTED_MBPS && loss + corruption < MAX_CONNECTED_LOSS;
+                let total_loss = loss + (1.0 - loss) * corruption;
+                let is_usable = mbps >= MIN_CONNECTED_MBPS && total_loss < MAX_CONNECTED_LOSS;
                 self.disconnected.set_active(time_s, !is_usable);
             }
             FaultAction::Corrupt | FaultAction::Link(_) => {}
