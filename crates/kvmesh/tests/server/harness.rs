@@ -13,6 +13,7 @@ use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
 use kvmesh_net::mesh::{Credentials, Invitation, MeshView, Operator, SignedChange, TemplateEdit};
 use kvmesh_platform::os::{OsDisk, TraceRecord};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -420,11 +421,13 @@ impl TestBox {
     pub fn run_without_directory(&mut self, name: &str, action: impl FnOnce(&mut Self)) {
         let path = self.config.data_directory.join(name);
         let moved_path = path.with_extension("moved");
-        std::fs::rename(&path, &moved_path).unwrap();
-        std::fs::write(&path, "").unwrap();
+        // Atomic, because a running box creates the directory whenever it is absent.
+        let exchange_paths = || renameat_with(CWD, &path, CWD, &moved_path, RenameFlags::EXCHANGE);
+        std::fs::write(&moved_path, "").unwrap();
+        wait_until("the directory exists", || exchange_paths().ok());
         action(self);
-        std::fs::remove_file(&path).unwrap();
-        std::fs::rename(moved_path, path).unwrap();
+        exchange_paths().unwrap();
+        std::fs::remove_file(moved_path).unwrap();
     }
 
     pub fn list_block_files(&self) -> Vec<PathBuf> {

@@ -118,7 +118,7 @@ fn failed_unshare_can_be_repeated() {
     let text = create_text("secret", 300);
     share_text(&test_box, "rules.txt", &text);
     test_box.check_answer(&text, "question", false);
-    test_box.wait_for_attestations("1A", 1);
+    test_box.wait_until_saved(256);
     let arguments = ["template", "unshare", "rules"];
     test_box.run_without_directory("templates", |test_box| {
         test_box.assert_failure(&arguments, "cannot write")
