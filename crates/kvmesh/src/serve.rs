@@ -108,7 +108,9 @@ pub async fn run_server(
 ) -> anyhow::Result<()> {
     // Loading blocks this thread and leaves nothing to flush, so the handler itself calls `_exit(0)`.
     let is_loading = Arc::new(AtomicBool::new(true));
+    let has_signal = Arc::new(AtomicBool::new(false));
     for signal_number in [SIGTERM, SIGINT] {
+        signal_hook::flag::register(signal_number, has_signal.clone())?;
         register_conditional_shutdown(signal_number, 0, is_loading.clone())?;
     }
     // The embedding program may have installed a subscriber already.
@@ -153,7 +155,7 @@ pub async fn run_server(
     is_loading.store(false, Ordering::SeqCst);
     let (node, platform) = start_node(&config, model, credentials, customization).await?;
     let lacks_mesh = expects_mesh && node.mesh().is_none();
-    if lacks_mesh && platform.disk.list_unreadable_directories().is_empty() {
+    if lacks_mesh && !(platform.disk.list_unreadable_directories()).contains("records") {
         platform.disk.mark_unreadable("identity/");
     }
     if let Some((mesh, timeout_s)) = node.mesh().zip(config.lab.isolation_timeout_s) {
@@ -187,18 +189,22 @@ pub async fn run_server(
     let router = shutdown.wrap_router(router);
     let mut should_restart = false;
     tokio::select! {
-        biased;
-        _ = terminate_signal.recv() => tracing::info!("stopping after SIGTERM"),
-        _ = interrupt_signal.recv() => tracing::info!("stopping after SIGINT"),
-        () = wait_for_mesh_files(&disk, &shutdown), if lacks_mesh => should_restart = true,
-        _ = serve_connections(listener, router) => {}
+            biased;
+            _ = terminate_signal.recv() => tracing::info!("stopping after SIGTERM"),
+            _ = interrupt_signal.recv() => tracing::info!("stopping after SIGINT"),
+            () = wait_for_mesh_files(&disk, &shutdown), if lacks_mesh => {
+            tracing::info!("restarting to join the mesh, because its files are readable again");
+    should_restart = true;
     }
+            _ = serve_connections(listener, router) => {}
+        }
     shutdown.fail_open_requests().await;
     tokio::time::timeout(FLUSH_TIMEOUT, node.flush())
         .await
         .with_context(|| format!("the node's state was not written within {FLUSH_TIMEOUT:?}"))?;
-    if should_restart {
-        tracing::info!("restarting to join the mesh, because its files are readable again");
+    // Nothing is left to flush, and `exec` would discard a signal that was only recorded.
+    is_loading.store(should_restart, Ordering::SeqCst);
+    if should_restart && !has_signal.load(Ordering::SeqCst) {
         let mut command = std::process::Command::new(program_path?);
         return Err(command.args(std::env::args_os().skip(1)).exec()).context("cannot restart");
     }
@@ -257,9 +263,8 @@ async fn wait_for_mesh_files(disk: &dyn Disk, shutdown: &api::Shutdown) {
         tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
         if let Ok((Some(credentials), _)) = load_identity(disk).await
             && MeshView::load(disk, &credentials).await.is_ok()
-            && !shutdown.has_open_requests()
         {
-            return;
+            return shutdown.wait_until_idle().await;
         }
     }
 }

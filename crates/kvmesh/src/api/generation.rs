@@ -129,6 +129,7 @@ impl Server {
         if name.is_empty() || is_requested(&models[0].name) && !is_base_hidden(&models) {
             return Ok(models.swap_remove(0));
         }
+        super::records::check_mesh_files(self)?;
         if let Some(mesh) = self.node.mesh()
             && !mesh.wait_for_first_sync().await
         {

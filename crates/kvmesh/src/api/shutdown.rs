@@ -10,6 +10,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware};
 use futures::{StreamExt, stream};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -18,6 +19,9 @@ use super::error::translate_ollama_errors;
 
 /// Only a client that has stopped reading takes this long.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Overlapping requests must not postpone a restart without limit.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The extension of a streamed response: [`create_shutdown_error`] in the stream's framing.
 #[derive(Clone)]
@@ -36,8 +40,14 @@ impl Shutdown {
             .layer(middleware::from_fn(translate_ollama_errors))
     }
 
-    pub fn has_open_requests(&self) -> bool {
-        !self.open_requests.is_empty()
+    /// Resolves once no request is open. After [`IDLE_TIMEOUT`], it refuses new ones.
+    pub async fn wait_until_idle(&self) {
+        let deadline = Instant::now() + IDLE_TIMEOUT;
+        while !self.open_requests.is_empty() && Instant::now() < deadline {
+            tokio::time::sleep(IDLE_POLL_INTERVAL).await;
+        }
+        self.open_requests.close();
+        self.open_requests.wait().await;
     }
 
     /// Also fails all later requests.
@@ -54,6 +64,9 @@ pub fn create_shutdown_error() -> ApiError {
 }
 
 async fn track_request(State(shutdown): State<Shutdown>, request: Request, next: Next) -> Response {
+    if shutdown.open_requests.is_closed() {
+        return create_shutdown_error().into_response();
+    }
     let (cancellation, token) = (shutdown.cancellation, shutdown.open_requests.token());
     let Some(mut response) = cancellation.run_until_cancelled(next.run(request)).await else {
         return create_shutdown_error().into_response();

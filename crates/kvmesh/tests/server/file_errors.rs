@@ -1,10 +1,12 @@
 //! A file that cannot be read or written costs no data.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use kvmesh::config::Config;
+use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::Signal;
 
 use crate::harness::*;
@@ -57,6 +59,69 @@ fn box_answers_without_its_identity_or_records_and_joins_once_they_return() {
             .url;
         assert_eq!(test_box.get_json("/status")["membership"]["label"], "1A");
     }
+}
+
+#[test]
+fn box_without_its_identity_or_records_names_them_as_the_cause_of_a_refusal() {
+    for name in ["identity", "records"] {
+        let mut test_box = TestBox::start_member("1A", None);
+        test_box.stop_process(Signal::TERM);
+        test_box.run_without_directory(name, |test_box| {
+            test_box.start_process();
+            let mut request = create_chat_request("text", "question");
+            request["model"] = "house".into();
+            let response = test_box.post_json(CHAT_PATH, &request);
+            assert!(
+                response.status == 503 && response.text.contains(name),
+                "{}",
+                response.text
+            );
+            test_box.assert_failure(&["members"], "cannot read");
+        });
+    }
+}
+
+#[test]
+fn open_request_delays_the_restart_but_later_requests_do_not() {
+    let mut test_box = TestBox::start_member("1A", None);
+    test_box.stop_process(Signal::TERM);
+    let body = create_chat_request("text", "question").to_string();
+    let mut stream = None;
+    test_box.run_without_directory("identity", |test_box| {
+        test_box.start_process();
+        let address = test_box.url.trim_start_matches("http://");
+        let stream = stream.insert(TcpStream::connect(address).unwrap());
+        let headers = format!("Content-Length: {}\r\nExpect: 100-continue\r\nConnection: close", body.len());
+        write!(stream, "POST {CHAT_PATH} HTTP/1.1\r\nHost: {address}\r\nContent-Type: application/json\r\n{headers}\r\n\r\n").unwrap();
+        stream.read_exact(&mut [0; "HTTP/1.1 100".len()]).unwrap();
+    });
+    wait_until("the box refuses new requests", || {
+        (test_box.send_request("GET", "/v1/models", &[], "").status == 503).then_some(())
+    });
+    let mut stream = stream.unwrap();
+    stream.write_all(body.as_bytes()).unwrap();
+    let response = std::io::read_to_string(stream).unwrap();
+    assert!(response.contains("HTTP/1.1 200"), "{response}");
+}
+
+#[test]
+fn signal_during_the_flush_before_a_restart_stops_the_box() {
+    let mut test_box = TestBox::start_member("1A", None);
+    test_box.stop_process(Signal::TERM);
+    // The flush blocks until the FIFO has a reader.
+    let fifo_path = test_box.config.data_directory.join("state/node.tmp");
+    mkfifoat(CWD, &fifo_path, Mode::RWXU).unwrap();
+    let (log_reader, log_writer) = std::io::pipe().unwrap();
+    let mut lines = BufReader::new(log_reader).lines().map(Result::unwrap);
+    test_box.run_without_directory("identity", |test_box| {
+        let mut command = test_box.create_command(&["serve"]);
+        command.stderr(log_writer);
+        test_box.start_command(command);
+    });
+    assert!(lines.any(|line| line.contains("restarting")));
+    test_box.send_signal(Signal::TERM);
+    let _fifo = File::options().read(true).write(true).open(fifo_path);
+    assert!(!lines.any(|line| line.contains("loading and checking the model")));
 }
 
 #[test]
