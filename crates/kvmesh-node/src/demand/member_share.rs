@@ -7,6 +7,7 @@ use std::sync::Arc;
 use derive_new::new;
 use kvmesh_core::budget::{Budget, BudgetLimit};
 use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::{KeyHash, Scope};
 use kvmesh_core::template::Advertisement;
 use kvmesh_platform::{HeaderOrder, StateFile, retry_until_success};
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ const FULL_CHARGE_MEMBER_COUNT: usize = 16;
 const FLASH_SHARE: f64 = 0.5;
 /// A copy counts for this long even while it is not stored, as during its computation.
 const COPY_CHARGE_PERIOD_S: f64 = 86_400.0;
+/// Ends, because in a cache with free space nothing evicts the blocks of unknown payers.
+const UNKNOWN_PAYER_PERIOD_S: f64 = 7.0 * 86_400.0;
 const SHARES_FILE: StateFile = StateFile {
     path: "state/member-shares",
     header_order: HeaderOrder::ChecksumFirst,
@@ -44,6 +47,10 @@ struct Charges {
     /// The recent and the stored copies, with the members that paid for them. They count even without
     /// an advertisement, which its member can withdraw.
     copies: Vec<(f64, NodeId, Arc<Advertisement>)>,
+    /// The token counts of the shared blocks that were stored when the file was lost. Any member may
+    /// have paid for them.
+    unattributed_blocks: BTreeMap<KeyHash, usize>,
+    unattributed_expiry_s: f64,
 }
 
 #[derive(new)]
@@ -66,7 +73,7 @@ impl MemberShares {
         let stored: Charges =
             retry_until_success("read the members' shares", || SHARES_FILE.try_load(disk))
                 .await
-                .unwrap_or_default();
+                .unwrap_or_else(|| self.create_initial_charges());
         {
             let (mut charges, now_s) = (self.charges.lock(), self.env.get_uptime_s());
             for (member, budget) in stored.compute_budgets {
@@ -78,6 +85,8 @@ impl MemberShares {
                 );
             }
             charges.copies.extend(stored.copies);
+            charges.unattributed_blocks = stored.unattributed_blocks;
+            charges.unattributed_expiry_s = stored.unattributed_expiry_s;
         }
         self.loaded.cancel();
         loop {
@@ -87,6 +96,39 @@ impl MemberShares {
                 tracing::warn!("cannot save {}: {error}", SHARES_FILE.path);
             }
         }
+    }
+
+    fn create_initial_charges(&self) -> Charges {
+        let blocks = self.env.store.list_blocks().into_iter();
+        Charges {
+            unattributed_blocks: (blocks.filter(|block| block.id.scope == Scope::Shared))
+                .map(|block| (block.id.key.to_key_hash(), block.id.token_count.into()))
+                .collect(),
+            unattributed_expiry_s: self.env.get_uptime_s() + UNKNOWN_PAYER_PERIOD_S,
+            ..Charges::default()
+        }
+    }
+
+    /// Of the stored blocks that no charge, advertisement or published text accounts for.
+    fn count_unattributed_tokens(&self) -> usize {
+        let (mut blocks, mut templates) = {
+            let charges = &mut *self.charges.lock();
+            let is_current = self.env.get_uptime_s() < charges.unattributed_expiry_s;
+            (charges.unattributed_blocks)
+                .retain(|key_hash, _| is_current && self.env.store.contains_hash(*key_hash));
+            if charges.unattributed_blocks.is_empty() {
+                return 0;
+            }
+            let copies = charges.copies.iter().map(|(.., copy)| copy.clone());
+            (charges.unattributed_blocks.clone(), Vec::from_iter(copies))
+        };
+        templates
+            .extend((self.advertisements).list_by_block(|key_hash| blocks.contains_key(key_hash)));
+        let key_hashes = templates.iter().flat_map(|template| &template.key_hashes);
+        for key_hash in key_hashes.chain(self.cache.get_pinned_blocks().iter()) {
+            blocks.remove(key_hash);
+        }
+        blocks.values().sum()
     }
 
     pub fn is_member_share_spent(&self, member: NodeId) -> bool {
@@ -168,7 +210,8 @@ impl MemberShares {
             .chain(template.iter_blocks())
             .map(|(key_hash, _, token_count)| (key_hash, token_count))
             .collect();
-        let fits_flash = blocks.values().sum::<usize>() as f64 <= share_tokens
+        let fits_flash = (blocks.values().sum::<usize>() + self.count_unattributed_tokens()) as f64
+            <= share_tokens
             || blocks.len() <= template.key_hashes.len();
         self.loaded.is_cancelled() && fits_flash && !self.is_member_share_spent(*member)
     }

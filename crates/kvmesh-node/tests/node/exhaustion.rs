@@ -341,3 +341,34 @@ fn member_that_shares_and_withdraws_repeatedly_causes_few_advertisements() {
         );
     });
 }
+
+#[test]
+fn copies_of_withdrawn_advertisements_count_after_the_loss_of_their_file() {
+    for is_deleted in [false, true] {
+        run_simulation(async move {
+            let settings = Settings::default();
+            let budget_bytes = settings.cache_budget_bytes;
+            let mut mesh = TestMesh::start(4, settings).await;
+            let disk = mesh.network.get_disk(1);
+            for index in 0..7 {
+                let text = create_text(&format!("text{index}x"), 1500);
+                mesh.ask(DISHONEST, create_marked_request(&text)).await;
+                sleep_seconds(600).await;
+                mesh.nodes[DISHONEST].withdraw_text(&text);
+                sleep_seconds(120).await;
+                match (index, is_deleted) {
+                    (0, true) => disk.delete_files("state/member-shares"),
+                    (0, false) => disk.set_file("state/member-shares", "damaged".into()),
+                    _ => {}
+                }
+                mesh.restart_node(1).await;
+                sleep_seconds(60).await;
+            }
+            let size_bytes = mesh.nodes[1].get_status().shared_bytes;
+            assert!(
+                (1..=budget_bytes / 2).contains(&size_bytes),
+                "size_bytes is {size_bytes}"
+            );
+        });
+    }
+}
