@@ -8,7 +8,7 @@
 
 **Tests.** `spending_is_saved_soon_after_background_work`.
 
-**Cost and limits.** Each crash still forgets up to that much. A box that spends all its budgets writes its statistics about 115 more times a day.
+**Cost and limits.** A box that spends all its budgets writes its statistics about 115 more times a day.
 
 An independent model that tested the fix found that a read error at the start also reset the budgets. The retry adds the saved spending
-(`spending_survives_a_read_error_at_the_start`). Until it succeeds, the box spends as if it had spent nothing.
+(`spending_survives_a_read_error_at_the_start`). See also [P45](bug-P45-crash-loop-budget.md).

@@ -40,7 +40,7 @@ const DAY_S: f64 = 24.0 * HOUR_S;
 /// The amounts of the last 24 hours. A token bucket cannot allow a day's total at once without
 /// allowing twice that in one day.
 ///
-/// It is stored like a [`Budget`], as one amount and its time, so a restart can only delay its expiry.
+/// It is encoded like a [`Budget`], as one amount and its time, which can only delay its expiry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "(f64, f64)", into = "(f64, f64)")]
 pub struct DailyTotal {
@@ -57,6 +57,11 @@ impl DailyTotal {
             }
             _ => self.entries.push_back((amount, now_s)),
         }
+    }
+
+    /// Yields each hour's amount and time, for [`Self::add_amount`] after a restart.
+    pub fn iter_entries(&self) -> impl Iterator<Item = (f64, f64)> {
+        self.entries.iter().copied()
     }
 
     pub fn sum_amounts(&self, now_s: f64) -> f64 {

@@ -1,9 +1,12 @@
 //! The daily limits of engine time and flash writes for background work.
 
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use derive_new::new;
 use kvmesh_core::budget::{Budget, BudgetLimit, DailyTotal};
+use kvmesh_platform::{Disk, HeaderOrder, StateFile, retry_until_success};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -27,19 +30,59 @@ const REPLICA_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
 };
 /// In any 24 hours. The rest of 1 GB is left to published templates and to the staged copies.
 const MAX_DAILY_REPLICA_BYTES: f64 = 900e6;
-/// The spending is saved whenever it has grown by this share of a limit, so a crash forgets little.
+/// The copy in the node's statistics is saved whenever the spending has grown by this share of a limit.
 const MAX_UNSAVED_SHARE: f64 = 0.02;
+/// Unlike the statistics, it is small enough to be saved after each charge.
+const SPENDING_FILE: StateFile = StateFile {
+    path: "state/spending",
+    header_order: HeaderOrder::ChecksumFirst,
+    max_read_count: 1,
+};
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The uptime in seconds, the engine time, and each hour's flash writes.
+type SavedSpending = (f64, Budget, Vec<(f64, f64)>);
 
 /// What background work has spent. It survives a restart.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Spending {
     compute: Budget,
     writes: DailyTotal,
+    /// No saved spending could be read yet, so the budget of copies may be spent.
+    #[serde(skip)]
+    pub is_incomplete: bool,
 }
 
 impl Spending {
+    /// Returns the spending with the uptime of its save.
+    pub async fn load(disk: &dyn Disk) -> io::Result<Option<(f64, Self)>> {
+        let saved: Option<SavedSpending> = SPENDING_FILE.try_load(disk).await?;
+        let saved = saved.filter(|(uptime_s, ..)| Duration::try_from_secs_f64(*uptime_s).is_ok());
+        Ok(saved.map(|(uptime_s, compute, writes)| {
+            let mut spending = Self {
+                compute,
+                ..Self::default()
+            };
+            for (size_bytes, time_s) in writes {
+                spending.writes.add_amount(size_bytes, time_s);
+            }
+            (uptime_s, spending)
+        }))
+    }
+
+    /// Whether this has a charge that `other` lacks, which was saved at `other_uptime_s`.
+    pub fn is_newer_than(&self, other: &Self, other_uptime_s: f64) -> bool {
+        let [debt_s, other_debt_s] =
+            [self, other].map(|spending| spending.compute.get_debt(COMPUTE_LIMIT, other_uptime_s));
+        debt_s > other_debt_s
+            || (self.writes.iter_entries()).any(|(_, time_s)| time_s > other_uptime_s)
+    }
+
     /// 0 until half of the engine time or of the flash writes for copies is spent, and 1 once all is.
     fn compute_scarcity(&self, now_s: f64) -> f64 {
+        if self.is_incomplete {
+            return 1.0;
+        }
         let compute_share =
             self.compute.get_debt(REPLICA_COMPUTE_LIMIT, now_s) / REPLICA_COMPUTE_LIMIT.burst;
         let write_share = self.writes.sum_amounts(now_s) / MAX_DAILY_REPLICA_BYTES;
@@ -56,6 +99,8 @@ pub struct BackgroundBudgets {
     unsaved_share: Mutex<f64>,
     #[new(default)]
     save_request: Notify,
+    #[new(default)]
+    spending_changed: Notify,
 }
 
 impl BackgroundBudgets {
@@ -79,7 +124,8 @@ impl BackgroundBudgets {
     }
 
     pub fn has_trending_budget(&self) -> bool {
-        self.has_compute_budget(TRENDING_COMPUTE_LIMIT)
+        let is_incomplete = self.spending.lock().is_incomplete;
+        !is_incomplete && self.has_compute_budget(TRENDING_COMPUTE_LIMIT)
     }
 
     pub fn charge_compute(&self, duration_s: f64) {
@@ -92,18 +138,45 @@ impl BackgroundBudgets {
         self.add_unsaved_share(size_bytes as f64 / MAX_DAILY_REPLICA_BYTES);
     }
 
-    /// Adds the spending that an earlier process saved at its `uptime_s`.
+    /// Adds the spending that an earlier process saved at its `uptime_s`, unless this process has loaded it.
     pub fn merge_spending(&self, saved: &Spending, uptime_s: f64) {
+        if !std::mem::take(&mut self.spending.lock().is_incomplete) {
+            return;
+        }
         self.charge_compute(saved.compute.get_debt(COMPUTE_LIMIT, uptime_s));
         self.charge_write(saved.writes.sum_amounts(uptime_s) as u64);
     }
 
     fn add_unsaved_share(&self, share: f64) {
+        self.spending_changed.notify_one();
         let mut unsaved_share = self.unsaved_share.lock();
         *unsaved_share += share;
         if *unsaved_share >= MAX_UNSAVED_SHARE {
             *unsaved_share = 0.0;
             self.save_request.notify_one();
+        }
+    }
+
+    pub async fn save_spending_changes(self: Arc<Self>) {
+        // A box reports a file as unreadable until a read succeeds.
+        let disk = &*self.env.platform.disk;
+        retry_until_success("read the spending", || SPENDING_FILE.read_content(disk)).await;
+        loop {
+            self.spending_changed.notified().await;
+            let Spending {
+                compute,
+                writes,
+                is_incomplete,
+            } = self.get_spending();
+            let saved: SavedSpending = (
+                self.env.get_uptime_s(),
+                compute,
+                writes.iter_entries().collect(),
+            );
+            if !is_incomplete && let Err(error) = SPENDING_FILE.save(disk, &saved).await {
+                tracing::warn!("cannot save {}: {error}", SPENDING_FILE.path);
+            }
+            tokio::time::sleep(MIN_SAVE_INTERVAL).await;
         }
     }
 
@@ -130,4 +203,22 @@ fn scarcity_follows_the_scarcer_budget_and_ends_with_time() {
     spending.writes.add_amount(MAX_DAILY_REPLICA_BYTES, 0.0);
     assert_eq!(spending.compute_scarcity(0.0), 1.0);
     assert_eq!(spending.compute_scarcity(86_400.0), 0.0);
+}
+
+#[test]
+fn saved_writes_expire_each_after_its_own_day() {
+    kvmesh_sim::run_simulation(async {
+        let disk = kvmesh_sim::SimDisk::new(1);
+        let writes = vec![(MAX_DAILY_REPLICA_BYTES, 0.0), (1e6, 50_000.0)];
+        let saved: SavedSpending = (50_000.0, Budget::default(), writes);
+        SPENDING_FILE.save(&disk, &saved).await.unwrap();
+        let (uptime_s, spending) = Spending::load(&disk).await.unwrap().unwrap();
+        let scarcities = [86_399.0, 86_400.0].map(|time_s| spending.compute_scarcity(time_s));
+        assert_eq!(scarcities, [1.0, 0.0]);
+        let content = kvmesh_core::codec::encode(&spending);
+        let mut copy: Spending = kvmesh_core::codec::decode(&content).unwrap();
+        assert!(!copy.is_newer_than(&spending, uptime_s));
+        copy.writes.add_amount(1.0, 50_001.0);
+        assert!(copy.is_newer_than(&spending, uptime_s));
+    });
 }

@@ -38,11 +38,20 @@ const START_DELAY_RANGE_S: std::ops::Range<u64> = 120..600;
 type SavedState = (f64, UsageTable, Spending, RendezvousTable);
 
 pub async fn load_node_state(store: &Store) -> SavedState {
-    read_node_state(store).await.unwrap_or_else(|_| {
+    let (state, spending) =
+        tokio::join!(biased; read_node_state(store), Spending::load(store.disk()));
+    let mut state = state.unwrap_or_else(|_| {
         let mut state = SavedState::default();
-        state.1.lacks_saved_entries = true;
+        (state.1.lacks_saved_entries, state.2.is_incomplete) = (true, true);
         state
-    })
+    });
+    // The statistics have a coarser copy, which is newer after a failed save or a downgrade.
+    if let Ok(Some((uptime_s, spending))) = spending
+        && !state.2.is_newer_than(&spending, uptime_s)
+    {
+        (state.0, state.2) = (state.0.max(uptime_s), spending);
+    }
+    state
 }
 
 async fn read_node_state(store: &Store) -> io::Result<SavedState> {
@@ -109,6 +118,7 @@ impl Maintenance {
             retry_until_success("read the statistics", || shared.merge_unread_state()).await;
             shared.save_on_request().await;
         });
+        (self.env.platform).spawn(self.budgets.clone().save_spending_changes());
         self.env.platform.spawn(self.clone().enforce_budget());
         self.env
             .platform

@@ -274,3 +274,32 @@ fn few_undeletable_files_do_not_stop_saves() {
         );
     });
 }
+
+/// Returns the engine time that the node counts as spent after five short jobs.
+async fn measure_compute_debt_s(crashes_after_each_job: bool) -> f64 {
+    let mut mesh = TestMesh::start(1, Settings::default()).await;
+    for index in 0..5 {
+        let name = format!("text{index}x");
+        mesh.publish_template(&name, &create_text(&name, 1000))
+            .await;
+        sleep_seconds(100).await;
+        if crashes_after_each_job {
+            mesh.network.kill_node(0);
+            mesh.start_node_again(0).await;
+        }
+    }
+    mesh.nodes[0].flush().await;
+    let content = mesh.nodes[0].store().read_private_file("state/node").await;
+    // The version, checksum, uptime and empty usage table precede the debt.
+    f64::from_le_bytes(content.unwrap().unwrap()[43..51].try_into().unwrap())
+}
+
+#[test]
+fn crash_loop_forgets_no_finished_job() {
+    let [expected_s, actual_s] =
+        [false, true].map(|crashes| run_simulation(measure_compute_debt_s(crashes)));
+    assert!(
+        expected_s > 90.0 && actual_s >= expected_s - 1.0,
+        "{actual_s} of {expected_s} s"
+    );
+}
