@@ -13,8 +13,4 @@ imports only the box's own state, so it would have computed a fetched base again
 
 **Cost.** A trending or verification job writes each fetched block once more. That is charged to the flash budget for copies.
 
-## The checks (X2)
-
-Both checkers excused every deletion that the node reported. They require a cause: injected damage, a disk fault, a possible loss of trust, or a full cache.
-Before the fix, that failed 5 of the fuzzer's seeds 0 to 59. After a run's first revocation or forgery, removals are still excused, because the trace
-does not say whose signatures a block rests on.
+The checkers had [excused these removals](bug-X2-removals-excused.md).

@@ -26,8 +26,10 @@ pub struct Evidence {
     /// The lines of the prompts whose answers may be wrong, such as those of a dishonest node.
     pub exempt_answer_lines: BTreeSet<usize>,
     /// The nodes and periods in which an injection justifies removing a saved block: a read error
-    /// suspends it, a write error follows its eviction, or its signer loses trust.
+    /// suspends it, or a write error follows its eviction.
     pub removal_cause_periods: Vec<(usize, std::ops::Range<f64>)>,
+    /// Of the first revocation or forgery.
+    pub trust_loss_time_s: Option<f64>,
     /// Each with the time at which it began.
     pub publications: Vec<Timed<Publication>>,
     /// Each with the time at which it began.

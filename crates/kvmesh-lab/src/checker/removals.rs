@@ -1,9 +1,12 @@
 //! Promise 4: a node removes a saved block only for a cause that the lab can confirm.
 
+use std::collections::BTreeMap;
+
 use kvmesh_core::trace::Event;
 
 use super::Run;
 use super::holdings::{Holding, MAX_FAULT_DURATION_S};
+use super::lookups::list_received_lookups;
 
 /// The saves that an eviction makes room for follow within this time.
 const SAVE_GROUP_DURATION_S: f64 = 30.0;
@@ -12,6 +15,13 @@ const FILE_OVERHEAD_BYTES: u64 = 2048;
 
 pub(super) fn find_unjustified_removals(run: &Run, budget_bytes: u64) -> Vec<String> {
     let mut descriptions = Vec::new();
+    let mut first_request_times_s = BTreeMap::new();
+    for lookup in list_received_lookups(run.evidence) {
+        let time_s = first_request_times_s
+            .entry(lookup.requester)
+            .or_insert(lookup.time_s);
+        *time_s = time_s.min(lookup.time_s);
+    }
     for (node, trace) in run.evidence.traces.iter().enumerate() {
         for event in trace {
             let (Event::BlockRemoved { key }, time_s) = (&event.value, event.time_s) else {
@@ -19,12 +29,25 @@ pub(super) fn find_unjustified_removals(run: &Run, budget_bytes: u64) -> Vec<Str
             };
             run.count_cases("durability", 1);
             // A block without a holding was never reported as saved, or a reset has erased it.
-            let is_intact = run.holdings[node].iter().any(|holding| {
+            let Some(holding) = run.holdings[node].iter().find(|holding| {
                 holding.period.end == time_s && holding.id.key == *key && !holding.may_be_damaged
-            });
+            }) else {
+                continue;
+            };
+            // Only a block that was saved after a request to another node can rest on a signer.
+            let may_be_untrusted = run
+                .evidence
+                .trust_loss_time_s
+                .is_some_and(|loss_s| loss_s <= time_s)
+                && first_request_times_s
+                    .get(&run.evidence.node_ids[node])
+                    .is_some_and(|request_s| *request_s <= holding.period.start);
             let has_injected_cause = (run.evidence.removal_cause_periods.iter())
                 .any(|(index, period)| *index == node && period.contains(&time_s));
-            if is_intact && !has_injected_cause && !is_cache_full(run, node, time_s, budget_bytes) {
+            if !may_be_untrusted
+                && !has_injected_cause
+                && !is_cache_full(run, node, time_s, budget_bytes)
+            {
                 descriptions.push(format!(
                     "node {node} removed the saved block {key:?} at {time_s:.1} s, although it \
                      was intact, trusted and within the budget of {budget_bytes} bytes"

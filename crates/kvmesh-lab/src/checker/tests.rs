@@ -396,6 +396,16 @@ fn a_missing_file_is_reported_unless_it_was_removed_or_wiped() {
 }
 
 #[test]
+fn a_revocation_excuses_no_removal_on_a_node_that_fetched_nothing() {
+    let mut fixture = Fixture::new();
+    fixture.evidence.disk_listings[0].files.remove(0);
+    fixture.evidence.trust_loss_time_s = Some(150.0);
+    let key = derive_block(MARKED_TEXT).key;
+    fixture.add_event(200.0, HOLDER, Event::BlockRemoved { key });
+    fixture.assert_violations(&[Durability]);
+}
+
+#[test]
 fn a_torn_file_is_reported_unless_the_lab_damaged_it() {
     let mut fixture = Fixture::new();
     fixture.evidence.disk_listings[0].files[0].verified_id = None;

@@ -160,7 +160,7 @@ impl Case {
     }
 
     /// When a signer can first be revoked or caught.
-    fn find_trust_loss_time_s(&self) -> Option<f64> {
+    pub fn find_trust_loss_time_s(&self) -> Option<f64> {
         let injection = self.injections.iter().find(|injection| {
             matches!(
                 injection.action,
@@ -193,10 +193,9 @@ impl Case {
                 }
             }
         }
-        let trust_losses = (0..self.workload.scenario.node_count)
-            .filter_map(|node| Some((node, self.find_trust_loss_time_s()?)));
         periods.extend(
-            (fault_start_times_s.into_iter().chain(trust_losses))
+            fault_start_times_s
+                .into_iter()
                 .map(|(node, start_s)| (node, start_s..f64::INFINITY)),
         );
         periods

@@ -272,6 +272,7 @@ impl<'a> FaultyCluster<'a> {
     pub fn complete_evidence(&self, evidence: &mut Evidence) {
         evidence.exempt_answer_lines = self.list_exempt_answer_lines(&evidence.prompts);
         evidence.removal_cause_periods = self.case.list_removal_cause_periods();
+        evidence.trust_loss_time_s = self.case.find_trust_loss_time_s();
         for change in self.change_log.changes.borrow().iter() {
             let time_s = (change.signing_time - self.origin).as_secs_f64();
             match (&change.subject, &change.texts) {
