@@ -197,7 +197,8 @@ check_cache_hit old2 Hall
 if is_old_before_0_5; then
     # Only two boxes run the new release here, and the others would discard the replaced text.
     echo "refused text" >house.txt
-    run_on new old2 template publish house.txt --yes && fail_test "an edit was confirmed by boxes without revisions"
+    run_on new old2 template publish house.txt --yes 2>refusal.txt && fail_test "an edit was confirmed by boxes without revisions"
+    grep "only 2 of the 3 required boxes" refusal.txt || fail_test "the refusal has another cause: $(<refusal.txt)"
     check_text "an edit needs three upgraded boxes" "third text"
     stop_box new2
     start_box new new2
