@@ -12,6 +12,10 @@ use tokio::time::Instant;
 
 /// A running peer that timed out this often in a row is behind a one-way partition.
 const MAX_TIMEOUT_COUNT: u32 = 2;
+/// On a path that completes one round trip in 16, this many requests in a row fail once in 16,000 times.
+const MAX_UNANSWERED_COUNT: u32 = 150;
+/// A peer that was heard from within this time would respond, unless packets are lost.
+const RUNNING_PERIOD: Duration = Duration::from_secs(24);
 
 #[derive(Clone, Copy, Default)]
 pub struct PeerStatus {
@@ -58,6 +62,8 @@ pub struct PeerTable(Arc<Mutex<Table>>);
 struct Table {
     statuses: FxHashMap<NodeId, PeerStatus>,
     subscribers: Vec<mpsc::UnboundedSender<PeerChange>>,
+    /// The requests to running peers since the last response of any peer.
+    unanswered_count: u32,
 }
 
 impl Table {
@@ -112,6 +118,23 @@ impl PeerTable {
         if status.timeout_time.take().is_some() {
             table.send_change(PeerChange::Recovered(peer));
         }
+    }
+
+    pub fn record_request(&self, peer: &NodeId) {
+        let table = &mut *self.0.lock();
+        let is_running = (table.statuses.get(peer))
+            .is_some_and(|status| status.was_heard_within(RUNNING_PERIOD));
+        table.unanswered_count = table.unanswered_count.saturating_add(is_running.into());
+    }
+
+    pub fn record_response(&self) {
+        self.0.lock().unanswered_count = 0;
+    }
+
+    /// Whether this box hears its peers, but evidently none of them hears it. Faster retries are
+    /// then useless.
+    pub fn has_outbound_failure(&self) -> bool {
+        self.0.lock().unanswered_count >= MAX_UNANSWERED_COUNT
     }
 
     pub fn record_timeout(&self, peer: NodeId) {

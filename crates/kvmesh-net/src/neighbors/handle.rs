@@ -124,12 +124,13 @@ impl Neighbors {
         self.0.state.lock().is_neighbor(peer) && self.0.get_status(peer).is_reachable()
     }
 
-    /// Whether no member has responded to this box for a minute.
+    /// Whether no member has responded to this box for a minute, or to many of its requests.
     pub fn is_box_isolated(&self) -> bool {
         // On a lossy path, the mesh's few requests can all fail while neighbors still respond.
         let response_time = self.0.state.lock().response_time;
-        response_time.is_none_or(|time| time.elapsed() >= ISOLATION_TIMEOUT)
-            && self.0.mesh.is_isolated()
+        self.0.has_outbound_failure()
+            || (response_time.is_none_or(|time| time.elapsed() >= ISOLATION_TIMEOUT)
+                && self.0.mesh.is_isolated())
     }
 
     /// Whether discovery has nothing left to do for the members that this box knows.

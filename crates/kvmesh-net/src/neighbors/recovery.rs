@@ -41,6 +41,8 @@ const FORMER_NEIGHBOR_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 const CYCLE_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 /// After a pause, many pings arrive at once. One pong suffices.
 const MIN_PONG_INTERVAL: Duration = Duration::from_millis(20);
+/// The same on a box that nobody hears. Its own requests notice the end of that within seconds.
+const OUTBOUND_FAILURE_PONG_INTERVAL: Duration = Duration::from_secs(10);
 /// Longer than a summary is repeated, so that a neighbor may have timed out meanwhile.
 const MIN_SUSPICIOUS_SILENCE: Duration = Duration::from_secs(45);
 /// Like that of a request after three attempts.
@@ -90,10 +92,16 @@ impl NeighborService {
     /// A ping shows that this box was unreachable. Silent neighbors may think so too, and two lost
     /// pings of theirs would make a catalog late.
     pub(super) fn answer_ping(&self, peer: NodeId) {
-        let previous_time = self.state.lock().ping_times.insert(peer, Instant::now());
-        if previous_time.is_some_and(|time| time.elapsed() < MIN_PONG_INTERVAL) {
+        let min_interval = if self.has_outbound_failure() {
+            OUTBOUND_FAILURE_PONG_INTERVAL
+        } else {
+            MIN_PONG_INTERVAL
+        };
+        let previous_time = self.state.lock().ping_times.get(&peer).copied();
+        if previous_time.is_some_and(|time| time.elapsed() < min_interval) {
             return;
         }
+        self.state.lock().ping_times.insert(peer, Instant::now());
         self.send(peer, &Message::Pong);
         let is_silent = |id: &NodeId| {
             (self.get_status(id).receive_time)
@@ -125,7 +133,8 @@ pub async fn retry_unreachable_neighbors(service: Arc<NeighborService>) {
     let mut sweep_end_time = Instant::now();
     loop {
         let now = Instant::now();
-        let has_recovery = std::mem::take(&mut service.state.lock().has_recovery);
+        let has_recovery = !service.has_outbound_failure()
+            && std::mem::take(&mut service.state.lock().has_recovery);
         let unreachable = service.list_outages();
         timers.retain(|id, _| unreachable.contains_key(id));
         if unreachable.is_empty() {

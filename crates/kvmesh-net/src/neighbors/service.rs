@@ -55,6 +55,10 @@ impl NeighborService {
         self.mesh.transport().peers().get_status(id)
     }
 
+    pub fn has_outbound_failure(&self) -> bool {
+        self.mesh.transport().peers().has_outbound_failure()
+    }
+
     pub fn get_measurement(&self, id: &NodeId) -> Option<Measurement> {
         Some(self.state.lock().saved.table.peers.get(id)?.measurement)
     }

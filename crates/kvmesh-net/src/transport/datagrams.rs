@@ -172,6 +172,7 @@ impl DatagramLayer {
         let header = service.map_or(PING, |service| REQUEST | service as u8);
         let message = encode_message(header, &request_id, payload)
             .map_err(|cause| TransportError::Failed { peer, cause })?;
+        self.peers.record_request(&peer);
         let send_request = || self.send_message(peer, service, message.clone());
         let response =
             self.requests
@@ -254,6 +255,9 @@ impl DatagramLayer {
             }
             RESPONSE => {
                 let request_id = take_array(&mut payload)?;
+                if peer != self.local_id {
+                    self.peers.record_response();
+                }
                 self.congestion_control
                     .state
                     .lock()
