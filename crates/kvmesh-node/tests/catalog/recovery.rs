@@ -145,17 +145,7 @@ fn neighbors_that_lost_their_records_exchange_summaries() {
 }
 
 #[test]
-fn boxes_that_nobody_hears_repeat_their_summaries_slowly() {
-    check_one_way_traffic(320);
-}
-
-#[test]
-#[should_panic(expected = "too many packets")]
-fn known_issue_one_way_loss_stays_within_the_packet_budget() {
-    check_one_way_traffic(250);
-}
-
-fn check_one_way_traffic(max_packets_per_s: u64) {
+fn one_way_loss_stays_within_the_packet_budget() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(60), 24).await;
         cluster
@@ -175,6 +165,8 @@ fn check_one_way_traffic(max_packets_per_s: u64) {
         let packets_per_s = (count_sent_packets() - initial_count) / 300;
         println!("{packets_per_s} packets/s");
         // 415 with retries at the full rate.
-        assert!(packets_per_s < max_packets_per_s, "too many packets");
+        assert!(packets_per_s < 250, "too many packets");
+        cluster.network.set_packet_filter(|_| true);
+        wait_until_current(&cluster).await;
     });
 }
