@@ -3,6 +3,7 @@
 mod cluster;
 mod discovery;
 mod joining;
+mod mass_failure;
 mod outages;
 mod power_cut;
 mod recovery;
