@@ -21,14 +21,12 @@ RUST_TESTS = {
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
     "S27": "known_issue_revoked_box_gets_no_summary_from_a_restarted_box_without_a_third",
     "S29": "known_issue_replayed_handshake_is_not_delivered_after_a_restart",
-    "P7": "known_issue_one_way_loss_stays_within_the_packet_budget",
+    "P7": "known_issue_mass_restart_stays_within_the_packet_budget",
 }
 CASES = {
-    "H20": "simulator/hwmp_power_cut.workload.jsonl",
     "H21": "engine/memory_with_f16.py",
     "S34": "privacy/damaged_file_resets_member_share.py",
     "P5": "simulator/3003.case.jsonl",
-    "P6": "simulator/hwmp_power_cut.workload.jsonl",
     "P14": "records/lossy_join.py",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/join-path-loses-95-percent-after-a-heal.case.jsonl",
 }
