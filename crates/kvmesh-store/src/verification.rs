@@ -19,9 +19,9 @@ const FIRST_BATCH_DELAY: Duration = Duration::from_millis(2500);
 /// The second batch is the last that reaches the neighbors' catalogs within the promised 30 s.
 const SECOND_BATCH_DELAY: Duration = Duration::from_secs(20);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_secs(640);
-/// A [`Deferral`] has no effect until verification has read for this long. A prompt can take longer
-/// than the promised 30 s, and would otherwise make even a small cache late.
-const UNDEFERRABLE_READ_TIME: Duration = Duration::from_secs(30);
+/// A [`Deferral`] has no effect until verification has read for this long. A prompt would otherwise
+/// make a cache miss the 60 s that are promised after a power cut. A full default one takes 50 s.
+const UNDEFERRABLE_READ_TIME: Duration = Duration::from_secs(60);
 /// A longer read was a pause of the process, which must not use up `UNDEFERRABLE_READ_TIME`.
 const MAX_COUNTED_READ_TIME: Duration = Duration::from_secs(1);
 /// Exceeds the gap between two reads of one prompt.

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use kvmesh_core::key::PrivateSalt;
-use kvmesh_sim::{DeliveryFaults, LinkConfig, LinkFault, run_simulation};
+use kvmesh_sim::{DeliveryFaults, DiskFaults, LinkConfig, LinkFault, run_simulation};
 
 use crate::cluster::{Cluster, PROMISED_DELAY_S, sleep_seconds};
 
@@ -350,4 +350,21 @@ fn known_issue_first_delta_crosses_a_near_link_that_begins_to_lose_90_percent() 
             (cluster.wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..12))).await;
         });
     }
+}
+
+#[test]
+fn full_default_cache_is_advertised_within_60_s_of_a_power_cut_during_a_prompt() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        cluster.save_blocks(0, 0..1000, None).await;
+        (0..3).for_each(|index| cluster.network.power_off_node(index));
+        cluster.start_nodes(0..3).await;
+        // A block of 1 MB at 20 MB/s.
+        cluster.network.get_disk(0).set_faults(DiskFaults {
+            latency: Duration::from_millis(50),
+            ..DiskFaults::default()
+        });
+        let _prompt = cluster.nodes[0].store.defer_verification();
+        (cluster.wait_until(60, || cluster.are_catalogs_current(0..3))).await;
+    });
 }
