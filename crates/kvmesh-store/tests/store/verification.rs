@@ -48,15 +48,15 @@ fn block_removed_before_its_batch_is_not_announced() {
 }
 
 #[test]
-fn deferral_stops_verification_only_after_30_s_of_reads() {
+fn deferral_stops_verification_only_after_60_s_of_reads() {
     run_simulation(async {
         let host = Host::new(1);
         let (store, _) = open_slow_store(&host, 100).await;
         let deferral = store.defer_verification();
         sleep(200 * SECOND).await;
-        assert_eq!(list_announced_blocks(&store).len(), 30);
+        assert_eq!(list_announced_blocks(&store).len(), 60);
         drop(deferral);
-        let verification = timeout(71 * SECOND, store.wait_until_verified());
+        let verification = timeout(41 * SECOND, store.wait_until_verified());
         assert!(verification.await.is_ok());
     });
 }
