@@ -233,14 +233,18 @@ impl State {
         if let Some(urgency) = (self.broadcast).register_record(record, &removed_records) {
             let (is_update, member_count) =
                 (!removed_records.is_empty(), self.records.members().len());
-            (self.link_table).schedule_push(
-                record,
-                urgency,
-                holders,
-                is_update,
-                member_count,
-                &mut self.rng,
-            );
+            if record.header.key.topic == Topic::Template && self.broadcast.is_in_series() {
+                self.delay_template_pushes(record.id, holders);
+            } else {
+                (self.link_table).schedule_push(
+                    record,
+                    urgency,
+                    holders,
+                    is_update,
+                    member_count,
+                    &mut self.rng,
+                );
+            }
         }
         self.driver_wakeup.notify_one();
         match &record.content {

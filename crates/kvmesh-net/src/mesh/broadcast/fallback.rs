@@ -3,6 +3,7 @@
 //! and a confirmed record reaches every link as in a flood.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
@@ -44,6 +45,11 @@ impl State {
         self.driver_wakeup.notify_one();
     }
 
+    /// For a template of a series that arrived ahead of its batch. A flood would overtake the batch everywhere.
+    pub(in crate::mesh) fn delay_template_pushes(&mut self, id: RecordId, holders: &[NodeId]) {
+        self.queue_template_pushes(&[id], &holders.iter().copied().collect(), FALLBACK_DELAY);
+    }
+
     fn queue_urgent_pushes(&mut self, ids: &[RecordId], holders: &BTreeSet<NodeId>) {
         let peers: BTreeSet<_> = self.link_table.links.keys().copied().collect();
         for peer in peers.difference(holders) {
@@ -59,7 +65,20 @@ impl State {
 }
 
 impl Mesh {
-    pub(super) fn schedule_fallback_pushes(&self, batch: &RelayedBatch) {
+    pub(super) fn schedule_fallback_pushes(&self, batch: &Arc<RelayedBatch>) {
+        if self.lock_state().broadcast.is_in_series() {
+            // A push carries all pending records, so that of an earlier batch would overtake this one.
+            let (mesh, batch) = (self.clone(), batch.clone());
+            return self.inner.platform.spawn(async move {
+                tokio::time::sleep(URGENT_FALLBACK_DELAY).await;
+                let holders = batch.holders.lock().clone();
+                (mesh.lock_state()).queue_template_pushes(
+                    &batch.record_ids,
+                    &holders,
+                    FALLBACK_DELAY,
+                );
+            });
+        }
         let (mut state, holders) = (self.lock_state(), batch.holders.lock());
         if batch.content.is_paced {
             // Batchers of 0.5.0 and 0.6.0 pace templates too.

@@ -116,6 +116,10 @@ impl Mesh {
             broadcast.recent_records.push_front((*id, Instant::now()));
         }
         broadcast.recent_records.truncate(MAX_ANNOUNCEMENT_COUNT);
+        if (records.iter()).any(|record| record.header.key.requires_confirmation()) {
+            broadcast.series_times[0] = Some(Instant::now());
+            broadcast.series_times.rotate_left(1);
+        }
         let packet_count = chunk_count + chunk_count.div_ceil(WINDOW_SIZE);
         if batch.is_paced {
             broadcast.batcher = Some(batch.source);

@@ -24,6 +24,8 @@ const MAX_TREE_AGE: Duration = Duration::from_secs(6 * 3600);
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 /// The same for a record whose batch is in flight.
 const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Three batches with confirmed records within this time are a series.
+const SERIES_PERIOD: Duration = Duration::from_secs(20);
 /// Per box: the announcements of a flooded record, and their acknowledgements.
 const FLOOD_PACKET_COUNT: usize = 6;
 
@@ -36,6 +38,8 @@ pub struct BroadcastState {
     pub(super) reassembler: Reassembler,
     /// The records of the latest batches with their arrival times, newest first.
     pub(super) recent_records: VecDeque<(RecordId, Instant)>,
+    /// When the last batches with confirmed records arrived, oldest first.
+    pub(super) series_times: [Option<Instant>; 3],
     /// When the latest paced batch will have reached all boxes, and its records.
     pub(super) transit: Option<(Instant, Vec<RecordId>)>,
     /// When this box last was the source of a batch.
@@ -75,6 +79,11 @@ impl BroadcastState {
     pub(super) fn is_in_flight(&self, record_id: &RecordId) -> bool {
         (self.recent_records.iter())
             .any(|(id, time)| id == record_id && time.elapsed() < BATCH_LIFETIME)
+    }
+
+    /// Whether confirmed records are arriving with batches in quick succession.
+    pub(in crate::mesh) fn is_in_series(&self) -> bool {
+        self.series_times[0].is_some_and(|time| time.elapsed() < SERIES_PERIOD)
     }
 
     /// Returns the time until a broken tree may be replaced.
