@@ -13,6 +13,9 @@ use tokio::time::Instant;
 use super::state::State;
 use crate::transport::{PeerDirectory, Service};
 
+/// Covers the excluded side of a split building.
+const MAX_EXCLUDED_PEER_COUNT: usize = 1000;
+
 impl PeerDirectory for Mutex<State> {
     fn get_credential(&self) -> Bytes {
         encode(&self.lock().own_records.credentials.certificate).into()
@@ -26,8 +29,14 @@ impl PeerDirectory for Mutex<State> {
         let Ok(certificate) = decode::<Certificate>(credential) else {
             return false;
         };
+        if !state.records.is_admitted(peer, &certificate.invitation) {
+            if !state.excluded_peers.contains(peer) {
+                state.excluded_peers.push_front(*peer);
+                state.excluded_peers.truncate(MAX_EXCLUDED_PEER_COUNT);
+            }
+            return false;
+        }
         let is_member = state.unlisted_peers.len() < MAX_MEMBER_COUNT
-            && state.records.is_admitted(peer, &certificate.invitation)
             && !is_invitation_full(
                 &state.records,
                 &certificate.invitation,

@@ -5,8 +5,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
+use kvmesh_control::links::iter_successors;
 use kvmesh_control::reconcile::MAX_SMALL_MESH_MEMBER_COUNT;
+use kvmesh_core::identity::NodeId;
 use kvmesh_platform::timing::add_jitter;
+use rand::RngExt;
 use tokio::time::sleep;
 
 use super::calls::RetryPolicy;
@@ -14,7 +17,11 @@ use super::handle::Mesh;
 use crate::transport::IdentifySchedule;
 
 /// A listed box can be replaced at its address, so the mesh as a whole asks again this often.
-const RECHECK_PERIOD_PER_MEMBER: Duration = Duration::from_secs(15);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(15);
+/// One unanswered comparison may be loss.
+const MIN_REFUSAL_COUNT: u32 = 2;
+/// Each silence takes one refusal back, so a reported problem outlasts a few lost packets.
+const MAX_REFUSAL_COUNT: u32 = 6;
 /// A failure is retried anyway, and hundreds of boxes may be asking a dead address.
 const SCHEDULE: IdentifySchedule = IdentifySchedule {
     duration: Duration::from_secs(2),
@@ -43,30 +50,70 @@ impl Mesh {
             if self.inner.own_join_addresses.lock().contains(&address) {
                 return;
             }
-            if self.merge_through(address).await.is_none() {
+            let Some(peer) = self.merge_through(address).await else {
                 failure_count += 1;
                 continue;
-            }
+            };
             failure_count = 0;
-            let member_count = self.get_members().len() as u32;
-            (self.sleep_with_jitter(RECHECK_PERIOD_PER_MEMBER * member_count)).await;
+            self.lock_state().refusal_counts.remove(&address);
+            self.wait_for_recheck(address, peer).await;
         }
     }
 
-    /// Returns `None` unless the box at `address` is a listed member afterwards.
-    async fn merge_through(&self, address: SocketAddr) -> Option<()> {
+    /// Returns a join address whose box is unlisted, identifies itself and ignores this box. Its
+    /// mesh has then closed this box's invitation without it, or has another operator.
+    pub fn find_refusing_join_address(&self) -> Option<SocketAddr> {
+        (self.lock_state().refusal_counts.iter())
+            .find_map(|(address, count)| (*count >= MIN_REFUSAL_COUNT).then_some(*address))
+    }
+
+    /// The wait is memoryless, so that the rate of the whole mesh is constant from a common start on.
+    /// The predecessor of `peer` does not leave a silent `peer` to chance.
+    async fn wait_for_recheck(&self, address: SocketAddr, peer: NodeId) {
+        let transport = self.transport();
+        loop {
+            self.sleep_with_jitter(RECHECK_INTERVAL).await;
+            if (transport.peers().get_status(&peer)).was_heard_within(2 * RECHECK_INTERVAL)
+                && transport.get_peer_address(&peer) == Some(address)
+            {
+                continue;
+            }
+            let members = self.get_members();
+            if iter_successors(&members, self.local_id()).next() == Some(peer)
+                || (self.lock_state().rng).random_ratio(1, members.len().max(1) as u32)
+            {
+                return;
+            }
+        }
+    }
+
+    /// Returns the box at `address`, unless a merge with it is still due.
+    async fn merge_through(&self, address: SocketAddr) -> Option<NodeId> {
+        let add_refusals = |difference: i32| {
+            let mut state = self.lock_state();
+            let count = state.refusal_counts.entry(address).or_default();
+            *count = MAX_REFUSAL_COUNT.min(count.saturating_add_signed(difference));
+        };
         self.lock_state().freshness.periodic_packet_count += 1;
         let identify = self.transport().identify_on_schedule(address, SCHEDULE);
-        let peer = identify.await?.id;
+        let Some(peer) = identify.await.map(|identification| identification.id) else {
+            add_refusals(-1);
+            return None;
+        };
         self.lock_state().freshness.periodic_packet_count += 1;
+        let is_excluded =
+            || self.is_revoked(&peer) || self.lock_state().excluded_peers.contains(&peer);
         if peer == self.local_id() {
             self.inner.own_join_addresses.lock().insert(address);
-        } else if self.get_member(&peer).is_none() {
-            self.exchange_revocations(peer, RetryPolicy::NORMAL).await?;
+        } else if self.get_member(&peer).is_none() && !is_excluded() {
+            if (self.exchange_revocations(peer, RetryPolicy::NORMAL).await).is_none() {
+                add_refusals((!is_excluded()).into());
+                return None;
+            }
             self.request_join(peer, RetryPolicy::NORMAL).await?;
             self.sync_with_peer(peer, RetryPolicy::NORMAL).await?;
         }
-        Some(())
+        Some(peer)
     }
 
     pub(super) async fn sleep_with_jitter(&self, interval: Duration) {

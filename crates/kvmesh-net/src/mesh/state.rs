@@ -76,6 +76,10 @@ pub struct State {
     pub removed_peers: Vec<NodeId>,
     /// The invitations of peers that were authorized by certificate and are not listed yet.
     pub unlisted_peers: BTreeMap<NodeId, PublicKey>,
+    /// The last peers whose certificate is of an invitation that was closed without them.
+    pub excluded_peers: VecDeque<NodeId>,
+    /// By join address: how often its box has recently identified itself, and then ignored this one.
+    pub refusal_counts: BTreeMap<SocketAddr, u32>,
     deferred_records: VecDeque<Arc<Record>>,
     pub admission: Admission,
     /// An address of this box that differs from the listed one, and the one peer that observed it.
@@ -116,6 +120,8 @@ impl State {
             subscribers: Vec::new(),
             removed_peers: Vec::new(),
             unlisted_peers: BTreeMap::new(),
+            excluded_peers: VecDeque::new(),
+            refusal_counts: BTreeMap::new(),
             deferred_records: VecDeque::new(),
             admission: Admission::default(),
             unconfirmed_address: None,

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::{Cluster, has_revocation, has_template_text, run_with_seeds, sleep_seconds};
 
 /// Every box has the text "old". The network has one node more than the mesh has boxes.
-async fn start_idle_cluster(seed: u64, box_count: usize) -> Cluster {
+pub async fn start_idle_cluster(seed: u64, box_count: usize) -> Cluster {
     let config = LinkConfig {
         seed,
         ..LinkConfig::flat(box_count + 1)
@@ -28,11 +28,11 @@ async fn start_idle_cluster(seed: u64, box_count: usize) -> Cluster {
     cluster
 }
 
-fn has_new_text(mesh: &Mesh) -> bool {
+pub fn has_new_text(mesh: &Mesh) -> bool {
     has_template_text(mesh, "new")
 }
 
-fn list_names(mesh: &Mesh) -> Vec<String> {
+pub fn list_names(mesh: &Mesh) -> Vec<String> {
     let entries = mesh.list_named_templates().into_iter();
     entries.map(|entry| entry.template.name().into()).collect()
 }

@@ -5,6 +5,7 @@ use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig};
 use kvmesh_sim::{LinkConfig, LinkFault, get_node_address};
 
 use crate::cluster::{Cluster, create_key_pair, has_template_text, run_with_seeds, sleep_seconds};
+use crate::delivery::start_idle_cluster;
 
 async fn start_cluster(seed: u64, box_count: usize) -> Cluster {
     let config = LinkConfig {
@@ -145,4 +146,54 @@ fn new_box_at_a_join_address_gives_revoked_boxes_no_later_template() {
             }
         });
     }
+}
+
+#[test]
+fn successor_at_the_only_join_address_is_found_soon_after_a_common_start() {
+    const BOX_COUNT: usize = 36;
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, BOX_COUNT).await;
+        cluster.network.kill_node(0);
+        cluster.network.get_disk(0).delete_files("");
+        start_box(&mut cluster, 0, 100, &[0]).await;
+        (cluster.wait_until([0], 60, |mesh| has_template_text(mesh, "old"))).await;
+    });
+}
+
+#[test]
+fn side_that_a_closure_excludes_reports_it_and_merges_after_a_new_enrolment() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_cluster(seed, 0).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(Vec::from_iter(0..4)));
+        for index in 0..8 {
+            start_box(&mut cluster, index, index, &[4, 0]).await;
+        }
+        sleep_seconds(120).await;
+        cluster.close_invitation().await;
+        for (index, name) in [(1, "left"), (5, "right")] {
+            let mesh = &cluster.meshes[index];
+            (cluster.operator.publish_template(mesh, name, name).await).unwrap();
+        }
+        let is_admitted = |mesh: &Mesh| mesh.find_refusing_join_address().is_none();
+        assert!(cluster.meshes.iter().all(is_admitted));
+        cluster.network.apply_fault(&LinkFault::Heal);
+        let is_refused =
+            |mesh: &Mesh| mesh.find_refusing_join_address() == Some(get_node_address(0));
+        cluster.wait_until(4..8, 90, is_refused).await;
+        for _ in 0..300 {
+            assert!(cluster.meshes[..4].iter().all(is_admitted));
+            assert!(cluster.meshes[4..].iter().all(is_refused));
+            sleep_seconds(1).await;
+        }
+
+        cluster.invitation = cluster.operator.create_invitation([4; 32]);
+        for index in 4..8 {
+            start_box(&mut cluster, index, 100 + index, &[4, 0]).await;
+        }
+        let has_merged = |mesh: &Mesh| {
+            mesh.get_members().len() == 8 && mesh.get_published_templates().len() == 2
+        };
+        cluster.wait_until(0..8, 60, has_merged).await;
+        assert!(cluster.meshes.iter().all(is_admitted));
+    });
 }

@@ -199,6 +199,10 @@ fn find_membership_problem(
             "The other boxes no longer admit this one. If the operator's `kvmesh members` lists {id:?} as revoked, that is \
              the cause; otherwise its invitation {invitation:?} was closed without it"
         ),
+        Some(invitation) if let Some(address) = mesh.find_refusing_join_address() => format!(
+            "The box at the join address {address} is in another mesh, which does not admit this box, so its templates \
+             may be outdated. Its invitation {invitation:?} was closed there, or their operator is not {operator:?}"
+        ),
         Some(_) if mesh.is_isolated() => {
             let summary = "This box has compared its records with no other for a minute, so its templates may be outdated";
             return Some(Problem::new(ProblemKind::Isolated, summary));

@@ -31,6 +31,8 @@ const HANDSHAKE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// sending for this long without a reply, this box starts handshakes of its own, so that a short
 /// message needs one delivery instead of three.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// An earlier request to an outdated listed address may time out just after the peer was heard.
+const MIN_ADDRESS_LIFETIME: Duration = Duration::from_secs(8);
 /// Fits in an initiation beside any credential.
 const MAX_SHORT_MESSAGE_BYTES: usize = 720;
 const MAX_QUEUED_MESSAGES_PER_PEER: usize = 32;
@@ -83,6 +85,7 @@ impl SessionTable {
     pub fn reset_address(&mut self, peer: &NodeId) {
         if self.directory.get_address(peer).is_some()
             && let Some(entry) = self.peers.get_mut(peer)
+            && (entry.receive_time).is_none_or(|time| time.elapsed() > MIN_ADDRESS_LIFETIME)
         {
             entry.address = None;
         }
