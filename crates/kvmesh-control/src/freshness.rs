@@ -49,9 +49,11 @@ pub struct Freshness {
     pub isolation_timeout: Duration,
     /// Wakes the task that asks members until one responds.
     pub isolation_wakeup: Arc<Notify>,
-    /// The last comparison with a member, or else the start or the end of a long pause.
+    /// The last response of a member to a comparison, or else the start or the end of a long pause.
     pub contact_time: Instant,
     pub contact_peer: Option<NodeId>,
+    /// When a member last sent this box's digest. That does not show that it hears this box.
+    pub equal_query_time: Instant,
     /// When a member that this box hears last left a periodic comparison unanswered.
     pub unresponsive_sender_time: Option<Instant>,
     /// Whether any peer has done so since this box last asked its successors.
@@ -61,8 +63,8 @@ pub struct Freshness {
     pub periodic_packet_count: u64,
     /// Whether checks start without a request, and never because of one.
     pub is_eager: bool,
-    /// Whether a peer has listed a record that this box lacked, since the last successful check.
-    pub is_outdated: bool,
+    /// The peers that have listed records, since the last successful check, that this box still lacks.
+    pub newer_peers: BTreeSet<NodeId>,
     /// When the last chunks of a check's downloads arrived, oldest first.
     pub chunk_times: [Option<Instant>; MIN_PROGRESS_CHUNK_COUNT],
     /// The start of the last successful check.
@@ -88,12 +90,13 @@ impl Default for Freshness {
             isolation_wakeup: Arc::default(),
             contact_time: Instant::now(),
             contact_peer: None,
+            equal_query_time: Instant::now(),
             unresponsive_sender_time: None,
             has_unanswered_query: false,
             compared_digest: 0,
             periodic_packet_count: 0,
             is_eager: false,
-            is_outdated: false,
+            newer_peers: BTreeSet::new(),
             chunk_times: Default::default(),
             checked_time: None,
             verified_time: None,
@@ -173,7 +176,7 @@ impl Freshness {
         match result {
             CheckResult::Verified(time) => {
                 (self.verified_time, self.checked_time) = (Some(time), Some(check.start_time));
-                self.is_outdated = false;
+                self.newer_peers.clear();
                 (self.required_time).take_if(|time| *time <= check.start_time);
             }
             CheckResult::Isolated if self.contact_time <= check.start_time => {

@@ -22,6 +22,8 @@ use super::state::State;
 
 /// Leaves a reconnected box 10 of its 30 s for retries and the download.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(20);
+/// A peer's query with an equal digest postpones a comparison by at most this time.
+const MAX_COMPARISON_DELAY: Duration = Duration::from_secs(10);
 /// Shorter, so that a box that uses the ring need not ask a neighbor too.
 const RING_INTERVAL: Duration = Duration::from_secs(18);
 /// Of a large mesh without failures, which then sends two distant requests a second.
@@ -36,8 +38,8 @@ const SLOW_SUCCESSOR_COUNT: u32 = 3;
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(100);
 /// A box is isolated if it has asked for this long, and has heard no member.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
-/// The same if it hears members. Then congestion is likelier than a one-way partition.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Since the last response, if it hears members. Then congestion is likelier than a one-way partition.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(48);
 
 /// The response of `peer` to a query with `digest`.
 struct Comparison {
@@ -96,7 +98,9 @@ impl Mesh {
             let share = self.lock_state().rng.random_range(0.95..1.0);
             let get_deadline = || {
                 let freshness = &self.lock_state().freshness;
-                let deadline = freshness.contact_time + COMPARISON_INTERVAL.mul_f64(share);
+                let delay =
+                    MAX_COMPARISON_DELAY.min(freshness.equal_query_time - freshness.contact_time);
+                let deadline = freshness.contact_time + delay + COMPARISON_INTERVAL.mul_f64(share);
                 (!freshness.is_isolated && Instant::now() < deadline).then_some(deadline)
             };
             while let Some(deadline) = get_deadline() {
@@ -114,6 +118,11 @@ impl Mesh {
     /// Returns `None` if none of `candidates` responds, or another request has a response first.
     async fn query_candidates(&self, candidates: Vec<NodeId>) -> Option<Comparison> {
         let start_time = Instant::now();
+        // A join or a repair can delay the first request.
+        let earliest_time =
+            start_time + RESPONSE_TIMEOUT - COMPARISON_INTERVAL - MAX_COMPARISON_DELAY;
+        let deadline =
+            earliest_time.max(self.lock_state().freshness.contact_time + RESPONSE_TIMEOUT);
         let mut queries = FuturesUnordered::new();
         for (index, &peer) in candidates.iter().cycle().enumerate() {
             let is_silent = !self.has_heard_member_since(start_time);
@@ -123,7 +132,7 @@ impl Mesh {
                     break;
                 }
                 state.freshness.has_unanswered_query |= index > 0;
-                let is_overdue = start_time.elapsed() >= RESPONSE_TIMEOUT;
+                let is_overdue = Instant::now() >= deadline;
                 if is_overdue || (is_silent && start_time.elapsed() >= SILENCE_TIMEOUT) {
                     state.freshness.record_isolation();
                 }

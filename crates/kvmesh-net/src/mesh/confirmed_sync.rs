@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kvmesh_control::protocol::{
-    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, WITHHELD_SIZE_BYTES,
+    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse,
 };
 use kvmesh_control::push::create_announcement_pushes;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{Record, RecordKey, Topic};
+use kvmesh_records::{Record, RecordId, RecordKey, Topic};
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
@@ -54,21 +54,19 @@ impl State {
         )
     }
 
-    /// For a peer that may be revoked. The IDs show it whether its texts are outdated, and nothing else.
-    pub(super) fn list_withheld_templates(&self) -> ListResponse {
-        let mut page = ListResponse::create_page(self.records.iter_topic(Topic::Template));
-        page.next_cursor = None;
-        for announcement in &mut page.announcements {
-            announcement.size_bytes = WITHHELD_SIZE_BYTES;
-        }
-        page
+    /// Tells a check that the digests are equal. An empty page may also come from a box up to 0.6.0.
+    pub(super) fn list_own_record(&self) -> ListResponse {
+        ListResponse::create_page(
+            self.records
+                .get_membership_record(self.local_id)
+                .into_iter(),
+        )
     }
 
-    /// Whether the first `page` of `peer` is evidently from [`State::list_changes`]. Boxes up to 0.6.0
-    /// list neither revocations nor named templates.
-    pub(super) fn lists_all_changes(&self, peer: NodeId, page: &ListResponse) -> bool {
-        let records = (self.records.get_membership_record(peer)).zip(page.announcements.first());
-        records.is_some_and(|(record, announcement)| record.id == announcement.id)
+    /// Whether a listing of `peer` that begins with `first_id` evidently covers all confirmed records.
+    /// Boxes up to 0.6.0 list neither revocations nor named templates.
+    pub(super) fn lists_all_changes(&self, peer: NodeId, first_id: Option<RecordId>) -> bool {
+        (self.records.get_membership_record(peer)).is_some_and(|record| Some(record.id) == first_id)
     }
 }
 
@@ -98,7 +96,8 @@ impl Mesh {
 
     /// Downloads the records of `page` and of the later pages, and offers `peer` those that it lacks.
     pub(super) async fn exchange_changes(&self, peer: NodeId, page: ListResponse) -> Option<()> {
-        let is_complete = self.lock_state().lists_all_changes(peer, &page);
+        let first_id = page.announcements.first().map(|item| item.id);
+        let is_complete = self.lock_state().lists_all_changes(peer, first_id);
         if !is_complete {
             if (self.compare_digests(peer, RetryPolicy::NORMAL).await?).is_empty() {
                 return Some(());

@@ -99,12 +99,13 @@ impl Mesh {
         &self,
         peer: NodeId,
         announcement: Announcement,
+        policy: RetryPolicy,
     ) -> Option<()> {
         let group = PullGroup {
             ids: vec![announcement.id],
             size_bytes: MAX_RECORD_BYTES.min(announcement.size_bytes as usize),
         };
-        (self.pull_chunks(peer, &group, RetryPolicy::NORMAL.with_urgency(true))).await
+        (self.pull_chunks(peer, &group, policy.with_urgency(true))).await
     }
 
     async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {

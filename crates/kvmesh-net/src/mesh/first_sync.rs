@@ -42,7 +42,7 @@ impl Mesh {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         while self.poll_template_check(required_time) {
             if Instant::now() >= deadline {
-                return !self.lock_state().freshness.is_outdated;
+                return self.lock_state().freshness.newer_peers.is_empty();
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -165,16 +165,17 @@ impl Mesh {
             // A difference makes `peer` sync, from which it learns its new address.
             let listed_ip = (state.records.members().get(&peer)).map(|member| member.address.ip());
             is_equal = listed_ip == observed_address.map(|address| address.ip());
-            // This saves a comparison, but no single peer can prevent all of them.
-            if !state.freshness.is_isolated && state.freshness.contact_peer != Some(peer) {
-                state.freshness.record_contact(peer);
-            }
+            state.freshness.equal_query_time = Instant::now();
         }
         let may_serve = state.may_serve_records(&peer);
         let list_page = || match (is_equal, may_serve) {
             (true, _) => Default::default(),
+            // A check sends the complement of its digest.
+            _ if !query.digest == state.records.compute_confirmed_digest() => {
+                state.list_own_record()
+            }
             (false, true) => state.list_changes(),
-            (false, false) => state.list_withheld_templates(),
+            (false, false) => state.list_withheld_templates(None),
         };
         TemplateResponse {
             is_current: state.freshness.is_current(),

@@ -28,6 +28,7 @@ mod template_check;
 mod template_download;
 #[cfg(test)]
 mod tests;
+mod withheld_listing;
 
 pub use handle::Mesh;
 pub use kvmesh_records::{

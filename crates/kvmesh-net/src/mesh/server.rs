@@ -12,6 +12,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordId, RecordSet, Topic, is_in_buckets};
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::handle::Mesh;
 use crate::transport::Datagram;
@@ -69,9 +70,9 @@ impl Mesh {
             && match request {
                 Request::Compare { .. }
                 | Request::List { .. }
-                | Request::ListTemplates { .. }
                 | Request::CompareSuperseded
                 | Request::ListSuperseded { .. } => true,
+                Request::ListTemplates { .. } => !state.reconciler.gate.is_overdue(Instant::now()),
                 Request::Pull { ids, .. } => {
                     !(ids.iter().filter_map(|id| state.records.get_by_id(id))).all(is_public)
                 }
@@ -184,9 +185,11 @@ impl Mesh {
             }
             Request::ListTemplates { cursor } => {
                 let state = self.lock_state();
-                encode_message(&ListResponse::create_page(
-                    state.iter_offered_changes(cursor),
-                ))
+                encode_message(&if state.may_serve_records(&peer) {
+                    ListResponse::create_page(state.iter_offered_changes(cursor))
+                } else {
+                    state.list_withheld_templates(cursor)
+                })
             }
             Request::Pull { ids, offset } => encode_message(&read_chunk(
                 &self.lock_state().records,

@@ -3,7 +3,8 @@
 //! The box queries a sample of members. If most are current, the mesh was up and they have every
 //! template. Otherwise any three boxes may be the only holders, so all members must be queried. The
 //! box delegates that to two coordinators with lower IDs, which do the same, so only the two lowest
-//! reachable IDs query all. In a large mesh, most coordinators are neighbors.
+//! reachable IDs query all. In a large mesh, most coordinators are neighbors. If three members are
+//! silent, they get a minute to respond, because they or their part of the network may start later.
 //! See journal/template-freshness.md.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,8 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 const PROPAGATION_TIME: Duration = Duration::from_secs(4);
 /// A check that hears no member ends after this time, and starts again after the next response.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Between two repeated queries of silent members.
+const LATE_PEER_QUERY_INTERVAL: Duration = Duration::from_millis(250);
 /// After a power cut, a download can take half a minute.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -93,6 +96,7 @@ struct TemplateCheck<'a> {
     recovery_time: Mutex<Option<Instant>>,
     /// When any peer first responded.
     response_time: Mutex<Option<Instant>>,
+    late_peer_query_time: Mutex<Instant>,
 }
 
 impl Mesh {
@@ -111,10 +115,11 @@ impl Mesh {
             mesh: self,
             times,
             peers: Mutex::default(),
-            downloader: TemplateDownloader::default(),
+            downloader: TemplateDownloader::new(RetryPolicy::NORMAL),
             downloading_peers: Mutex::default(),
             recovery_time: Mutex::default(),
             response_time: Mutex::default(),
+            late_peer_query_time: Instant::now().into(),
         };
         let mut queries = FuturesUnordered::new();
         let neighbors = check.list_neighbors().into_iter().take(SAMPLE_SIZE / 2);
@@ -201,6 +206,29 @@ impl TemplateCheck<'_> {
             .collect()
     }
 
+    /// Whether the failed peers could be all the holders of a template, and may yet become reachable.
+    /// Several current peers show that the network is not just starting.
+    fn awaits_late_peers(&self, peers: &BTreeMap<NodeId, PeerProgress>) -> bool {
+        let freshness = &self.mesh.lock_state().freshness;
+        let reports = peers.values().filter_map(|peer| peer.report);
+        self.times.required_time.elapsed() < freshness.isolation_timeout
+            && !freshness.is_current()
+            && peers.values().filter(|peer| peer.has_failed).count() >= REPLICA_COUNT
+            && reports.filter(|report| report.is_current).count() < REPLICA_COUNT
+    }
+
+    /// Returns the failed peer whose last query is the oldest, at a limited rate.
+    fn select_late_peer(&self, peers: &BTreeMap<NodeId, PeerProgress>) -> Option<NodeId> {
+        let mut query_time = self.late_peer_query_time.lock();
+        if query_time.elapsed() < LATE_PEER_QUERY_INTERVAL || !self.awaits_late_peers(peers) {
+            return None;
+        }
+        *query_time = Instant::now();
+        let failures =
+            (peers.iter()).filter(|(_, peer)| peer.has_failed && peer.repeat_time.is_some());
+        Some(*failures.min_by_key(|(_, peer)| peer.query_time)?.0)
+    }
+
     /// Returns `None` while the check must continue.
     fn evaluate_reports(&self) -> Option<CheckResult> {
         let CheckTimes {
@@ -210,6 +238,7 @@ impl TemplateCheck<'_> {
         let is_isolated = !self.mesh.has_heard_member_since(required_time);
         let (members, peers) = (self.list_other_members(), self.peers.lock());
         let has_uncertain_failure = !self.list_uncertain_failures(&peers).is_empty();
+        let awaits_late_peers = self.awaits_late_peers(&peers);
         let is_alone = members.is_empty() && !self.mesh.has_other_join_address();
         let has_reached_peer =
             (peers.values()).any(|peer| peer.report.is_some() && !peer.has_failed);
@@ -236,7 +265,9 @@ impl TemplateCheck<'_> {
             && start_time.elapsed() < DOWNLOAD_TIMEOUT
         {
             None
-        } else if has_queried_all || 2 * current_count > peers.len().max(SAMPLE_SIZE / 2) {
+        } else if (has_queried_all && !awaits_late_peers)
+            || 2 * current_count > peers.len().max(SAMPLE_SIZE / 2)
+        {
             Some(CheckResult::Verified(start_time))
         } else {
             (verified_times.into_iter().nth_back(COORDINATOR_COUNT - 1)).map(CheckResult::Verified)
@@ -309,6 +340,9 @@ impl TemplateCheck<'_> {
             uncertain_peers.retain(|id| peers[id].repeat_time.is_some() && !selection.contains(id));
             uncertain_peers.sort_by_key(|id| peers[id].retry_time);
             selection.extend(unqueried_peers.into_iter().chain(uncertain_peers));
+            if selection.is_empty() {
+                return self.select_late_peer(&peers).into_iter().collect();
+            }
             selection.truncate(window_size.saturating_sub(pending_count));
             return selection;
         }
@@ -425,7 +459,7 @@ impl TemplateCheck<'_> {
 
     async fn send_query(&self, peer: NodeId, delegation: Delegation) -> Option<TemplateResponse> {
         let payload = encode_message(&Request::QueryTemplates(TemplateQuery {
-            digest: self.mesh.lock_state().records.compute_confirmed_digest(),
+            digest: !self.mesh.lock_state().records.compute_confirmed_digest(),
             max_age_ms: self.times.required_time.elapsed().as_millis() as u64,
             delegation,
         }));

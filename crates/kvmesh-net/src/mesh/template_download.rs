@@ -18,14 +18,22 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Per record. Every stale peer lists the same outdated version, which this box does not store.
 const MAX_DOWNLOAD_COUNT: usize = 2;
 
-#[derive(Default)]
 pub struct TemplateDownloader {
+    policy: RetryPolicy,
     /// For distant holders, and for neighbors, which need not wait for those.
     locks: [tokio::sync::Mutex<()>; 2],
     download_counts: Mutex<BTreeMap<RecordId, usize>>,
 }
 
 impl TemplateDownloader {
+    pub fn new(policy: RetryPolicy) -> Self {
+        Self {
+            policy: policy.with_urgency(true),
+            locks: Default::default(),
+            download_counts: Mutex::default(),
+        }
+    }
+
     /// Downloads the missing records of `page` and of the later pages. Returns `None` if `peer` fails.
     pub async fn download_pages(
         &self,
@@ -33,24 +41,33 @@ impl TemplateDownloader {
         peer: NodeId,
         mut page: ListResponse,
     ) -> Option<()> {
+        let first_id = page.announcements.first().map(|item| item.id);
+        let is_complete = || mesh.lock_state().lists_all_changes(peer, first_id);
         // Without the revocations of `peer`, this box would push its records to revoked boxes.
-        let is_complete = mesh.lock_state().lists_all_changes(peer, &page);
-        if !is_complete
+        if !is_complete()
             && (page.announcements.iter()).any(|item| mesh.lock_state().needs_record(&item.id))
         {
-            mesh.fetch_small_revocations(peer, RetryPolicy::NORMAL.with_urgency(true))
-                .await?;
+            mesh.fetch_small_revocations(peer, self.policy).await?;
         }
         loop {
+            if mesh.lock_state().lacks_withheld_template(&page) {
+                mesh.lock_state().freshness.newer_peers.insert(peer);
+                return None;
+            }
+            (page.announcements).retain(|item| item.size_bytes != WITHHELD_SIZE_BYTES);
             for announcement in page.announcements {
                 self.download_record(mesh, peer, announcement).await?;
             }
             let cursor @ Some(_) = page.next_cursor else {
-                return Some(());
+                break;
             };
-            let (request, policy) = (Request::ListTemplates { cursor }, RetryPolicy::NORMAL);
-            page = (mesh.call_peer(peer, &request, policy.with_urgency(true))).await?;
+            page = (mesh.call_peer(peer, &Request::ListTemplates { cursor }, self.policy)).await?;
         }
+        mesh.lock_state().freshness.newer_peers.remove(&peer);
+        if !is_complete() {
+            mesh.sync_with_peer(peer, RetryPolicy::NORMAL).await?;
+        }
+        Some(())
     }
 
     async fn download_record(
@@ -79,11 +96,9 @@ impl TemplateDownloader {
                 }
             };
             if is_missing() {
-                mesh.lock_state().freshness.is_outdated = true;
-                if announcement.size_bytes == WITHHELD_SIZE_BYTES {
-                    return None;
-                }
-                mesh.download_urgently(peer, announcement).await?;
+                mesh.lock_state().freshness.newer_peers.insert(peer);
+                mesh.download_urgently(peer, announcement, self.policy)
+                    .await?;
                 *self.download_counts.lock().entry(id).or_default() += 1;
             }
             Some(())

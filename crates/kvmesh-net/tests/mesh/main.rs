@@ -13,6 +13,7 @@ mod lossy_join;
 mod lost_records;
 mod merging;
 mod named_templates;
+mod partial_connectivity;
 mod partitions;
 mod renumbering;
 mod revocation_priority;
