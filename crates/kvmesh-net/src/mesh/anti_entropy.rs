@@ -40,6 +40,8 @@ const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(100);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Since the last response, if it hears members. Then congestion is likelier than a one-way partition.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(48);
+/// A record that a repair delivered ahead of its batch would start a flood.
+const BATCH_TRANSIT_TIME: Duration = Duration::from_secs(2);
 
 /// The response of `peer` to a query with `digest`.
 struct Comparison {
@@ -252,6 +254,9 @@ impl Mesh {
     async fn repair_difference(&self, Comparison { peer, digest, page }: Comparison) {
         let repair = async {
             if !page.announcements.is_empty() {
+                if self.get_members().len() >= MIN_CONGESTING_MEMBER_COUNT {
+                    sleep(BATCH_TRANSIT_TIME).await;
+                }
                 self.exchange_changes(peer, page).await?;
                 // The difference may be in the member list, the earlier versions or this box's address.
                 if digest == self.lock_state().compute_extended_digest() {
