@@ -5,7 +5,7 @@
 **Cause.** A damaged or missing file counted as empty, so stored copies without an advertisement had no payer.
 
 **Fix.** A box that starts without a valid file notes its shared blocks. For a week of uptime, those that no advertisement, charge or pinned text accounts for count against every member's share.
-A member's first template is still copied. A second copy of the file was rejected, because it is written at every charge.
+A member's first template is still copied, so the case ends at 55 %. A second copy of the file was rejected, because it is written at every charge.
 
 **Test.** `copies_of_withdrawn_advertisements_count_after_the_loss_of_their_file`.
 

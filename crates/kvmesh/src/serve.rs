@@ -199,7 +199,13 @@ pub async fn run_server(
             _ = serve_connections(listener, router) => {}
         }
     shutdown.fail_open_requests().await;
-    tokio::time::timeout(FLUSH_TIMEOUT, node.flush())
+    let flush = async {
+        node.flush().await;
+        if let Some(mesh) = node.mesh() {
+            mesh.transport().flush(node.store().disk()).await;
+        }
+    };
+    tokio::time::timeout(FLUSH_TIMEOUT, flush)
         .await
         .with_context(|| format!("the node's state was not written within {FLUSH_TIMEOUT:?}"))?;
     // Nothing is left to flush, and `exec` would discard a signal that was only recorded.

@@ -97,8 +97,20 @@ impl Transport {
             stream_sink,
             resumptions: Arc::new(vec![watch::Sender::new(Instant::now())].into()),
         };
-        platform.spawn(transport.clone().receive_packets());
+        let (receiver, task_platform) = (transport.clone(), platform.clone());
+        platform.spawn(async move {
+            let log = receiver.datagrams.sessions.lock().initiation_log.clone();
+            log.load_at_start(&*task_platform.disk).await;
+            task_platform.spawn(log.run_storage(task_platform.disk.clone()));
+            receiver.receive_packets().await;
+        });
         transport
+    }
+
+    /// Saves the received handshakes, which are otherwise saved at a limited rate.
+    pub async fn flush(&self, disk: &dyn kvmesh_platform::Disk) {
+        let log = self.datagrams.sessions.lock().initiation_log.clone();
+        log.flush(disk).await;
     }
 
     /// Sends at most once, with a handshake if there is no session. Never blocks. A message above

@@ -274,8 +274,7 @@ fn idle_session_expires_at_no_cost_in_packets() {
 }
 
 #[test]
-#[should_panic(expected = "the message is delivered again")]
-fn known_issue_replayed_handshake_is_not_delivered_after_a_restart() {
+fn replayed_handshake_is_not_delivered_after_a_restart() {
     run_simulation(async {
         let (network, client, _server) = start_pair(LinkConfig::flat(2));
         let packets = record_packets(&network);
@@ -293,4 +292,40 @@ fn known_issue_replayed_handshake_is_not_delivered_after_a_restart() {
             "the message is delivered again"
         );
     });
+}
+
+/// Box 0 sends a message from each of `epoch_count` processes. Box 1 loses power `delay` after the
+/// last, and then gets all their initiations again. Returns the number of messages that it delivers.
+async fn count_replayed_messages(epoch_count: usize, delay: std::time::Duration) -> usize {
+    let (network, _client, server) = start_pair(LinkConfig::flat(2));
+    let mut handshakes = Vec::new();
+    for _ in 0..epoch_count {
+        let packets = record_packets(&network);
+        let client = TestNode::start_in_pair(&network, 0);
+        client.transport.send(get_id(1), Service::Status, &[1]);
+        sleep(SECOND / 10).await;
+        handshakes.push(packets.lock()[0].1.clone());
+    }
+    assert_eq!(server.received_payloads.lock().len(), epoch_count);
+    sleep(delay).await;
+    network.power_off_node(1);
+    let server = TestNode::start_in_pair(&network, 1);
+    let socket = network.start_node(0).socket;
+    for handshake in handshakes {
+        socket.send(get_node_address(1), handshake);
+        sleep(SECOND).await;
+    }
+    server.received_payloads.lock().len()
+}
+
+#[test]
+fn handshakes_of_many_epochs_are_not_delivered_after_a_power_cut() {
+    assert_eq!(run_simulation(count_replayed_messages(8, 2 * SECOND)), 0);
+}
+
+#[test]
+#[should_panic(expected = "the message is delivered again")]
+fn known_issue_handshake_just_before_a_crash_is_not_delivered_again() {
+    let message_count = run_simulation(count_replayed_messages(2, SECOND / 10));
+    assert_eq!(message_count, 0, "the message is delivered again");
 }

@@ -197,12 +197,19 @@ impl SessionTable {
         peer: NodeId,
         source: SocketAddr,
         payload: HandshakePayload,
+        is_initiation: bool,
     ) -> Option<Received> {
         if !self.directory.authorize_peer(&peer, &payload.credential) {
             return None;
         }
-        let entry = self.get_or_insert_peer(peer);
         let epoch = u64::from_le_bytes(payload.epoch);
+        if !(self.peers.get(&peer)).is_some_and(|entry| entry.replay_filter.has_window(epoch)) {
+            self.initiation_log.refuse_earlier_initiations(peer, epoch);
+        }
+        if is_initiation && !self.initiation_log.insert(peer, epoch, payload.sequence) {
+            return None;
+        }
+        let entry = self.get_or_insert_peer(peer);
         if !entry.replay_filter.insert(epoch, payload.sequence) {
             return None;
         }
@@ -240,7 +247,7 @@ impl SessionTable {
         let payload = read_handshake(&mut state, body)?;
         let remote_epoch = u64::from_le_bytes(payload.epoch);
         let is_credential_requested = payload.is_credential_requested;
-        let mut received = self.accept_handshake(peer, source, payload)?;
+        let mut received = self.accept_handshake(peer, source, payload, true)?;
         self.respond_to_handshake(peer);
         self.peers.get_mut(&peer)?.incoming_handshake = Some(IncomingHandshake {
             id,
@@ -273,7 +280,7 @@ impl SessionTable {
         handshakes.shrink_to_fit();
         self.session_owners.remove(&id);
         let remote_epoch = u64::from_le_bytes(payload.epoch);
-        let received = self.accept_handshake(peer, source, payload)?;
+        let received = self.accept_handshake(peer, source, payload, false)?;
         self.install_session(peer, id, remote_epoch, *handshake.state);
         Some(received)
     }

@@ -57,6 +57,7 @@ impl SessionTable {
             directory,
             probe_sender,
             rng,
+            initiation_log: Arc::default(),
             start_time: Instant::now(),
             peers: FxHashMap::default(),
             session_owners: FxHashMap::default(),
