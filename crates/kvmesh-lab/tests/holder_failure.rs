@@ -104,7 +104,8 @@ fn run_trial(
     run_simulation(async {
         let cluster = SimulatedCluster::start(&settings, true).await.unwrap();
         cluster.send_prompt(ORIGIN, &request).await.unwrap();
-        sleep(Duration::from_secs(80)).await;
+        // The verifier computes beside the origin, so the catalogs are due after 30 s.
+        sleep(Duration::from_secs(30)).await;
         let is_verifier = (cluster.take_trace_events(1).unwrap().iter())
             .any(|(_, event)| matches!(event, Event::BackgroundCompute { .. }));
         let (verifier, requester) = if is_verifier { (1, 2) } else { (2, 1) };
