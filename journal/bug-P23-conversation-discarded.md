@@ -4,8 +4,9 @@
 
 **Cause.** A full cache leaves a conversation in the memory tier, where the blocks of verification jobs evicted it as the oldest.
 
-**Fix.** A shared block evicts none of the newest 24 MiB of private blocks.
+**Fix.** No block evicts the newest 24 MiB of private blocks. The first fix exempted the copies that are staged for flash, so a group of over 8 MiB still displaced a conversation.
+A group now gets only the memory that those private blocks leave, and loses its newest copies if they grow.
 
-**Tests.** `work_for_other_boxes_keeps_an_unsaved_conversation`.
+**Tests.** `work_for_other_boxes_keeps_an_unsaved_conversation` and `staged_copies_keep_an_unsaved_conversation`.
 
-**Cost and limits.** Copies that are staged for flash cannot be dropped, so a group of over 8 MiB can still displace part of that.
+**Cost.** A box with long conversations saves its copies in smaller groups, and so sends more deltas. A dropped copy is computed again later.

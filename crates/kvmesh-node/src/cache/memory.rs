@@ -9,7 +9,7 @@ use kvmesh_core::key::{BlockId, BlockKey, KeyHash, Scope};
 pub const MEMORY_TIER_BYTES: usize = 32 << 20;
 /// Leaves room for conversations.
 const MAX_STAGED_BYTES: usize = MEMORY_TIER_BYTES / 8 * 7;
-/// Of the newest private blocks, which only private or staged blocks evict. The rest of the tier keeps
+/// Of the newest private blocks, which no other block evicts. The rest of the tier keeps
 /// the progress of a background job.
 const MAX_PROTECTED_BYTES: usize = MEMORY_TIER_BYTES / 4 * 3;
 
@@ -53,17 +53,18 @@ impl MemoryTier {
 
     pub fn insert(&mut self, block: VerifiedBlock) {
         self.blocks.retain(|other| other.id() != block.id());
-        let protected_keys = match block.id().scope {
-            Scope::Shared => self.list_protected_keys(),
-            Scope::Private => BTreeSet::new(),
-        };
         self.blocks.push_back(block);
+        let protected_keys = self.list_protected_keys();
         while count_payload_bytes(&self.blocks, self.padding_bytes_per_token) > MEMORY_TIER_BYTES {
-            let index = (0..self.blocks.len())
-                .filter(|index| !self.is_staged(self.blocks[*index].id()))
-                .min_by_key(|index| protected_keys.contains(&self.blocks[*index].id().key));
-            self.blocks
-                .remove(index.expect("staged blocks fit the tier"));
+            let mut ids = (self.blocks.iter().map(VerifiedBlock::id))
+                .filter(|id| !protected_keys.contains(&id.key));
+            // The oldest staged blocks are the most valuable, because they were computed first.
+            let victim = ids
+                .clone()
+                .find(|id| !self.is_staged(id))
+                .or_else(|| ids.next_back());
+            let key = victim.expect("protected blocks fit the tier").key;
+            self.remove(&key);
         }
     }
 
@@ -107,7 +108,14 @@ impl MemoryTier {
     /// Returns whether `size_bytes` more fit the group, which otherwise counts as full.
     pub fn request_staging(&mut self, size_bytes: usize) -> bool {
         let staged_bytes = count_payload_bytes(&self.list_staged(), self.padding_bytes_per_token);
-        let fits = staged_bytes + size_bytes <= MAX_STAGED_BYTES;
+        let protected_keys = self.list_protected_keys();
+        let protected_blocks = self
+            .blocks
+            .iter()
+            .filter(|block| protected_keys.contains(&block.id().key));
+        let free_bytes =
+            MEMORY_TIER_BYTES - count_payload_bytes(protected_blocks, self.padding_bytes_per_token);
+        let fits = staged_bytes + size_bytes <= MAX_STAGED_BYTES.min(free_bytes);
         self.is_group_full = !fits && staged_bytes > 0;
         fits
     }

@@ -369,3 +369,28 @@ fn spending_survives_a_read_error_at_the_start() {
         assert!((120.0..140.0).contains(&debt_s), "debt_s is {debt_s}");
     });
 }
+
+#[test]
+fn staged_copies_keep_an_unsaved_conversation() {
+    run_simulation(async {
+        let mesh = TestMesh::start(
+            4,
+            Settings {
+                cache_budget_bytes: 1_000_000_000,
+                ..Settings::default()
+            },
+        )
+        .await;
+        mesh.network.get_disk(1).set_faults(kvmesh_sim::DiskFaults {
+            write_error_share: 1.0,
+            ..Default::default()
+        });
+        let request = create_request(&create_text("document", 3000), 0);
+        mesh.ask(1, request.clone()).await;
+        mesh.publish_template("house", &create_text("word", 6500))
+            .await;
+        sleep_seconds(300).await;
+        assert!(mesh.nodes[1].get_status().background_compute_s > 100.0);
+        assert!(mesh.ask(1, request).await.sources.local_tokens >= 3000);
+    });
+}
