@@ -50,6 +50,8 @@ const ELECTION_WAIT_INTERVALS: f64 = 0.5;
 /// Bounds the time for which a review occupies the thread that also serves prompts.
 const MAX_REVIEWED_TEMPLATE_COUNT: usize = 256;
 const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+/// Limits the backoff of a copy that prompts interrupt to 630 s. Repeating it sends no packet.
+const MAX_INTERRUPTION_COUNT: u32 = 3;
 
 struct Candidate {
     due_time: Instant,
@@ -454,6 +456,15 @@ impl Planner {
             .work
             .run_job(Purpose::Replica, template.clone())
             .await;
+        let is_interrupted = replicator.env.policy.attests
+            && !replicator.templates.library().has_certificate(version);
+        if let Some(count) = self
+            .attempt_counts
+            .get_mut(&version)
+            .filter(|_| is_interrupted)
+        {
+            *count = MAX_INTERRUPTION_COUNT.min(*count);
+        }
         let is_needed_soon = replicator.advertisements.is_flash_scarce()
             && !replicator.has_neighbor_copy(&advertisement);
         if is_needed_soon || replicator.is_elected(&advertisement) {

@@ -302,3 +302,19 @@ fn assert_advertisement_expires(name: &str) {
         }
     });
 }
+
+#[test]
+fn copy_that_prompts_interrupted_for_hours_is_made_once_the_box_is_idle() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::default()).await;
+        let request = create_marked_request(&create_text_with_verifier(1, 1200));
+        let _completion = mesh.nodes[0].submit(request);
+        for _ in 0..1500 {
+            mesh.ask(2, create_request("short", 0)).await;
+            sleep_seconds(2).await;
+        }
+        assert_eq!(mesh.nodes[2].get_status().shared_block_count, 0);
+        sleep_seconds(900).await;
+        assert_eq!(mesh.nodes[2].get_status().shared_block_count, 5);
+    });
+}
