@@ -68,18 +68,16 @@ impl Household {
                     .count_missing_tokens(layout, 0..layout.tokens().len())
                     < max_tokens
         };
-        (self
-            .state
-            .lock()
-            .conversations
-            .iter_mut()
-            .filter(is_eligible))
-        .find_map(|conversation| self.find_step(&mut conversation.next_turn, false))
+        let mut state = self.state.lock();
+        self.has_budget(&state).then_some(())?;
+        (state.conversations.iter_mut().filter(is_eligible))
+            .find_map(|conversation| self.find_step(&mut conversation.next_turn, false))
     }
 
     /// Next turns come first, then prefixes on texts in effect, then those on staged texts.
     pub fn find_preparation(&self) -> Option<Preparation> {
         let state = &mut *self.state.lock();
+        self.has_budget(state).then_some(())?;
         let mut conversations: Vec<_> = state.conversations.iter_mut().collect();
         conversations.sort_by_key(|conversation| std::cmp::Reverse(conversation.answer_bytes));
         for conversation in conversations {
@@ -87,12 +85,7 @@ impl Household {
                 return Some(step);
             }
         }
-        if !self.env.policy.rebuilds_prefixes
-            || self.env.padding.is_active()
-            || state
-                .rebuild_budget
-                .is_exhausted(REBUILD_LIMIT, self.env.get_uptime_s())
-        {
+        if !self.env.policy.rebuilds_prefixes || self.env.padding.is_active() {
             return None;
         }
         let mut targets: Vec<_> = (state.prefixes.entries.iter_mut())
@@ -103,6 +96,10 @@ impl Household {
         targets
             .into_iter()
             .find_map(|target| self.find_step(target, true))
+    }
+
+    fn has_budget(&self, state: &State) -> bool {
+        !(state.rebuild_budget).is_exhausted(REBUILD_LIMIT, self.env.get_uptime_s())
     }
 
     fn find_step(&self, target: &mut Target, is_rebuild: bool) -> Option<Preparation> {
@@ -161,13 +158,11 @@ impl Household {
                 conversations,
                 ..
             } = &mut *self.state.lock();
-            if is_rebuild {
-                let duration_s = self.env.limit_compute_time_s(started_at.elapsed(), end);
-                rebuild_budget.spend(REBUILD_LIMIT, duration_s, self.env.get_uptime_s());
-                self.rebuild_budget_changed.notify_one();
-                self.env
-                    .record_event(Event::BackgroundCompute { duration_s });
-            }
+            let duration_s = self.env.limit_compute_time_s(started_at.elapsed(), end);
+            rebuild_budget.spend(REBUILD_LIMIT, duration_s, self.env.get_uptime_s());
+            self.rebuild_budget_changed.notify_one();
+            self.env
+                .record_event(Event::BackgroundCompute { duration_s });
             let targets =
                 (prefixes.entries.iter_mut()).flat_map(|entry| entry.targets.iter_mut().flatten());
             let next_turns = conversations

@@ -244,3 +244,31 @@ fn another_room_recomputes_no_tools_and_the_answer_does_not_depend_on_the_cache(
         assert!(ask(0, &edited_copy, "hall").await.sources.local_tokens >= 512);
     });
 }
+
+#[test]
+fn preparing_next_turns_stays_within_the_households_budget() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let mut prepared_count = 0;
+        for number in 0..60 {
+            let request = CompletionRequest {
+                max_tokens: Some(500),
+                ..create_request(&format!("chat{number}"), 0)
+            };
+            let first = mesh.ask(0, request.clone()).await;
+            sleep_seconds(20).await;
+            let request = CompletionRequest {
+                max_tokens: Some(1),
+                ..create_next_turn(request, &first)
+            };
+            let second = mesh.ask(0, request).await;
+
+            prepared_count += usize::from(second.sources.computed_tokens < 256);
+        }
+        // Each preparation takes 12 of the 420 s.
+        assert!(
+            (33..=39).contains(&prepared_count),
+            "prepared_count is {prepared_count}"
+        );
+    });
+}
