@@ -455,3 +455,38 @@ fn use_reports_and_signature_requests_share_the_contacts_of_their_prompt() {
         assert_eq!(destinations.len(), 3, "{destinations:?}");
     });
 }
+
+#[test]
+fn with_half_of_the_boxes_off_exactly_the_texts_with_a_running_verifier_are_advertised() {
+    run_simulation(async {
+        let mut settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        settings.engine = settings.engine.without_delay();
+        let mesh = TestMesh::start(16, settings).await;
+        (7..16).for_each(|index| mesh.network.kill_node(index));
+        // The rank of the first running verifier, or `None` without one.
+        let ranks = (0..6).map(Some).chain([None]);
+        let find_text = |rank| {
+            (0..)
+                .map(|number| create_text(&format!("w{number}x"), 400))
+                .find(|text| {
+                    rank_verifier_indexes(16, text)
+                        .iter()
+                        .position(|index| *index < 7)
+                        == rank
+                })
+        };
+        for (rank, text) in ranks.map(|rank| (rank, find_text(rank).unwrap())) {
+            for holder in 0..7 {
+                mesh.ask(holder, create_marked_request(&text)).await;
+            }
+            sleep_seconds(60).await;
+            let holder_count = (0..7)
+                .filter(|holder| is_advertised(&mesh, *holder, (holder + 1) % 7, &text))
+                .count();
+            assert_eq!(holder_count, rank.map_or(0, |_| 7), "rank is {rank:?}");
+        }
+    });
+}
