@@ -1,16 +1,38 @@
 # A colluding origin and verifier change answers
 
-A model showed this with `bench/audit_features.py collusion`, in which five of six boxes sign the same wrong state. **It is not fixed.**
-`colluding_origin_and_verifier_change_no_answer` shows it with two of ten, and is expected to fail.
+A model showed this with `bench/audit_features.py collusion`, in which five of six boxes sign the same wrong state. **The first answer cannot be protected,** as shown below.
+`colluding_origin_and_verifier_change_no_answer` shows it with two of ten, and is expected to fail. The later answers are protected.
 
-## Why no rule about signatures prevents it
+## Fixed: wrong state that stayed
 
-Take any rule that accepts fetched state with the signatures of some set of other boxes. If that set colludes, it can sign wrong state, and the victim receives the same messages
-as in an honest run, except for the state's bytes and their digests. So it can tell the two runs apart only by computing from the tokens.
+**Cause.** A box recomputed only one in eight fetched templates. It kept the other seven on flash, and gave wrong answers from them until an eviction or a revocation.
+It also accepted state that contradicted its own earlier computation, once its own blocks were evicted.
 
-A sample does not suffice. A token's state depends on all earlier tokens, so colluders can change one token's state and compute the rest honestly from it. Every other token then passes a recomputation from its
-fetched prefix, and the answer still changes: one inherited token did that in `trust.md`. A box that recomputes a share *p* of the tokens thus misses this with probability 1 - *p*.
-Certainty needs all of them, which is the prefill that fetching was to save. What remains is a cryptographic proof of llama.cpp's floating-point computation, which we did not attempt.
+**Fix.** Every prompt that uses other boxes' state of a template queues its recomputation, unless this box has computed and signed that template. A restart or an exhausted budget
+thus only postpones the audit to the next use. A fetched block must match the digests that this box has signed.
+
+**Tests.** `colluders_change_no_answer_after_their_victim_was_idle` and `colluders_change_no_answer_to_a_text_that_their_victim_has_computed`. Both failed before.
+
+**Cost.** A box computes each fetched template once while idle, and writes its blocks again, within the budgets of background work. COST
+
+## Why the first answer cannot be protected
+
+**Claim.** Suppose that a box V answers a prompt, in some run in which all boxes are honest, with a value *x* of the state that it did not compute. Let *S* be the boxes that had computed *x*
+by then. If the boxes of *S* may collude, and V has no way to test a value other than to compute it or to compare it with what others send, then V uses a wrong value in some run.
+
+**Proof.** Let the boxes of *S* run the unchanged protocol with an engine that yields another value for *x*, and computes everything else correctly from its inputs. Keep all
+random choices and timing. Keys, roles and routes depend only on tokens and box IDs, so the same messages are sent, except for the bytes that depend on *x*, and their digests and signatures.
+Each comparison succeeds, because all those bytes stem from the same altered computation. Each step that V or another honest box recomputes from its inputs matches, because only the step that yields *x* is wrong, and only *S* performs it.
+So V decides as in the honest run, and uses the wrong value. Its influence is not small: one token's state changed an answer in [trust.md](trust.md).
+
+If V chooses secretly which steps to recompute, and recomputes a share *p* on average, some step is chosen with probability at most *p*. Colluders who alter that one succeed with probability at least 1 - *p*.
+
+That leaves three remedies, and no other:
+
+1. **Compute every step before answering.** That is the prefill that fetching exists to save.
+2. **Make *S* larger than the number of colluders.** Tolerating *k* takes *k* + 1 computations before the first fetch, and *k* + 1 colluders still succeed. kvmesh has *k* = 1. See the attempt below.
+3. **Test a value more cheaply than by computing it,** with a cryptographic proof or trusted hardware. The boxes have no such hardware, and we know of no proof system for llama.cpp's exact floating-point
+   results that they could run. A test within a tolerance does not suffice, because answers must be identical. This is an engineering limit, not a theorem, and we did not attempt it.
 
 ## Attempt: a third signature
 
@@ -26,4 +48,4 @@ And the audit's scenario would still change answers, as would any three members.
 
 ## What limits the damage
 
-Only boxes of closed invitations sign, one in eight fetches is audited, and a revoked or caught signer's state leaves even running prompts (W24).
+Only boxes of closed invitations sign, every fetched template is audited, and a revoked or caught signer's state leaves even running prompts (W24).

@@ -10,7 +10,6 @@ use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::{Event, LookupId};
 use kvmesh_engine::EngineError;
 use parking_lot::Mutex;
-use rand::RngExt;
 use tokio::time::Instant;
 
 use crate::cache::{BlockCache, WriteRequest};
@@ -25,8 +24,6 @@ use crate::sequence::{EngineSequence, ReusablePrefix, SuspendedSequence};
 use crate::trust::Trust;
 use crate::work_queue::WorkQueue;
 
-/// Two colluding signers are caught after this many of their fetches in the whole mesh, on average.
-const FETCHES_PER_AUDIT: u32 = 8;
 /// How often a prefill compares itself with the waiting prompts, while there are any.
 const PREEMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -344,9 +341,13 @@ impl PromptRunner {
             self.certifier
                 .start_certification(template.clone(), Some(job.lookup.clone()));
         }
-        if !sequence.fetched_headers.is_empty()
-            && self.env.lock_rng().random_ratio(1, FETCHES_PER_AUDIT)
-        {
+        // This box's own certificate would have exposed wrong state before its import.
+        let is_computed_here = template.is_some_and(|template| {
+            self.trust
+                .get_signed_certificate(template.version)
+                .is_some()
+        });
+        if self.env.policy.attests && !is_computed_here {
             self.queue_audit(job, sequence);
         }
         Ok(())

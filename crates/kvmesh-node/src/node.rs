@@ -109,7 +109,7 @@ impl Node {
     }
 
     /// For the lab's checks: whether `holder` serves block `id` with signatures that a prompt with
-    /// `layout` accepts. Returns `None` if it is busy or unreachable, or this box has blocked a signer.
+    /// `layout` accepts. Returns `None` if it is busy or unreachable, or this box distrusts the state.
     pub async fn probe_block(&self, holder: NodeId, layout: &Layout, id: BlockId) -> Option<bool> {
         let (env, ranges) = (&self.0.env, [(id, 0..1)]);
         let lookup_id = env.lock_rng().random();
@@ -126,7 +126,9 @@ impl Node {
             Ok(header) => {
                 let certificate = download.certificate.as_deref();
                 let mut attestations = certificate.iter().flat_map(|entry| entry.attestations());
-                if attestations.any(|entry| self.0.trust.is_blocked(&entry.signer)) {
+                if attestations.any(|entry| self.0.trust.is_blocked(&entry.signer))
+                    || self.0.trust.contradicts_own_computation(&header)
+                {
                     return None;
                 }
                 Some(

@@ -168,7 +168,9 @@ impl Trust {
             return Some(Provenance::default());
         }
         let certificate = certificate?;
-        if certificate.get_digest(&header.id)? != header.compute_payload_digest() {
+        if certificate.get_digest(&header.id)? != header.compute_payload_digest()
+            || self.contradicts_own_computation(header)
+        {
             return None;
         }
         let is_marked = header.id.token_range().end > layout.boundaries().published;
@@ -178,6 +180,15 @@ impl Trust {
         Some(Provenance {
             signers: signers.into(),
             has_unrecorded_source: false,
+        })
+    }
+
+    /// This box's certificates outlast their evicted blocks.
+    pub fn contradicts_own_computation(&self, header: &VerifiedHeader) -> bool {
+        let certificates = self.templates.library().list_certificates(&header.id);
+        certificates.iter().any(|(_, certificate)| {
+            certificate.get_attestation(&self.env.local_id()).is_some()
+                && certificate.get_digest(&header.id) != Some(header.compute_payload_digest())
         })
     }
 

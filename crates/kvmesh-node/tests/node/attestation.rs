@@ -519,3 +519,52 @@ fn colluding_origin_and_verifier_change_no_answer() {
         mesh.ask(victim, create_marked_request(&text)).await;
     });
 }
+
+#[test]
+fn colluders_change_no_answer_after_their_victim_was_idle() {
+    for is_restarted in [false, true] {
+        run_simulation(async {
+            let text = create_text("word", 1200);
+            let (mut mesh, _, victim) = start_with_collusion(&text, create_settings()).await;
+            let request = create_marked_request(&text);
+            assert!(
+                !mesh
+                    .ask_unchecked(victim, request.clone())
+                    .await
+                    .is_identical
+            );
+            if is_restarted {
+                // The saved blocks outlast the queued audit.
+                sleep_seconds(1).await;
+                mesh.restart_node(victim).await;
+                assert!(
+                    !mesh
+                        .ask_unchecked(victim, request.clone())
+                        .await
+                        .is_identical
+                );
+            }
+            sleep_seconds(60).await;
+            mesh.ask(victim, request).await;
+        });
+    }
+}
+
+#[test]
+fn colluders_change_no_answer_to_a_text_that_their_victim_has_computed() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (mut mesh, _, victim) = start_with_collusion(&text, create_settings()).await;
+        let request = create_marked_request(&text);
+        mesh.network
+            .apply_fault(&kvmesh_sim::LinkFault::Partition(vec![victim]));
+        mesh.ask(victim, request.clone()).await;
+        sleep_seconds(10).await;
+        mesh.network.power_off_node(victim);
+        mesh.network.get_disk(victim).delete_files("blocks/");
+        mesh.network.apply_fault(&kvmesh_sim::LinkFault::Heal);
+        mesh.start_node_again(victim).await;
+        sleep_seconds(60).await;
+        mesh.ask(victim, request).await;
+    });
+}
