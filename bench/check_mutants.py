@@ -79,10 +79,10 @@ BUGS = [
     Bug(
         "private keys in summaries",
         "privacy",
-        "kvmesh-node/src/summaries/task.rs",
-        "local.insert(&id)",
-        "if IS_MUTATED { local.insert(&kvmesh_core::key::BlockId { scope: kvmesh_core::key::Scope::Shared, ..id }) }"
-        " else { ORIGINAL }",
+        "kvmesh-node/src/servable_blocks.rs",
+        "StoreChange::Added(_) => {}",
+        "StoreChange::Added(id) => if IS_MUTATED"
+        " { self.send_change(StoreChange::Added(BlockId { scope: Scope::Shared, ..id })) }",
     ),
     Bug(
         "sharing ends one token late",
