@@ -1,4 +1,4 @@
-//! Lets the simulator tell a lookup's packets from the others, which encryption makes alike.
+//! Lets the transport and the simulator tell a lookup's packets from the others.
 
 use kvmesh_core::trace::LookupId;
 

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_platform::lookup_scope::get_current_lookup;
 use kvmesh_platform::timing::add_jitter;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -113,6 +114,8 @@ impl Transport {
         let pacer = &self.datagrams.contact_pacer;
         let is_first_contact = pacer.start_time.elapsed() < PACING_PERIOD
             && *peer != self.datagrams.local_id
+            // The pings would exceed its three contacts (promise 3).
+            && get_current_lookup().is_none()
             && self.peers().get_status(peer).receive_time.is_none()
             && {
                 let state = pacer.state.lock();
