@@ -124,6 +124,54 @@ check_upgrade() {
     check_verification peer_box packaged_box Lift
 }
 
+second_peer_box() { KVMESH_CONFIG=peer.toml KVMESH_DATA_DIRECTORY=/test/second-peer /test/kvmesh "$@"; }
+third_peer_box() { KVMESH_CONFIG=peer.toml KVMESH_DATA_DIRECTORY=/test/third-peer /test/kvmesh "$@"; }
+
+# Usage: start_member BOX INVITATION PORT TOKENS_PER_S
+start_member() {
+    "$1" join "$2" --label "$1" --keep-invitation
+    if [ "$1" = packaged_box ]; then
+        kvmesh config set "mesh.listen_address=127.0.0.1:$3" "lab.throttle_tokens_per_s=$4"
+        systemctl restart kvmesh
+        return
+    fi
+    printf '[model]\nthread_count = 1\n[lab]\nthrottle_tokens_per_s = %s\n' "$4" >"$1.toml"
+    "$1" serve --config "$1.toml" --model model.gguf --http-address 127.0.0.1:0 --mesh-address "127.0.0.1:$3" --log-level warn &
+}
+
+# Usage: check_transfer ORIGIN VERIFIER REQUESTER, in a mesh of their own.
+check_transfer() {
+    export KVMESH_OPERATOR_KEY=/test/$1.key
+    install_package ./kvmesh.deb
+    cp model.gguf /var/lib/kvmesh/model.gguf
+    kvmesh init
+    kvmesh invite "$1.first" --join-address 127.0.0.1:21441
+    kvmesh invite "$1.second" --join-address 127.0.0.1:21441
+    start_member "$1" "$1.first" 21441 1000.0
+    start_member "$2" "$1.first" 21442 1000.0
+    wait_until has_neighbor "$1"
+    "$1" invite --close "$1.first" --yes
+    check_verification "$1" "$2" Gate
+    # It joins now, and is too slow to compute its own copy first.
+    start_member "$3" "$1.second" 21443 1.0
+    wait_until has_neighbor "$3"
+    sleep "$catalog_delay_s"
+    # Leaves the origin as the only holder.
+    stop_peer /test/second-peer
+    check_fetch "$3" Gate
+    stop_peer /test/third-peer
+    wait || true
+    rm -r /test/{second,third}-peer
+    check_purge
+}
+
+stop_peer() {
+    kill "$(jq .pid "$1/endpoint.json")"
+}
+
+check_upload() { check_transfer packaged_box second_peer_box third_peer_box; }
+check_download() { check_transfer third_peer_box second_peer_box packaged_box; }
+
 check_real_model_memory() {
     install_package ./kvmesh.deb
     cp real-model.gguf /var/lib/kvmesh/model.gguf
