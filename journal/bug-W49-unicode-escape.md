@@ -4,8 +4,11 @@
 
 **Cause.** By default, llguidance allows `\u` only for control characters.
 
-**Fix.** Its option for general escapes is on. That does not cover a string with a pattern, so validation fails the output of a schema with a pattern if it escapes a control character in this way, unless the schema names one.
+**First attempt.** llguidance has an option for general escapes, which covers only free strings. For patterns, validation refused escaped control characters if the schema's text had `"pattern`.
+An independent model broke that three ways: `Caf\u00e9` in an enum became `Cafeteria`, `[^\x00-\x1f]` disabled the check, and a property named `pattern` caused a false error.
 
-**Tests.** `string_may_escape_any_character` and `escape_that_a_pattern_turned_into_a_control_character_is_a_violation`.
+**Fix.** The matcher gets the decoded character wherever it refuses the escape. An incomplete escape is allowed if the grammar allows a character that it can become. This covers constants, keys and patterns, and the check is removed.
 
-**Cost.** Under a pattern, a model that escapes a letter gets an error instead of a call.
+**Tests.** `string_may_escape_any_character` and `constants_keys_and_patterns_allow_the_escapes_of_their_characters`. All four cases pass with granite-4.0-350m.
+
+**Cost.** Each mask also scans the vocabulary for backslashes. That was not timed.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::SchemaError;
+use crate::escapes::{accepts_text, allow_escapes, decode_escapes};
 
 /// For a prefix that [`crate::SchemaProcess::start_answer`] refuses.
 pub const INVALID_PREFIX_MESSAGE: &str = r#"the final assistant message must start the requested JSON or a call of an offered tool, with the separators ", " and ": " and no other whitespace"#;
@@ -80,6 +81,8 @@ pub struct GrammarState {
     /// In its initial state. A client repeats its tools, and compiling them delays the first token.
     compiled_grammar: Option<(String, Matcher)>,
     answer_matcher: Option<Matcher>,
+    /// A final incomplete escape, which `answer_matcher` has not consumed.
+    pending_text: Vec<u8>,
 }
 
 impl GrammarState {
@@ -132,20 +135,53 @@ impl GrammarState {
             .compiled_grammar
             .as_ref()
             .ok_or("no grammar is compiled")?;
-        let matcher = self.answer_matcher.insert(matcher.deep_clone());
-        Ok(matcher.consume_tokens(&tokens).is_ok())
+        self.answer_matcher = Some(matcher.deep_clone());
+        self.pending_text.clear();
+        Ok(self.consume_tokens(&tokens).is_ok())
     }
 
     pub fn compute_mask(&mut self, tokens: &[Token]) -> Result<Option<TokenMask>, String> {
+        self.consume_tokens(tokens)?;
+        let environment = self.get_factory()?.tok_env().clone();
+        let trie = environment.tok_trie();
         let matcher = self.answer_matcher.as_mut().ok_or("no answer is started")?;
-        if !tokens.is_empty() {
-            matcher.consume_tokens(tokens).map_err(summarize_error)?;
-        }
         if matcher.is_stopped() {
             return Ok(None);
         }
-        let mask = matcher.compute_mask_or_eos().map_err(summarize_error)?;
+        let mask = if self.pending_text.is_empty() {
+            matcher.compute_mask_or_eos()
+        } else if accepts_text(matcher, trie, &self.pending_text) {
+            let mut matcher = matcher.clone();
+            (matcher.consume_tokens(&trie.greedy_tokenize(&self.pending_text)))
+                .and_then(|()| matcher.compute_mask_or_eos())
+        } else {
+            Ok(trie.alloc_token_set())
+        };
+        let mut mask = mask.map_err(summarize_error)?;
+        allow_escapes(matcher, trie, &self.pending_text, &mut mask);
         Ok(Some(TokenMask(mask.as_slice().to_vec())))
+    }
+
+    fn consume_tokens(&mut self, tokens: &[Token]) -> Result<(), String> {
+        let environment = self.get_factory()?.tok_env().clone();
+        let trie = environment.tok_trie();
+        let matcher = self.answer_matcher.as_mut().ok_or("no answer is started")?;
+        for &token in tokens {
+            let mut text = [&self.pending_text, trie.token(token)].concat();
+            if !text.contains(&b'\\') {
+                matcher.consume_token(token).map_err(summarize_error)?;
+                continue;
+            }
+            let decoded = decode_escapes(&text);
+            self.pending_text = text.split_off(text.len() - decoded.pending_bytes);
+            if !accepts_text(matcher, trie, &text) {
+                text = decoded.bytes;
+            }
+            matcher
+                .consume_tokens(&trie.greedy_tokenize(&text))
+                .map_err(summarize_error)?;
+        }
+        Ok(())
     }
 
     fn get_factory(&mut self) -> Result<&ParserFactory, String> {

@@ -5,6 +5,7 @@
 
 mod child;
 mod dialect;
+mod escapes;
 mod grammar;
 mod limits;
 mod numbers;

@@ -170,7 +170,9 @@ fn allow_decimal_points(fields: &mut Map<String, Value>) {
         let mut alternatives: Vec<_> = (values.iter().filter_map(get_whole_number))
             .map(|number| json!({"type": "number", "minimum": number - 0.0625, "maximum": number + 0.0625, "multipleOf": 0.1}))
             .collect();
-        if alternatives.is_empty() || !values.iter().any(Value::is_f64) {
+        let is_decimal = values.iter().any(Value::is_f64)
+            || fields.get("type").is_some_and(|name| name == "number");
+        if alternatives.is_empty() || !is_decimal {
             continue;
         }
         alternatives.push(json!({"enum": values}));

@@ -14,8 +14,6 @@ const MAX_MESSAGE_CHARACTERS: usize = 300;
 pub struct Validator {
     inner: jsonschema::Validator,
     has_multiple_of: bool,
-    /// Under a pattern, the grammar completes any `\u` escape as a control character.
-    may_corrupt_escapes: bool,
 }
 
 /// Like the grammar compiler, it accepts draft 4's boolean bounds without `$schema`.
@@ -43,14 +41,9 @@ pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
     };
     let inner = build_validator(declared_draft)
         .or_else(|error| build_validator(Draft::Draft4).or(Err(error)))?;
-    let json = schema.to_string();
-    let names_control_character = [r"\u000", r"\u001", r"\x0", r"\x1"]
-        .iter()
-        .any(|escape| json.contains(escape));
     Ok(Validator {
         inner,
-        may_corrupt_escapes: json.contains(r#""pattern"#) && !names_control_character,
-        has_multiple_of: json.contains(r#""multipleOf":"#),
+        has_multiple_of: schema.to_string().contains(r#""multipleOf":"#),
     })
 }
 
@@ -67,15 +60,6 @@ pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
     });
     if has_long_integer && validator.has_multiple_of {
         return Some("multipleOf cannot be checked beside an integer beyond 64 bits".into());
-    }
-    if validator.may_corrupt_escapes {
-        let text = json.replace(r"\\", "").to_ascii_lowercase();
-        if [r"\u000", r"\u001", r"\u007f"]
-            .iter()
-            .any(|escape| text.contains(escape))
-        {
-            return Some(r"a string with a pattern cannot have a \u escape".into());
-        }
     }
     let validate_json = |json: &str| match serde_json::from_str(json) {
         Err(error) => Some(format!("it is not valid JSON: {error}")),

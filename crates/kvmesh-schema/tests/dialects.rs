@@ -108,22 +108,57 @@ fn string_may_escape_any_character() {
     );
 }
 
-#[test]
-fn escape_that_a_pattern_turned_into_a_control_character_is_a_violation() {
+/// Returns whether each token's mask allows it, with tokens of `token_bytes`.
+fn can_generate(schema: &Value, text: &str, token_bytes: usize) -> bool {
+    let mut vocabulary = std::collections::BTreeSet::from_iter((0..0xf8).map(|byte| vec![byte]));
+    vocabulary.extend(text.as_bytes().chunks(token_bytes).map(Vec::from));
+    vocabulary.insert(Vec::new());
+    let vocabulary = Vec::from_iter(vocabulary);
     let mut process = SchemaProcess::default();
-    for (pattern, text, is_valid) in [
-        ("^.+$", r#""M\u0000aga""#, false),
-        ("^.+$", r#""Málaga \\u0000""#, true),
-        (r"^\x1b", r#""\u001b""#, true),
+    process.load_vocabulary(vocabulary.clone(), 0).unwrap();
+    process
+        .compile_grammar(&format_grammar(&OutputFormat::JsonSchema(schema.clone()), &[]).unwrap())
+        .unwrap();
+    process.start_answer("").unwrap();
+    let mut tokens = Vec::new();
+    text.as_bytes().chunks(token_bytes).all(|bytes| {
+        let mask = process.compute_mask(&tokens).unwrap().unwrap();
+        assert!((0..vocabulary.len()).any(|token| mask.is_allowed(token as u32)));
+        tokens = vec![vocabulary.binary_search(&bytes.to_vec()).unwrap() as u32];
+        mask.is_allowed(tokens[0])
+    }) && process.compute_mask(&tokens).unwrap().is_none()
+}
+
+#[test]
+fn constants_keys_and_patterns_allow_the_escapes_of_their_characters() {
+    let values = json!({"enum": ["Café", "Cafeteria", "€😀", "\\u00e8"]});
+    let object = json!({"type": "object", "properties": {"Café": {"const": 1}}, "additionalProperties": false});
+    let pattern = json!({"type": "string", "pattern": r"^[^\x00-\x1fé]{1,6}$"});
+    for (schema, text, is_valid) in [
+        (&values, r#""Caf\u00e9""#, true),
+        (&values, r#""Caf\u00e8""#, false),
+        (&values, r#""\u20AC\ud83d\ude00""#, true),
+        (&values, r#""€\ud83d\ude01""#, false),
+        (&values, r#""€\ud83d""#, false),
+        (&values, r#""\\u00e8""#, true),
+        (&object, r#"{"Caf\u00e9": 1}"#, true),
+        (&object, r#"{"Café": \u0031}"#, false),
+        (&pattern, r#""M\u00e1l\"ga""#, true),
+        (&pattern, r#""M\u00e9""#, false),
+        (&pattern, r#""Malaga\u00e1""#, false),
+        (
+            &json!({"type": "string"}),
+            r#""\u0000\u00e1\n\ud83d\ude00""#,
+            true,
+        ),
     ] {
-        process
-            .load_validator(&json!({"pattern": pattern}).to_string())
-            .unwrap();
-        assert_eq!(
-            process.find_violation(text).unwrap().is_none(),
-            is_valid,
-            "{text}"
-        );
+        for token_bytes in 1..=8 {
+            assert_eq!(
+                can_generate(schema, text, token_bytes),
+                is_valid,
+                "{text}, {token_bytes}"
+            );
+        }
     }
 }
 
@@ -138,4 +173,9 @@ fn whole_number_among_decimals_may_have_a_decimal_point() {
         }
     }
     check_agreement(json!({"type": "number", "const": 2.0}), "2.0", "2.01");
+    check_agreement(
+        json!({"anyOf": [{"type": "number", "const": 2}, {"const": 2.5}]}),
+        "2.0",
+        "2.1",
+    );
 }
