@@ -383,7 +383,8 @@ impl StreamFormat for Renderer {
             "\n\n[Error: {}]",
             message.as_str().unwrap_or_default()
         ));
-        object["error"] = message;
+        let fields = object.as_object_mut().expect("it is an object");
+        fields.shift_insert(0, "error".into(), message);
         encode_json_line(&object)
     }
 }
