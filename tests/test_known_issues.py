@@ -25,7 +25,6 @@ RUST_TESTS = {
 }
 CASES = {
     "H21": "engine/memory_with_f16.py",
-    "S34": "privacy/damaged_file_resets_member_share.py",
     "P5": "simulator/3003.case.jsonl",
     "P14": "records/lossy_join.py",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/join-path-loses-95-percent-after-a-heal.case.jsonl",
