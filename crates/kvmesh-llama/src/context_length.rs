@@ -44,11 +44,19 @@ pub fn read_memory_limit_bytes() -> u64 {
     machine_bytes.min(read_cgroup_limit(Path::new("/sys/fs/cgroup"), &cgroups).unwrap_or(u64::MAX))
 }
 
-/// `cgroups` has the format of `/proc/self/cgroup`. Only version 2 is supported.
+/// `cgroups` has the format of `/proc/self/cgroup`, with version 1 or 2.
 fn read_cgroup_limit(root: &Path, cgroups: &str) -> Option<u64> {
-    let path = cgroups.lines().find_map(|line| line.strip_prefix("0::/"))?;
+    let find_path = |controller| {
+        cgroups
+            .lines()
+            .find_map(|line| Some(line.split_once(controller)?.1))
+    };
+    let (root, path, file_name) = match find_path(":memory:/") {
+        Some(path) => (root.join("memory"), path, "memory.limit_in_bytes"),
+        None => (root.into(), find_path("0::/")?, "memory.max"),
+    };
     let read_limit = |ancestor| {
-        let content = read_to_string(root.join(ancestor).join("memory.max")).ok()?;
+        let content = read_to_string(root.join(ancestor).join(file_name)).ok()?;
         content.trim().parse().ok()
     };
     Path::new(path).ancestors().filter_map(read_limit).min()
@@ -85,5 +93,8 @@ mod tests {
         }
         assert_eq!(read_cgroup_limit(root, "1:cpu:/\n0::/a/b\n"), Some(700));
         assert_eq!(read_cgroup_limit(root, "0::/\n"), Some(900));
+        std::fs::create_dir_all(root.join("memory/c")).unwrap();
+        std::fs::write(root.join("memory/c/memory.limit_in_bytes"), "500\n").unwrap();
+        assert_eq!(read_cgroup_limit(root, "4:memory:/c\n0::/\n"), Some(500));
     }
 }

@@ -217,7 +217,7 @@ fn load_session(
         context_tokens,
         max_snapshot_tokens: match report.state_reuse {
             StateReuse::Unsupported { .. } => 0,
-            _ => session.count_max_snapshot_tokens(),
+            _ => session.count_max_snapshot_tokens(read_memory_limit_bytes()),
         },
         max_fetched_bytes: select_max_fetched_bytes(context_tokens, read_memory_limit_bytes()),
         state_reuse: report.state_reuse,

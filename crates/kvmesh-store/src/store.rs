@@ -322,7 +322,7 @@ impl Store {
         self.0.verifier.prioritize_blocks(keys);
     }
 
-    /// Leaves the disk and the CPU to a prompt, except in the first 30 s of verification, which
+    /// Leaves the disk and the CPU to a prompt, except in the first 60 s of verification, which
     /// yields only to reads.
     pub fn defer_verification(&self) -> Deferral {
         self.0.verifier.defer_for_prompt()

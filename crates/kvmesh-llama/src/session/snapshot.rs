@@ -13,7 +13,9 @@ use super::LlamaSession;
 use crate::MIN_DEFAULT_CONTEXT_TOKENS;
 use crate::sampler::Sampler;
 
-/// What a box with 512 MB can spare when its other buffers are full. See `journal/memory.md`.
+/// What a box with 512 MB can spare beside the system and its other buffers. See `journal/memory.md`.
+const SMALL_MEMORY_SNAPSHOT_BYTES: usize = 12 << 20;
+const MAX_SMALL_MEMORY_BYTES: u64 = 600_000_000;
 const SHORT_CONTEXT_SNAPSHOT_BYTES: usize = 60 << 20;
 /// A box with a longer context has more memory.
 const LONG_CONTEXT_SNAPSHOT_BYTES: usize = 90 << 20;
@@ -35,8 +37,9 @@ struct SessionSnapshot {
 }
 
 impl LlamaSession {
-    pub fn count_max_snapshot_tokens(&self) -> usize {
+    pub fn count_max_snapshot_tokens(&self, memory_bytes: u64) -> usize {
         let max_bytes = match self.capacity_tokens {
+            _ if memory_bytes <= MAX_SMALL_MEMORY_BYTES => SMALL_MEMORY_SNAPSHOT_BYTES,
             ..=MIN_DEFAULT_CONTEXT_TOKENS => SHORT_CONTEXT_SNAPSHOT_BYTES,
             _ => LONG_CONTEXT_SNAPSHOT_BYTES,
         };
