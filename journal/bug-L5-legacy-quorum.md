@@ -7,6 +7,6 @@
 **Fix.** They do not count for an edit. A box that has a session with one also checks for three upgraded boxes before it accepts the edit,
 because even an unconfirmed edit would make the old boxes drop its predecessor.
 
-**Test.** The case above, which needs the program of 0.4.0.
+**Tests.** `edit_needs_three_boxes_that_retain_earlier_texts`, and the case above, which needs the program of 0.4.0.
 
 **Cost.** An edit is refused while fewer than three upgraded boxes run.

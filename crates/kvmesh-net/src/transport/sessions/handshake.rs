@@ -291,3 +291,6 @@ fn read_handshake(state: &mut HandshakeState, ciphertext: &[u8]) -> Option<Hands
     let length = state.read_message(ciphertext, &mut buffer).ok()?;
     decode(&buffer[..length]).ok()
 }
+
+#[cfg(test)]
+mod tests;
