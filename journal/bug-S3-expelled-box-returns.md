@@ -11,6 +11,13 @@ starting box skips the older records of a key whose latest is unauthorized.
 
 **Cost.** One revocation record for each such box.
 
-**Open for closures of earlier releases.** An independent model suspected that such a box can return by relabeling with its first invitation. Four processes that were upgraded from 0.6.0 confirmed it.
-That closure lists only the admitted boxes, so it is the same as one that merely preceded an honest box's relabeling, and that box must stay.
-`kvmesh revoke ID --allow-unlisted` kept the box out in a second run, and is an upgrade step. `known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box` is expected to fail.
+**Closures of earlier releases.** An independent model suspected that such a box can return by relabeling with its first invitation. Four processes that were upgraded from 0.6.0 confirmed it.
+A box that listed it keeps its last membership record, and refuses its certificates of closed invitations. New closures have version 2 and are exempt, because they revoke whom they expel.
+Tests: `closure_of_an_earlier_release_readmits_no_relabeled_box` and `expulsion_by_an_earlier_release_outlasts_compactions_and_restarts`.
+An honest box whose relabeling raced with such a closure needs a new invitation.
+
+**Open.** A box without that record admits it, and all then list it (`known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box`). That is a box that joined later, and usually one that ran 0.6.0 at the closure:
+in two runs with real processes, all three such boxes had deleted the record within seconds, and listed the box again after the upgrade. So the refusal mainly covers an old computer's closure on upgraded boxes.
+Such a box's records equal those of a building in which the box was never relabeled, so no rule can refuse one and admit the other. `kvmesh revoke ID --allow-unlisted` keeps the box out, and is an upgrade step.
+
+**Rejected.** Spreading the record would let any old card expel a box that the operator has since readmitted. Refusing a box that others list would hide it from the operator.

@@ -15,7 +15,8 @@ use crate::error::{MeshError, RecordError};
 use crate::named_template::is_name_byte;
 use crate::own_records::get_generation;
 use crate::record::{
-    COMPATIBILITY_CLOSURE_VERSION, Header, MAX_TEMPLATE_BYTES, Record, derive_slot,
+    COMPATIBILITY_CLOSURE_VERSION, Header, MAX_TEMPLATE_BYTES, REVOKING_CLOSURE_VERSION, Record,
+    derive_slot,
 };
 use crate::template_history::{RevisionId, SeenRevisions, TemplateHistory, derive_discard_slot};
 use crate::topic::{RecordKey, Topic, Urgency};
@@ -332,7 +333,15 @@ impl Operator {
             (members.get(id))
                 .is_none_or(|member| member.invitation != invitation || is_kept(member))
         });
-        let mut change = self.sign_closure_with_boxes(invitation, admitted_boxes)?;
+        // A repetition cannot revoke the boxes that the first closure has expelled.
+        let is_revoking = !view.is_invitation_closed(&invitation)
+            || view.records.has_revoking_closure(&invitation);
+        let version = if is_revoking {
+            REVOKING_CLOSURE_VERSION
+        } else {
+            1
+        };
+        let mut change = self.sign_closure(invitation, admitted_boxes, version)?;
         // A relabeled box may hold a certificate of another invitation, which would readmit it.
         for member in members.values() {
             let record = view.records.get_membership_record(member.id);
@@ -352,7 +361,16 @@ impl Operator {
     pub fn sign_closure_with_boxes(
         &self,
         invitation: PublicKey,
+        admitted_boxes: Vec<NodeId>,
+    ) -> Result<SignedChange, MeshError> {
+        self.sign_closure(invitation, admitted_boxes, 1)
+    }
+
+    fn sign_closure(
+        &self,
+        invitation: PublicKey,
         mut admitted_boxes: Vec<NodeId>,
+        version: u64,
     ) -> Result<SignedChange, MeshError> {
         admitted_boxes.sort_unstable();
         let closure = InvitationClosure {
@@ -364,12 +382,12 @@ impl Operator {
         // No other closure has the first record's slot, so boxes of every release store and forward
         // it. Those before 0.5.0 enforce only the slot of the second.
         let records = [
-            sign_closure(derive_slot(&closure), 1)?,
+            sign_closure(derive_slot(&closure), version)?,
             sign_closure(derive_slot(&invitation), COMPATIBILITY_CLOSURE_VERSION)?,
         ];
         Ok(SignedChange {
             encoded: records.concat().into(),
-            version: 1,
+            version,
         })
     }
 

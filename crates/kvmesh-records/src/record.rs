@@ -25,6 +25,9 @@ pub const MAX_RECORD_BYTES: usize = 160 << 10;
 /// The version of a closure's copy for boxes before 0.5.0. It never supersedes their closures,
 /// which have version 1 and no other record.
 pub const COMPATIBILITY_CLOSURE_VERSION: u64 = 0;
+/// The version of a closure that comes with a revocation of each relabeled box that it expels.
+/// Those of releases up to 0.6.0 have none.
+pub(crate) const REVOKING_CLOSURE_VERSION: u64 = 2;
 
 const SIGNATURE_CONTEXT: &str = "record 1";
 const LENGTH_PREFIX_BYTES: usize = 4;

@@ -11,7 +11,7 @@ use crate::buckets::{BUCKET_COUNT, get_bucket_index};
 use crate::content::{Content, Member, PublishedTemplate};
 use crate::error::InsertError;
 use crate::quota::Quota;
-use crate::record::{MAX_MEMBER_COUNT, Record, RecordId, derive_slot};
+use crate::record::{MAX_MEMBER_COUNT, REVOKING_CLOSURE_VERSION, Record, RecordId, derive_slot};
 use crate::superseded::SupersededRecords;
 use crate::template_history::SeenRevisions;
 use crate::topic::{CONCURRENT_NAME_LIMITS, MemberTopic, NAMED_TEMPLATE_LIMITS, RecordKey, Topic};
@@ -30,6 +30,8 @@ pub struct RecordSet {
     trust_counts: BTreeMap<NodeId, usize>,
     /// For each closed invitation, the boxes that all its closures list, in ID order.
     admitted_boxes: BTreeMap<PublicKey, Vec<NodeId>>,
+    /// The last membership record of each box that a closure has unlisted here. Boxes do not exchange these.
+    expelled_memberships: BTreeMap<NodeId, Arc<Record>>,
     quotas: BTreeMap<MemberTopic, Quota>,
     pub(crate) named_template_quota: Quota,
     concurrent_name_quota: Quota,
@@ -55,6 +57,7 @@ impl RecordSet {
             templates: BTreeMap::new(),
             trust_counts: BTreeMap::new(),
             admitted_boxes: BTreeMap::new(),
+            expelled_memberships: BTreeMap::new(),
             quotas: BTreeMap::new(),
             named_template_quota: Quota::new(NAMED_TEMPLATE_LIMITS),
             concurrent_name_quota: Quota::new(CONCURRENT_NAME_LIMITS),
@@ -80,6 +83,7 @@ impl RecordSet {
                 && matches!(records.insert(record), Err(InsertError::Unauthorized))
             {
                 unauthorized_key = key;
+                records.record_expulsion(record);
             }
         }
         records
@@ -117,6 +121,7 @@ impl RecordSet {
         self.records_by_id.insert(record.id, record.clone());
         self.toggle_digest(record);
         if let Content::Membership(member) = &record.content {
+            self.expelled_memberships.remove(&member.id);
             self.members.insert(member.id, member.clone());
             self.member_list.take();
         }
@@ -211,6 +216,10 @@ impl RecordSet {
             self.admitted_boxes
                 .insert(closure.invitation, ids.into_iter().collect());
         }
+        // The copy of a closure for boxes before 0.5.0 may have arrived first.
+        for membership in std::mem::take(&mut self.expelled_memberships).values() {
+            self.record_expulsion(membership);
+        }
         self.remove_unauthorized(Topic::Membership, removed);
         for topic in MemberTopic::ALL {
             self.remove_unauthorized(Topic::Member(topic), removed);
@@ -254,6 +263,7 @@ impl RecordSet {
                 if let Some(quota) = self.get_quota(&record) {
                     quota.free_slot(key.signer, key.slot);
                 }
+                self.record_expulsion(&record);
                 removed.push(record);
                 removed.extend(self.remove_concurrent_names(key));
             }
@@ -333,6 +343,37 @@ impl RecordSet {
     /// Whether a box with a valid certificate of `invitation` is a member.
     pub fn is_admitted(&self, id: &NodeId, invitation: &PublicKey) -> bool {
         !self.is_excluded(id, invitation) && !self.is_revoked(id)
+    }
+
+    /// Like [`Self::is_admitted`], for the certificate of an unlisted box. One that a closure of an
+    /// earlier release has expelled needs an open invitation.
+    pub fn accepts_certificate(&self, id: &NodeId, invitation: &PublicKey) -> bool {
+        self.is_admitted(id, invitation)
+            && !(self.expelled_memberships.contains_key(id)
+                && self.is_invitation_closed(invitation))
+    }
+
+    /// Keeps the unauthorized `record` if it shows an expulsion that another closure could undo.
+    fn record_expulsion(&mut self, record: &Arc<Record>) {
+        if let Content::Membership(member) = &record.content
+            && !self.is_revoked(&member.id)
+            && !self.has_revoking_closure(&member.invitation)
+            && self.is_in_other_closure(&member.id, &member.invitation)
+        {
+            self.expelled_memberships.insert(member.id, record.clone());
+        }
+    }
+
+    /// Such a record must stay on flash.
+    pub fn get_expelled_membership(&self, id: &RecordId) -> Option<&Arc<Record>> {
+        (self.expelled_memberships.values()).find(|record| record.id == *id)
+    }
+
+    pub(crate) fn has_revoking_closure(&self, invitation: &PublicKey) -> bool {
+        self.iter_topic(Topic::InvitationClosure).any(|record| {
+            record.header.version == REVOKING_CLOSURE_VERSION
+                && matches!(&record.content, Content::InvitationClosure(closure) if closure.invitation == *invitation)
+        })
     }
 
     fn is_excluded(&self, id: &NodeId, invitation: &PublicKey) -> bool {

@@ -29,7 +29,8 @@ impl PeerDirectory for Mutex<State> {
         let Ok(certificate) = decode::<Certificate>(credential) else {
             return false;
         };
-        if !state.records.is_admitted(peer, &certificate.invitation) {
+        let invitation = &certificate.invitation;
+        if !state.records.accepts_certificate(peer, invitation) {
             if !state.excluded_peers.contains(peer) {
                 state.excluded_peers.push_front(*peer);
                 state.excluded_peers.truncate(MAX_EXCLUDED_PEER_COUNT);

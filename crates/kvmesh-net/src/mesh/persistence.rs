@@ -22,7 +22,11 @@ impl Mesh {
             if state.unsaved_ids.is_empty() {
                 return Ok(());
             }
-            let get_current = |id: &_| state.records.get_by_id(id).cloned();
+            let get_current = |id: &_| {
+                (state.records.get_by_id(id))
+                    .or_else(|| state.records.get_expelled_membership(id))
+                    .cloned()
+            };
             // The new segment has the unsaved records, so their older copies are outdated.
             let (replaced_indices, mut records) = storage
                 .plan_compaction(state.records.removed_bytes, |id| {

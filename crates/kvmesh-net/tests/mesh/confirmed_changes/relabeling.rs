@@ -157,8 +157,7 @@ fn expelled_box_does_not_return_with_its_former_certificate() {
 }
 
 #[test]
-#[should_panic = "the expelled box is a member"]
-fn known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box() {
+fn closure_of_an_earlier_release_readmits_no_relabeled_box() {
     run_simulation(async {
         let mut cluster = start_cluster().await;
         let invitation = cluster.operator.create_invitation([4; 32]);
@@ -181,5 +180,65 @@ fn known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box() {
         sleep_seconds(120).await;
         let member = cluster.meshes[0].get_member(&cluster.get_id(BOX_INDEX));
         assert!(member.is_none(), "the expelled box is a member");
+    });
+}
+
+/// Expels the relabeled box as 0.6.0 did, and restarts the others after a compaction of their
+/// records. Returns whether the box is listed after a start with its first certificate.
+async fn is_readmitted_after_restarts(has_blank_box: bool) -> bool {
+    let mut cluster = start_cluster().await;
+    let invitation = cluster.operator.create_invitation([4; 32]);
+    relabel_box(&cluster, &invitation, "stranger", UNIX_TIME_S).await;
+    assert_label_after_start(&mut cluster, 1, "stranger").await;
+    cluster.network.kill_node(BOX_INDEX);
+    let closure = (cluster.operator).sign_closure_with_boxes(invitation.id(), Vec::new());
+    (cluster.meshes[0]
+        .submit_change(&closure.unwrap().encoded)
+        .await)
+        .unwrap();
+    for index in 0..40 {
+        cluster
+            .publish_template(0, &index.to_string())
+            .await
+            .unwrap();
+    }
+    for index in 0..=BOX_INDEX {
+        cluster.network.kill_node(index);
+        if index == BOX_INDEX || (index == 0 && has_blank_box) {
+            cluster.network.get_disk(index).delete_files("");
+        }
+        cluster.start_box(index).await;
+        sleep_seconds(120).await;
+    }
+    cluster.meshes[1]
+        .get_member(&cluster.get_id(BOX_INDEX))
+        .is_some()
+}
+
+#[test]
+fn expulsion_by_an_earlier_release_outlasts_compactions_and_restarts() {
+    assert!(!run_simulation(is_readmitted_after_restarts(false)));
+}
+
+#[test]
+#[should_panic = "the expelled box is a member"]
+fn known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box() {
+    let is_readmitted = run_simulation(is_readmitted_after_restarts(true));
+    assert!(!is_readmitted, "the expelled box is a member");
+}
+
+#[test]
+fn box_that_is_relabeled_during_the_question_of_a_closure_stays_a_member() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        let (operator, mesh) = (cluster.operator.clone(), cluster.meshes[0].clone());
+        let invitation = operator.create_invitation([4; 32]);
+        let view = operator.get_view(&mesh, &ViewScope::Members).await.unwrap();
+        relabel_box(&cluster, &invitation, "2C", UNIX_TIME_S).await;
+        assert_label_after_start(&mut cluster, 1, "2C").await;
+        let closure = operator.sign_invitation_closure(&view, invitation.id());
+        mesh.submit_change(&closure.unwrap().encoded).await.unwrap();
+        relabel_box(&cluster, &cluster.invitation, "2C", UNIX_TIME_S + 1).await;
+        assert_label_after_start(&mut cluster, 2, "2C").await;
     });
 }
