@@ -130,7 +130,7 @@ BUGS = [
         "a revoked box is still admitted",
         "revoked_fetch",
         "kvmesh-net/src/mesh/directory.rs",
-        "state.records.is_admitted(peer, &certificate.invitation)",
+        "state.records.accepts_certificate(peer, invitation)",
         "(IS_MUTATED || ORIGINAL)",
     ),
     Bug(
