@@ -26,13 +26,9 @@ pub fn select_context_tokens(
     }
 }
 
-/// A sixteenth of the memory, which holds a whole context of coded state. A short context indicates
-/// that the box has no more to spare than one with 512 MB.
-pub fn select_max_fetched_bytes(context_tokens: usize, memory_bytes: u64) -> usize {
-    match context_tokens {
-        ..=MIN_DEFAULT_CONTEXT_TOKENS => 32 << 20,
-        _ => (memory_bytes / 16) as usize,
-    }
+/// A box with 512 MB can spare a sixteenth, which holds a whole context of coded state.
+pub fn select_max_fetched_bytes(memory_bytes: u64) -> usize {
+    (memory_bytes / 16) as usize
 }
 
 /// Returns the machine's memory, or the limit of this process's cgroup if that is less. The package's

@@ -219,7 +219,7 @@ fn load_session(
             StateReuse::Unsupported { .. } => 0,
             _ => session.count_max_snapshot_tokens(read_memory_limit_bytes()),
         },
-        max_fetched_bytes: select_max_fetched_bytes(context_tokens, read_memory_limit_bytes()),
+        max_fetched_bytes: select_max_fetched_bytes(read_memory_limit_bytes()),
         state_reuse: report.state_reuse,
         state_bytes_per_token: session.count_state_bytes_per_token(),
         uncoded_state_bytes_per_token: session.count_cache_bytes_per_token(),

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use kvmesh_core::digest::Digest;
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use serde::{Deserialize, Serialize};
@@ -66,7 +66,7 @@ pub async fn verify_model_files(config: &Config, disk: &dyn Disk) -> anyhow::Res
     if config.model.state_format.unwrap_or_default() == StateFormat::Coded {
         paths.push(paths[0].with_added_extension("calibration"));
     }
-    let saved_records: BTreeMap<String, FileRecord> = match RECORD_FILE.try_load(disk).await {
+    let mut saved_records: BTreeMap<String, FileRecord> = match RECORD_FILE.try_load(disk).await {
         Ok(records) => records.unwrap_or_default(),
         Err(error) => {
             tracing::warn!("cannot check the model file for damage: {error}");
@@ -89,24 +89,37 @@ pub async fn verify_model_files(config: &Config, disk: &dyn Disk) -> anyhow::Res
             );
             let changed_count = record.count_changed_segments(saved);
             // A new calibration differs throughout, but a tool may edit a model's metadata in place.
-            let is_bad_copy = changed_count == 1 && name.ends_with(".calibration");
-            let is_replaced = record.modification_time != saved.modification_time && !is_bad_copy;
-            ensure!(
-                changed_count == 0 || is_replaced,
-                "{name} seems damaged: it has the size of the last start, but other content; \
-                 copy it again, or delete {} if you replaced it on purpose",
-                config.data_directory.join(RECORD_FILE.path).display()
-            );
+            let may_be_bad_copy = changed_count == 1 && name.ends_with(".calibration");
+            // Two equal copies show that the earlier file was the bad one.
+            let refused_name = format!("{name} (refused)");
+            let is_confirmed = saved_records.get(&refused_name).is_some_and(|refused| {
+                refused.digests == record.digests
+                    && refused.modification_time != record.modification_time
+            });
+            let is_replaced = record.modification_time != saved.modification_time
+                && (is_confirmed || !may_be_bad_copy);
+            if changed_count > 0 && !is_replaced {
+                saved_records.insert(refused_name, record);
+                save_records(disk, &saved_records).await;
+                bail!(
+                    "{name} seems damaged: it has the size of the last start, but other content; \
+                     copy it again, or delete {} if you replaced it on purpose",
+                    config.data_directory.join(RECORD_FILE.path).display()
+                );
+            }
         }
         records.insert(name, record);
     }
-    if !records.is_empty()
-        && records != saved_records
-        && let Err(error) = RECORD_FILE.save(disk, &records).await
-    {
-        tracing::warn!("cannot save {}: {error}", RECORD_FILE.path);
+    if !records.is_empty() && records != saved_records {
+        save_records(disk, &records).await;
     }
     Ok(())
+}
+
+async fn save_records(disk: &dyn Disk, records: &BTreeMap<String, FileRecord>) {
+    if let Err(error) = RECORD_FILE.save(disk, records).await {
+        tracing::warn!("cannot save {}: {error}", RECORD_FILE.path);
+    }
 }
 
 #[cfg(test)]
@@ -126,6 +139,8 @@ async fn changed_content_is_refused_unless_the_file_was_written() {
             ("other", 2, true),
             ("first", 2, false),
             ("othes", 3, name == "model.gguf"),
+            ("othes", 3, name == "model.gguf"),
+            ("othes", 4, true),
         ] {
             let path = directory.path().join(name);
             std::fs::write(&path, content).unwrap();
