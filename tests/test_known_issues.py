@@ -20,11 +20,11 @@ RUST_TESTS = {
     "W25": "colluding_origin_and_verifier_change_no_answer",
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
     "S27": "known_issue_revoked_box_gets_no_summary_from_a_restarted_box_without_a_third",
-    "S29": "known_issue_replayed_handshake_is_not_delivered_after_a_restart",
+    "S29": "known_issue_handshake_just_before_a_crash_is_not_delivered_again",
     "P7": "known_issue_mass_restart_stays_within_the_packet_budget",
 }
 CASES = {
-    "H21": "engine/memory_with_f16.py",
+    "H21": "engine/memory_of_a_small_machine.py",
     "P5": "simulator/3003.case.jsonl",
     "P14": "records/lossy_join.py",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/join-path-loses-95-percent-after-a-heal.case.jsonl",
