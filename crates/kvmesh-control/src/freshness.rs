@@ -121,6 +121,14 @@ impl Freshness {
         (self.first_sync_time, self.contact_time, self.is_isolated) = (None, Instant::now(), false);
     }
 
+    /// Notes that the records that `peer` listed in a comparison are late.
+    pub fn record_late_download(&mut self, peer: NodeId) {
+        if self.get_uncovered_time().is_none() || self.newer_peers.is_empty() {
+            self.required_time = Some(Instant::now());
+        }
+        self.newer_peers.insert(peer);
+    }
+
     pub fn record_isolation(&mut self) {
         (self.first_sync_time, self.is_isolated) = (None, true);
         self.isolation_wakeup.notify_one();
@@ -155,8 +163,11 @@ impl Freshness {
         if self.is_isolated {
             return Some(Instant::now());
         }
-        (self.required_time)
-            .filter(|time| !self.is_current() || time.elapsed() < CONVERGENCE_PERIOD)
+        (self.required_time).filter(|time| {
+            !self.is_current()
+                || time.elapsed() < CONVERGENCE_PERIOD
+                || !self.newer_peers.is_empty()
+        })
     }
 
     pub fn record_heartbeat(&mut self) {

@@ -19,6 +19,8 @@ const ROUND_DURATION: Duration = Duration::from_millis(1500);
 const MAX_WINDOW_SIZE: usize = 40;
 /// While a download is running. A dishonest peer can prolong it, so the sampling does not stop.
 const WAITING_ROUNDS_PER_DISTANT_REQUEST: u32 = 8;
+/// On an idle channel. An honest download has ended by then, and the rest still covers 600 members.
+const MAX_WAITING_ROUND_COUNT: u32 = 6;
 pub const SAMPLING_DURATION: Duration = Duration::from_secs(45);
 
 /// What the driver tells the state machine about the rest of the box.
@@ -57,6 +59,7 @@ pub struct Sampling {
     pub respondents: BTreeSet<NodeId>,
     pub window_size: usize,
     window_count: u32,
+    waiting_round_count: u32,
     /// The peers of the current round that have yet to respond.
     pending_peers: BTreeSet<NodeId>,
     pub round_deadline: Instant,
@@ -71,6 +74,7 @@ impl Sampling {
             respondents: BTreeSet::new(),
             window_size,
             window_count: 0,
+            waiting_round_count: 0,
             pending_peers: BTreeSet::new(),
             round_deadline: start_time,
         }
@@ -100,7 +104,10 @@ impl Sampling {
             .filter(|id| !self.attempt_counts.contains_key(id))
             .count();
         // A peer whose revocations are being downloaded has responded, though it does not count yet.
-        let is_waiting = unasked_count == 0 && is_downloading;
+        let is_waiting = unasked_count == 0
+            && is_downloading
+            && self.waiting_round_count < MAX_WAITING_ROUND_COUNT;
+        self.waiting_round_count += u32::from(is_waiting && !context.is_congested);
         self.window_count += 1;
         if is_waiting
             && !(self.window_count).is_multiple_of(WAITING_ROUNDS_PER_DISTANT_REQUEST)

@@ -185,3 +185,26 @@ fn closure_invalidates_acknowledgments_without_peer_sampling() {
         [Transmit::CompareRevocations(peer)]
     );
 }
+
+#[test]
+fn prolonged_download_does_not_keep_the_search_or_the_dissemination_from_any_member() {
+    for is_dissemination in [false, true] {
+        let mut test_box = TestBox::new();
+        test_box.neighbors = (1..4).map(get_id).collect();
+        if is_dissemination {
+            test_box.open_gate();
+            test_box.run_step(Some(Message::NewRevocation));
+        }
+        test_box.reconciler.gate.download_count = 1;
+        let (deadline, mut transmits) = (test_box.now + Duration::from_secs(25), Vec::new());
+        while test_box.now < deadline {
+            transmits.extend(test_box.run_step(None));
+            // Its response ends the walk over the successors.
+            let members = test_box.records.get_member_list();
+            let successor = crate::links::iter_successors(&members, get_id(0)).next();
+            test_box.run_step(Some(Message::Compared(successor.unwrap(), test_box.now)));
+        }
+        let is_asked = |index| transmits.contains(&Transmit::CompareRevocations(get_id(index)));
+        assert!((1..MEMBER_COUNT).all(is_asked));
+    }
+}

@@ -2,7 +2,9 @@
 //! their advertisements differ.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvmesh_control::protocol::{
     Delegation, ListResponse, Request, TemplateQuery, TemplateResponse,
@@ -10,10 +12,14 @@ use kvmesh_control::protocol::{
 use kvmesh_control::push::create_announcement_pushes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordId, RecordKey, Topic};
+use tokio::time::timeout;
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
 use super::state::State;
+
+/// From then on, requests wait for the records that a comparison found.
+const LATE_DOWNLOAD_TIME: Duration = Duration::from_secs(10);
 
 impl State {
     /// Covers the confirmed records, their earlier versions and the member list.
@@ -105,7 +111,17 @@ impl Mesh {
             self.exchange_revocations(peer, RetryPolicy::NORMAL).await?;
         }
         let create_request = |cursor| Request::ListTemplates { cursor };
-        let peer_ids = (self.download_listing(peer, page, is_complete, create_request)).await?;
+        let may_lack_change = page.next_cursor.is_some()
+            || (page.announcements.iter()).any(|item| self.lock_state().needs_record(&item.id));
+        let mut download = pin!(self.download_listing(peer, page, is_complete, create_request));
+        let result = timeout(LATE_DOWNLOAD_TIME, &mut download).await;
+        if may_lack_change && !matches!(result, Ok(Some(_))) {
+            self.lock_state().freshness.record_late_download(peer);
+        }
+        let peer_ids = match result {
+            Ok(ids) => ids?,
+            Err(_) => download.await?,
+        };
         let requests: Vec<_> = {
             let state = self.lock_state();
             let records: Vec<_> = (state.iter_offered_changes(None))

@@ -1,5 +1,6 @@
 //! Downloads announced records, each from one peer at a time.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,8 +21,18 @@ const NEARBY_WINDOW_SIZE: usize = 6;
 const DISTANT_WINDOW_SIZE: usize = 2;
 /// Records pass to their next holder this often, so that a slow or dishonest one cannot keep them.
 const HOLDER_ROTATION_INTERVAL: Duration = Duration::from_secs(20);
+/// Per chunk, on a lossy path. One chunk's failure discards all others of its record.
+const MAX_CHUNK_CALL_COUNT: usize = 4;
+/// On an idle channel, a call that takes this long has lost several attempts.
+const LOSSY_CALL_DURATION: Duration = Duration::from_secs(2);
+/// The silence of a peer that was heard within this time counts as loss.
+const RUNNING_PEER_PERIOD: Duration = Duration::from_secs(30);
 
 impl Mesh {
+    pub(super) fn is_peer_running(&self, peer: &NodeId) -> bool {
+        (self.transport().peers().get_status(peer)).was_heard_within(RUNNING_PEER_PERIOD)
+    }
+
     /// Notes that `peer` has the announced records, and downloads those that this box lacks.
     pub(super) fn receive_announcements(&self, peer: NodeId, announcements: &[Announcement]) {
         let mut guard = self.lock_state();
@@ -127,6 +138,7 @@ impl Mesh {
         policy: RetryPolicy,
     ) -> Option<()> {
         let is_nearby = self.lock_state().link_table.is_nearby(&peer);
+        let (has_chunk, is_lossy) = (&AtomicBool::new(false), &AtomicBool::new(false));
         let mut calls = Vec::new();
         for offset in (0..group.size_bytes as u32).step_by(MAX_CHUNK_BYTES) {
             let request = Request::Pull {
@@ -141,7 +153,31 @@ impl Mesh {
                 while !is_urgent() && self.lock_state().freshness.is_download_progressing() {
                     tokio::time::sleep(DOWNLOAD_POLL_INTERVAL).await;
                 }
-                (self.call_peer::<Bytes>(peer, &request, policy.with_urgency(is_urgent()))).await
+                for _ in 0..MAX_CHUNK_CALL_COUNT {
+                    let is_persistent = is_lossy.load(Ordering::Relaxed)
+                        && !self.transport().was_recently_congested();
+                    let policy = if is_persistent {
+                        RetryPolicy::PERSISTENT
+                    } else {
+                        policy
+                    };
+                    let call =
+                        self.call_peer::<Bytes>(peer, &request, policy.with_urgency(is_urgent()));
+                    let start_time = Instant::now();
+                    if let chunk @ Some(_) = call.await {
+                        is_lossy.fetch_or(
+                            start_time.elapsed() > LOSSY_CALL_DURATION,
+                            Ordering::Relaxed,
+                        );
+                        has_chunk.store(true, Ordering::Relaxed);
+                        return chunk;
+                    }
+                    if !(has_chunk.load(Ordering::Relaxed) && self.is_peer_running(&peer)) {
+                        break;
+                    }
+                    is_lossy.store(true, Ordering::Relaxed);
+                }
+                None
             });
         }
         let mut encoded = Vec::new();

@@ -20,6 +20,8 @@ use super::calls::RetryPolicy;
 use super::handle::Mesh;
 use super::join_schedule::JoinSchedule;
 use super::state::State;
+use super::sync::DOWNLOAD_POLL_INTERVAL;
+use super::template_download::TemplateDownloader;
 use crate::transport::{Identification, PathLoad};
 
 /// How long a join may take before its address is identified again.
@@ -30,6 +32,10 @@ const JOIN_CALL_COUNT: usize = 3;
 const MIN_PERSISTENT_COPY_COUNT: u8 = 12;
 /// The copy count rests on 16 packets, and can be far too low. Otherwise a join ends within this time.
 const MEASURED_COPY_TIMEOUT: Duration = Duration::from_secs(6);
+/// Lets the links of a box with a lossy join path sync first, which need no copies.
+const LOSSY_SYNC_DELAY: Duration = Duration::from_secs(5);
+/// The join address sends about 2 KB of copies a second. After this time, the path is measured again.
+const LOSSY_SYNC_TIMEOUT: Duration = Duration::from_secs(600);
 const SAMPLE_ROUND_COUNT: usize = 2;
 const PEERS_PER_SAMPLE_ROUND: usize = 7;
 /// From the first response of a round. It covers one retry.
@@ -74,7 +80,10 @@ impl Mesh {
         let mut has_joined = false;
         let mut schedule = None;
         let mut untried_addresses = BTreeSet::from_iter(&self.inner.join_addresses);
-        for &address in self.inner.join_addresses.iter().cycle() {
+        // A dual-stack box lists the family over which it joins, and by default boxes use only IPv4.
+        let mut addresses = self.inner.join_addresses.clone();
+        addresses.sort_by_key(SocketAddr::is_ipv6);
+        for address in addresses.into_iter().cycle() {
             // After the loss of its state, a box knows three members, which may all be down.
             let is_unconnected = !has_joined && {
                 let state = self.lock_state();
@@ -188,10 +197,62 @@ impl Mesh {
                 }
             }
         };
-        let mut state = self.lock_state();
-        state.is_joining = false;
-        state.select_links_now();
+        {
+            let mut state = self.lock_state();
+            state.is_joining = false;
+            state.select_links_now();
+        }
+        if result.is_some() && identification.copy_count > 1 {
+            let _ = timeout(
+                LOSSY_SYNC_TIMEOUT,
+                self.sync_with_copies(address, identification),
+            )
+            .await;
+            // The copy count may have been too low.
+            (self.transport().is_congested() || self.lock_state().has_synced).then_some(())?;
+        }
         result
+    }
+
+    /// Downloads the confirmed records and then the others over a lossy path, as long as no other
+    /// member has delivered them and the channel is idle.
+    async fn sync_with_copies(&self, address: SocketAddr, identification: Identification) {
+        let (peer, policy) = (identification.id, RetryPolicy::PERSISTENT);
+        let download_records = async {
+            sleep(LOSSY_SYNC_DELAY).await;
+            // A member with a better path is delivering them.
+            while self.lock_state().pull_queue.is_bulk() {
+                sleep(LOSSY_SYNC_DELAY).await;
+            }
+            let _repetition = self
+                .transport()
+                .repeat_packets(address, identification.copy_count);
+            let downloader = TemplateDownloader::new(policy);
+            loop {
+                let digest = self.lock_state().records.compute_confirmed_digest();
+                if let Some(page) = self
+                    .query_changes(peer, !digest, RetryPolicy::REPEATED)
+                    .await
+                    && downloader.download_pages(self, peer, page).await.is_some()
+                {
+                    self.sync_with_peer(peer, RetryPolicy::REPEATED).await;
+                }
+                if !self.is_peer_running(&peer) {
+                    return;
+                }
+                sleep(DOWNLOAD_POLL_INTERVAL).await;
+            }
+        };
+        let wait_until_unneeded = async {
+            while !self.transport().is_congested() && !self.lock_state().has_synced {
+                sleep(DOWNLOAD_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_until_unneeded => {}
+            () = download_records => {}
+        }
     }
 
     async fn join_peer(&self, address: SocketAddr, identification: Identification) -> Option<()> {

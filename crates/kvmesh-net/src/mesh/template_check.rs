@@ -122,8 +122,10 @@ impl Mesh {
             late_peer_query_time: Instant::now().into(),
         };
         let mut queries = FuturesUnordered::new();
-        let neighbors = check.list_neighbors().into_iter().take(SAMPLE_SIZE / 2);
-        queries.extend(neighbors.map(|peer| check.start_query(peer)));
+        let mut first_peers = self.lock_state().freshness.newer_peers.clone();
+        first_peers.retain(|peer| self.is_peer_running(peer));
+        first_peers.extend(check.list_neighbors().into_iter().take(SAMPLE_SIZE / 2));
+        queries.extend(first_peers.into_iter().map(|peer| check.start_query(peer)));
         let is_early = check.is_large_mesh() && times.required_time.elapsed() < PROPAGATION_TIME;
         let mut is_sample_complete = false;
         loop {
@@ -256,16 +258,27 @@ impl TemplateCheck<'_> {
             .filter_map(|report| report.verified_time)
             .collect();
         verified_times.sort();
+        let newer_count = (state.freshness.newer_peers.iter())
+            .filter(|id| peers.get(id).is_some_and(|peer| peer.repeat_time.is_none()))
+            .count();
+        // Other members hold a confirmed change too, so one alone cannot stop a running box.
+        let complete_count = (peers.values())
+            .filter(|peer| peer.report.is_some() && !peer.has_failed)
+            .count();
+        let lacks_one_report =
+            state.freshness.is_current() && has_reached_peer && complete_count + 1 == members.len();
 
         if start_time.elapsed() >= CHECK_TIMEOUT {
             Some(CheckResult::TimedOut)
         } else if !is_alone && (is_isolated || (has_queried_all && !has_reached_peer)) {
             (start_time.elapsed() >= SILENCE_TIMEOUT).then_some(CheckResult::Isolated)
-        } else if !self.downloading_peers.lock().is_empty()
-            && start_time.elapsed() < DOWNLOAD_TIMEOUT
+        } else if newer_count >= COORDINATOR_COUNT
+            || (!self.downloading_peers.lock().is_empty()
+                && start_time.elapsed() < DOWNLOAD_TIMEOUT)
         {
             None
-        } else if (has_queried_all && !awaits_late_peers)
+        } else if (has_queried_all && !awaits_late_peers && newer_count == 0)
+            || (lacks_one_report && newer_count > 0)
             || 2 * current_count > peers.len().max(SAMPLE_SIZE / 2)
         {
             Some(CheckResult::Verified(start_time))
@@ -410,6 +423,13 @@ impl TemplateCheck<'_> {
         let mut has_synced = false;
         loop {
             let Some(response) = self.send_query(peer, delegation).await else {
+                if mesh.is_peer_running(&peer)
+                    && mesh.lock_state().freshness.newer_peers.contains(&peer)
+                {
+                    // A malformed response fails at once.
+                    sleep(WINDOW_TIMEOUT).await;
+                    continue;
+                }
                 if has_synced {
                     // No candidate may be upgraded yet, so the sample must suffice.
                     return Some(PeerReport {

@@ -197,3 +197,20 @@ fn side_that_a_closure_excludes_reports_it_and_merges_after_a_new_enrolment() {
         assert!(cluster.meshes.iter().all(is_admitted));
     });
 }
+
+/// A dual-stack box lists the address that its first peer observes.
+#[test]
+fn box_tries_its_ipv4_join_address_before_an_ipv6_one() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_cluster(seed, 3).await;
+        let config = MeshConfig {
+            credentials: Credentials::enrol(&cluster.invitation, create_key_pair(3), "flat"),
+            join_addresses: vec!["[fd16::1]:11436".parse().unwrap(), get_node_address(0)],
+            fingerprint: Fingerprint::default(),
+        };
+        let mesh = (Mesh::start(&cluster.network.start_node(3), config).await).unwrap();
+        cluster.meshes.push(mesh);
+        // A round with an unreachable address takes at least a second.
+        (cluster.wait_until([3], 1, |mesh| mesh.get_members().len() > 1)).await;
+    });
+}

@@ -10,6 +10,7 @@ mod dishonest_member;
 mod freshness;
 mod join_addresses;
 mod lossy_join;
+mod lossy_links;
 mod lost_records;
 mod merging;
 mod named_templates;

@@ -1,0 +1,111 @@
+//! Texts on boxes behind a lossy or slow link.
+
+use std::ops::Range;
+
+use futures::future::join_all;
+use kvmesh_net::mesh::Mesh;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
+use crate::delivery::start_idle_cluster;
+
+/// Drops the share `loss` of the packets between `group` and the other boxes.
+fn set_uplink_loss(cluster: &Cluster, seed: u64, group: Range<usize>, loss: f64) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    cluster.network.set_packet_filter(move |packet| {
+        group.contains(&packet.source) == group.contains(&packet.destination)
+            || !rng.random_bool(loss)
+    });
+}
+
+/// Lets listings reach the boxes from `first_index` on, but no chunk of a long text.
+fn block_downloads(cluster: &Cluster, first_index: usize) {
+    cluster.network.set_packet_filter(move |packet| {
+        packet.source >= first_index
+            || packet.destination < first_index
+            || packet.payload.len() < 1200
+    });
+}
+
+#[test]
+fn running_box_gets_a_long_edit_over_a_lossy_link() {
+    run_with_seeds(async |seed| {
+        let cluster = start_idle_cluster(seed, 5).await;
+        set_uplink_loss(&cluster, seed, 4..5, 0.5);
+        let text = "a".repeat(60_000);
+        cluster.publish_template(0, &text).await.unwrap();
+        let delay = (cluster.wait_until([4], 60, |mesh| has_template_text(mesh, &text))).await;
+        println!("delay is {delay:?}");
+    });
+}
+
+#[test]
+fn running_box_refuses_requests_while_it_cannot_download_an_edit() {
+    run_with_seeds(async |seed| {
+        let cluster = start_idle_cluster(seed, 5).await;
+        block_downloads(&cluster, 4);
+        let text = "a".repeat(7000);
+        cluster.publish_template(0, &text).await.unwrap();
+        for delay_s in [50, 0, 300] {
+            sleep_seconds(delay_s).await;
+            assert!(!cluster.meshes[4].wait_for_first_sync().await);
+        }
+        cluster.network.set_packet_filter(|_| true);
+        assert!(cluster.meshes[4].wait_for_first_sync().await);
+        assert!(has_template_text(&cluster.meshes[4], &text));
+    });
+}
+
+#[test]
+fn group_that_starts_behind_a_lossy_link_gets_the_edit_that_it_missed() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, 7).await;
+        (4..7).for_each(|index| cluster.network.kill_node(index));
+        let text = "a".repeat(7000);
+        cluster.publish_template(0, &text).await.unwrap();
+        set_uplink_loss(&cluster, seed, 4..7, 0.7);
+        for index in 4..7 {
+            cluster.start_box(index).await;
+        }
+        let requests = cluster.meshes[4..].iter().map(async |mesh| {
+            assert!(mesh.wait_for_first_sync().await);
+            assert!(has_template_text(mesh, &text));
+        });
+        join_all(requests).await;
+    });
+}
+
+#[test]
+fn group_that_cannot_download_a_missed_edit_does_not_become_current() {
+    for box_count in [7, 10] {
+        run_with_seeds(async |seed| {
+            let mut cluster = start_idle_cluster(seed, box_count).await;
+            (4..box_count).for_each(|index| cluster.network.kill_node(index));
+            (cluster.publish_template(0, &"a".repeat(7000)).await).unwrap();
+            block_downloads(&cluster, 4);
+            for index in 4..box_count {
+                cluster.start_box(index).await;
+            }
+            for _ in 0..3 {
+                sleep_seconds(45).await;
+                assert!(!cluster.meshes[6].wait_for_first_sync().await);
+            }
+        });
+    }
+}
+
+#[test]
+fn box_that_joins_at_90_percent_loss_gets_the_templates_and_the_members() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, 6).await;
+        let text = "a".repeat(7000);
+        cluster.publish_template(0, &text).await.unwrap();
+        set_uplink_loss(&cluster, seed, 6..7, 0.9);
+        cluster.start_box(6).await;
+        let has_joined =
+            |mesh: &Mesh| has_template_text(mesh, &text) && mesh.get_members().len() == 7;
+        let delay = cluster.wait_until([6], 120, has_joined).await;
+        println!("delay is {delay:?}");
+    });
+}

@@ -1,0 +1,13 @@
+# A box of a group behind a slow link stopped waiting during its downloads
+
+**Found by** a model that tested the fix of [W28](bug-W28-slow-link.md): `core3/slow_group_outdated_text`.
+
+**How it showed.** At 30 kbit/s, 12 of 15 answers had a replaced text instead of a 503.
+
+**Cause.** A minute after a sync with an equally outdated neighbor, a box counted as current. That ended its own waits, and its report ended those of others.
+
+**Fix.** A box that knows of a missing record needs a check however long it has run. No majority ends a check while two peers list missing records.
+
+**Test.** `group_that_cannot_download_a_missed_edit_does_not_become_current`.
+
+**Cost.** That of [W50](bug-W50-long-edit-on-lossy-link.md).
