@@ -9,12 +9,15 @@ use kvmesh_platform::timing::add_jitter;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
+use super::local_period::select_direct_peers;
 use super::sampling::{ReconcilerInput, Sampling, Transmit};
+use crate::push::MIN_GOSSIP_MEMBER_COUNT;
 
 /// Lets the pushes deliver a revocation to most boxes first, and spreads the boxes' requests.
 const DELAY_PER_MEMBER: Duration = Duration::from_millis(17);
 const MIN_DELAY: Duration = Duration::from_secs(3);
-const MAX_DELAY: Duration = Duration::from_secs(10);
+/// Under 802.11s, the requests of 1,000 boxes to their successors take 14 s of airtime.
+const MAX_DELAY: Duration = Duration::from_secs(17);
 const INITIAL_WINDOW_SIZE: usize = 8;
 /// Among scattered boxes, the chance that no holder selects a given box is about `exp(-16)`.
 const SCATTERED_RESPONSE_COUNT: usize = 16;
@@ -75,7 +78,13 @@ impl Dissemination {
         let (mut peers, successors) = (BTreeSet::new(), context.list_successors());
         if !has_enough_responses(sampling, context.neighbors) {
             let mut neighbors = context.neighbors.to_vec();
-            neighbors.shuffle(context.rng);
+            // Requests to the others may flood the mesh. See journal/bug-H34-revocation-under-hwmp.md.
+            let direct_count = if context.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT {
+                select_direct_peers(&neighbors).len()
+            } else {
+                0
+            };
+            neighbors[direct_count..].shuffle(context.rng);
             if sampling.respondents.len() < REDUNDANT_RESPONSE_COUNT
                 && sampling.count_asked_peers() >= successors.len().max(RETRY_WINDOW_SIZE)
             {

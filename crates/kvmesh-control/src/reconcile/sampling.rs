@@ -15,8 +15,9 @@ use crate::peers::PeerTable;
 
 /// A round ends earlier once all its requests are answered. Later responses still count.
 const ROUND_DURATION: Duration = Duration::from_millis(1500);
-/// The requests per round double up to this number, which covers 1,000 members in 42 s.
+/// The requests per round double up to this number, or until `MAX_ROUNDS_PER_PASS` cover all members.
 const MAX_WINDOW_SIZE: usize = 40;
+const MAX_ROUNDS_PER_PASS: usize = 15;
 /// While a download is running. A dishonest peer can prolong it, so the sampling does not stop.
 const WAITING_ROUNDS_PER_DISTANT_REQUEST: u32 = 8;
 /// On an idle channel. An honest download has ended by then, and the rest still covers 600 members.
@@ -122,7 +123,9 @@ impl Sampling {
         };
         let peers = self.select_least_asked([neighbors, others].concat(), max_count);
         if !context.is_congested && !peers.is_empty() && !is_waiting {
-            self.window_size = MAX_WINDOW_SIZE.min(2 * self.window_size);
+            let max_size =
+                MAX_WINDOW_SIZE.max(context.records.members().len() / MAX_ROUNDS_PER_PASS);
+            self.window_size = max_size.min(2 * self.window_size);
         }
         peers
     }

@@ -275,7 +275,9 @@ impl PeerSearch {
                 let window_size = std::mem::replace(&mut sampling.window_size, LOCAL_WINDOW_SIZE);
                 peers.extend(sampling.select_least_asked(neighbors, window_size));
             } else {
-                if local_deadline.is_some() && !context.is_congested {
+                let is_first_pass =
+                    sampling.count_asked_peers() + 1 < context.records.members().len();
+                if local_deadline.is_some() && is_first_pass && !context.is_congested {
                     sampling.window_size = DISTANT_WINDOW_SIZE;
                 }
                 peers.extend(sampling.select_window(

@@ -1,11 +1,20 @@
-//! A power cut of all boxes of a large mesh.
+//! Events after which all boxes of a large mesh contact distant ones, above all a power cut.
 
+use kvmesh_core::identity::KeyPair;
 use kvmesh_sim::{HwmpConfig, LinkConfig, LinkFault, run_simulation};
 
-use crate::cluster::{Cluster, PROMISED_DELAY_S, sleep_seconds};
+use crate::cluster::{Cluster, PROMISED_DELAY_S, create_operator, sleep_seconds};
 
 /// The smallest mesh that paces its start.
 const BOX_COUNT: usize = 200;
+
+async fn start_cluster() -> Cluster {
+    let cluster = Cluster::start(LinkConfig::building(BOX_COUNT), 24).await;
+    for index in 0..BOX_COUNT {
+        cluster.save_blocks(index, 0..1, None).await;
+    }
+    cluster
+}
 
 /// Restarts all boxes, and their radios `radio_delay_s` later.
 async fn check_recovery(cluster: &mut Cluster, radio_delay_s: u64) {
@@ -29,13 +38,27 @@ async fn check_recovery(cluster: &mut Cluster, radio_delay_s: u64) {
 #[test]
 fn catalogs_are_current_after_a_power_cut_with_late_radios_or_path_discovery() {
     run_simulation(async {
-        let mut cluster = Cluster::start(LinkConfig::building(BOX_COUNT), 24).await;
-        for index in 0..BOX_COUNT {
-            cluster.save_blocks(index, 0..1, None).await;
-        }
+        let mut cluster = start_cluster().await;
         check_recovery(&mut cluster, 12).await;
         (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
         check_recovery(&mut cluster, 0).await;
         check_recovery(&mut cluster, 12).await;
+    });
+}
+
+#[test]
+fn revocation_takes_about_one_path_discovery_per_box() {
+    run_simulation(async {
+        let cluster = start_cluster().await;
+        sleep_seconds(120).await;
+        (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
+        let revoked_id = KeyPair::from_seed([9; 32]).public_key();
+        let change = create_operator().sign_revocation(revoked_id).unwrap();
+        (cluster.nodes[0].mesh.submit_change(&change.encoded).await).unwrap();
+        sleep_seconds(15).await;
+        assert!((cluster.nodes.iter()).all(|node| node.mesh.is_revoked(&revoked_id)));
+        let flood_count = cluster.network.get_counters().path_floods;
+        println!("flood_count is {flood_count}");
+        assert!(flood_count < 2 * BOX_COUNT as u64);
     });
 }
