@@ -117,6 +117,9 @@ impl SimulatedCluster {
             SimNetwork::with_port(create_link_config(&settings.scenario), settings.node_port);
         network.set_classifier(get_packet_class);
         network.access_model(|model| model.set_mac_config(settings.mac_config));
+        if let Some(config) = settings.routing.get_hwmp_config() {
+            network.enable_path_discovery(config);
+        }
         tokio::spawn(progress::report_progress(network.clone()));
         let pool = PartPool::default();
         (0..node_count).for_each(|node| network.get_disk(node).set_pool(pool.clone()));
@@ -399,10 +402,6 @@ impl Cluster for SimulatedCluster {
     }
 
     fn end_history(&self) {
-        // As with real processes. Hours of a congestion collapse would take a day to simulate.
-        if let Some(config) = self.settings.routing.get_hwmp_config() {
-            self.network.enable_path_discovery(config);
-        }
         let baselines = self.waiting_baselines.take();
         baselines.iter().flatten().for_each(Baseline::end_history);
     }
