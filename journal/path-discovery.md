@@ -20,7 +20,7 @@ kernels, and later compared `mesh_hwmp.c` of 6.18.
 
 `link/hwmp.rs` sends these frames through the same medium as data. It omits their loss, repeats for a better metric, path
 errors, beacons, ARP and the limit on peer links, so it is optimistic. It also omits the limit of 64 queued requests.
-[Retries and aggregation](link-layer.md) are separate options. Discovery begins after the history, with empty path tables, and
+[Retries and aggregation](link-layer.md) are separate options. Discovery begins with empty path tables, and
 a radio that loses power forgets its paths.
 
 ## Results of 0.5.0
@@ -59,7 +59,7 @@ With the limit, floods still get through, and each teaches all radios the path t
 eighth of the airtime even when the mesh is idle, and radios that boot together would flood together. That variant was 12 lines in the link model, and was not committed.
 The margin of 1,000 TU is a factor of two at most. With it, two seeds each of `house-update` and `scale` had no violation, `stampede` had 2 late catalogs, and `cold-start` 29.
 
-Starting discovery after the history lets a collapsed run end in about 15 minutes. It also hides the collapse of Linux's defaults on `peak-building`, which began with the
+In 0.6.0, discovery started after the history, so that a collapsed run ended in about 15 minutes. That [hid](bug-X9-lenient-simulation.md) the collapse of Linux's defaults on `peak-building`, which began with the
 history's publication, when every box pushed to its distant successor.
 
 ## Results now

@@ -21,7 +21,6 @@ use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, TokenSources};
 use kvmesh_platform::Disk;
-use kvmesh_records::{Record, commit_record_file, format_segment_path};
 use kvmesh_sim::{ExternalDisk, PartPool, SimNetwork};
 use kvmesh_store::format::FileName;
 use tokio::time::Instant;
@@ -138,12 +137,7 @@ impl SimulatedCluster {
         }
     }
 
-    /// Every disk starts with the closure of the invitation. Disseminating it among 600 nodes would take
-    /// as many packets as all their joins.
     async fn enrol_nodes(&self, unconfirmed_node: Option<usize>) -> Result<()> {
-        let closure = self.settings.sign_invitation_closure()?.encoded;
-        let records: Vec<_> =
-            Record::verify_all(&self.operator.public_key(), &closure).collect::<Result<_, _>>()?;
         for node in 0..self.count_nodes() {
             let (settings, label) = (&self.settings, format!("flat {node}"));
             let credentials = if unconfirmed_node == Some(node) {
@@ -152,22 +146,27 @@ impl SimulatedCluster {
             } else {
                 settings.create_credentials(node, label)
             };
-            let disk = self.network.get_disk(node);
-            credentials.save(&disk).await?;
-            commit_record_file(&disk, &format_segment_path(0), &records).await?;
+            credentials.save(&self.network.get_disk(node)).await?;
         }
         Ok(())
     }
 
-    /// Starts all nodes, and waits until they know each other and have chosen their neighbors.
+    /// Starts all nodes, closes the invitation once they know each other, and lets them choose their neighbors.
     async fn commission_nodes(&self, start_interval: Duration) -> Result<()> {
         for &node in &self.founding_nodes {
             self.start_node(node, ModelVariant::default()).await?;
             tokio::time::sleep(start_interval).await;
         }
         self.wait_until_joined().await?;
+        self.close_invitation().await?;
         tokio::time::sleep(COMMISSIONING_PERIOD).await;
         Ok(())
+    }
+
+    async fn close_invitation(&self) -> Result<()> {
+        let (mesh, closure) = (self.get_mesh(0)?, self.settings.sign_invitation_closure()?);
+        let submit = async move { Ok(mesh.submit_change(&closure.encoded).await.map(drop)?) };
+        (self.run_on_node(0, submit).await).context("cannot close the invitation")
     }
 
     pub fn network(&self) -> &SimNetwork {
