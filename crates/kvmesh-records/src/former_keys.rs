@@ -8,6 +8,10 @@ use kvmesh_core::identity::{KeyPair, NodeId, Signature};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use serde::{Deserialize, Serialize};
 
+use crate::named_template::NAME_SEPARATOR;
+use crate::record::derive_slot;
+use crate::view::MeshView;
+
 const FILE: StateFile = StateFile {
     path: "identity/former-keys",
     header_order: HeaderOrder::ChecksumFirst,
@@ -15,10 +19,20 @@ const FILE: StateFile = StateFile {
 };
 const SIGNATURE_CONTEXT: &str = "successor key";
 const MAX_KEY_COUNT: usize = 4;
+/// Fits a record of 2 KB beside the keys.
+const MAX_REMOVED_NAME_COUNT: usize = 256;
 
-/// Newest first. Each key has signed the ID that replaced it.
 #[derive(Default, Serialize, Deserialize)]
-pub struct FormerKeys(Vec<(NodeId, Signature)>);
+pub struct FormerKeys {
+    /// Newest first. Each key has signed the ID that replaced it.
+    signatures: Vec<(NodeId, Signature)>,
+    /// Of the names that a former operator has removed. Their authors may have been off since.
+    removed_name_hashes: Vec<u32>,
+}
+
+fn hash_name(name: &str) -> u32 {
+    derive_slot(name) as u32
+}
 
 impl FormerKeys {
     pub async fn load(disk: &dyn Disk) -> io::Result<Self> {
@@ -30,17 +44,37 @@ impl FormerKeys {
         disk: &dyn Disk,
         former_key: &KeyPair,
         new_id: NodeId,
+        former_view: &MeshView,
     ) -> io::Result<()> {
         let (mut keys, former_id) = (Self::load(disk).await?, former_key.public_key());
         // An interrupted enrolment has signed another ID.
-        keys.0.retain(|(id, _)| *id != former_id);
-        (keys.0).insert(0, (former_id, former_key.sign(SIGNATURE_CONTEXT, &new_id)));
-        keys.0.truncate(MAX_KEY_COUNT);
+        keys.signatures.retain(|(id, _)| *id != former_id);
+        (keys.signatures).insert(0, (former_id, former_key.sign(SIGNATURE_CONTEXT, &new_id)));
+        keys.signatures.truncate(MAX_KEY_COUNT);
+        for name in former_view.get_template_names() {
+            if name.contains(NAME_SEPARATOR)
+                && !keys.removed_name_hashes.contains(&hash_name(&name))
+            {
+                keys.removed_name_hashes.insert(0, hash_name(&name));
+            }
+        }
+        keys.removed_name_hashes.truncate(MAX_REMOVED_NAME_COUNT);
         FILE.save(disk, &keys).await
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.signatures.is_empty()
+    }
+
+    /// Whether these keys of another box, `member_id`, show that the `name` of `author` may have ended:
+    /// it was removed, or another copy of the author's disk has enrolled and can have withdrawn it.
+    pub fn outdates_name(&self, member_id: NodeId, name: &str, author: NodeId) -> bool {
+        let authors = BTreeSet::from([author]);
+        self.removed_name_hashes.contains(&hash_name(name))
+            || [false, true].into_iter().all(|verifies_signatures| {
+                self.find_former_id(member_id, &authors, verifies_signatures)
+                    .is_some()
+            })
     }
 
     /// Returns the first ID in `former_ids` from which the keys lead to `member_id`.
@@ -51,7 +85,7 @@ impl FormerKeys {
         verifies_signatures: bool,
     ) -> Option<NodeId> {
         let mut successor = member_id;
-        for (id, signature) in self.0.iter().take(MAX_KEY_COUNT) {
+        for (id, signature) in self.signatures.iter().take(MAX_KEY_COUNT) {
             if verifies_signatures {
                 id.verify(SIGNATURE_CONTEXT, &successor, signature).ok()?;
             }
@@ -93,7 +127,10 @@ fn building_needs_a_majority_of_both_meshes_with_distinct_valid_keys() {
                 let signature = create_key(*signer_seed).sign(SIGNATURE_CONTEXT, &id);
                 (
                     id,
-                    FormerKeys(vec![(create_key(*claimed_seed).public_key(), signature)]),
+                    FormerKeys {
+                        signatures: vec![(create_key(*claimed_seed).public_key(), signature)],
+                        ..FormerKeys::default()
+                    },
                 )
             });
         is_same_building(&former_ids, &members.collect(), true)

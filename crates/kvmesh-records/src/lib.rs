@@ -41,7 +41,7 @@ pub use named_slots::NamedTemplateEntry;
 pub use named_template::{NAME_SEPARATOR, NamedTemplate};
 pub use operator::{ChangeTarget, Operator, TemplateEdit};
 pub use own_records::OwnRecords;
-pub use pending_name::{FORMER_NAMES_DIRECTORY, PendingName};
+pub use pending_name::PendingName;
 pub use record::{
     Header, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Record, RecordId, derive_slot,
 };

@@ -15,9 +15,9 @@ const COUNTER_BITS: u32 = u64::BITS - GENERATION_BITS - ROOT_BITS - 2 * TAG_BITS
 pub(crate) struct NameVersion {
     /// Counts the slot's namings. It is 0 for those of releases up to 0.6.0.
     pub generation: u64,
-    /// Drawn by a box that has no record of the slot, and otherwise inherited.
+    /// Derived from the tag by a box that has no record of the slot, and otherwise inherited.
     root: u64,
-    /// Drawn for each naming.
+    /// Identifies the naming.
     tag: u64,
     /// The tag of the previous generation, or the last version of generation 0.
     parent: u64,
@@ -43,7 +43,7 @@ impl NameVersion {
         }
     }
 
-    /// Returns the version of a naming with the low bits of the random `tag`, after `previous`.
+    /// Returns the version of a naming with the low bits of `tag`, after `previous`.
     pub fn compute_next(previous: Option<u64>, tag: u32) -> u64 {
         let max_root = keep_low_bits(u64::MAX, ROOT_BITS);
         let (generation, root, parent) =

@@ -111,7 +111,9 @@ impl RecordSet {
             let latest = self.get_named_record(signer, slot).into_iter();
             latest.flat_map(|latest| self.iter_versions(latest))
         };
+        // Releases up to 0.6.0 start at the first slot, and discard a name that shares one.
         let mut free_slots: Vec<_> = NAMED_TEMPLATE_SLOTS
+            .rev()
             .filter(|slot| iter_versions(*slot).all(|record| record.body.is_empty()))
             .collect();
         // A version identifies only the last two namings of its slot, so the slots take turns.

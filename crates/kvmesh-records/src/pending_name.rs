@@ -16,13 +16,10 @@ use crate::content::Content;
 use crate::name_version::NameVersion;
 use crate::named_template::NamedTemplate;
 use crate::record::Record;
+use crate::storage::DIRECTORY;
 use crate::topic::NAMED_TEMPLATE_TOPIC;
 use crate::view::MeshView;
 
-/// The texts that the box had named before a new enrolment. `kvmesh reset` erases them.
-pub const FORMER_NAMES_DIRECTORY: &str = "former-names";
-/// If both have a file of one name, that in the first is newer.
-const DIRECTORIES: [&str; 2] = [crate::storage::DIRECTORY, FORMER_NAMES_DIRECTORY];
 const FILE_NAME_PREFIX: &str = "pending-name-";
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,6 +32,7 @@ pub struct PendingName {
     /// The box's ID when it named the text.
     pub author: NodeId,
     /// The members of the mesh of `author`, once the box has left it for another operator's.
+    /// Empty if only a command may publish the name there.
     pub former_member_ids: BTreeSet<NodeId>,
 }
 
@@ -46,35 +44,21 @@ fn describe_file(path: &str) -> StateFile<'_> {
     }
 }
 
-fn format_path(directory: &str, name: &str) -> String {
+fn format_path(name: &str) -> String {
     let digest = Digest::compute(name.as_bytes());
-    format!("{directory}/{FILE_NAME_PREFIX}{digest}")
-}
-
-/// Durably removes the file of `name` from `directory`, if it exists.
-async fn remove_file(disk: &dyn Disk, directory: &str, name: &str) -> io::Result<()> {
-    let _guard = disk.lock_directory(directory).await;
-    match disk.remove(&format_path(directory, name)).await {
-        Ok(()) => disk.sync_directory(directory).await,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        Err(error) => Err(error),
-    }
+    format!("{DIRECTORY}/{FILE_NAME_PREFIX}{digest}")
 }
 
 impl PendingName {
-    /// Returns the readable names, and the first error. The first entry of a name is current.
+    /// Returns the readable names, and the first error.
     pub async fn load_all(disk: &dyn Disk) -> (Vec<Self>, io::Result<()>) {
-        let (mut names, mut result) = (Vec::new(), Ok(()));
-        for directory in DIRECTORIES {
-            let mut files = Vec::new();
-            result = result.and(disk.list(directory).await.map(|listed| files = listed));
-            for file in files {
-                if file.name.starts_with(FILE_NAME_PREFIX) && !file.name.ends_with(TEMPORARY_SUFFIX)
-                {
-                    let path = format!("{directory}/{}", file.name);
-                    let loaded = describe_file(&path).try_load::<Self>(disk).await;
-                    result = result.and(loaded.map(|name| names.extend(name)));
-                }
+        let (mut names, mut files) = (Vec::new(), Vec::new());
+        let mut result = disk.list(DIRECTORY).await.map(|listed| files = listed);
+        for file in files {
+            if file.name.starts_with(FILE_NAME_PREFIX) && !file.name.ends_with(TEMPORARY_SUFFIX) {
+                let path = format!("{DIRECTORY}/{}", file.name);
+                let loaded = describe_file(&path).try_load::<Self>(disk).await;
+                result = result.and(loaded.map(|name| names.extend(name)));
             }
         }
         (names, result)
@@ -96,7 +80,7 @@ impl PendingName {
                 (pending.author, pending.body) = (author, Bytes::new());
             }
             if pending.author == author {
-                bodies.entry(pending.name).or_insert(pending.body);
+                bodies.insert(pending.name, pending.body);
             }
         }
         for record in (records.iter_topic(NAMED_TEMPLATE_TOPIC))
@@ -134,16 +118,16 @@ impl PendingName {
     }
 
     pub async fn save(&self, disk: &dyn Disk) -> io::Result<()> {
-        let index = usize::from(!self.former_member_ids.is_empty());
-        let path = format_path(DIRECTORIES[index], &self.name);
-        describe_file(&path).save(disk, self).await?;
-        remove_file(disk, DIRECTORIES[1 - index], &self.name).await
+        describe_file(&format_path(&self.name))
+            .save(disk, self)
+            .await
     }
 
-    pub async fn remove_files(disk: &dyn Disk, name: &str) -> io::Result<()> {
-        for directory in DIRECTORIES.into_iter().rev() {
-            remove_file(disk, directory, name).await?;
+    pub async fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
+        let _guard = disk.lock_directory(DIRECTORY).await;
+        match disk.remove(&format_path(name)).await {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => disk.sync_directory(DIRECTORY).await,
         }
-        Ok(())
     }
 }

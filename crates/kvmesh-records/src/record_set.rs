@@ -472,9 +472,21 @@ impl RecordSet {
         (self.iter_after(cursor)).take_while(|record| record.header.key.topic.is_revocation_topic())
     }
 
-    /// Like [`Self::iter_after`], for the records that require a confirmation.
+    /// Like [`Self::iter_after`], with each named slot's concurrent records after its latest.
+    pub fn iter_with_concurrent_names(
+        &self,
+        cursor: Option<RecordKey>,
+    ) -> impl Iterator<Item = &Arc<Record>> {
+        self.iter_after(cursor).flat_map(|latest| {
+            let concurrent = (latest.is_name_or_withdrawal())
+                .then(|| self.superseded.get_by_key(&latest.header.key));
+            std::iter::once(latest).chain(concurrent.unwrap_or_default())
+        })
+    }
+
+    /// Like [`Self::iter_with_concurrent_names`], for the records that require a confirmation.
     pub fn iter_confirmed(&self, cursor: Option<RecordKey>) -> impl Iterator<Item = &Arc<Record>> {
-        (self.iter_after(cursor)).filter(|record| record.requires_confirmation())
+        (self.iter_with_concurrent_names(cursor)).filter(|record| record.requires_confirmation())
     }
 
     pub fn has_revocations(&self) -> bool {
@@ -543,7 +555,8 @@ impl RecordSet {
 
     /// Returns the digest of the records of [`Self::iter_confirmed`], in constant time.
     pub fn compute_confirmed_digest(&self) -> u64 {
-        self.confirmed_digest
+        // Rotated, so that it does not cancel out in a combination with the superseded digest.
+        self.confirmed_digest ^ self.superseded.name_digest.rotate_left(1)
     }
 
     pub fn compute_digest(&self) -> u64 {

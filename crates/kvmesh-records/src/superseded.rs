@@ -26,6 +26,8 @@ pub struct SupersededRecords {
     records_by_key: BTreeMap<RecordKey, Vec<Arc<Record>>>,
     records_by_id: BTreeMap<RecordId, Arc<Record>>,
     bucket_digests: [u64; BUCKET_COUNT],
+    /// Of the concurrent names and their withdrawals.
+    pub(crate) name_digest: u64,
 }
 
 impl SupersededRecords {
@@ -34,12 +36,13 @@ impl SupersededRecords {
             records_by_key: BTreeMap::new(),
             records_by_id: BTreeMap::new(),
             bucket_digests: [0; BUCKET_COUNT],
+            name_digest: 0,
         }
     }
 
     /// Call [`Self::evict_records`] afterwards.
     pub(crate) fn insert(&mut self, record: Arc<Record>) {
-        self.bucket_digests[get_bucket_index(record.id)] ^= u64::from_le_bytes(record.id.0);
+        self.toggle_digests(&record);
         self.records_by_id.insert(record.id, record.clone());
         let records = self.records_by_key.entry(record.header.key).or_default();
         records.push(record);
@@ -92,9 +95,17 @@ impl SupersededRecords {
         records
     }
 
+    fn toggle_digests(&mut self, record: &Record) {
+        let bits = u64::from_le_bytes(record.id.0);
+        self.bucket_digests[get_bucket_index(record.id)] ^= bits;
+        if record.is_name_or_withdrawal() {
+            self.name_digest ^= bits;
+        }
+    }
+
     fn remove_ids(&mut self, records: &[Arc<Record>]) {
         for record in records {
-            self.bucket_digests[get_bucket_index(record.id)] ^= u64::from_le_bytes(record.id.0);
+            self.toggle_digests(record);
             self.records_by_id.remove(&record.id);
         }
     }

@@ -40,7 +40,8 @@ impl State {
         let signers: BTreeSet<_> = (self.records.iter_confirmed(None))
             .map(|record| record.header.key.signer)
             .collect();
-        self.records.iter_after(cursor).filter(move |record| {
+        let records = self.records.iter_with_concurrent_names(cursor);
+        records.filter(move |record| {
             let key = record.header.key;
             match key.topic {
                 Topic::Membership => signers.contains(&key.signer),

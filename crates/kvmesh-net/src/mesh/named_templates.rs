@@ -17,7 +17,6 @@ use kvmesh_records::{
     RecordKey,
 };
 use parking_lot::Mutex;
-use rand::RngExt;
 use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
@@ -69,8 +68,7 @@ impl Mesh {
         let may_withhold = self.may_withhold_records();
         let (state, signer) = (&mut *self.lock_state(), self.local_id());
         let slot = (state.own_records).allocate_slot_for_naming(&state.records, name, &body)?;
-        let record =
-            (state.own_records).sign_name(&state.records, slot, body, state.rng.random())?;
+        let record = (state.own_records).sign_name(&state.records, slot, body)?;
         if state.records.get_by_id(&record.id).is_some() {
             return Ok(record);
         }

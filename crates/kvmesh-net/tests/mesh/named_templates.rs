@@ -770,3 +770,60 @@ fn name_of_an_earlier_release_survives_only_if_the_newer_name_lacks_its_withdraw
         });
     }
 }
+
+#[test]
+fn withdrawal_before_a_heal_ends_a_name_that_two_disks_have_signed() {
+    run_simulation(async {
+        let (cluster, [name, _]) = name_texts_with_disjoint_quorums(0, ["soup"; 2]).await;
+        (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
+        assert_texts_after_heal(&cluster, &[]).await;
+    });
+}
+
+#[test]
+fn request_after_a_start_waits_for_the_withdrawal_of_a_name_that_shares_a_slot() {
+    run_simulation(async {
+        let (mut cluster, names) = name_texts_with_disjoint_quorums(0, ["cake", "soup"]).await;
+        assert_texts_after_heal(&cluster, &["cake", "soup"]).await;
+        for name in &names {
+            cluster.network.kill_node(5);
+            (cluster.meshes[0].withdraw_named_template(name).await).unwrap();
+            sleep_seconds(120).await;
+            cluster.start_box(5).await;
+            assert!(cluster.meshes[5].wait_for_first_sync().await);
+            assert_eq!(find_text(&cluster.meshes[5], name), None);
+            sleep_seconds(30).await;
+        }
+    });
+}
+
+#[test]
+#[should_panic = "lost the name"]
+fn known_issue_name_on_a_backup_is_lost_to_two_later_namings_in_its_slot() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(6), 6).await;
+        let cycle_names = async |cluster: &Cluster, name_count: usize| {
+            for index in 0..name_count {
+                let name = name_text(&cluster.meshes[0], "number", &index.to_string()).await;
+                (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
+            }
+            sleep_seconds(30).await;
+        };
+        cycle_names(&cluster, 8).await;
+        let files = cluster.network.get_disk(0).copy_files("");
+        (1..3).for_each(|index| cluster.network.kill_node(index));
+        cycle_names(&cluster, 24).await;
+        restore_isolated_box(&mut cluster, &files).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 1, 2]));
+        for index in 1..3 {
+            cluster.start_box(index).await;
+        }
+        let name = name_text(&cluster.meshes[0], "recipes", "soup").await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(300).await;
+        assert!(
+            find_text(&cluster.meshes[0], &name).is_some(),
+            "lost the name"
+        );
+    });
+}

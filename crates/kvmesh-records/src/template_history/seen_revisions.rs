@@ -13,6 +13,8 @@ use crate::topic::Topic;
 
 /// A partition may last for this many edits. The list then has about 1.3 KB.
 pub(super) const MAX_REVISION_COUNT: usize = 100;
+/// The list never drops the revisions up to this version, because a separate mesh starts at 1.
+const MAX_PERMANENT_VERSION: u64 = HISTORY_LENGTH as u64 + 1;
 
 #[derive(Clone, Default)]
 pub(crate) struct SeenRevisions(pub Vec<RevisionId>);
@@ -40,7 +42,7 @@ impl SeenRevisions {
             records.get_operator_record(Topic::TemplateHistory, Self::derive_marker_slot(name));
         if let Some(version) = marker.map(|marker| marker.header.version)
             && latest_version.saturating_sub(version) > HISTORY_LENGTH.into()
-            && list.0.len() < MAX_REVISION_COUNT
+            && (version <= MAX_PERMANENT_VERSION || list.0.len() < MAX_REVISION_COUNT)
             && list.0.iter().all(|id| id.version != version)
         {
             list.0.push(version.into());
@@ -73,7 +75,11 @@ impl SeenRevisions {
     pub fn create_body(mut self, name: &str, version: u64) -> TemplateRevision {
         self.0.sort_by_key(|id| (id.version, id.record_id_prefix));
         self.0.dedup();
-        let ids = self.0.iter().rev().take(MAX_REVISION_COUNT);
+        let ids = (self.0.iter().rev().enumerate())
+            .filter(|(index, id)| {
+                *index < MAX_REVISION_COUNT || id.version <= MAX_PERMANENT_VERSION
+            })
+            .map(|(_, id)| id);
         TemplateRevision {
             // Commands of every release fetch this scope with a template.
             name: format_index_name(name),

@@ -325,3 +325,14 @@ fn edit_of_a_separate_mesh_is_flagged_beside_a_long_history_of_an_earlier_releas
     records.push(change.unwrap().encoded);
     assert_flagged_until_resolved(records);
 }
+
+#[test]
+fn edit_of_a_separate_mesh_is_flagged_beside_more_versions_than_the_list_holds() {
+    let (mut records, mut other_records) = (Vec::new(), Vec::new());
+    for index in 0..110 {
+        append_edit(&mut records, &format!("text {index}"), true);
+        records.drain(..records.len().saturating_sub(9));
+    }
+    append_edit(&mut other_records, "urgent", true);
+    assert_flagged_until_resolved([records, other_records].concat());
+}

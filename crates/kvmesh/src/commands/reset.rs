@@ -2,10 +2,11 @@
 
 use anyhow::ensure;
 use clap::Args;
-use kvmesh_net::mesh::FORMER_NAMES_DIRECTORY;
 
 use crate::cli::ConfigOptions;
-use crate::data_directory::{DirectoryLock, STATE_DIRECTORY, erase_directories};
+use crate::data_directory::{
+    DirectoryLock, FORMER_NAMES_DIRECTORY, STATE_DIRECTORY, erase_directories,
+};
 use crate::shared_texts::RESIDENT_DIRECTORY;
 use crate::terminal::{Confirmation, Output, run_with_progress};
 

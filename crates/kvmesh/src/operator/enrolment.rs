@@ -7,14 +7,16 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_net::mesh::{Credentials, FORMER_NAMES_DIRECTORY, FormerKeys, MeshView, PendingName};
+use kvmesh_net::mesh::{Credentials, FormerKeys, MeshView, PendingName};
 use kvmesh_platform::os::{OsDisk, open_disk};
 use kvmesh_platform::{Disk, commit_file, read_optional_file};
 use serde_json::json;
 
 use super::invitation::InvitationFile;
 use crate::cli::ConfigOptions;
-use crate::data_directory::{DirectoryLock, OPERATOR_PATH, STATE_DIRECTORY, erase_directories};
+use crate::data_directory::{
+    DirectoryLock, FORMER_NAMES_DIRECTORY, OPERATOR_PATH, STATE_DIRECTORY, erase_directories,
+};
 use crate::label::parse_label;
 use crate::shared_texts::RESIDENT_DIRECTORY;
 use crate::terminal::Output;
@@ -228,9 +230,9 @@ async fn export_named_templates(
         _ => return Ok(()),
     };
     let new_id = new_credentials.key_pair.public_key();
-    FormerKeys::save_replacement(disk, &credentials.key_pair, new_id).await?;
     let has_new_operator = credentials.operator() != new_credentials.operator();
     let view = MeshView::load(disk, &credentials).await?;
+    FormerKeys::save_replacement(disk, &credentials.key_pair, new_id, &view).await?;
     for pending in PendingName::collect_own_names(disk, &view, rand::random).await? {
         if has_new_operator {
             pending.save(disk).await?;

@@ -26,6 +26,7 @@ const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
 const REVOCATIONS_EXTENSION: &str = "revocations";
 const UNCHECKED_LABELS_EXTENSION: &str = "unchecked-labels";
+const RESTORED_EXTENSION: &str = "restored";
 /// Has the public key to which the other files belong.
 const OWNER_EXTENSION: &str = "owner";
 /// Exists from the creation of a key until its first backup.
@@ -152,9 +153,13 @@ impl Journal {
         Ok(members.filter(|members| is_single_copy || *members != KnownMembers::default()))
     }
 
-    /// Whether the key was restored here, and has not been used with a mesh since.
+    /// Whether the key was restored here, and has made no confirmed change since.
     pub fn is_newly_restored(&self) -> anyhow::Result<bool> {
-        Ok(self.load_file::<KnownMembers>(MEMBERS_EXTENSION)?.is_none())
+        Ok(self.load_file(RESTORED_EXTENSION)?.unwrap_or(false))
+    }
+
+    pub fn set_newly_restored(&self, is_newly_restored: bool) -> anyhow::Result<()> {
+        self.write_file(RESTORED_EXTENSION, &is_newly_restored)
     }
 
     pub fn update_known_members(

@@ -104,6 +104,8 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
     }
     if !had_key && restore.is_none() {
         warn_if_unsaved(Journal::new(&path).start_new_mesh(has_copy));
+    } else if !had_key {
+        warn_if_unsaved(Journal::new(&path).set_newly_restored(true));
     }
     text += match has_copy {
         true => "Keep the copy offline. Never put the key on a box or an SD image.",

@@ -108,13 +108,17 @@ impl OperatorSession {
 
     /// Fails if new cards may have formed a mesh beside the building, whose templates would win.
     pub fn check_established_building(&self) -> anyhow::Result<()> {
+        let view = &self.members_view;
+        let has_closure =
+            (view.get_members().iter()).any(|member| view.is_invitation_closed(&member.invitation));
         ensure!(
             self.accepts_members
-                || !may_be_new_batch(&self.journal, &self.members_view)?
+                || has_closure
+                || !self.journal.is_newly_restored()?
                 || !fetch_view(&self.client, ViewScope::Templates)?
                     .get_template_names()
                     .is_empty(),
-            "the box has no template and no closed invitation, and this computer has seen no member list, so the box may list only new cards; {LOST_MEMBERS_ADVICE}"
+            "the box has no template and no closed invitation, and this computer has made no change yet, so the box may list only new cards; {LOST_MEMBERS_ADVICE}"
         );
         Ok(())
     }
@@ -187,6 +191,9 @@ impl OperatorSession {
             submit_change(&self.client, &complete_change, base)
         })?;
         warn_if_unsaved(self.journal.clear_unchecked_labels());
+        if self.journal.is_newly_restored().unwrap_or(false) {
+            warn_if_unsaved(self.journal.set_newly_restored(false));
+        }
         // A closure is saved only now, when a quorum has synchronized with its box.
         let revocations = self.members_view.list_revocation_records();
         let new_revocation =
@@ -218,21 +225,11 @@ fn is_possibly_blank(members_view: &MeshView) -> bool {
     members_view.get_members().len() < REPLICA_COUNT
 }
 
-fn may_be_new_batch(journal: &Journal, members_view: &MeshView) -> anyhow::Result<bool> {
-    let members = members_view.get_members();
-    let has_closure =
-        (members.iter()).any(|member| members_view.is_invitation_closed(&member.invitation));
-    Ok(!has_closure && journal.is_newly_restored()?)
-}
-
 /// Adds the boxes of `members_view` to those that a box must list before it confirms a change.
 pub fn record_members(journal: &Journal, members_view: &MeshView) {
     let is_incomplete = match journal.load_known_members() {
         Ok(Some(known_members)) => known_members.check_quorum(members_view).is_err(),
-        _ => {
-            is_possibly_blank(members_view)
-                || may_be_new_batch(journal, members_view).unwrap_or(true)
-        }
+        _ => is_possibly_blank(members_view),
     };
     if is_incomplete {
         return;

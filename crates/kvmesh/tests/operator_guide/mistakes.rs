@@ -162,6 +162,25 @@ fn restored_computer_confirms_no_edit_on_a_batch_of_new_cards() {
 }
 
 #[test]
+fn restored_computer_remembers_the_boxes_of_an_open_invitation() {
+    let mut building = Building::start_boxes(3);
+    let restore = "mv .config/kvmesh old && kvmesh init --restore old/operator.key";
+    building.follow_step("laptop", restore, &[]);
+    building.follow_step("laptop", "kvmesh members", &["Boxes: 3"]);
+    for name in ["box1", "box2", "box3"] {
+        building.follow_step(name, "systemctl stop kvmesh", &[]);
+    }
+    building.follow_step(
+        "box1",
+        "rm -r /var/lib/kvmesh/records /var/lib/kvmesh/identity/seed-members",
+        &[],
+    );
+    building.follow_step("box1", "systemctl start kvmesh", &[]);
+    let close = "kvmesh invite --close /media/invitation --yes";
+    building.assert_failure("laptop", close, "does not list");
+}
+
+#[test]
 fn closure_keeps_only_the_listed_boxes_and_doctor_tells_the_others() {
     let mut building = Building::start_boxes(3);
     let script = "printf 'box1\\r\\nbox2\\r\\n' > flats; kvmesh invite --close /media/invitation --keep flats";

@@ -231,6 +231,66 @@ fn name_returns_in_its_own_building_and_stays_private_in_another() {
 }
 
 #[test]
+fn key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one() {
+    let mut office_box = TestBox::start_member("office", None);
+    let [mut author_box, mut second_box, mut third_box] =
+        ["1A", "1B", "1C"].map(|label| TestBox::start_member(label, Some(&office_box)));
+    for test_box in [&office_box, &author_box] {
+        test_box.wait_for_members(4);
+    }
+    let [kept_name, removed_name] = ["kept", "removed"].map(|topic| {
+        let path = author_box.write_file(topic, topic);
+        let result = author_box.run_json_command(&["template", "name", "--yes", &path]);
+        result["name"].as_str().unwrap().to_owned()
+    });
+    author_box.stop_process(Signal::TERM);
+    let key_option = office_box.write_operator_key();
+    office_box.run_json_command(&["template", "remove", &removed_name, "--yes", &key_option]);
+    move_to_new_operator(
+        &mut [&mut office_box, &mut second_box, &mut third_box],
+        "new",
+    );
+    let directory = author_box.config.data_directory.clone();
+    let backup_directory = directory.with_extension("backup");
+    let mut copy_command = Command::new("cp");
+    copy_command.arg("-r").args([&directory, &backup_directory]);
+    assert!(copy_command.status().unwrap().success());
+
+    let list_names = || -> Vec<Value> {
+        let entries = office_box.get_json("/admin/named-templates");
+        (entries.as_array().unwrap().iter())
+            .map(|entry| entry["name"].clone())
+            .collect()
+    };
+    let invitation_path = office_box
+        .directory
+        .path()
+        .join("new")
+        .display()
+        .to_string();
+    // Exceeds the delay of a publication among five members.
+    let wait_for_publications = || std::thread::sleep(std::time::Duration::from_secs(6));
+    replace_enrolment(&author_box, &invitation_path);
+    author_box.run_json_command(&["reset", "--yes"]);
+    author_box.start_process();
+    wait_until("a name has returned", || list_names().pop());
+    wait_for_publications();
+    assert_eq!(list_names(), [&*kept_name]);
+
+    author_box.run_json_command(&["template", "withdraw", &kept_name]);
+    wait_until("the name is withdrawn", || {
+        list_names().is_empty().then_some(())
+    });
+    author_box.stop_process(Signal::TERM);
+    author_box.config.data_directory = backup_directory;
+    replace_enrolment(&author_box, &invitation_path);
+    author_box.start_process();
+    author_box.wait_for_members(5);
+    wait_for_publications();
+    assert!(list_names().is_empty());
+}
+
+#[test]
 fn revoke_resolves_a_label_after_a_catch_up() {
     let mut office_box = TestBox::start_member("office", None);
     let [mut moved_box, other_box] =

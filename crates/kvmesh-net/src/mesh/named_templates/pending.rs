@@ -105,7 +105,7 @@ impl Mesh {
 
     /// The caller holds the lock of the storage.
     async fn remove_pending_name(&self, name: &str) -> io::Result<()> {
-        PendingName::remove_files(&*self.inner.platform.disk, name).await?;
+        PendingName::remove_file(&*self.inner.platform.disk, name).await?;
         self.lock_state().own_records.pending_names.remove(name);
         Ok(())
     }
@@ -113,7 +113,10 @@ impl Mesh {
     async fn run_publication(self, name: String) {
         let mut failure_count = 0;
         while let Some(pending) = self.get_pending_name(&name) {
-            if !self.is_publishable(&pending, false) {
+            if self.is_outdated(&pending) {
+                // The evidence ends with the revocation of its member.
+                retry_until_success("keep a named text private", || self.keep_private(&name)).await;
+            } else if !self.is_publishable(&pending, false) {
                 sleep(POLL_INTERVAL).await;
             } else if let Err(error) = self.publish_pending_name(&pending).await {
                 if failure_count == 0 {
@@ -123,6 +126,24 @@ impl Mesh {
                 failure_count += 1;
             }
         }
+    }
+
+    fn is_outdated(&self, pending: &PendingName) -> bool {
+        pending.author != self.local_id()
+            && !pending.former_member_ids.is_empty()
+            && self.collect_former_keys().iter().any(|(id, keys)| {
+                *id != self.local_id() && keys.outdates_name(*id, &pending.name, pending.author)
+            })
+    }
+
+    async fn keep_private(&self, name: &str) -> io::Result<()> {
+        let _writer = self.inner.storage.lock().await;
+        if let Some(mut pending) = self.get_pending_name(name) {
+            pending.former_member_ids.clear();
+            pending.save(&*self.inner.platform.disk).await?;
+            self.insert_pending_name(pending);
+        }
+        Ok(())
     }
 
     fn is_publishable(&self, pending: &PendingName, verifies_signatures: bool) -> bool {
@@ -165,7 +186,7 @@ impl Mesh {
             sleep(delay).await;
         }
         self.catch_up().await?;
-        if !is_current() {
+        if !is_current() || self.is_outdated(pending) {
             return Ok(());
         }
         if !self.is_publishable(pending, true) {
