@@ -77,6 +77,8 @@ fn rewritten_record_cannot_give_a_name_another_text() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
         let name = name_text(&cluster.meshes[0], "recipes", "soup").await;
+        let header = cluster.meshes[0].list_named_templates()[0].header;
+        let slot = header.unwrap().key.slot as u16;
         let cases: [(Vec<u8>, usize); 5] = [
             ("recipes\nother".into(), 1),
             (format!("{name}\nother").into(), 0),
@@ -86,8 +88,7 @@ fn rewritten_record_cannot_give_a_name_another_text() {
         ];
         for (content, expected_count) in cases {
             let body = [b"kvmesh named template 1\n", &content[..]].concat().into();
-            (cluster.meshes[0].publish_record(TOPIC, FIRST_NAMED_SLOT, body, Urgency::Immediate))
-                .unwrap();
+            (cluster.meshes[0].publish_record(TOPIC, slot, body, Urgency::Immediate)).unwrap();
             sleep_seconds(30).await;
             for mesh in &cluster.meshes {
                 assert_eq!(find_text(mesh, &name), None);
