@@ -47,6 +47,8 @@ const OUTBOUND_FAILURE_PONG_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_SUSPICIOUS_SILENCE: Duration = Duration::from_secs(45);
 /// Like that of a request after three attempts.
 const PING_RETRY_WEIGHT: f64 = 0.3;
+/// To a distant neighbor. Pings measure no delay, so more copies would fill a slow relay's queue.
+const MAX_PING_COPY_COUNT: u8 = 4;
 const SWEEP_DURATION: Duration = Duration::from_secs(7);
 const SWEEP_PING_CYCLE: Duration = Duration::from_secs(2);
 /// Across a one-way partition, a neighbor seems to recover with each of its pings.
@@ -159,7 +161,7 @@ pub async fn retry_unreachable_neighbors(service: Arc<NeighborService>) {
             let cycle = (timer.retry_timer.stretch_interval(cycle, PING_RETRY_WEIGHT))
                 .min(cycle.max(PING_CYCLE));
             if timer.time + cycle.mul_f64(timer.cycle_share) <= now {
-                send_ping(&service, *id).await;
+                send_ping(&service, *id, !is_sweep && outage < LONG_OUTAGE).await;
                 (timer.time, timer.cycle_share) = (Instant::now(), rng.random_range(0.98..1.02));
                 if outage > MAX_OUTAGE && !service.get_status(id).is_reachable() {
                     if let Some(measurement) = service.get_measurement(id) {
@@ -198,12 +200,13 @@ async fn restore_on_return(service: Arc<NeighborService>, peer: NodeId, measurem
 }
 
 /// After a heal, all boxes sweep at once, and a ping often becomes needless before its permit.
-async fn send_ping(service: &NeighborService, peer: NodeId) {
+async fn send_ping(service: &NeighborService, peer: NodeId, is_copied: bool) {
     let transport = service.mesh.transport();
     let permit = transport.acquire_permit(None, Priority::Deadline).await;
-    if let Some(timeout_time) = service.get_status(&peer).timeout_time {
-        let copy_count = if timeout_time.elapsed() < LONG_OUTAGE {
-            (service.state.lock().saved.table).compute_max_copy_count(&peer)
+    if !service.get_status(&peer).is_reachable() {
+        let copy_count = if is_copied && !transport.are_relays_congested() {
+            let table = &service.state.lock().saved.table;
+            table.compute_max_copy_count(&peer).min(MAX_PING_COPY_COUNT)
         } else {
             1
         };
