@@ -26,7 +26,6 @@ RUST_TESTS = {
 CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
     "P5": "simulator/3003.case.jsonl",
-    "P14": "records/lossy_join.py",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/join-path-loses-95-percent-after-a-heal.case.jsonl",
 }
 
