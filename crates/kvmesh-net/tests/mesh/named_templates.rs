@@ -791,8 +791,11 @@ fn request_after_a_start_waits_for_the_withdrawal_of_a_name_that_shares_a_slot()
             (cluster.meshes[0].withdraw_named_template(name).await).unwrap();
             sleep_seconds(120).await;
             cluster.start_box(5).await;
+            // A full sync begins with a response of 1 KB.
+            (cluster.network).set_packet_filter(|packet| packet.payload.len() < 1000);
             assert!(cluster.meshes[5].wait_for_first_sync().await);
             assert_eq!(find_text(&cluster.meshes[5], name), None);
+            cluster.network.set_packet_filter(|_| true);
             sleep_seconds(30).await;
         }
     });
