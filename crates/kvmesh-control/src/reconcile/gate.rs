@@ -13,8 +13,7 @@ use tokio::time::Instant;
 
 /// With two, every peer has a synced peer other than itself.
 pub const SYNCED_PEER_COUNT: usize = 2;
-/// After this time a box without a synced peer sends its summary, because two connected neighbors
-/// owe each other their catalogs within 30 s even if they reach no third box.
+/// After this time a box without a synced peer tells its peers the versions of its templates.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct RevocationSyncGate {

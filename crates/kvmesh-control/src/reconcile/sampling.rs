@@ -100,7 +100,8 @@ impl Sampling {
         let mut others = context.list_successors();
         others.retain(|id| !neighbors.contains(id));
         others.shuffle(context.rng);
-        neighbors.retain(|id| context.records.members().contains_key(id));
+        // A box that lost its records lists only some of its neighbors.
+        neighbors.retain(|id| !context.records.is_revoked(id));
         let unasked_count = (neighbors.iter())
             .filter(|id| !self.attempt_counts.contains_key(id))
             .count();

@@ -62,7 +62,7 @@ impl Mesh {
         self.transport().is_legacy_peer(peer) != Some(true)
     }
 
-    /// Resolves once this box serves some peers after its start, or sends its summary regardless.
+    /// Resolves once this box serves some peers after its start, or has found no synced peer in time.
     pub async fn wait_for_synced_peer(&self) {
         let is_pending = || {
             let gate = &self.lock_state().reconciler.gate;

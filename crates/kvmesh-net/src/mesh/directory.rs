@@ -8,7 +8,6 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, is_invitation_full};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use super::state::State;
 use crate::transport::{PeerDirectory, Service};
@@ -57,7 +56,6 @@ impl PeerDirectory for Mutex<State> {
             _ if state.records.is_revoked(peer) || state.removed_peers.contains(peer) => false,
             // The mesh filters its own messages, and neighbor discovery carries only distances.
             Service::Records | Service::Neighbors => true,
-            Service::Summaries if state.reconciler.gate.is_overdue(Instant::now()) => true,
             _ => state.may_serve_records(peer),
         }
     }

@@ -148,3 +148,23 @@ fn peer_sampling_of_an_isolated_box_asks_all_members_within_15_s() {
         assert_eq!(asked_boxes.lock().len(), BOX_COUNT - 2);
     });
 }
+
+#[test]
+fn idle_boxes_get_a_revocation_after_their_partition_changes() {
+    let sides: [Vec<usize>; 3] = [
+        (0..2 * GROUP_SIZE).collect(),
+        (0..GROUP_SIZE).chain([50]).collect(),
+        vec![0, 50, 90, 130, 170],
+    ];
+    for side in sides {
+        run_simulation(async {
+            let cluster = start_settled_cluster().await;
+            (cluster.network).apply_fault(&LinkFault::Partition((0..GROUP_SIZE).collect()));
+            cluster.revoke_box(100, REVOKED).await;
+            sleep_seconds(300).await;
+            (cluster.network).apply_fault(&LinkFault::Partition(side.clone()));
+            let delay = cluster.wait_until(side.clone(), 60, has_revocation).await;
+            println!("the revocation reached {} boxes in {delay:?}", side.len());
+        });
+    }
+}
