@@ -2,10 +2,11 @@
 
 **Found by** a model that tested the checks of 0.6.0.
 
-**How it showed.** One stopped member anywhere disabled `revoked_contact_after_start` for summaries.
+**How it showed.** One stopped member anywhere disabled `revoked_contact_after_start` for summaries. One uninformed member, even across a partition, disabled it entirely.
 
-**Cause.** The exemption required a connection to all other members, although one suffices to learn of a revocation.
+**Cause.** The exemptions were wider than the threat model's cases.
 
-**Fix.** It applies only if no other member was connected throughout, which is the case of [S27](bug-S27-summary-to-revoked-box.md). The allowance for packets in flight after a box learns of a revocation is unchanged.
+**Fix.** Since [S27](bug-S27-summary-to-revoked-box.md), summaries have no exemption. The check of a restarted box ends only once it is connected to another member that lacks the revocation.
+Contacts are observed at their receivers, so a packet may still arrive 10 s after its sender learned of the revocation, which is the checker's bound on a packet's delay.
 
-**Test.** The seeds of `random_faults`. No injected violation shows the tighter check yet.
+**Test.** `summary_after_a_start_is_excused_only_by_a_reachable_uninformed_member` injects a violation that both former exemptions covered.

@@ -9,9 +9,6 @@ use super::Findings;
 use crate::checker::{Intervals, MAX_PACKET_DELAY_S, Timeline, subtract_periods};
 use crate::evidence::{Evidence, Timed};
 
-/// This long after its start, a node that reaches no third node sends its summary to any neighbor.
-const CATCH_UP_TIMEOUT_S: f64 = 10.0;
-
 pub struct ContactChecker<'a> {
     pub evidence: &'a Evidence,
     pub timeline: &'a Timeline,
@@ -52,8 +49,8 @@ impl ContactChecker<'_> {
         });
     }
 
-    /// Covers the process that began at the end of `stop`, for as long as every other running
-    /// member had the revocation, so that any member that it asked would have told it.
+    /// Covers the process that began at the end of `stop`, for as long as every member that it
+    /// could reach had the revocation, so that any member that it asked would have told it.
     fn check_catch_up(&self, member: usize, stop: &Range<f64>, findings: &Findings) {
         let start_s = stop.end;
         let others = || self.list_members().filter(|other| *other != member);
@@ -66,28 +63,23 @@ impl ContactChecker<'_> {
             .find(|next| next.start > start_s)
             .map_or(self.evidence.end_s, |next| next.start);
         let end_s = others()
-            .filter_map(|other| self.find_uninformed_time_s(other, start_s))
+            .flat_map(|other| {
+                self.timeline.subtract_outages(
+                    [member, other],
+                    self.list_uninformed_periods(other, start_s),
+                )
+            })
+            .map(|period| period.start)
             .fold(next_stop_s, f64::min);
         if end_s <= start_s {
             return;
         }
-        let is_excused = |event: &Timed<Event>| {
-            let period = start_s..event.time_s;
-            let is_connected = |other| {
-                self.timeline
-                    .subtract_outages([member, other], [period.clone()].into())
-                    == [period.clone()]
-            };
-            matches!(event.value, Event::SummaryUpdated { .. })
-                && event.time_s >= start_s + CATCH_UP_TIMEOUT_S
-                && !others().any(is_connected)
-        };
         // The node may still receive messages, but must not send any.
         let contact = (self.list_contacts(self.revoked_node, member))
-            .find(|event| (start_s..end_s).contains(&event.time_s) && !is_excused(event));
+            .find(|event| (start_s..end_s).contains(&event.time_s));
         findings.check("revoked_contact_after_start", contact.is_none(), || {
             format!(
-                "node {member} started at {start_s:.1} s, when all other running members had the \
+                "node {member} started at {start_s:.1} s, when all reachable members had the \
                  revocation of node {}, but sent it {contact:?}",
                 self.revoked_node
             )
@@ -97,20 +89,19 @@ impl ContactChecker<'_> {
     /// Whether the process that ended with `stop` may have sent a packet that arrived after it.
     fn may_have_packets_in_flight(&self, member: usize, stop: &Range<f64>) -> bool {
         let earliest_s = stop.end - MAX_PACKET_DELAY_S;
-        self.find_uninformed_time_s(member, earliest_s)
-            .is_some_and(|time_s| time_s < stop.start)
+        (self.list_uninformed_periods(member, earliest_s).first())
+            .is_some_and(|period| period.start < stop.start)
             || self
                 .timeline
                 .was_paused(self.revoked_node, &(earliest_s..stop.end))
     }
 
-    /// Returns the first time from `start_s` on at which `member` ran without the revocation.
-    fn find_uninformed_time_s(&self, member: usize, start_s: f64) -> Option<f64> {
+    /// Returns the periods from `start_s` on in which `member` ran without the revocation.
+    fn list_uninformed_periods(&self, member: usize, start_s: f64) -> Vec<Range<f64>> {
         let excluded = self.known_periods[member]
             .iter()
             .chain(self.timeline.get_stops(member));
-        let periods = subtract_periods([start_s..self.evidence.end_s].into(), excluded.cloned());
-        periods.first().map(|period| period.start)
+        subtract_periods([start_s..self.evidence.end_s].into(), excluded.cloned())
     }
 
     fn list_members(&self) -> impl Iterator<Item = usize> {
@@ -123,5 +114,67 @@ impl ContactChecker<'_> {
                 Event::LookupReceived { requester: id, .. } | Event::SummaryUpdated { neighbor: id, .. }
                     if id == self.evidence.node_ids[sender])
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvmesh_core::filter::BloomFilter;
+    use kvmesh_core::identity::PublicKey;
+
+    use super::*;
+    use crate::fuzz::{Case, generate_case};
+    use crate::workload::{Fault, FaultAction, LinkFault};
+
+    /// The node 0 restarts in a partition with `side`, and sends the revoked node 1 a summary.
+    /// Only the node 2 has the revocation.
+    fn count_failures(side: &[usize]) -> usize {
+        let case = Case::parse(&generate_case(0, Some(4))).unwrap();
+        let faults = [
+            (10.0, FaultAction::Kill, &[0][..]),
+            (30.0, FaultAction::Link(LinkFault::Partition), side),
+            (100.0, FaultAction::Start, &[0]),
+        ];
+        let mut evidence = Evidence {
+            node_ids: (0..4).map(|node| PublicKey([node; 32])).collect(),
+            traces: vec![Vec::new(); 4],
+            faults: (faults.map(|(time_s, action, nodes)| Timed {
+                time_s,
+                value: Fault {
+                    action,
+                    nodes: nodes.to_vec(),
+                },
+            }))
+            .into(),
+            end_s: 300.0,
+            ..Evidence::default()
+        };
+        evidence.traces[1].push(Timed {
+            time_s: 120.0,
+            value: Event::SummaryUpdated {
+                neighbor: evidence.node_ids[0],
+                summary: BloomFilter::from_keys(
+                    64,
+                    [kvmesh_core::key::BlockKey::default().to_key_hash()],
+                ),
+            },
+        });
+        let mut known_periods = vec![Intervals::default(); 4];
+        known_periods[2].set_active(20.0, true);
+        let findings = Findings::default();
+        let checker = ContactChecker {
+            evidence: &evidence,
+            timeline: &Timeline::new(&case.workload.scenario, &evidence),
+            revoked_node: 1,
+            known_periods: &known_periods,
+        };
+        checker.check_members(&findings);
+        findings.failures.into_inner().len()
+    }
+
+    #[test]
+    fn summary_after_a_start_is_excused_only_by_a_reachable_uninformed_member() {
+        assert_eq!(count_failures(&[0, 1]), 1);
+        assert_eq!(count_failures(&[0, 1, 3]), 0);
     }
 }
