@@ -14,7 +14,7 @@ use kvmesh_core::trace::Event;
 
 use super::holdings::Holding;
 use super::servability::list_servable_holdings;
-use super::{Intervals, Run};
+use super::{Intervals, Run, subtract_periods};
 
 const MAX_CATALOG_DELAY_S: f64 = 30.0;
 /// For the blocks from before a power cut of all nodes, after which every catalog is rebuilt at once.
@@ -151,6 +151,27 @@ enum EndCause {
     Unlink,
 }
 
+/// From each start of `restarted` until it was connected to a third member. Meanwhile it cannot tell
+/// whether `peer` is revoked, and must exchange no summary with it.
+fn list_unconfirmed_periods(run: &Run, restarted: usize, peer: usize) -> Vec<Range<f64>> {
+    let list_period = |stop: &Range<f64>| {
+        let mut end_s = None::<f64>;
+        for other in (0..run.holdings.len()).filter(|node| ![restarted, peer].contains(node)) {
+            let periods = (run.timeline)
+                .subtract_outages([restarted, other], [stop.end..f64::INFINITY].into());
+            let time_s = periods.first().map_or(f64::INFINITY, |period| period.start);
+            if time_s <= stop.end {
+                return None;
+            }
+            end_s = Some(end_s.map_or(time_s, |end_s| end_s.min(time_s)));
+        }
+        Some(stop.end..end_s?)
+    };
+    (run.timeline.get_stops(restarted).iter())
+        .filter_map(list_period)
+        .collect()
+}
+
 /// Returns the periods in which `holder` owed its summary to `receiver`, in order of time.
 fn list_connected_periods(
     run: &Run,
@@ -174,7 +195,13 @@ fn list_connected_periods(
             let is_replaced = ([holder_view, receiver_view].iter())
                 .flat_map(|view| &view.replacement_times_s)
                 .any(|time_s| (linked.start..=linked.end).contains(time_s));
-            for period in (run.timeline).subtract_outages([holder, receiver], vec![linked]) {
+            let owed = subtract_periods(
+                vec![linked],
+                [(holder, receiver), (receiver, holder)]
+                    .into_iter()
+                    .flat_map(|(node, peer)| list_unconfirmed_periods(run, node, peer)),
+            );
+            for period in (run.timeline).subtract_outages([holder, receiver], owed) {
                 let is_outage =
                     period.end < second.end || receiver_view.restart_times_s.contains(&period.end);
                 let end_cause = match (is_outage, is_replaced) {

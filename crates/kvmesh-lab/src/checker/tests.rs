@@ -716,3 +716,21 @@ fn a_prompt_that_later_ones_overtake_for_minutes_is_reported() {
         fixture.assert_violations(expected);
     }
 }
+
+#[test]
+fn restarted_node_owes_or_is_owed_a_summary_only_with_a_third_node() {
+    for (node, neighbor) in [(HOLDER, REQUESTER), (REQUESTER, HOLDER)] {
+        for (side, is_owed) in [
+            (&[HOLDER, REQUESTER][..], false),
+            (&[HOLDER, REQUESTER, 5], true),
+        ] {
+            let mut fixture = Fixture::with_summary_at(250.0);
+            fixture.add_fault(11.0, FaultAction::Kill, &[node]);
+            fixture.add_fault(12.0, FaultAction::Link(LinkFault::Partition), side);
+            fixture.add_fault(20.0, FaultAction::Start, &[node]);
+            fixture.add_neighbor(20.0, node, neighbor);
+            let expected_kinds = Vec::from_iter(is_owed.then_some(CatalogDelay));
+            fixture.assert_violations(&expected_kinds);
+        }
+    }
+}

@@ -110,7 +110,7 @@ fn boxes_that_missed_one_revocation_do_not_count_each_other_as_synced_while_othe
 }
 
 #[test]
-fn box_that_reaches_only_the_revoked_box_gives_it_only_a_late_summary() {
+fn box_that_reaches_only_the_revoked_box_gives_it_nothing() {
     run_simulation(async {
         let mut cluster = create_stale_boxes(&[RESTORED]).await;
         (cluster.network).apply_fault(&LinkFault::Partition(vec![RESTORED, REVOKED]));
@@ -124,7 +124,7 @@ fn box_that_reaches_only_the_revoked_box_gives_it_only_a_late_summary() {
         assert!(cluster.meshes[REVOKED].catch_up().await.is_err());
         sleep_seconds(600).await;
         let services = list_served(&cluster, REVOKED, RESTORED).await;
-        assert_eq!(services, [Service::Summaries]);
+        assert_eq!(services, []);
         assert!(!has_template_text(&cluster.meshes[REVOKED], "for members"));
 
         cluster.network.apply_fault(&LinkFault::Heal);
@@ -269,8 +269,7 @@ fn request_waits_for_a_slow_first_sync_and_for_a_late_network() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked box gets a summary")]
-fn known_issue_revoked_box_gets_no_summary_from_a_restarted_box_without_a_third() {
+fn revoked_box_gets_no_summary_from_a_restarted_box_without_a_third() {
     run_simulation(async {
         let mut cluster = create_stale_boxes(&[RESTORED]).await;
         (cluster.network).apply_fault(&LinkFault::Partition(vec![RESTORED, REVOKED]));

@@ -153,7 +153,7 @@ fn damaged_state_file_causes_a_new_search() {
 #[test]
 fn box_that_lost_its_member_list_still_reaches_its_neighbors() {
     run_simulation(async {
-        let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        let mut cluster = Cluster::start(LinkConfig::flat(4), 24).await;
         let key = cluster.save_blocks(2, 0..1, None).await[0];
         // The join address is down, and no other box knows that node 1 restarts.
         cluster.network.kill_node(0);

@@ -124,21 +124,35 @@ fn wiped_box_that_regains_its_neighbors_does_not_search() {
     });
 }
 
-/// No other box is reachable, so neither can download the other's address with the member list.
+/// No other box is reachable, so none can download the others' addresses with the member list.
 #[test]
 fn neighbors_that_lost_their_records_exchange_summaries() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::flat(20), 24).await;
-        let pair = [7, 8];
-        (cluster.network).apply_fault(&LinkFault::Partition(pair.to_vec()));
+        let group = [7, 8, 9];
+        (cluster.network).apply_fault(&LinkFault::Partition(group.to_vec()));
         for round in 0..2 {
-            for index in pair {
+            for index in group {
                 cluster.network.kill_node(index);
                 cluster.network.get_disk(index).delete_files("records/");
             }
-            cluster.start_nodes(pair).await;
+            cluster.start_nodes(group).await;
             let keys = cluster.save_blocks(7, round..round + 1, None).await;
             let has_update = || cluster.is_in_catalog(8, 7, &keys[0]);
+            cluster.wait_until(PROMISED_DELAY_S, has_update).await;
+        }
+    });
+}
+
+#[test]
+fn both_boxes_of_a_mesh_of_two_get_catalogs_after_a_power_cut() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(2), 24).await;
+        (0..2).for_each(|index| cluster.network.power_off_node(index));
+        cluster.start_nodes([0, 1]).await;
+        for (holder, receiver) in [(0, 1), (1, 0)] {
+            let keys = cluster.save_blocks(holder, 0..1, None).await;
+            let has_update = || cluster.is_in_catalog(receiver, holder, &keys[0]);
             cluster.wait_until(PROMISED_DELAY_S, has_update).await;
         }
     });
