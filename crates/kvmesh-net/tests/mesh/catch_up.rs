@@ -281,3 +281,19 @@ fn revoked_box_gets_no_summary_from_a_restarted_box_without_a_third() {
         assert_eq!(services, [], "the revoked box gets a summary");
     });
 }
+
+#[test]
+#[should_panic(expected = "the revoked box is served")]
+fn known_issue_boxes_that_all_missed_a_revocation_give_the_revoked_box_nothing() {
+    run_simulation(async {
+        let mut cluster = create_stale_boxes(&[5, RESTORED]).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![5, RESTORED, REVOKED]));
+        for index in [5, RESTORED, REVOKED] {
+            cluster.start_box(index).await;
+        }
+        start_servers(&cluster.meshes[RESTORED]);
+        sleep_seconds(60).await;
+        let services = list_served(&cluster, REVOKED, RESTORED).await;
+        assert_eq!(services, [], "the revoked box is served");
+    });
+}
