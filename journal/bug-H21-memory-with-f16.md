@@ -17,7 +17,7 @@
 | `f16`, limit of 512 MB | 509 MB | 498 MB, with only the limit on fetches |
 | `coded`, limit of 427 MB | Not run | **Killed** |
 
-The burst of chats, without records, went from 453 to 459 MB of anonymous memory to 415 MB, which is still at that machine's limit.
+Without records, the burst of chats takes 415 MB of anonymous memory instead of at least 453. That is still at that machine's limit.
 
 **Tests.** `fetched_state_of_all_prompts_has_one_memory_limit`. `test_known_issue[H21]` is the table's last row.
 

@@ -12,3 +12,5 @@ An independent model broke that three ways: `Caf\u00e9` in an enum became `Cafet
 **Tests.** `string_may_escape_any_character` and `constants_keys_and_patterns_allow_the_escapes_of_their_characters`. All four cases pass with granite-4.0-350m.
 
 **Cost.** Each mask also scans the vocabulary for backslashes. That was not timed.
+
+A further independent model found that a prefix with an impossible incomplete escape got a 500 instead of a 400 (`prefix_may_end_only_in_an_escape_that_can_be_completed`).

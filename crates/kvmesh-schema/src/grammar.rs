@@ -137,7 +137,9 @@ impl GrammarState {
             .ok_or("no grammar is compiled")?;
         self.answer_matcher = Some(matcher.deep_clone());
         self.pending_text.clear();
-        Ok(self.consume_tokens(&tokens).is_ok())
+        let has_token = |mask: TokenMask| mask.0.iter().any(|bits| *bits != 0);
+        Ok(self.consume_tokens(&tokens).is_ok()
+            && (self.pending_text.is_empty() || self.compute_mask(&[])?.is_some_and(has_token)))
     }
 
     pub fn compute_mask(&mut self, tokens: &[Token]) -> Result<Option<TokenMask>, String> {

@@ -179,3 +179,15 @@ fn whole_number_among_decimals_may_have_a_decimal_point() {
         "2.1",
     );
 }
+
+#[test]
+fn prefix_may_end_only_in_an_escape_that_can_be_completed() {
+    let mut process = SchemaProcess::default();
+    let format = OutputFormat::JsonSchema(json!({"const": "Café"}));
+    process
+        .compile_grammar(&format_grammar(&format, &[]).unwrap())
+        .unwrap();
+    let results = [r#""Caf\u00"#, r#""Caf\u01"#, r#""Café"\"#]
+        .map(|prefix| process.start_answer(prefix).unwrap());
+    assert_eq!(results, [true, false, false]);
+}
