@@ -17,11 +17,13 @@ from harness.lab_mesh import MODEL_PATH
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
+    "L40": "known_issue_name_on_a_backup_is_lost_to_two_later_namings_in_its_slot",
     "W25": "colluding_origin_and_verifier_change_no_answer",
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
-    "S27": "known_issue_revoked_box_gets_no_summary_from_a_restarted_box_without_a_third",
+    "S27": "known_issue_boxes_that_all_missed_a_revocation_give_the_revoked_box_nothing",
     "S29": "known_issue_handshake_just_before_a_crash_is_not_delivered_again",
     "P7": "known_issue_mass_restart_stays_within_the_packet_budget",
+    "P53": "known_issue_first_delta_crosses_a_near_link_that_begins_to_lose_90_percent",
 }
 CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
