@@ -82,8 +82,8 @@ def main() -> int:
     findings.print_results()
     if findings.violations:
         return 1
-    if record.exchanges:
-        record.exchanges[-1].text += "injected"
+    if answered_exchanges := [exchange for exchange in record.exchanges if exchange.usage]:
+        answered_exchanges[-1].text += "injected"
         injected_promises.add("identical")
         check_exchanges(record, injected_findings)
     undetected = sorted(injected_promises - set(injected_findings.violations))
