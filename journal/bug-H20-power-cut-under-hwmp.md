@@ -10,8 +10,9 @@ those with the farther neighbors about 900 more. A box took the silence for a pa
 **Fix.** Both parts apply to a box that starts with a list of at least 200 members.
 
 - Its first request to a peer other than the eight nearest neighbors waits for a fast response of any peer (`transport/first_contact.rs`). The box pings for one if needed.
+  A response admits one more peer for every 3 s without a slow one.
   The demand for floods thus stops within a tenth of a second when the channel fills.
-- Its search samples only those eight neighbors and the successor, until 18 s after it has first heard a member, or after its start (`reconcile/local_period.rs`).
+- Its search samples only those eight neighbors and the successor, until 18 s after it has first heard a member (`reconcile/local_period.rs`).
   It then asks 120 members per round instead of 40.
 
 **Attempts.** Seed 1, one run each. Collapsed runs were stopped after 15 to 70 s of virtual time.
@@ -27,7 +28,10 @@ those with the farther neighbors about 900 more. A box took the silence for a pa
 | One flood per box in a time slot, to the lowest IDs | Collapses: once a target has flooded, the other boxes need no flood to reach it, and stay unknown |
 | **Pacing by fast responses** | 55 to 87 floods a second for 20 s. No violation, also with starts over 8 s, radios 12 s late, or 1,000 boxes |
 
-**Test.** `catalogs_are_current_after_a_power_cut_with_late_radios_or_path_discovery`, with 200 boxes.
+**Regressions of the first version.** Its pings counted as a lookup's fourth contact, so lookups are exempt. And each dead neighbor cost a ping interval or a timeout, so that a box in a small partition
+sent a first summary after 27 s. One timeout of 5 to 14 s for all waiting requests blocked the channel again after a power cut, and was not kept.
 
-**Cost.** About 20 pings and responses per box under `hwmp`. A starting box whose eight nearest neighbors are all unreachable first asks another member after 4 to 18 s instead of at once.
-By calculation it still asks the last of 600 within 30 s. Among 1,000 boxes, the floods take about 33 s.
+**Test.** `starting_box_soon_contacts_its_last_running_neighbors` and `catalogs_are_current_after_a_power_cut_with_late_radios_or_path_discovery`, with 200 boxes.
+
+**Cost.** About 20 pings and responses per box under `hwmp`. A starting box whose eight nearest neighbors are all unreachable asks the others [later](bug-H33-late-radios-under-hwmp.md).
+Among 1,000 boxes, the floods take about 33 s.

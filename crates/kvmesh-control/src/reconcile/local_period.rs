@@ -11,7 +11,10 @@ use tokio::time::Instant;
 
 use super::sampling::ReconcilerInput;
 
-/// Leaves the sampling of 600 members enough of the 30 s in which a box must catch up.
+/// While the box has heard nobody. With the transport's wait for a burst, this is within the 30 s in
+/// which a box must catch up.
+const SILENT_PERIOD: Duration = Duration::from_secs(13);
+/// From the first datagram. The first contacts of 600 boxes take about as long.
 pub const LOCAL_PERIOD: Duration = Duration::from_secs(18);
 /// This many of the nearest neighbors are within radio range.
 const DIRECT_PEER_COUNT: usize = 8;
@@ -35,12 +38,19 @@ impl LocalPeriod {
         }
     }
 
+    pub fn has_heard_member(&self) -> bool {
+        self.reception_time.is_some()
+    }
+
     /// Returns the end of the period, or `None` without neighbors.
     pub fn update_deadline(&mut self, context: &ReconcilerInput) -> Option<Instant> {
         context.neighbors.first()?;
         if !context.peers.list_senders_since(self.start_time).is_empty() {
             self.reception_time.get_or_insert(context.now);
         }
-        Some(self.reception_time.unwrap_or(self.start_time) + LOCAL_PERIOD)
+        Some(
+            self.reception_time
+                .map_or(self.start_time + SILENT_PERIOD, |time| time + LOCAL_PERIOD),
+        )
     }
 }

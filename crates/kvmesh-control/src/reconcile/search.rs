@@ -44,7 +44,8 @@ const ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(5);
 const UNSYNCED_ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(30);
 /// With the first round, this covers the direct peers.
 const LOCAL_WINDOW_SIZE: usize = 5;
-/// Makes up for the local period, so that a silent box asks the last of 600 members within 30 s.
+const DIRECT_ROUND_COUNT: u32 = 2;
+/// Makes up for the local period, so that a box asks the last of 600 members within 30 s.
 const DISTANT_WINDOW_SIZE: usize = 120;
 
 /// What a box has found since its start, or since the last loss of its links.
@@ -182,7 +183,8 @@ impl PeerSearch {
             self.respondents.clear();
             self.sampling_deadline = now + SAMPLING_DURATION;
             run.sampling = Sampling::new(run.sampling.round_deadline, NEARBY_LINK_COUNT);
-            self.local_period = None;
+            self.local_period
+                .take_if(|period| period.has_heard_member());
         }
         self.sync_time.get_or_insert(now);
     }
@@ -268,16 +270,29 @@ impl PeerSearch {
                 // Neighbors often share an outage, and then lack the same revocation.
                 peers.extend(context.list_successors().first());
             }
+            // The transport then holds the requests to other than direct peers until its next burst.
+            let is_silent =
+                (self.local_period.as_ref()).is_some_and(|period| !period.has_heard_member());
+            let is_first_pass = local_deadline.is_some()
+                && sampling.count_asked_peers() + 1 < context.records.members().len();
             if local_deadline.is_some_and(|deadline| context.now < deadline) {
                 let members = context.records.members();
                 let mut neighbors = select_direct_peers(context.neighbors).to_vec();
                 neighbors.retain(|id| members.contains_key(id));
                 let window_size = std::mem::replace(&mut sampling.window_size, LOCAL_WINDOW_SIZE);
                 peers.extend(sampling.select_least_asked(neighbors, window_size));
+                if is_silent && run.round_count >= DIRECT_ROUND_COUNT {
+                    peers.extend(
+                        context
+                            .neighbors
+                            .iter()
+                            .filter(|id| members.contains_key(id)),
+                    );
+                }
+            } else if is_first_pass && is_silent {
+                peers.extend(context.list_successors());
             } else {
-                let is_first_pass =
-                    sampling.count_asked_peers() + 1 < context.records.members().len();
-                if local_deadline.is_some() && is_first_pass && !context.is_congested {
+                if is_first_pass && !context.is_congested {
                     sampling.window_size = DISTANT_WINDOW_SIZE;
                 }
                 peers.extend(sampling.select_window(

@@ -151,7 +151,9 @@ impl Mesh {
     pub(super) fn send_request(&self, peer: NodeId, request: &Request) {
         let (mesh, payload) = (self.clone(), encode_message(request));
         self.inner.platform.spawn(async move {
-            if let Some(permit) = mesh.try_acquire_permit(peer).await {
+            if mesh.transport().pace_first_contact(peer).await
+                && let Some(permit) = mesh.try_acquire_permit(peer).await
+            {
                 mesh.transport()
                     .send_with_permit(peer, Service::Records, &payload, permit);
             }

@@ -161,7 +161,13 @@ pub async fn retry_unreachable_neighbors(service: Arc<NeighborService>) {
             let cycle = (timer.retry_timer.stretch_interval(cycle, PING_RETRY_WEIGHT))
                 .min(cycle.max(PING_CYCLE));
             if timer.time + cycle.mul_f64(timer.cycle_share) <= now {
-                send_ping(&service, *id, !is_sweep && outage < LONG_OUTAGE).await;
+                if service.mesh.transport().needs_pacing(id) {
+                    service
+                        .platform
+                        .spawn(send_paced_ping(service.clone(), *id));
+                } else {
+                    send_ping(&service, *id, !is_sweep && outage < LONG_OUTAGE).await;
+                }
                 (timer.time, timer.cycle_share) = (Instant::now(), rng.random_range(0.98..1.02));
                 if outage > MAX_OUTAGE && !service.get_status(id).is_reachable() {
                     if let Some(measurement) = service.get_measurement(id) {
@@ -196,6 +202,12 @@ async fn restore_on_return(service: Arc<NeighborService>, peer: NodeId, measurem
             service.record_measurement(peer, measurement);
             return service.discovery_wakeup.notify_one();
         }
+    }
+}
+
+async fn send_paced_ping(service: Arc<NeighborService>, peer: NodeId) {
+    if service.mesh.transport().pace_first_contact(peer).await {
+        send_ping(&service, peer, false).await;
     }
 }
 

@@ -220,6 +220,7 @@ impl DatagramLayer {
         };
         let peer = received.peer;
         self.peers.record_datagram(peer);
+        self.contact_pacer.record_datagram();
         if received.is_response_deferred {
             let layer = self.clone();
             self.spawner.spawn(Box::pin(async move {

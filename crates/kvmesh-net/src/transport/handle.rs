@@ -202,9 +202,22 @@ impl Transport {
     pub async fn identify_on_schedule(
         &self,
         address: SocketAddr,
-        schedule: IdentifySchedule,
+        mut schedule: IdentifySchedule,
     ) -> Option<Identification> {
+        let pacer = &self.datagrams.contact_pacer;
+        if pacer.is_silent() {
+            pacer.wait_for_burst().await;
+            if !pacer.is_silent() {
+                // The links get this time to recover, which makes a join needless.
+                tokio::time::sleep(schedule.duration).await;
+                return None;
+            }
+            (schedule.request_count, schedule.probe_count) = (1, 0);
+        }
         let identification = self.identifier.identify_peer(address, schedule).await?;
+        if identification.id != self.datagrams.local_id {
+            pacer.record_datagram();
+        }
         self.suggest_address(identification.id, address);
         Some(identification)
     }

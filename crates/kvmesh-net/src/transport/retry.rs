@@ -90,12 +90,12 @@ impl Transport {
         let priority = permit.priority;
         self.lock_congestion_state()
             .record_request(permit, payload.len());
-        Box::pin(self.pace_first_contact(peer)).await;
+        let mut may_send = self.pace_first_contact(peer).await;
         let mut attempts = FuturesUnordered::new();
         let mut progress = CallProgress::default();
         loop {
             progress.attempt_count += 1;
-            attempts.push(send_attempt(progress.attempt_count));
+            attempts.extend(may_send.then(|| send_attempt(progress.attempt_count)));
             let mut responses = (&mut attempts).filter_map(std::future::ready);
             let wait_for_retry = async {
                 let step = self
@@ -107,6 +107,9 @@ impl Transport {
                     let permit = self.acquire_permit(Some(&peer), priority).await;
                     self.lock_congestion_state()
                         .record_request(permit, payload.len());
+                }
+                if let RetryStep::RetryAfter(_) = step {
+                    may_send = self.pace_first_contact(peer).await;
                 }
                 step
             };

@@ -17,7 +17,7 @@ async fn start_cluster() -> Cluster {
 }
 
 /// Restarts all boxes, and their radios `radio_delay_s` later.
-async fn check_recovery(cluster: &mut Cluster, radio_delay_s: u64) {
+async fn restart_all_boxes(cluster: &mut Cluster, radio_delay_s: u64) {
     let boxes = Vec::from_iter(0..BOX_COUNT);
     (0..BOX_COUNT).for_each(|index| cluster.network.power_off_node(index));
     sleep_seconds(10).await;
@@ -25,6 +25,10 @@ async fn check_recovery(cluster: &mut Cluster, radio_delay_s: u64) {
     (cluster.network).apply_fault(&LinkFault::PowerOff(boxes.clone()));
     sleep_seconds(radio_delay_s).await;
     cluster.network.apply_fault(&LinkFault::PowerOn(boxes));
+}
+
+async fn check_recovery(cluster: &mut Cluster, radio_delay_s: u64) {
+    restart_all_boxes(cluster, radio_delay_s).await;
     sleep_seconds(PROMISED_DELAY_S).await;
     assert!(
         cluster.are_catalogs_current(0..BOX_COUNT),
@@ -46,6 +50,23 @@ fn catalogs_are_current_after_a_power_cut_with_late_radios_or_path_discovery() {
     });
 }
 
+/// By then, each box is asking all members.
+#[test]
+fn path_discovery_ends_soon_if_radios_are_25_s_late() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
+        restart_all_boxes(&mut cluster, 25).await;
+        sleep_seconds(20).await;
+        cluster.network.take_counters();
+        sleep_seconds(10).await;
+        let floods_per_s = cluster.network.take_counters().path_floods / 10;
+        println!("floods_per_s is {floods_per_s}");
+        // About 70 fill the channel.
+        assert!(floods_per_s < 25);
+    });
+}
+
 #[test]
 fn revocation_takes_about_one_path_discovery_per_box() {
     run_simulation(async {
@@ -60,5 +81,27 @@ fn revocation_takes_about_one_path_discovery_per_box() {
         let flood_count = cluster.network.get_counters().path_floods;
         println!("flood_count is {flood_count}");
         assert!(flood_count < 2 * BOX_COUNT as u64);
+    });
+}
+
+#[test]
+fn starting_box_soon_contacts_its_last_running_neighbors() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        for index in (5..BOX_COUNT).step_by(25) {
+            let neighbors = cluster.list_neighbors(index);
+            let farthest = neighbors[neighbors.len() - 1];
+            // The box that confirms the revocations is a direct peer in every other round.
+            let third = neighbors[index % 2 * (neighbors.len() - 2)];
+            let side = vec![index, farthest, third];
+            cluster.network.apply_fault(&LinkFault::Partition(side));
+            cluster.start_nodes([index]).await;
+            let key = cluster.nodes[farthest].store.list_blocks()[0].id.key;
+            // The rest of the promised 30 s is for retransmissions.
+            let delay =
+                (cluster.wait_until(18, || cluster.is_in_catalog(index, farthest, &key))).await;
+            println!("box {index} had the summary after {delay:?}");
+            cluster.network.apply_fault(&LinkFault::Heal);
+        }
     });
 }
