@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_sim::run_simulation;
 
-use super::{INSTALLATION_INTERVAL, SimulatedCluster};
+use super::SimulatedCluster;
 use crate::cluster::ClusterSettings;
 use crate::links::create_link_config;
 use crate::policy::LabPolicy;
@@ -64,7 +64,7 @@ pub fn load_or_create_snapshot(directory: &Path, settings: &ClusterSettings) -> 
 async fn create_snapshot(settings: &ClusterSettings) -> Result<Snapshot> {
     let cluster = SimulatedCluster::new(settings, true);
     cluster.enrol_nodes(None).await?;
-    cluster.commission_nodes(INSTALLATION_INTERVAL).await?;
+    cluster.commission_nodes().await?;
     cluster.flush_nodes().await;
     let read_files = |node| cluster.network.get_disk(node).copy_files("");
     Ok((0..settings.scenario.node_count).map(read_files).collect())

@@ -91,7 +91,7 @@ impl SimulatedCluster {
                 .founding_nodes
                 .retain(|node| !late_nodes.contains(node));
             cluster.enrol_nodes(unconfirmed_node).await?;
-            cluster.commission_nodes(INSTALLATION_INTERVAL).await?;
+            cluster.commission_nodes().await?;
             return Ok(cluster);
         };
         let snapshot = mesh_cache::load_or_create_snapshot(directory.as_ref(), settings)
@@ -106,7 +106,8 @@ impl SimulatedCluster {
             }
         }
         // Started one by one, nodes would keep retrying the neighbors that have yet to start.
-        cluster.commission_nodes(Duration::ZERO).await?;
+        cluster.start_founding_nodes(Duration::ZERO).await?;
+        tokio::time::sleep(COMMISSIONING_PERIOD).await;
         Ok(cluster)
     }
 
@@ -152,15 +153,19 @@ impl SimulatedCluster {
     }
 
     /// Starts all nodes, closes the invitation once they know each other, and lets them choose their neighbors.
-    async fn commission_nodes(&self, start_interval: Duration) -> Result<()> {
+    async fn commission_nodes(&self) -> Result<()> {
+        self.start_founding_nodes(INSTALLATION_INTERVAL).await?;
+        self.close_invitation().await?;
+        tokio::time::sleep(COMMISSIONING_PERIOD).await;
+        Ok(())
+    }
+
+    async fn start_founding_nodes(&self, start_interval: Duration) -> Result<()> {
         for &node in &self.founding_nodes {
             self.start_node(node, ModelVariant::default()).await?;
             tokio::time::sleep(start_interval).await;
         }
-        self.wait_until_joined().await?;
-        self.close_invitation().await?;
-        tokio::time::sleep(COMMISSIONING_PERIOD).await;
-        Ok(())
+        self.wait_until_joined().await
     }
 
     async fn close_invitation(&self) -> Result<()> {
