@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
+use tokio::time::sleep;
 
 use super::messages::{Message, decode, encode};
 use super::service::NeighborService;
@@ -122,11 +123,10 @@ impl NeighborService {
     fn send_unlink(self: &Arc<Self>, peer: NodeId) {
         let service = self.clone();
         self.platform.spawn(async move {
-            let is_obsolete = || {
-                let is_revoked = service.mesh.is_revoked(&peer);
-                let state = service.state.lock();
-                is_revoked || state.is_neighbor(&peer) || state.proposals.contains(&peer)
-            };
+            let is_obsolete =
+                || service.mesh.is_revoked(&peer) || service.state.lock().is_neighbor(&peer);
+            // A new proposal only suspends the attempts, because it may time out.
+            let is_proposed = || service.state.lock().proposals.contains(&peer);
             let (transport, payload) = (service.mesh.transport(), encode(&Message::Unlink));
             let mut copy_count = service
                 .state
@@ -139,8 +139,11 @@ impl NeighborService {
                     if progress.total_wait >= duration || is_obsolete() {
                         return RetryStep::FailAfter(Duration::ZERO);
                     }
-                    RetryStep::RetryAfter(interval)
+                    RetryStep::RetryAfter(if is_proposed() { duration } else { interval })
                 };
+                while is_proposed() {
+                    sleep(interval).await;
+                }
                 let permit = transport.acquire_permit(None, Priority::Immediate).await;
                 let call = transport.call_with_copies(
                     peer,

@@ -258,3 +258,26 @@ fn slow_box_replaces_the_neighbors_that_it_loses_to_faster_boxes() {
         assert!(neighbors.len() >= 12 / 3, "neighbors are {neighbors:?}");
     });
 }
+
+#[test]
+fn unlink_is_repeated_after_a_new_proposal_times_out() {
+    run_simulation(async {
+        let mut cluster = Cluster::new(LinkConfig::flat(3), 1);
+        set_link_rate(&cluster, 1, 1.0);
+        cluster.start_nodes(0..2).await;
+        sleep_seconds(60).await;
+        cluster.network.apply_fault(&LinkFault::Partition(vec![1]));
+        cluster.start_nodes([2]).await;
+        sleep_seconds(60).await;
+        // Without a neighbor of its own model, node 0 proposes to node 1 again.
+        for fingerprint in [OTHER_FINGERPRINT, Fingerprint::default()] {
+            cluster.fingerprints[2] = fingerprint;
+            cluster.start_nodes([2]).await;
+            sleep_seconds(60).await;
+        }
+        assert_eq!(cluster.list_asymmetric_pairs(), [(1, 0)]);
+        cluster.network.apply_fault(&LinkFault::Heal);
+        let is_symmetric = || cluster.list_asymmetric_pairs().is_empty();
+        cluster.wait_until(PROMISED_DELAY_S, is_symmetric).await;
+    });
+}
