@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_core::identity::NodeId;
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use super::service::NeighborService;
@@ -18,6 +19,13 @@ use super::table::Measurement;
 
 /// The time in which a search can find a near peer for the link.
 const SEARCH_HEAD_START: Duration = Duration::from_secs(30);
+/// A random member of 600 is up to 18 hops away, where a lossy or slow path cannot keep a catalog
+/// current. The nearest of this many is about three hops away.
+const SAMPLE_SIZE: usize = 16;
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// Later attempts of one outage take no sample, so that a long one costs few packets.
+const SAMPLING_PERIOD: Duration = Duration::from_secs(120);
 
 pub async fn ensure_matching_neighbor(service: Arc<NeighborService>) {
     let mut rng = service.platform.fork_rng();
@@ -35,7 +43,16 @@ pub async fn ensure_matching_neighbor(service: Arc<NeighborService>) {
         let start_time = Instant::now();
         let mut attempted_peers = BTreeSet::new();
         while lacks_matching_neighbor(&service) {
-            if let Some(peer) = choose_peer(&service, &attempted_peers, &mut rng) {
+            let candidates = list_candidates(&service, &attempted_peers, &mut rng);
+            if let Some(mut peer) = candidates.first().copied() {
+                if candidates.len() > 1 && start_time.elapsed() < SAMPLING_PERIOD {
+                    peer = find_nearest_peer(&service, candidates)
+                        .await
+                        .unwrap_or(peer);
+                }
+                if !lacks_matching_neighbor(&service) {
+                    break;
+                }
                 attempted_peers.insert(peer);
                 propose_fallback_link(&service, peer).await;
                 sleep(Backoff::FALLBACK_LINK.compute_interval_after(start_time.elapsed())).await;
@@ -69,15 +86,32 @@ fn lacks_matching_neighbor(service: &NeighborService) -> bool {
     matching_count == 0 && !service.list_matching_members(1).is_empty()
 }
 
-/// Returns the nearest measured peer, or else a random one.
-fn choose_peer(
+/// Returns the nearest measured peers, followed by random ones.
+fn list_candidates(
     service: &NeighborService,
     attempted_peers: &BTreeSet<NodeId>,
     rng: &mut StdRng,
-) -> Option<NodeId> {
+) -> Vec<NodeId> {
     let mut peers = service.list_matching_members(usize::MAX);
     peers.retain(|id| !attempted_peers.contains(id));
-    let get_probe_us = |id: &NodeId| Some((service.get_measurement(id)?.probe_us, *id));
-    let nearest = peers.iter().filter_map(get_probe_us).min();
-    (nearest.map(|(_, id)| id)).or_else(|| peers.into_iter().choose(rng))
+    peers.shuffle(rng);
+    peers.sort_by_cached_key(|id| {
+        (service.get_measurement(id)).map_or(u32::MAX, |measurement| measurement.probe_us)
+    });
+    peers.truncate(SAMPLE_SIZE);
+    peers
+}
+
+async fn find_nearest_peer(service: &NeighborService, peers: Vec<NodeId>) -> Option<NodeId> {
+    let pings = peers.into_iter().zip(0..).map(|(peer, index)| async move {
+        sleep(PING_INTERVAL * index).await;
+        let round_trip_time = service
+            .mesh
+            .transport()
+            .time_ping(peer, PING_TIMEOUT)
+            .await?;
+        Some((round_trip_time, peer))
+    });
+    let (_, peer) = join_all(pings).await.into_iter().flatten().min()?;
+    Some(peer)
 }

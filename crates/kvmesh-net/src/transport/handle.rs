@@ -188,6 +188,13 @@ impl Transport {
         self.datagrams.sessions.lock().get_address(peer)
     }
 
+    /// Sends one empty request, which the transport of `peer` answers itself. Returns the round trip.
+    pub async fn time_ping(&self, peer: NodeId, timeout: Duration) -> Option<Duration> {
+        let start_time = Instant::now();
+        (self.datagrams.call(peer, None, &[], 1, timeout).await).ok()?;
+        Some(start_time.elapsed())
+    }
+
     /// Asks the box at `address` for its ID. Later traffic authenticates the answer.
     pub async fn identify_peer(&self, address: SocketAddr, timeout: Duration) -> Option<NodeId> {
         let schedule = IdentifySchedule {

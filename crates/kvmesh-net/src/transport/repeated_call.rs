@@ -17,6 +17,8 @@ use super::service::Service;
 const SINGLE_ATTEMPT_COUNT: u32 = 3;
 /// Longer than a round trip of the most copies. A longer loss timeout means congestion, and no copies.
 const MIN_COPIED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+/// A distant relay's queue may still be full, which this box cannot tell from loss.
+const MAX_COPY_COUNT_AFTER_CONGESTION: u8 = 4;
 
 impl Transport {
     /// Like [`Transport::call_with_retries`], but later attempts and their responses are sent up to
@@ -33,7 +35,12 @@ impl Transport {
         let next_copy_count = AtomicU8::new(1);
         let choose_step = |progress: CallProgress| {
             let exponent = (progress.attempt_count + 1).saturating_sub(SINGLE_ATTEMPT_COUNT);
-            let copy_count = max_copy_count.min(2u8.saturating_pow(exponent));
+            let mut copy_count = max_copy_count.min(2u8.saturating_pow(exponent));
+            if copy_count > MAX_COPY_COUNT_AFTER_CONGESTION
+                && (self.was_recently_congested() || self.are_relays_congested())
+            {
+                copy_count = MAX_COPY_COUNT_AFTER_CONGESTION;
+            }
             let is_copied = copy_count > 1 && self.may_send_copies(&peer);
             next_copy_count.store(if is_copied { copy_count } else { 1 }, Ordering::Relaxed);
             match choose_step(progress) {

@@ -281,3 +281,24 @@ fn unlink_is_repeated_after_a_new_proposal_times_out() {
         cluster.wait_until(PROMISED_DELAY_S, is_symmetric).await;
     });
 }
+
+#[test]
+fn joiner_without_a_search_links_to_a_near_member() {
+    run_with_seeds(async |seed| {
+        let config = LinkConfig {
+            seed,
+            ..LinkConfig::flat(13)
+        };
+        let mut cluster = start_all_but_last(config, 4).await;
+        for index in (0..12).filter(|index| *index != 7) {
+            set_link_rate(&cluster, index, 0.5);
+        }
+        cluster.start_nodes([12]).await;
+        (cluster.wait_until(20, || cluster.nodes[12].mesh.get_members().len() == 13)).await;
+        // Loses the search's probes.
+        (cluster.network).set_packet_filter(|packet| packet.payload.len() < 500);
+        let has_neighbor = || !cluster.list_neighbors(12).is_empty();
+        (cluster.wait_until(FIRST_NEIGHBOR_TIMEOUT_S, has_neighbor)).await;
+        assert_eq!(cluster.list_neighbors(12), [7]);
+    });
+}
