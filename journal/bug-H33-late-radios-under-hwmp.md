@@ -11,7 +11,7 @@ the return of the radios and their first datagram. The others drop what they hav
 
 **Results.** Seed 1. 600 boxes recovered with radios 12, 20, 25 and 60 s late, and 1,000 boxes with 25 s, on successive versions of the fix.
 
-**Test.** `path_discovery_ends_soon_if_radios_are_25_s_late`.
+**Test.** `box_that_has_heard_nobody_contacts_distant_members_only_in_bursts`. `path_discovery_ends_soon_if_radios_are_25_s_late` also passes without the fix, because 200 boxes recover by themselves.
 
 **Cost.** A starting box whose eight nearest neighbors are all unreachable reaches another member, or its join address, after up to 15 s. A burst to all members can overflow a queue, and is then only partly repeated.
 

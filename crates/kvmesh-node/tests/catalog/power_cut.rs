@@ -1,7 +1,12 @@
 //! Events after which all boxes of a large mesh contact distant ones, above all a power cut.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use kvmesh_core::identity::KeyPair;
 use kvmesh_sim::{HwmpConfig, LinkConfig, LinkFault, run_simulation};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::cluster::{Cluster, PROMISED_DELAY_S, create_operator, sleep_seconds};
 
@@ -67,6 +72,36 @@ fn path_discovery_ends_soon_if_radios_are_25_s_late() {
     });
 }
 
+/// If all boxes sent to distant members continuously, late radios would be blocked from the start.
+#[test]
+fn box_that_has_heard_nobody_contacts_distant_members_only_in_bursts() {
+    const SILENT: usize = 55;
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        let neighbors = cluster.list_neighbors(SILENT);
+        cluster.start_nodes([SILENT]).await;
+        let (arrivals, start_time) = (Arc::new(Mutex::new(Vec::new())), Instant::now());
+        let filter_arrivals = arrivals.clone();
+        cluster.network.set_packet_filter(move |packet| {
+            if packet.source == SILENT && !neighbors.contains(&packet.destination) {
+                (filter_arrivals.lock()).push((start_time.elapsed().as_secs(), packet.destination));
+            }
+            packet.source != SILENT && packet.destination != SILENT
+        });
+        sleep_seconds(30).await;
+        let (seconds, destinations): (BTreeSet<_>, BTreeSet<_>) =
+            arrivals.lock().iter().copied().unzip();
+        let distant_count = BOX_COUNT - 1 - cluster.list_neighbors(SILENT).len();
+        println!(
+            "{} of {distant_count} boxes were reached in the seconds {seconds:?}",
+            destinations.len()
+        );
+        assert!(seconds.len() <= 6);
+        // The links lose some of the single attempts.
+        assert!(4 * destinations.len() > 3 * distant_count);
+    });
+}
+
 #[test]
 fn revocation_takes_about_one_path_discovery_per_box() {
     run_simulation(async {
@@ -103,5 +138,26 @@ fn starting_box_soon_contacts_its_last_running_neighbors() {
             println!("box {index} had the summary after {delay:?}");
             cluster.network.apply_fault(&LinkFault::Heal);
         }
+    });
+}
+
+/// Their radios work by the time of the burst, and discover one of its destinations a second.
+#[test]
+#[should_panic(expected = "catalogs are late")]
+fn known_issue_catalogs_are_current_after_a_burst_to_all_members() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
+        (cluster.network).set_packet_filter(|packet| packet.destination % 20 != 19);
+        let boxes = Vec::from_iter((19..BOX_COUNT).step_by(20));
+        cluster.start_nodes(boxes.clone()).await;
+        (cluster.network).apply_fault(&LinkFault::PowerOff(boxes.clone()));
+        sleep_seconds(15).await;
+        cluster.network.apply_fault(&LinkFault::PowerOn(boxes));
+        sleep_seconds(12).await;
+        cluster.network.set_packet_filter(|_| true);
+        sleep_seconds(PROMISED_DELAY_S).await;
+        let is_current = cluster.are_catalogs_current(0..BOX_COUNT);
+        assert!(is_current, "catalogs are late");
     });
 }
