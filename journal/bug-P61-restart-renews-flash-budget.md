@@ -7,3 +7,5 @@
 **Fix.** [`state/spending`](bug-P45-crash-loop-budget.md) has each hour's amount. The sum in the statistics counts only if that file is unreadable or older.
 
 **Test.** `saved_writes_expire_each_after_its_own_day`. **Cost.** None.
+
+An independent model found that a stop saved staged copies, and then only the statistics. It saves this file too (`flush_saves_the_spending_for_its_staged_copies`).

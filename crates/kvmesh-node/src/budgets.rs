@@ -101,6 +101,9 @@ pub struct BackgroundBudgets {
     save_request: Notify,
     #[new(default)]
     spending_changed: Notify,
+    /// Whether the file could be read, and so may be overwritten. Held during a save.
+    #[new(default)]
+    is_file_read: tokio::sync::Mutex<bool>,
 }
 
 impl BackgroundBudgets {
@@ -161,22 +164,31 @@ impl BackgroundBudgets {
         // A box reports a file as unreadable until a read succeeds.
         let disk = &*self.env.platform.disk;
         retry_until_success("read the spending", || SPENDING_FILE.read_content(disk)).await;
+        *self.is_file_read.lock().await = true;
         loop {
             self.spending_changed.notified().await;
-            let Spending {
-                compute,
-                writes,
-                is_incomplete,
-            } = self.get_spending();
-            let saved: SavedSpending = (
-                self.env.get_uptime_s(),
-                compute,
-                writes.iter_entries().collect(),
-            );
-            if !is_incomplete && let Err(error) = SPENDING_FILE.save(disk, &saved).await {
-                tracing::warn!("cannot save {}: {error}", SPENDING_FILE.path);
-            }
+            self.save_spending().await;
             tokio::time::sleep(MIN_SAVE_INTERVAL).await;
+        }
+    }
+
+    pub async fn save_spending(&self) {
+        let (is_file_read, disk) = (self.is_file_read.lock().await, &*self.env.platform.disk);
+        let Spending {
+            compute,
+            writes,
+            is_incomplete,
+        } = self.get_spending();
+        let saved: SavedSpending = (
+            self.env.get_uptime_s(),
+            compute,
+            writes.iter_entries().collect(),
+        );
+        if *is_file_read
+            && !is_incomplete
+            && let Err(error) = SPENDING_FILE.save(disk, &saved).await
+        {
+            tracing::warn!("cannot save {}: {error}", SPENDING_FILE.path);
         }
     }
 

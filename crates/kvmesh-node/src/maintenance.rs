@@ -78,6 +78,12 @@ pub struct Maintenance {
 }
 
 impl Maintenance {
+    /// Before a stop. Newer statistics would otherwise replace the hourly spending with their sum.
+    pub async fn flush_state(&self) {
+        self.budgets.save_spending().await;
+        self.save_node_state().await;
+    }
+
     pub async fn save_node_state(&self) {
         let _writer = self.env.lock_state_files().await;
         self.trust.save_blocklist().await;

@@ -303,3 +303,34 @@ fn crash_loop_forgets_no_finished_job() {
         "{actual_s} of {expected_s} s"
     );
 }
+
+#[test]
+fn flush_saves_the_spending_for_its_staged_copies() {
+    run_simulation(async {
+        let mesh = TestMesh::start(8, Settings::default()).await;
+        mesh.publish_template("house", &create_text("house", 1000))
+            .await;
+        let mut staged_count = 0;
+        for (index, node) in mesh.nodes.iter().enumerate().cycle().take(1000) {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            let disk = mesh.network.get_disk(index);
+            disk.set_faults(kvmesh_sim::DiskFaults {
+                latency: std::time::Duration::from_millis(10),
+                ..Default::default()
+            });
+            let used_bytes = node.store().get_used_bytes();
+            node.flush().await;
+            staged_count += usize::from(node.store().get_used_bytes() > used_bytes);
+            let file = kvmesh_platform::StateFile {
+                path: "state/spending",
+                header_order: kvmesh_platform::HeaderOrder::ChecksumFirst,
+                max_read_count: 1,
+            };
+            let (_, _, writes): (f64, kvmesh_core::budget::Budget, Vec<(f64, f64)>) =
+                file.try_load(&disk).await.unwrap().unwrap_or_default();
+            let saved_bytes: f64 = writes.iter().map(|(size_bytes, _)| size_bytes).sum();
+            assert_eq!(saved_bytes as u64, node.store().get_used_bytes());
+        }
+        assert!(staged_count > 0);
+    });
+}
