@@ -60,7 +60,8 @@ class Relay:
         self.context = multiprocessing.get_context("fork")
         # By source and destination.
         self.losses = [self.context.RawArray("d", [BASE_LOSS] * len(node_ips)) for _ in node_ips]
-        self.sent_packet_counts = self.context.RawArray("q", len(node_ips))
+        # Of the first node, by length.
+        self.packet_counts_by_length = self.context.RawArray("q", 1 << 16)
         self.is_stopping = self.context.RawValue("b", False)
         self.rng, self.channel_free_at = random.Random(), 0.0
         # The arrival time, the source, the destination and the payload.
@@ -94,7 +95,7 @@ class Relay:
             return
         destination_ip = socket.inet_ntoa(PACKET_INFO.unpack(ancillary_data[0][2])[2])
         write_packet(capture, source_ip, destination_ip, payload)
-        self.sent_packet_counts[self.node_indices[source_ip]] += 1
+        self.packet_counts_by_length[len(payload)] += self.node_indices[source_ip] == 0
         rng, now = self.rng, time.monotonic()
         if destination_ip not in self.node_indices or self.channel_free_at > now + MAX_QUEUE_DELAY_S:
             return

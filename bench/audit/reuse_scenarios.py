@@ -13,6 +13,7 @@ from audit.trace_checks import read_trace
 
 # Longer than a prompt's computation and the delta that would follow it.
 OBSERVATION_S = 8.0
+IDLE_PERIOD_S = 120.0
 
 
 def count_observed_events(scenario: Scenario, index: int) -> int:
@@ -50,17 +51,26 @@ def run_pasted_text_scenario(scenario: Scenario) -> None:
     for text in [*cases["all"], *(text.rsplit(" ", 400)[0] for text in cases["front"])]:
         scenario.send_prompt(0, create_messages(text), is_marked=True)
     time.sleep(2 * CATALOG_LIMIT_S)
-    sent_packet_counts = scenario.mesh.relay.sent_packet_counts
+    counts_by_length = scenario.mesh.relay.packet_counts_by_length
+    earlier_counts = list(counts_by_length)
+    time.sleep(IDLE_PERIOD_S)
+    # The queries and responses that compare records.
+    periodic_lengths = [length for length, count in enumerate(earlier_counts) if counts_by_length[length] >= count + 3]
+    print(f"lengths of periodic packets: {periodic_lengths}")
+
+    def count_other_packets() -> int:
+        return int(sum(counts_by_length) - sum(counts_by_length[length] for length in periodic_lengths))
+
     for case, texts in cases.items():
         is_injected, packet_counts = case == "injected", []
         for text in texts:
-            event_count, packet_count = count_observed_events(scenario, 0), sent_packet_counts[0]
+            event_count, packet_count = count_observed_events(scenario, 0), count_other_packets()
             usage = scenario.send_prompt(0, create_messages(text), is_marked=is_injected).usage
             time.sleep(OBSERVATION_S)
             is_unobserved = count_observed_events(scenario, 0) == event_count and usage["fetched_tokens"] == 0
             scenario.add_trial("pasted_text_unobserved", is_injected, is_unobserved, f"{case}: {usage}")
             scenario.add_trial("pasted_state_unused", is_injected, count_reused_tokens(usage) <= 1, f"{case}: {usage}")
-            packet_counts.append(sent_packet_counts[0] - packet_count)
+            packet_counts.append(count_other_packets() - packet_count)
             print(f"{case}: {usage['local_tokens']} local tokens, {packet_counts[-1]} packets")
         # An idle node also sends a packet now and then, but not after every prompt.
         scenario.add_trial("pasted_text_packets", is_injected, min(packet_counts) == 0, f"{case}: {packet_counts}")
