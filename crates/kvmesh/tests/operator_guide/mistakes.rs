@@ -150,6 +150,30 @@ fn unused_computer_with_a_backup_confirms_no_change_on_a_blank_card() {
 }
 
 #[test]
+#[should_panic(expected = "the change was confirmed")]
+fn known_issue_unused_computer_whose_key_was_copied_confirms_no_change_on_a_blank_card() {
+    let mut building = Building::new();
+    building.follow_step(
+        "laptop",
+        "kvmesh init && cp .config/kvmesh/operator.key key",
+        &[],
+    );
+    building.follow_step(
+        "laptop",
+        "kvmesh invite /media/invitation --join-address 192.0.2.1",
+        &[],
+    );
+    building.enrol_box("box1");
+    building.follow_step("laptop", "export KVMESH_URL=http://192.0.2.1:11435", &[]);
+    building.follow_step("laptop", "kvmesh members", &["Boxes: 1"]);
+    let result = building.run_script(
+        "laptop",
+        "echo Rules > house.txt; kvmesh template publish house.txt --yes",
+    );
+    assert!(result.is_err(), "the change was confirmed");
+}
+
+#[test]
 fn restored_computer_confirms_no_edit_on_a_batch_of_new_cards() {
     let mut building = Building::start_boxes(3);
     let restore = "mv .config/kvmesh old && kvmesh init --restore old/operator.key";
