@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::demand::advertisements::Advertisements;
+use crate::demand::pacing::Pacer;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
@@ -36,6 +37,7 @@ pub struct ServableBlocks {
     templates: Arc<TemplateRegistry>,
     trust: Arc<Trust>,
     advertisements: Arc<Advertisements>,
+    pacer: Arc<Pacer>,
     summary_changes: mpsc::UnboundedSender<StoreChange>,
     /// The blocks that each certificate makes servable.
     #[new(default)]
@@ -51,9 +53,12 @@ pub struct ServableBlocks {
     changed_keys: BTreeSet<BlockKey>,
     /// The blocks whose `is_servable` the summary does not reflect yet.
     #[new(default)]
-    unpublished_keys: BTreeSet<BlockKey>,
+    unpublished_ids: BTreeSet<BlockId>,
     #[new(default)]
     publication_time: Option<Instant>,
+    /// Whether `unpublished_ids` has a newly saved block, whose delta the saver has charged.
+    #[new(default)]
+    is_delta_charged: bool,
 }
 
 struct SavedBlock {
@@ -135,9 +140,12 @@ impl ServableBlocks {
             }
             StoreChange::Added(_) => {}
             StoreChange::Removed(id) => {
-                self.saved_blocks.remove(&id.key);
-                self.unpublished_keys.remove(&id.key);
-                self.send_change(change);
+                // A withheld block is not in the summary, or already waits to leave it.
+                let block = self.saved_blocks.remove(&id.key);
+                if block.is_none_or(|block| block.is_servable != Some(false)) {
+                    self.unpublished_ids.remove(&id);
+                    self.send_change(change);
+                }
             }
         }
     }
@@ -158,6 +166,10 @@ impl ServableBlocks {
                 true => Event::BlockServable { key },
                 false => Event::BlockWithheld { key },
             });
+            // After an edit, the unchanged blocks regain their signatures before they leave the summary.
+            if !is_new && self.unpublished_ids.remove(&block.id) {
+                continue;
+            }
             let member_count = self.env.count_members() as u32;
             let delay_range = match (is_servable, is_new) {
                 (true, true) => (Duration::ZERO, Duration::ZERO),
@@ -172,7 +184,8 @@ impl ServableBlocks {
                 (false, true) => continue,
             };
             min_delay_range = min_delay_range.into_iter().chain([delay_range]).min();
-            self.unpublished_keys.insert(key);
+            self.unpublished_ids.insert(block.id);
+            self.is_delta_charged |= is_new;
         }
         if let Some((min_delay, max_delay)) = min_delay_range {
             let delay = self.env.lock_rng().random_range(min_delay..=max_delay);
@@ -181,11 +194,14 @@ impl ServableBlocks {
     }
 
     fn publish_changes(&mut self) {
-        for key in std::mem::take(&mut self.unpublished_keys) {
-            let block = &self.saved_blocks[&key];
-            self.send_change(match block.is_servable {
-                Some(true) => StoreChange::Added(block.id),
-                _ => StoreChange::Removed(block.id),
+        if !std::mem::take(&mut self.is_delta_charged) && !self.unpublished_ids.is_empty() {
+            self.pacer.charge_delta();
+        }
+        for id in std::mem::take(&mut self.unpublished_ids) {
+            let block = self.saved_blocks.get(&id.key);
+            self.send_change(match block.and_then(|block| block.is_servable) {
+                Some(true) => StoreChange::Added(id),
+                _ => StoreChange::Removed(id),
             });
         }
     }

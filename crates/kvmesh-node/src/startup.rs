@@ -391,6 +391,7 @@ impl NodeState {
                 templates.clone(),
                 trust.clone(),
                 advertisements,
+                pacer.clone(),
                 summary_sender,
             );
             platform.spawn(servable_blocks.follow_changes(recovered));

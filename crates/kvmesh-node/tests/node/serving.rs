@@ -490,3 +490,26 @@ fn with_half_of_the_boxes_off_exactly_the_texts_with_a_running_verifier_are_adve
         }
     });
 }
+
+#[test]
+fn edit_that_keeps_leading_blocks_causes_no_delta_on_every_box() {
+    run_simulation(async {
+        let (mesh, front) = (
+            TestMesh::start(60, Settings::default()).await,
+            create_text("front", 300),
+        );
+        for (name, duration_s) in [("old", 600), ("new", 20)] {
+            mesh.network.take_events();
+            mesh.publish_template("house", &(front.clone() + &create_text(name, 100)))
+                .await;
+            sleep_seconds(duration_s).await;
+        }
+        let senders: std::collections::BTreeSet<_> = (mesh.network.take_events().into_iter())
+            .filter_map(|traced| match traced.event {
+                Event::SummaryUpdated { neighbor, .. } => Some(neighbor),
+                _ => None,
+            })
+            .collect();
+        assert!((1..40).contains(&senders.len()), "{}", senders.len());
+    });
+}
