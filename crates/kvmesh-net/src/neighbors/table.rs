@@ -235,11 +235,14 @@ impl PeerTable {
         let is_needed = peer.has_same_fingerprint && matching_count < min_matching_count;
         let keeps_matching =
             is_needed || (!peer.has_same_fingerprint && matching_count <= min_matching_count);
-        let worst = (self.neighbors.iter())
+        let mut costs: Vec<_> = (self.neighbors.iter())
             .filter(|neighbor| !(keeps_matching && self.peers[neighbor].has_same_fingerprint))
             .map(|neighbor| (*neighbor, self.peers[neighbor].compute_cost()))
-            .max_by(|left, right| left.1.total_cmp(&right.1));
-        match worst {
+            .collect();
+        costs.sort_by(|left, right| left.1.total_cmp(&right.1));
+        // The costliest neighbors hold the reserve slots, which an ordinary peer must not take over.
+        let reserved_count = self.neighbors.len() - slot_count;
+        match costs.into_iter().nth_back(reserved_count) {
             Some((neighbor, cost))
                 if is_needed || peer.compute_cost() < cost * REPLACEMENT_COST_RATIO =>
             {
@@ -339,5 +342,20 @@ fn fallback_neighbor_is_unlinked_only_once_nearer_neighbors_suffice() {
     assert_eq!(
         table.find_distant_neighbor(&local_id, 24),
         Some(fallback_id)
+    );
+}
+
+#[test]
+fn ordinary_peer_does_not_take_over_a_reserve_slot() {
+    let create_id = |index: u8| kvmesh_core::identity::PublicKey([index; 32]);
+    let mut table = PeerTable::default();
+    for (index, probe_us) in [(0, 5000), (1, 100_000), (2, 5000), (3, 3000)] {
+        table.record_measurement(create_id(index), Measurement::from_probe_us(probe_us), true);
+    }
+    table.neighbors = [0, 1].map(create_id).into();
+    let decisions = [2, 3].map(|index| table.decide_admission(&create_id(index), 1, false));
+    assert_eq!(
+        decisions,
+        [LinkDecision::Refuse, LinkDecision::Replace(create_id(0))]
     );
 }
