@@ -35,3 +35,5 @@ sent a first summary after 27 s. One timeout of 5 to 14 s for all waiting reques
 
 **Cost.** About 20 pings and responses per box under `hwmp`. A starting box whose eight nearest neighbors are all unreachable asks the others [later](bug-H33-late-radios-under-hwmp.md).
 Among 1,000 boxes, the floods take about 33 s.
+
+The original workload of 600 boxes is the ignored test `large_mesh_with_path_discovery_recovers_from_a_power_cut`.

@@ -8,6 +8,13 @@ from pathlib import Path
 AVAILABLE_BYTES = 427_000_000
 BENCHMARK_PATH = Path(__file__).parents[3] / "bench/measure_memory.py"
 
+
+def report_invalid_run(*exception):
+    sys.__excepthook__(*exception)
+    os._exit(2)
+
+
+sys.excepthook = report_invalid_run
 paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
 if "memory" in paths:
     parent, limit_name, events_name = f"memory{paths['memory']}", "memory.limit_in_bytes", "memory.oom_control"

@@ -216,3 +216,18 @@ fn control_packets_by_service_add_up_to_the_emulator_count_across_restarts() {
     assert!(to_number(&mesh["history_control_packets"]["summaries"]) > 0.0);
     assert!(to_number(&mesh["max_control_packets_per_s"]) > 0.0);
 }
+
+#[test]
+#[ignore = "takes minutes"]
+fn large_mesh_with_path_discovery_recovers_from_a_power_cut() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_lab_command("simulate");
+    command.arg(concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/cli/power-cut.jsonl"
+    ));
+    command
+        .args(["--routing=hwmp", "--output-directory"])
+        .arg(directory.path());
+    assert_exit_code(&command.output().unwrap(), 0);
+}
