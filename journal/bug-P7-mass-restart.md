@@ -2,7 +2,7 @@
 
 **Open.** Models found it with the workload `faults`. [One-way loss](bug-P7-one-way-traffic.md) is fixed.
 
-**How it shows.** The busiest five minutes of `faults-building`, seed 1, had 365 to 374 control packets/s on four builds. A copy scaled to 1,000 boxes had 682.
+**How it shows.** The busiest five minutes of `faults-building`, seed 1, had 365 to 374 control packets/s in four runs, and 392 with the later fixes for catalogs and records. A copy scaled to 1,000 boxes had 682.
 
 **Cause.** No retry storm. Half of those packets are sent in the 50 s after 120 boxes restart, 30 of them wiped and 20 with another fingerprint. A temporary patch labeled each message:
 

@@ -10,7 +10,7 @@ started those retries and a sweep of pings again.
 **Fix.** After 150 requests in a row to peers that it hears, without any response, a box concludes that nobody hears it. Until the next response it repeats a summary every 15 s,
 starts no sweep, and answers each neighbor's pings at most every 10 s.
 
-**Test.** `one_way_loss_stays_within_the_packet_budget`, in which every box saves a block at once. It had 415 packets/s.
+**Test.** `one_way_loss_stays_within_the_packet_budget`, in which every box saves a block at once. It fell from 415 to 151 packets/s. The case had 156, 173 and 178.
 
 **Earlier attempts.** Slowing only the summaries, and only after a minute without a response, gave 286: that minute had a third of all packets. Suspending the sweeps as well gave 267.
 

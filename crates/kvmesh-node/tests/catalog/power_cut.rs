@@ -161,3 +161,21 @@ fn known_issue_catalogs_are_current_after_a_burst_to_all_members() {
         assert!(is_current, "catalogs are late");
     });
 }
+
+#[test]
+#[should_panic(expected = "too many floods")]
+fn known_issue_path_discovery_is_paced_after_an_outage_of_all_radios() {
+    run_simulation(async {
+        let cluster = start_cluster().await;
+        (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
+        let boxes = Vec::from_iter(0..BOX_COUNT);
+        (cluster.network).apply_fault(&LinkFault::PowerOff(boxes.clone()));
+        sleep_seconds(50).await;
+        cluster.network.apply_fault(&LinkFault::PowerOn(boxes));
+        cluster.network.take_counters();
+        sleep_seconds(10).await;
+        let floods_per_s = cluster.network.take_counters().path_floods / 10;
+        // About 70 fill the channel.
+        assert!(floods_per_s < 90, "too many floods: {floods_per_s}/s");
+    });
+}
