@@ -74,6 +74,8 @@ fn wrong_state_of_a_holder_of_a_published_template_is_never_used() {
         // It gets a valid certificate with its fetch, and saves other state.
         let fetching_answer = mesh.ask_unchecked(2, create_request(&text, 0)).await;
         assert!(fetching_answer.sources.fetched_tokens > 0);
+        // If it were idle, its audit would block the honest signers, and it would serve nothing.
+        let _completion = mesh.nodes[2].submit(create_request(&create_text("long", 3000), 0));
         sleep_seconds(10).await;
         let has_blocks = |index: &usize| mesh.nodes[*index].get_status().shared_block_count > 0;
         let (holders, others): (Vec<_>, Vec<_>) = (0..6).partition(has_blocks);
