@@ -9,4 +9,4 @@ That published the pending removal of the old text's other blocks, on all 600 bo
 
 **Wrong guess.** We first suspected copies that are saved before their signature. Keeping them staged gave 302 to 305 packets/s, and was dropped.
 
-**Test.** `edit_that_keeps_leading_blocks_causes_no_delta_on_every_box`.
+**Test.** `edit_that_keeps_leading_blocks_causes_no_delta_on_every_box`. The simulation then had 227 packets/s.

@@ -1,7 +1,7 @@
 # A colluding origin and verifier change answers
 
 A model showed this with `bench/audit_features.py collusion`, in which five of six boxes sign the same wrong state. **The first answer cannot be protected,** as shown below.
-`colluding_origin_and_verifier_change_no_answer` shows it with two of ten, and is expected to fail. The later answers are protected.
+`colluding_origin_and_verifier_change_no_answer` shows it with two of ten, and is expected to fail. Answers are protected once the box has recomputed the template.
 
 ## Fixed: wrong state that stayed
 
@@ -15,6 +15,16 @@ thus only postpones the audit to the next use. A fetched block must match the di
 
 **Cost.** A box computes each fetched template once while idle, and writes its blocks again, within the budgets of background work.
 In one simulation of `faults-building` with this and other late fixes, the p99 of the first token was 20.4 s, against 19.8 s before.
+
+## Fixed: an audit that never ended
+
+A model found this with the case `network4/interrupted_audit_never_ends`, which 0.6.0 fails too. A box that used a template of 81 s once a minute spent its whole background budget, and audited no block.
+
+**Cause.** The audit compared blocks only after computing all of them, and each prompt replaced the engine's state with the fetched one.
+
+**Fix.** Each block is compared and replaced as soon as it is computed. A box that is never idle for one block, about 6 s, still audits nothing.
+
+**Test.** `audit_ends_although_prompts_keep_interrupting_it`. **Cost.** A background job reads each cached block once more.
 
 ## Why the first answer cannot be protected
 

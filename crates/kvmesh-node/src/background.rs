@@ -4,8 +4,10 @@
 use std::sync::Arc;
 
 use derive_new::new;
-use kvmesh_core::attestation::{DigestList, Provenance};
+use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::VerifiedBlock;
+use kvmesh_core::digest::Digest;
+use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::EngineError;
@@ -59,7 +61,9 @@ impl JobRunner {
             return Ok(true);
         }
         let started_at = Instant::now();
-        self.compute_blocks(sequence, layout, interrupt).await?;
+        let mut correct_sources = Provenance::default();
+        self.compute_blocks(sequence, job, &mut correct_sources, interrupt)
+            .await?;
         let duration_s = self
             .env
             .limit_compute_time_s(started_at.elapsed(), layout.tokens().len());
@@ -72,9 +76,14 @@ impl JobRunner {
             return Ok(job.purpose == Purpose::Replica);
         }
 
-        let Some(digests) = self.audit_cached_blocks(sequence, job, interrupt).await? else {
-            return Ok(false);
-        };
+        let mut digests = Vec::new();
+        for id in layout.list_blocks() {
+            let audit = self.audit_block(sequence, job, id, &mut correct_sources, interrupt);
+            let Some(digest) = audit.await? else {
+                return Ok(false);
+            };
+            digests.push((id.key, digest));
+        }
         if let Some(template) = job.template.as_ref().filter(|_| self.env.policy.attests) {
             self.trust.sign_template(template, digests);
             self.advertisements
@@ -96,18 +105,26 @@ impl JobRunner {
         Ok(true)
     }
 
-    /// Puts each missing block into the memory tier as soon as it is computed, so that an
-    /// interruption loses less than a block.
+    /// Caches or audits each block as soon as it is computed, so that an interruption loses less
+    /// than a block.
     async fn compute_blocks(
         &self,
         sequence: &mut EngineSequence,
-        layout: &Layout,
+        job: &BackgroundJob,
+        correct_sources: &mut Provenance,
         interrupt: &CancellationToken,
     ) -> Result<(), EngineError> {
+        let layout = &job.layout;
         let mut ids = layout.list_blocks();
         ids.pop();
-        ids.retain(|id| id.is_full() && !self.cache.is_cached(id));
-        for id in ids {
+        for id in ids.into_iter().filter(BlockId::is_full) {
+            let read = self.cache.read_cached_block(&id, ReadPriority::Background);
+            let Some(cached) = interrupt.run_until_cancelled(read).await else {
+                return Ok(());
+            };
+            if cached.is_some_and(|block| block.provenance().is_local()) {
+                continue;
+            }
             let end = id.token_range().end;
             let tokens = layout.tokens()[..end].to_vec();
             let step = Layout::new(&self.env.key_space, tokens, layout.boundaries());
@@ -117,64 +134,61 @@ impl JobRunner {
             if interrupt.is_cancelled() {
                 return Ok(());
             }
-            let block = sequence.export_block(id).await?;
-            self.cache.lock_memory_tier().insert(block);
+            self.audit_block(sequence, job, id, correct_sources, interrupt)
+                .await?;
         }
         Prefill::new(&self.prefiller, sequence, layout, Goal::Template, interrupt)
             .run_locally()
             .await
     }
 
-    /// Call this when `sequence` holds `layout`, computed without fetched state. Replaces the cached blocks
-    /// that rest on other boxes with the engine's, and reports those that differ.
-    /// Returns the digests of all blocks, or `None` if `interrupt` was cancelled.
-    async fn audit_cached_blocks(
+    /// Call this when `sequence` holds block `id`, computed without fetched state. Replaces a cached
+    /// copy that rests on other boxes with the engine's, and reports it if it differs.
+    /// Returns the block's digest, or `None` if `interrupt` was cancelled.
+    async fn audit_block(
         &self,
         sequence: &mut EngineSequence,
         job: &BackgroundJob,
+        id: BlockId,
+        correct_sources: &mut Provenance,
         interrupt: &CancellationToken,
-    ) -> Result<Option<DigestList>, EngineError> {
+    ) -> Result<Option<Digest>, EngineError> {
         assert!(sequence.get_provenance(usize::MAX).is_local());
-        let mut digests = Vec::new();
-        let mut correct_sources = Provenance::default();
-        for id in job.layout.list_blocks() {
-            let read = self.cache.read_cached_block(&id, ReadPriority::Background);
-            let Some(cached) = interrupt.run_until_cancelled(read).await else {
-                return Ok(None);
-            };
-            let block = match &cached {
-                Some(cached) if cached.provenance().is_local() => cached.clone(),
-                _ => sequence.export_block(id).await?,
-            };
-            let digest = block.header().compute_payload_digest();
-            digests.push((id.key, digest));
-            // A fetched header names exactly its signers and its producer, unlike a cached block.
-            self.trust
-                .audit_headers(&job.fetched_headers, id.key, digest);
-            if let Some(cached) = cached.filter(|cached| !cached.provenance().is_local()) {
-                self.env.lock_status().audited_block_count += 1;
-                let is_correct = cached.header().compute_payload_digest() == digest;
-                if is_correct {
-                    correct_sources.merge(cached.provenance());
-                } else {
-                    self.trust
-                        .report_wrong_block(&cached, digest, &correct_sources);
-                }
-                let replacement = async {
-                    match is_correct {
-                        true => self.replace_block(&block).await,
-                        false => self.cache.remove_cached_block(&id).await,
-                    }
-                };
-                if interrupt.run_until_cancelled(replacement).await.is_none() {
-                    return Ok(None);
-                }
+        let read = self.cache.read_cached_block(&id, ReadPriority::Background);
+        let Some(cached) = interrupt.run_until_cancelled(read).await else {
+            return Ok(None);
+        };
+        let block = match &cached {
+            Some(cached) if cached.provenance().is_local() => cached.clone(),
+            _ => sequence.export_block(id).await?,
+        };
+        let digest = block.header().compute_payload_digest();
+        // A fetched header names exactly its signers and its producer, unlike a cached block.
+        self.trust
+            .audit_headers(&job.fetched_headers, id.key, digest);
+        if let Some(cached) = cached.filter(|cached| !cached.provenance().is_local()) {
+            self.env.lock_status().audited_block_count += 1;
+            let is_correct = cached.header().compute_payload_digest() == digest;
+            if is_correct {
+                correct_sources.merge(cached.provenance());
+            } else {
+                self.trust
+                    .report_wrong_block(&cached, digest, correct_sources);
             }
-            if !self.cache.is_cached(&id) {
-                self.cache.lock_memory_tier().insert(block);
+            let replacement = async {
+                match is_correct {
+                    true => self.replace_block(&block).await,
+                    false => self.cache.remove_cached_block(&id).await,
+                }
+            };
+            if interrupt.run_until_cancelled(replacement).await.is_none() {
+                return Ok(None);
             }
         }
-        Ok(Some(digests))
+        if !self.cache.is_cached(&id) {
+            self.cache.lock_memory_tier().insert(block);
+        }
+        Ok(Some(digest))
     }
 
     /// Replaces the equal copies of `block`. A saved one is on flash throughout.

@@ -568,3 +568,23 @@ fn colluders_change_no_answer_to_a_text_that_their_victim_has_computed() {
         mesh.ask(victim, request).await;
     });
 }
+
+#[test]
+fn audit_ends_although_prompts_keep_interrupting_it() {
+    run_simulation(async {
+        let text = create_text("word", 3500);
+        let (request, (_, others)) = (create_marked_request(&text), split_by_rank(&text));
+        let mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+        mesh.ask(others[0], request.clone()).await;
+        for _ in 0..10 {
+            sleep_seconds(20).await;
+            mesh.ask(others[1], request.clone()).await;
+        }
+        // The whole template takes 82 s.
+        let status = mesh.nodes[others[1]].get_status();
+        assert!(
+            status.audited_block_count >= 10 && status.background_compute_s < 100.0,
+            "{status:?}"
+        );
+    });
+}
