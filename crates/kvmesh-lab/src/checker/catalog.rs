@@ -151,14 +151,31 @@ enum EndCause {
     Unlink,
 }
 
+/// A node that has never run is no member. It has joined once it lists a neighbor.
+fn find_join_time_s(run: &Run, node: usize) -> f64 {
+    if !run
+        .timeline
+        .get_stops(node)
+        .iter()
+        .any(|stop| stop.contains(&0.0))
+    {
+        return f64::NEG_INFINITY;
+    }
+    (run.evidence.traces[node].iter())
+        .find(|event| matches!(&event.value, Event::NeighborsChanged { neighbors } if !neighbors.is_empty()))
+        .map_or(run.evidence.end_s, |event| event.time_s)
+}
+
 /// From each start of `restarted` until it was connected to a third member. Meanwhile it cannot tell
 /// whether `peer` is revoked, and must exchange no summary with it.
 fn list_unconfirmed_periods(run: &Run, restarted: usize, peer: usize) -> Vec<Range<f64>> {
     let list_period = |stop: &Range<f64>| {
         let mut end_s = None::<f64>;
         for other in (0..run.holdings.len()).filter(|node| ![restarted, peer].contains(node)) {
-            let periods = (run.timeline)
-                .subtract_outages([restarted, other], [stop.end..f64::INFINITY].into());
+            let periods = (run.timeline).subtract_outages(
+                [restarted, other],
+                [stop.end.max(find_join_time_s(run, other))..f64::INFINITY].into(),
+            );
             let time_s = periods.first().map_or(f64::INFINITY, |period| period.start);
             if time_s <= stop.end {
                 return None;
