@@ -15,3 +15,10 @@ starts no sweep, and answers each neighbor's pings at most every 10 s.
 **Earlier attempts.** Slowing only the summaries, and only after a minute without a response, gave 286: that minute had a third of all packets. Suspending the sweeps as well gave 267.
 
 **Cost.** After the loss ends, such a box is slow until one of its requests gets a response.
+
+## Bulk publications (partly fixed)
+
+Since [L1](bug-L1-edit-lost-in-batch.md), 1,000 texts a second apart took 1,700 packets per box in five minutes, against 114 in 0.6.0. Half were floods: a fallback push or a periodic comparison delivered a text ahead of its batch, and its receiver pushed it over all links.
+During a series, those pushes are delayed, and in a large mesh a comparison waits 2 s. That gives 834 (`publications_a_second_apart_are_not_overtaken_by_floods`). The cost is that a text of a series can take about 45 s to bypass a dead box.
+
+The texts of those five minutes alone need over 500 chunks per box. With each due within 60 s, only making the operator's command wait could reach 125, and that was not built.

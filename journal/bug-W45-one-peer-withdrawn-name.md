@@ -10,4 +10,7 @@
 
 **Test.** `of_two_restarted_boxes_only_the_one_that_missed_a_name_or_withdrawal_refuses_requests`, `restarted_box_notices_a_missed_edit_among_more_templates_than_its_only_peer_lists`.
 
+**A gap in the first fix,** found by a model (`mesh4/renamed_text_ranked_at_random`): the low bits of a name's version are a hash, so a reused slot was ordered at random. Names are ranked by their generation
+(`restarted_boxes_order_the_names_of_a_reused_slot`).
+
 **Cost.** A box that missed only a name refuses all templates until a third box returns.

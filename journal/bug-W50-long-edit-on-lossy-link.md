@@ -9,6 +9,6 @@
 **Fix.** Once a download has a chunk, each other chunk gets four calls while the peer is heard. On an idle channel with evident loss, a call has 30 attempts.
 If the records that a periodic comparison found take over 10 s, requests wait for a check, as after a start, and get a 503 if that fails too.
 
-**Test.** `running_box_gets_a_long_edit_over_a_lossy_link`, `running_box_refuses_requests_while_it_cannot_download_an_edit`.
+**Test.** `running_box_gets_a_long_edit_over_a_lossy_link`, `running_box_refuses_requests_while_it_cannot_download_an_edit`. With 40 seeds, the 60 KB of the first took over 60 s in four.
 
 **Cost.** A member that lists records and withholds them can delay another box's requests for templates by 10 s each. Two can make it refuse them.

@@ -52,6 +52,8 @@ pub struct Freshness {
     /// The last response of a member to a comparison, or else the start or the end of a long pause.
     pub contact_time: Instant,
     pub contact_peer: Option<NodeId>,
+    /// When this box last got a new published template or an edit.
+    pub publication_time: Option<Instant>,
     /// When a member last sent this box's digest. That does not show that it hears this box.
     pub equal_query_time: Instant,
     /// When a member that this box hears last left a periodic comparison unanswered.
@@ -90,6 +92,7 @@ impl Default for Freshness {
             isolation_wakeup: Arc::default(),
             contact_time: Instant::now(),
             contact_peer: None,
+            publication_time: None,
             equal_query_time: Instant::now(),
             unresponsive_sender_time: None,
             has_unanswered_query: false,

@@ -37,6 +37,7 @@ pub use credentials::{Certificate, Credentials, Invitation, MAX_LABEL_BYTES};
 pub use error::{InsertError, MeshError, RecordError};
 pub use former_keys::{FormerKeys, is_same_building};
 pub use known_members::KnownMembers;
+pub use name_version::split_name_version;
 pub use named_slots::NamedTemplateEntry;
 pub use named_template::{NAME_SEPARATOR, NamedTemplate};
 pub use operator::{ChangeTarget, Operator, TemplateEdit};

@@ -72,6 +72,18 @@ impl NameVersion {
     }
 }
 
+/// Returns the root of a name's `version`, and 31 bits that order the versions with that root.
+pub fn split_name_version(version: u64) -> (u64, u32) {
+    let NameVersion {
+        generation, root, ..
+    } = NameVersion::decode(version);
+    let low_bit_count = u32::BITS - 1 - GENERATION_BITS;
+    (
+        root,
+        (generation << low_bit_count | keep_low_bits(version, low_bit_count)) as u32,
+    )
+}
+
 /// Whether the author of two records with one key evidently signed `newer` without knowing `older`.
 pub(crate) fn are_concurrent_names(older: &Record, newer: &Record) -> bool {
     if !older.is_name_or_withdrawal() {

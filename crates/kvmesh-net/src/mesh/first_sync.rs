@@ -3,20 +3,22 @@
 
 use std::time::Duration;
 
-use kvmesh_control::freshness::{CheckTimes, POLL_INTERVAL};
+use kvmesh_control::freshness::{CONVERGENCE_PERIOD, CheckTimes, POLL_INTERVAL};
 use kvmesh_control::protocol::{
     Delegation, Request, TemplateQuery, TemplateResponse, encode_message,
 };
 use kvmesh_core::identity::NodeId;
 use tokio::time::{Instant, sleep};
 
-use super::handle::Mesh;
+use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
 use super::state::State;
 use crate::transport::Service;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Every prompt must be answered, even if no check succeeds.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// Of a request for an unknown template during a series of publications.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
 /// Within this time of hearing a member, an isolated box has asked it.
 const RECONNECTION_PERIOD: Duration = Duration::from_secs(3);
 /// After a member that it hears has not responded, an isolated box expects none to for this long.
@@ -47,6 +49,35 @@ impl Mesh {
             sleep(POLL_INTERVAL).await;
         }
         true
+    }
+
+    /// Call before refusing a request from `request_time` for an unknown template. In a large mesh,
+    /// the last publications of a series can be confirmed seconds before they arrive.
+    pub async fn wait_for_recent_publication(
+        &self,
+        request_time: Instant,
+        is_present: impl Fn() -> bool,
+    ) {
+        let (publication_time, is_eager) = {
+            let freshness = &self.lock_state().freshness;
+            (freshness.publication_time, freshness.is_eager)
+        };
+        if self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT
+            || publication_time.is_none_or(|time| time.elapsed() > CONVERGENCE_PERIOD)
+        {
+            return;
+        }
+        let deadline = (request_time + REQUEST_TIMEOUT).min(Instant::now() + LOOKUP_TIMEOUT);
+        let wait_until_present = async {
+            while !is_present() && Instant::now() < deadline {
+                sleep(HEARTBEAT_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_until_present => {}
+            Ok(()) = self.catch_up(), if !is_eager => {}
+        }
     }
 
     /// Starts a check if one is needed. Returns whether a request must wait for one that covers

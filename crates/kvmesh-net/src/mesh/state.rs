@@ -267,7 +267,10 @@ impl State {
                 self.notify_subscribers(MeshChange::Member(member.id));
             }
             Content::Member(record) => self.notify_subscribers(MeshChange::Record(record.clone())),
-            Content::Template(_) => self.notify_subscribers(MeshChange::PublishedTemplates),
+            Content::Template(_) => {
+                self.freshness.publication_time = Some(now);
+                self.notify_subscribers(MeshChange::PublishedTemplates);
+            }
             Content::TemplateHistory(_) | Content::NamedTemplate(_) => {}
             Content::Revocation(_) | Content::InvitationClosure(_) => {
                 let mut expels_box = record.header.key.topic == Topic::Revocation

@@ -211,11 +211,18 @@ impl TemplateCheck<'_> {
     /// Whether the failed peers could be all the holders of a template, and may yet become reachable.
     /// Several current peers show that the network is not just starting.
     fn awaits_late_peers(&self, peers: &BTreeMap<NodeId, PeerProgress>) -> bool {
+        let silent_peers = peers
+            .values()
+            .filter(|peer| peer.has_failed || (peer.report.is_none() && !peer.has_responded));
+        // In a large mesh, the random members of the sample would congest the relays after a power cut.
+        let is_sample_complete = self.is_large_mesh()
+            || peers.len() >= SAMPLE_SIZE.min(self.mesh.get_members().len().saturating_sub(1));
+        let min_silent_count = if is_sample_complete { REPLICA_COUNT } else { 1 };
         let freshness = &self.mesh.lock_state().freshness;
         let reports = peers.values().filter_map(|peer| peer.report);
         self.times.required_time.elapsed() < freshness.isolation_timeout
             && !freshness.is_current()
-            && peers.values().filter(|peer| peer.has_failed).count() >= REPLICA_COUNT
+            && silent_peers.count() >= min_silent_count
             && reports.filter(|report| report.is_current).count() < REPLICA_COUNT
     }
 
@@ -282,6 +289,9 @@ impl TemplateCheck<'_> {
             || 2 * current_count > peers.len().max(SAMPLE_SIZE / 2)
         {
             Some(CheckResult::Verified(start_time))
+        } else if awaits_late_peers {
+            // A coordinator that is current, or runs 0.6.0, has not waited for them.
+            None
         } else {
             (verified_times.into_iter().nth_back(COORDINATOR_COUNT - 1)).map(CheckResult::Verified)
         }
@@ -290,7 +300,8 @@ impl TemplateCheck<'_> {
     /// Returns the random members of the sample, once they could make a majority of it current.
     fn complete_sample(&self) -> Option<Vec<NodeId>> {
         let (has_current_peer, peers) = (self.has_current_peer(), self.peers.lock());
-        (peers.len() < SAMPLE_SIZE / 2 || has_current_peer).then(|| {
+        let has_failure = peers.values().any(|peer| peer.has_failed) && !self.is_large_mesh();
+        (peers.len() < SAMPLE_SIZE / 2 || has_current_peer || has_failure).then(|| {
             let others =
                 (self.list_other_members().into_iter()).filter(|id| !peers.contains_key(id));
             let count = SAMPLE_SIZE - peers.len().min(SAMPLE_SIZE / 2);
@@ -360,6 +371,9 @@ impl TemplateCheck<'_> {
             return selection;
         }
         coordinators.retain(is_due);
+        if coordinators.is_empty() {
+            coordinators.extend(self.select_late_peer(&peers));
+        }
         coordinators
     }
 

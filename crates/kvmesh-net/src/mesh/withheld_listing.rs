@@ -1,13 +1,13 @@
 //! What a restarted box tells a peer that may be revoked: the versions of its published and named
 //! templates, without names, sizes or texts. See journal/bug-W26-one-restarted-peer.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_control::protocol::{
     Announcement, ListResponse, MAX_ANNOUNCEMENT_COUNT, WITHHELD_SIZE_BYTES,
 };
 use kvmesh_core::identity::PublicKey;
-use kvmesh_records::{Record, RecordId, RecordKey, Topic, derive_slot};
+use kvmesh_records::{Record, RecordId, RecordKey, Topic, derive_slot, split_name_version};
 
 use super::state::State;
 
@@ -15,12 +15,17 @@ use super::state::State;
 #[derive(Clone, Copy)]
 struct VersionTag {
     key_hash: u32,
-    /// The low bits of the version, and then the first bits of the ID, which breaks ties.
+    /// Of a published template: the low bits of the version, and then the first bits of the ID, which breaks ties.
     rank: u32,
 }
 
 impl VersionTag {
     fn new(record: &Record) -> Self {
+        if record.is_name_or_withdrawal() {
+            let (root, rank) = split_name_version(record.header.version);
+            let key_hash = derive_slot(&(record.header.key, root)) as u32;
+            return Self { key_hash, rank };
+        }
         let id_prefix = u16::from_be_bytes([record.id.0[0], record.id.0[1]]);
         Self {
             key_hash: derive_slot(&record.header.key) as u32,
@@ -75,7 +80,9 @@ impl State {
     /// Whether `page` is from [`State::list_withheld_templates`], and shows a change that this box lacks.
     pub(super) fn lacks_withheld_template(&self, page: &ListResponse) -> bool {
         let own_ranks = std::cell::LazyCell::new(|| {
-            BTreeMap::from_iter(self.iter_version_tags().map(|tag| (tag.key_hash, tag.rank)))
+            // Sorted, so that the highest rank of concurrent names remains.
+            let tags = self.iter_version_tags().map(|tag| (tag.key_hash, tag.rank));
+            BTreeMap::from_iter(BTreeSet::from_iter(tags))
         });
         (page.announcements.iter())
             .filter(|item| item.size_bytes == WITHHELD_SIZE_BYTES)

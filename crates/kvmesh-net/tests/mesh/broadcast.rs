@@ -486,3 +486,31 @@ fn series_of_publications_is_not_overtaken_by_floods() {
         take_packets_per_box(&cluster).assert_below(300, 350);
     });
 }
+
+#[test]
+fn publications_a_second_apart_are_not_overtaken_by_floods() {
+    const PUBLICATION_COUNT: usize = 60;
+    let (_, packet_count) = run_simulation(measure_bulk_publication(PUBLICATION_COUNT));
+    // A text has four chunks and an acknowledgement. A flood takes 18 packets.
+    assert!(packet_count < 10 * PUBLICATION_COUNT as u64);
+}
+
+#[test]
+fn request_finds_a_confirmed_publication_of_a_series_before_its_batch() {
+    run_simulation(async {
+        let cluster = start_cluster_with_paced_publications().await;
+        let indices = sort_indices_by_id(&cluster);
+        let index = indices[100];
+        // The box hears only the boxes that confirm changes.
+        cluster.network.set_packet_filter(move |packet| {
+            packet.destination != index || indices[..5].contains(&packet.source)
+        });
+        cluster.publish_template(0, "first").await.unwrap();
+        let mesh = &cluster.meshes[index];
+        let is_present = || has_template_text(mesh, "first");
+        assert!(!is_present());
+        mesh.wait_for_recent_publication(Instant::now(), is_present)
+            .await;
+        assert!(is_present());
+    });
+}

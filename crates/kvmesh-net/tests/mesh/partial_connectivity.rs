@@ -272,3 +272,50 @@ fn request_after_a_start_among_boxes_of_0_6_0_waits_for_names_and_withdrawals() 
         assert_eq!(list_names(&cluster.meshes[3]), [template.name()]);
     });
 }
+
+#[test]
+fn two_outdated_coordinators_do_not_end_the_wait_for_a_late_uplink() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, 6).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![3, 4, 5]));
+        cluster.publish_template(0, "new").await.unwrap();
+        let index = (3..6).max_by_key(|index| cluster.get_id(*index)).unwrap();
+        cluster.start_box(index).await;
+        cluster.set_nearby_groups(10);
+        let request = async {
+            assert!(cluster.meshes[index].wait_for_first_sync().await);
+            assert!(has_new_text(&cluster.meshes[index]));
+        };
+        let connect = async {
+            sleep_seconds(20).await;
+            cluster.network.apply_fault(&LinkFault::Heal);
+        };
+        let start_time = Instant::now();
+        tokio::join!(request, connect);
+        assert!(start_time.elapsed() < Duration::from_secs(30));
+    });
+}
+
+#[test]
+fn restarted_boxes_order_the_names_of_a_reused_slot() {
+    for trial in 0..4 {
+        run_with_seeds(async |seed| {
+            let mut cluster = start_idle_cluster(seed, 4).await;
+            let author = cluster.meshes[0].clone();
+            for index in 0..8 {
+                let text = format!("{trial} {seed} {index}");
+                author.name_template("list", &text).await.unwrap();
+            }
+            sleep_seconds(30).await;
+            cluster.network.kill_node(3);
+            (author
+                .withdraw_named_template(&list_names(&author)[0])
+                .await)
+                .unwrap();
+            author.name_template("list", "new").await.unwrap();
+            restart_first_and_last_box(&mut cluster).await;
+            assert!(cluster.meshes[0].wait_for_first_sync().await);
+            assert!(!cluster.meshes[3].wait_for_first_sync().await);
+        });
+    }
+}

@@ -130,12 +130,23 @@ impl Server {
             return Ok(models.swap_remove(0));
         }
         super::records::check_mesh_files(self)?;
+        let request_time = tokio::time::Instant::now();
         if let Some(mesh) = self.node.mesh()
             && !mesh.wait_for_first_sync().await
         {
             let message = "another box has newer templates, which this box could not download within a minute; try again, or run `kvmesh doctor`";
             return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
                 .with_code("templates_outdated"));
+        }
+        if let Some(mesh) = self.node.mesh() {
+            let is_present = || {
+                (self.list_base_and_published_models().iter())
+                    .any(|model| is_requested(&model.name))
+                    || (self.list_named_templates().iter())
+                        .any(|entry| is_requested(entry.template.name()))
+            };
+            mesh.wait_for_recent_publication(request_time, is_present)
+                .await;
         }
         models = self.list_base_and_published_models();
         if let Some(index) = models.iter().rposition(|model| is_requested(&model.name)) {
