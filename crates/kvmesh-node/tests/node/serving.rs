@@ -338,6 +338,7 @@ fn lookup_sends_packets_to_at_most_three_dead_holders() {
         let mut destinations = std::collections::BTreeSet::new();
         // Records have a second periodic exchange, which the wait above does not exclude.
         let mut periodic_count = mesh.get_mesh(REQUESTER).count_periodic_packets();
+        let initial_count = periodic_count;
         for _ in 0..4000 {
             tokio::time::sleep(std::time::Duration::from_millis(1)).await;
             for destination in receiver.try_iter() {
@@ -348,6 +349,8 @@ fn lookup_sends_packets_to_at_most_three_dead_holders() {
                 }
             }
         }
+        let excused_count = periodic_count - initial_count;
+        assert!(excused_count <= 4, "excused_count is {excused_count}");
         assert!((1..=3).contains(&destinations.len()), "{destinations:?}");
     });
 }
