@@ -11,3 +11,6 @@ A model that reviewed this check also found an excuse too broad: any disk fault,
 
 **Tests.** `a_slow_fallback_is_reported_without_any_event_of_the_requester`, `only_a_justified_restart_excuses_a_slow_fallback` and `test_slow_fallback_needs_no_report_of_the_requester`
 each inject a violation, and have a case that passes. Fuzz seeds 0 to 199 found no new bug.
+
+Seed 716 later showed a mistake in the new check. It placed a restart at the prompt's start plus its discarded time, which is too early if the prompt was suspended in between.
+It now subtracts that time instead: `a_justified_restart_excuses_its_runs_on_both_sides_of_a_suspension`.

@@ -192,19 +192,19 @@ fn measure_idle_time_s(
     run: &Run,
     prompts: &[&PromptEvidence],
     prompt: &PromptEvidence,
-    mut start_s: f64,
+    start_s: f64,
 ) -> f64 {
     let PromptOutcome::Answered { sources, .. } = &prompt.outcome else {
         return 0.0;
     };
-    // The tokens of a discarded run are not in `sources`.
-    if let Some(delay) = measure_prompt_delay(run, prompts, prompt)
-        && (run.is_restart_justified)(&delay)
-    {
-        start_s = start_s.max(delay.period.start + delay.discarded_time_s);
-    }
     let (_, own_time_s) = measure_own_wait(run, prompts, prompt, start_s);
-    own_time_s - compute_local_ttft_s(run, sources)
+    let idle_time_s = own_time_s - compute_local_ttft_s(run, sources);
+    // The tokens of a discarded run are not in `sources`.
+    measure_prompt_delay(run, prompts, prompt)
+        .filter(run.is_restart_justified)
+        .map_or(idle_time_s, |delay| {
+            idle_time_s.min(delay.delay_s - delay.discarded_time_s)
+        })
 }
 
 /// The time of the first token, or of the failure.

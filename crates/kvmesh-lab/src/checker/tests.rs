@@ -734,3 +734,31 @@ fn restarted_node_owes_or_is_owed_a_summary_only_with_a_third_node() {
         }
     }
 }
+
+#[test]
+fn a_justified_restart_excuses_its_runs_on_both_sides_of_a_suspension() {
+    for (discarded_time_s, expected_count) in [(4.0, 0), (1.0, 1)] {
+        let mut fixture = Fixture::new();
+        fixture.abandon_fetch(101.0);
+        fixture.evidence.prompts[0].outcome = create_answer(9.0, true);
+        fixture.evidence.prompts.push(PromptEvidence {
+            line: 99,
+            at_s: 102.0,
+            sent_s: 102.0,
+            finished_s: 106.0,
+            outcome: create_answer(0.1, true),
+            ..create_prompt()
+        });
+        let restart = Event::PromptRestarted {
+            lookup_id: 7,
+            discarded_time_s,
+            lost_signers: Vec::new(),
+        };
+        fixture.add_event(102.0, REQUESTER, Event::PromptSuspended { lookup_id: 7 });
+        fixture.add_event(108.0, REQUESTER, restart);
+        fixture.add_event(110.0, REQUESTER, Event::PromptFinished { lookup_id: 7 });
+        let result =
+            super::check_promises_with_restarts(&fixture.settings, &fixture.evidence, &|_| true);
+        assert_eq!(result.violations.len(), expected_count);
+    }
+}
