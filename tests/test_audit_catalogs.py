@@ -3,9 +3,9 @@
 from pathlib import Path
 
 import pytest
-from audit.catalog_checks import check_summaries, compute_summary_bits
+from audit.catalog_checks import check_summaries, compute_summary_bits, list_outages
 from audit.findings import Findings
-from audit.record import Record, Trace
+from audit.record import Fault, LinkFault, Record, Trace
 
 KEY = "ab" * 32
 Changes = list[tuple[float, str]]
@@ -40,3 +40,20 @@ def test_unlink_does_not_cancel_a_deadline(
     findings = Findings()
     check_summaries(record, traces, findings)
     assert bool(findings.violations.get("catalog_delay")) == is_late
+
+
+@pytest.mark.parametrize(("side", "is_excused"), [([0, 1], True), ([2, 3], True), ([0, 1, 2], False)])
+def test_restart_in_a_partition_excuses_only_a_pair_without_a_third_member(side: list[int], is_excused: bool) -> None:
+    record = Record([], list("abcd"), [], Path(), True, 0, faults=[Fault(0, "kill", 101, 104)])
+    record.link_faults.append(LinkFault(side, "partition", 100, 140))
+    assert ((104, 140) in list_outages(record, {0, 1})) == is_excused
+
+
+def test_summary_to_a_revoked_node_is_reported_although_its_sender_reaches_no_member() -> None:
+    wipe = Fault(0, "wipe", 101, 104, restarted_at=103.9)
+    record = Record([], list("abc"), [], Path(), True, 0, faults=[wipe], revoked_node=2, revoked_at=50)
+    record.link_faults.append(LinkFault([0, 2], "partition", 100, 140))
+    findings = Findings()
+    update = {"event": "summary_updated", "unix_time_s": 120, "neighbor": "a", "summary": "00"}
+    check_summaries(record, [[], [], [update]], findings)
+    assert findings.violations.get("revoked_summaries")

@@ -8,7 +8,6 @@ from audit.catalog_checks import (
     SavedKeys,
     compute_socket_drain_time,
     compute_summary_bits,
-    has_no_synced_peer,
     list_unlinked_periods,
     was_queued_before_revocation,
 )
@@ -31,8 +30,6 @@ def test_wiped_node_is_exempt_only_without_a_reachable_member(partitioned_nodes:
     record.link_faults.append(LinkFault(partitioned_nodes, "partition", 100, 140))
     exchange = Exchange(0, "model", "", "openai", False, [], [], 1, started_at=120, ended_at=121, error="status 404")
     assert is_template_unavailable(record, exchange) == is_exempt
-    assert has_no_synced_peer(record, 0, 114) == is_exempt
-    assert not has_no_synced_peer(record, 0, 113)
 
 
 def test_wait_for_a_synced_peer_counts_from_the_restart() -> None:

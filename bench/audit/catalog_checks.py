@@ -41,6 +41,17 @@ def list_outages(record: Record, nodes: set[int]) -> list[tuple[float, float]]:
         for fault in record.link_faults
         if fault.action in PARTITION_ACTIONS and len(nodes.intersection(fault.nodes)) == 1
     ]
+    # A restarted node exchanges no summary until it has reached a third member.
+    members = set(range(len(record.node_ids))) - {record.revoked_node}
+    outages += [
+        (fault.ended_at, partition.ended_at)
+        for partition in record.link_faults
+        if partition.action in PARTITION_ACTIONS and members != nodes
+        if nodes in (members.intersection(partition.nodes), members.difference(partition.nodes))
+        for fault in record.faults
+        if fault.node in nodes and fault.action in STOPPING_ACTIONS
+        if partition.started_at < fault.ended_at < partition.ended_at
+    ]
     return sorted(outages)
 
 
@@ -164,22 +175,6 @@ def find_first_arrival_time(summaries: list[tuple[float, bytes]], key: str, save
     return next((max(time, saved_at) for time, summary in summaries[start_index:] if contains_key(summary, key)), NEVER)
 
 
-def has_no_synced_peer(record: Record, node: int, sent_at: float) -> bool:
-    """Whether node started on an old or empty disk, and a partition has since kept it from all members for 10 s.
-
-    It then sends its summary to every neighbor, although it may lack a revocation.
-    """
-    return any(
-        fault.restarted_at + CATCH_UP_TIMEOUT_S < sent_at
-        and link_fault.started_at < fault.ended_at < sent_at < link_fault.ended_at + PACKET_LIFETIME_S
-        and not record.has_reachable_member(node, link_fault, fault.restarted_at, sent_at)
-        for fault in record.faults
-        if fault.node == node and fault.action in ERASING_ACTIONS
-        for link_fault in record.link_faults
-        if link_fault.action in PARTITION_ACTIONS
-    )
-
-
 def was_queued_before_revocation(record: Record, node: int, read_at: float) -> bool:
     """Whether read_at ends the wait for a synced peer in a process of node that started before revoked_at.
 
@@ -261,7 +256,6 @@ def check_summaries(record: Record, traces: list[Trace], findings: Findings) -> 
                     updated_at
                     for updated_at, _ in summaries
                     if updated_at > compute_socket_drain_time(record, receiver)
-                    and not has_no_synced_peer(record, holder, updated_at)
                     and not was_queued_before_revocation(record, receiver, updated_at)
                 ]
                 findings.add_trial("revoked_summaries", not late_times, f"{name} at {late_times}")
