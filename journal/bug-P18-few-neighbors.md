@@ -9,6 +9,8 @@ and searched again only if a peer had left a probe unanswered.
 **Fix.** A box below that third always searches again, after 5 s and then at doubling intervals of up to an hour. All nine meshes end at or above the minimum.
 While a whole mesh forms, the box can still be below it for a few minutes.
 
-**Test.** `slow_box_replaces_the_neighbors_that_it_loses_to_faster_boxes`. **Cost.** Up to 80 measurements per search.
+A box that gave such a neighbor a reserve slot also replaced it with an ordinary peer, often within a second. Its costliest neighbors now keep those slots.
+
+**Tests.** `slow_box_replaces_the_neighbors_that_it_loses_to_faster_boxes`, `ordinary_peer_does_not_take_over_a_reserve_slot`. **Cost.** Up to 80 measurements per search.
 
 A box that restarts without its state and regains eight neighbors skips its search [on purpose](control-traffic.md). The others return with their next update.

@@ -1,6 +1,23 @@
-# P43: Two saved large cases have late catalogs again
+# P43: Two saved large cases had late catalogs again
 
-**Open, cause unknown.** A model reran the 15 saved large cases after the first fixes of 0.7.0. One catalog took 129 s in `join-path-loses-95-percent-after-a-heal`, and 32.1 s in `one-relay-serves-many-slow-boxes`.
-Both passed with 0.6.0. The fixes are kept, because a late catalog costs only a miss. A third case showed a needless eviction, which is fixed.
+A model reran the saved large cases after the first fixes of 0.7.0. One catalog took 129 s in `join-path-loses-95-percent-after-a-heal`, and 32.1 s in `one-relay-serves-many-slow-boxes`.
 
-**Test.** `test_known_issue[P43]`.
+Any change moves these cases' timing, and both passed again before any fix, so neither original failure was traced. The first has joining boxes on lossy paths, like [P5](bug-P5-late-catalogs-in-large-seeds.md),
+and takes 16.4 s after those fixes. The second takes 22.7 s.
+
+## The slow relay stays marginal
+
+**Open.** It took 14 to 24 s in 15 shifted runs, and 14.9, 30.3, 20.0 and 22.7 s unshifted on four builds. Ten new seeds with 117 to 275 boxes at 0.5 Mbps took at most 17.9 s.
+
+Records between distant boxes fill the relay's queues for up to 23 s. In the run of 30.3 s, a box on slow flash first sent a block's key 17 s after its start, and lost four attempts that congestion had spread over 12 s.
+
+| Attempt | Runs | Worst catalog (s) |
+| --- | --- | --- |
+| None | 9 | 13.8 to 22.6 |
+| One push in flight per distant link, and slow retries of distant pulls | 3 | 14.8 to 21.4 |
+| Slow retries of revocations over distant links | 6 | 13.4 to 18.8 |
+| All three | 9 | 14.0 to 22.4, with about half the drops |
+
+None was kept: the gain is within the noise, and each delays records.
+
+**Test.** The saved case, which fails only with some timings.

@@ -5,4 +5,4 @@ A model found this by reading the lab's checker. The manual excused a deadline o
 **Test.** `loss_excuses_a_delay_only_from_95_percent`, which fails with the old threshold.
 
 No workload or fuzz seed has links that bad, so I measured them: 40 deltas each way over one lossy link, in flat meshes of 2, 12 and 60 boxes. With [P5's fixes](bug-P5-late-catalogs-in-large-seeds.md),
-none of 4,800 was late at 50, 60 and 75 % loss, and 4 of 1,600 at 90 %. That is [P53](bug-P53-sudden-heavy-loss.md).
+none of 4,680 was late at 50, 60 and 75 % loss, and 4 of 1,560 at 90 %. That is [P53](bug-P53-sudden-heavy-loss.md).

@@ -368,3 +368,20 @@ fn full_default_cache_is_advertised_within_60_s_of_a_power_cut_during_a_prompt()
         (cluster.wait_until(60, || cluster.are_catalogs_current(0..3))).await;
     });
 }
+
+/// The card needs 50 s for the verification, and no block may be advertised without it.
+#[test]
+#[should_panic(expected = "condition is false after 30 s")]
+fn known_issue_full_default_cache_is_advertised_within_30_s_of_a_restart() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        cluster.save_blocks(0, 0..1000, None).await;
+        cluster.start_nodes([0]).await;
+        cluster.network.get_disk(0).set_faults(DiskFaults {
+            latency: Duration::from_millis(50),
+            ..DiskFaults::default()
+        });
+        (cluster.wait_until(10, || !cluster.are_catalogs_current(0..3))).await;
+        (cluster.wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..3))).await;
+    });
+}
