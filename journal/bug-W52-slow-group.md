@@ -11,3 +11,7 @@
 **Test.** `group_that_cannot_download_a_missed_edit_does_not_become_current`.
 
 **Cost.** That of [W50](bug-W50-long-edit-on-lossy-link.md).
+
+**A regression,** found by a model (`mesh4/slow_outdated_peers_stall_current_boxes`): two slow peers with a revision that had left the history made current boxes answer 503 while they downloaded it.
+The header in a download's first chunk ends the wait if its version is earlier (`request_does_not_wait_for_an_obsolete_text_of_slow_peers`).
+At 30 kbit/s the case then passed three times, with waits of up to 60 s. At 70 % loss, 1 of 40 requests still got a 503, against 40 before (one run each).

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::rate_limiter::RateLimiter;
+use kvmesh_records::RecordId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -67,6 +68,8 @@ pub struct Freshness {
     pub is_eager: bool,
     /// The peers that have listed records, since the last successful check, that this box still lacks.
     pub newer_peers: BTreeSet<NodeId>,
+    /// The records whose first chunk from a peer had an earlier version than this box holds.
+    pub obsolete_records: BTreeSet<(NodeId, RecordId)>,
     /// When the last chunks of a check's downloads arrived, oldest first.
     pub chunk_times: [Option<Instant>; MIN_PROGRESS_CHUNK_COUNT],
     /// The start of the last successful check.
@@ -100,6 +103,7 @@ impl Default for Freshness {
             periodic_packet_count: 0,
             is_eager: false,
             newer_peers: BTreeSet::new(),
+            obsolete_records: BTreeSet::new(),
             chunk_times: Default::default(),
             checked_time: None,
             verified_time: None,

@@ -76,6 +76,15 @@ impl Record {
         Self::verify(operator, &encode_fields(&(header, signature, body)))
     }
 
+    /// Returns the unverified header of the record that begins with `prefix`.
+    pub fn decode_header(prefix: &[u8]) -> Option<Header> {
+        Some(
+            postcard::take_from_bytes(prefix.get(LENGTH_PREFIX_BYTES..)?)
+                .ok()?
+                .0,
+        )
+    }
+
     /// Verifies each record of a concatenation.
     pub fn verify_all<'a>(
         operator: &'a PublicKey,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_control::protocol::{
-    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse,
+    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, WITHHELD_SIZE_BYTES,
 };
 use kvmesh_control::push::create_announcement_pushes;
 use kvmesh_core::identity::NodeId;
@@ -112,11 +112,23 @@ impl Mesh {
             self.exchange_revocations(peer, RetryPolicy::NORMAL).await?;
         }
         let create_request = |cursor| Request::ListTemplates { cursor };
-        let may_lack_change = page.next_cursor.is_some()
-            || (page.announcements.iter()).any(|item| self.lock_state().needs_record(&item.id));
+        let (announcements, has_more_pages) =
+            (page.announcements.clone(), page.next_cursor.is_some());
+        // A check reads the later pages of a withheld listing.
+        if self.lock_state().lacks_withheld_template(&page)
+            || (has_more_pages
+                && (announcements.iter()).any(|item| item.size_bytes == WITHHELD_SIZE_BYTES))
+        {
+            self.lock_state().freshness.record_late_download(peer);
+            return None;
+        }
+        let may_lack_change = || {
+            has_more_pages
+                || (announcements.iter()).any(|item| self.lock_state().lacks_change(peer, item.id))
+        };
         let mut download = pin!(self.download_listing(peer, page, is_complete, create_request));
         let result = timeout(LATE_DOWNLOAD_TIME, &mut download).await;
-        if may_lack_change && !matches!(result, Ok(Some(_))) {
+        if !matches!(result, Ok(Some(_))) && may_lack_change() {
             self.lock_state().freshness.record_late_download(peer);
         }
         let peer_ids = match result {

@@ -8,11 +8,12 @@ use futures::{StreamExt, stream};
 use kvmesh_control::protocol::{Announcement, MAX_CHUNK_BYTES, Request};
 use kvmesh_control::pull::PullGroup;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{ClosureCandidates, MAX_RECORD_BYTES};
+use kvmesh_records::{ClosureCandidates, MAX_RECORD_BYTES, Record, RecordId};
 use tokio::time::Instant;
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
+use super::state::State;
 use super::sync::DOWNLOAD_POLL_INTERVAL;
 
 /// Chunks of one record in flight. A 7 KB record takes one round trip.
@@ -27,6 +28,29 @@ const MAX_CHUNK_CALL_COUNT: usize = 4;
 const LOSSY_CALL_DURATION: Duration = Duration::from_secs(2);
 /// The silence of a peer that was heard within this time counts as loss.
 const RUNNING_PEER_PERIOD: Duration = Duration::from_secs(30);
+const MAX_OBSOLETE_RECORD_COUNT: usize = 4096;
+
+impl State {
+    /// Whether requests must wait for the record `id`, which `peer` has listed.
+    pub(super) fn lacks_change(&self, peer: NodeId, id: RecordId) -> bool {
+        self.needs_record(&id) && !self.freshness.obsolete_records.contains(&(peer, id))
+    }
+
+    /// The header in `prefix` is unverified, so it counts only for `peer`.
+    fn mark_if_obsolete(&mut self, peer: NodeId, id: RecordId, prefix: &[u8]) {
+        if let Some(header) = Record::decode_header(prefix)
+            && !header.key.topic.is_revocation_topic()
+            && (self.records.get_by_key(&header.key))
+                .is_some_and(|stored| stored.header.version > header.version)
+        {
+            let records = &mut self.freshness.obsolete_records;
+            if records.len() == MAX_OBSOLETE_RECORD_COUNT {
+                records.clear();
+            }
+            records.insert((peer, id));
+        }
+    }
+}
 
 impl Mesh {
     pub(super) fn is_peer_running(&self, peer: &NodeId) -> bool {
@@ -202,6 +226,9 @@ impl Mesh {
         while let Some(chunk) = responses.next().await {
             encoded.extend_from_slice(&chunk?);
             let mut state = self.lock_state();
+            if encoded.len() < group.size_bytes {
+                state.mark_if_obsolete(peer, group.ids[0], &encoded);
+            }
             if policy.is_urgent {
                 state.freshness.record_chunk();
             }

@@ -79,7 +79,7 @@ impl TemplateDownloader {
         let id = announcement.id;
         let is_missing = || {
             self.download_counts.lock().get(&id) < Some(&MAX_DOWNLOAD_COUNT)
-                && mesh.lock_state().needs_record(&id)
+                && mesh.lock_state().lacks_change(peer, id)
         };
         let wait_until_present = async {
             while is_missing() {

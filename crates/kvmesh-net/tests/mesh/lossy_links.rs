@@ -1,11 +1,13 @@
 //! Texts on boxes behind a lossy or slow link.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use futures::future::join_all;
 use kvmesh_net::mesh::Mesh;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tokio::time::Instant;
 
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
 use crate::delivery::start_idle_cluster;
@@ -107,5 +109,37 @@ fn box_that_joins_at_90_percent_loss_gets_the_templates_and_the_members() {
             |mesh: &Mesh| has_template_text(mesh, &text) && mesh.get_members().len() == 7;
         let delay = cluster.wait_until([6], 120, has_joined).await;
         println!("delay is {delay:?}");
+    });
+}
+
+#[test]
+fn request_does_not_wait_for_an_obsolete_text_of_slow_peers() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, 8).await;
+        (cluster.publish_template(0, &"a".repeat(60_000)).await).unwrap();
+        sleep_seconds(30).await;
+        (5..8).for_each(|index| cluster.network.kill_node(index));
+        for version in 0..12 {
+            (cluster
+                .publish_template(0, &format!("{version:2}").repeat(30_000))
+                .await)
+                .unwrap();
+        }
+        // One chunk in five seconds crosses each path between an outdated box and a current one.
+        let mut send_times = BTreeMap::new();
+        cluster.network.set_packet_filter(move |packet| {
+            let path = (packet.source, packet.destination);
+            if (packet.source < 5) == (packet.destination < 5) || packet.payload.len() < 1200 {
+                return true;
+            }
+            let is_due =
+                (send_times.get(&path)).is_none_or(|time: &Instant| time.elapsed().as_secs() >= 5);
+            send_times.extend(is_due.then(|| (path, Instant::now())));
+            is_due
+        });
+        for index in 0..8 {
+            cluster.start_box(index).await;
+        }
+        assert!(cluster.meshes[0].wait_for_first_sync().await);
     });
 }

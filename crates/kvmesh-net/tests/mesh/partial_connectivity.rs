@@ -319,3 +319,17 @@ fn restarted_boxes_order_the_names_of_a_reused_slot() {
         });
     }
 }
+
+#[test]
+fn running_box_refuses_requests_if_its_only_peer_withholds_an_edit() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, 4).await;
+        cluster.network.apply_fault(&LinkFault::Partition(vec![3]));
+        cluster.publish_template(0, "new").await.unwrap();
+        (0..3).for_each(|index| cluster.network.kill_node(index));
+        cluster.network.apply_fault(&LinkFault::Heal);
+        cluster.start_box(0).await;
+        sleep_seconds(150).await;
+        assert!(!cluster.meshes[3].wait_for_first_sync().await);
+    });
+}
