@@ -1,6 +1,6 @@
 # What the fixes of 0.7.0 cost
 
-**Method.** `bench/run_matrix.py --seeds 101 --policies default` with the stand-in, on 35f3932 and on 15b8acc, which has the periodic comparison of records but not the last fixes.
+**Method.** `bench/run_matrix.py --seeds 101 --policies default` with the stand-in, on 35f3932 and on 99d6ea5, which lacks the last fixes of the wait for missed templates.
 The figures are in [the manual](../docs/performance.md#this-release). One seed is no headline figure: single seeds of `default-cache` ranged from 0.2 to 1.9 s with 0.6.0. Real processes were not compared.
 
 **The largest cost** is the p99 excess of `default-cache`. It was 0.3 s at 724ec5c, 1.7 s at 3e421b1, and 5.8 s at 15b8acc. The pacer charges unpaced packets 2.3 times, so the comparisons take more than half of its
@@ -13,3 +13,6 @@ The figures are in [the manual](../docs/performance.md#this-release). One seed i
 | 2.3 (kept) | 5.8 | 232 |
 | 1 | 3.3 | 251 |
 | 0 | 2.6 | 255 |
+
+**Later fixes** added to that. Between 15b8acc and 99d6ea5, p99 excess rose from 5.8 to 6.3 s on `default-cache`, from 12.1 to 13.0 s on `peak`, and from 17.0 to 20.0 s on `faults`.
+Idle traffic rose from 56 to 75 packets/s. I did not measure those fixes separately, and the simulator's start changed too (X9).

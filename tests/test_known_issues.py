@@ -23,6 +23,7 @@ RUST_TESTS = {
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
     "S27": "known_issue_boxes_that_all_missed_a_revocation_give_the_revoked_box_nothing",
     "S29": "known_issue_handshake_just_before_a_crash_is_not_delivered_again",
+    "P6": "known_issue_full_default_cache_is_advertised_within_30_s_of_a_restart",
     "P7": "known_issue_mass_restart_stays_within_the_packet_budget",
     "P53": "known_issue_first_delta_crosses_a_near_link_that_begins_to_lose_90_percent",
     "P57": "known_issue_catalogs_are_current_after_a_burst_to_all_members",
@@ -30,8 +31,9 @@ RUST_TESTS = {
 }
 CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
-    "P5": "simulator/3003.case.jsonl",
-    "P43": "../../crates/kvmesh-lab/tests/large_regressions/join-path-loses-95-percent-after-a-heal.case.jsonl",
+    "S28": "simulator/slow_lossy_join.case.jsonl",
+    "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
+    "P54": "../../crates/kvmesh-lab/tests/large_regressions/sweeps-after-a-heal-fill-slow-links.case.jsonl",
 }
 
 
