@@ -11,4 +11,4 @@ and it asked a reachable one only 42 s later. In the second, its downloads yield
 
 **Not tried.** Downloading a closure at the priority of a revocation, from a peer that has just responded.
 
-**Test.** The saved case `sweeps-after-a-heal-fill-slow-links`.
+**Test.** Those two saved cases. Which one fails depends on the timing: in the last run it was `joining-boxes-resume-behind-slow-relays`, with 54 s.
