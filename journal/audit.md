@@ -603,6 +603,34 @@ A model that wrote none of these changes reviewed those from `5b5a3b5` to `3d7a5
 
 The expected failures in Rust that `9e2306a`, `873ad77`, `2bd3711` and `3d7a54e` add are all new tests.
 
+### Last changes of tests for 0.7.0
+
+A model that wrote none of these changes reviewed those from `3d7a54e` to `0d27f22` by reading. It ran no test, and checked only that each mutant's pattern still matches.
+
+| Commit | Change | Decision |
+| --- | --- | --- |
+| `c4614b4`, `c013ca0` | A withheld block's 30 s count from its second signature | **Weaker than forced** by [a recorded cost](bug-P1-activated-template-not-served.md). The holder's own report suspends the deadline without limit, and only the fuzzer checks that report. Open: bound the time to a signature. The manual lists it as not tested |
+| `d864fd0`, `cab10e6` | No summary is owed until a restarted box reaches a third; two tests get a third box | **Weaker; forced** by [a recorded cost](bug-S27-summary-to-revoked-box.md) |
+| `9191e4d` | After seed 641 failed, a late joiner is that third box only once it lists a neighbor | **Weaker than forced:** it is a member earlier. Open: count from when it can reach a join address, add a unit test, and save the seed |
+| `bc2464f` | After a pasted text, the audit ignores packets with the lengths of idle ones | **Weaker; forced** by the periodic comparisons. `private_prompt_changes_no_packet_of_the_mesh` still compares every packet |
+| `40b0587` | The product's count of periodic packets excuses as many during a lookup | **Weaker than forced.** Closed by `48e655e`, which excuses at most four |
+| `329b845`, `a25527b`, `b3cc769`, `1883b35` | Expected failures give way to Rust tests, most of them simulated | **As strict** in their assertions. P14's test has three seeds, and one of 40 missed its limit |
+| `36b50ba` | The expected failures of H20 and P6 are dropped | **Unjustified:** the replacement has 200 boxes instead of 600, and a part of P6 remains. Closed by `99d6ea5` and `0d27f22` |
+| `2ffe828` | H21's case has a real memory limit of 427 MB | **Stricter,** but any exception counted as the bug until `99d6ea5`. No test covers the fixed limit of 512 MB |
+| `8637364`, `a9b1517`, `13b1ace` | The simulator discovers paths from the start, and spreads the closure | **Stricter.** [Up to four saved large cases fail](../crates/kvmesh-lab/tests/large_regressions/README.md). Open: mark those as expected failures, instead of the cases of P5 and P43, which pass |
+| `9db5978`, `80e71fd`, `cd68945`, `ef6207d`, `440bd46`, `2861d20`, `5f00991`, `cab10e6` | New checks, and fewer exemptions for restarts, unlinks, loss, removals and revoked boxes | **Stricter,** with injected violations |
+| `7ff9bd5` | After seed 716 failed, a justified restart's discarded time is subtracted | **As strict:** the check was wrong about suspensions. The limit is unchanged, and a unit test has both outcomes |
+| `0b160a6`, `8748566`, `feef58a`, `9bc84cf`, `f5d8f76`, `a7bac49`, `fd4ed6c` | A lower limit, more cases, and expected failures that must pass | **Stricter.** S3 and S29 keep narrower expected failures |
+| `81ab120`, `7a09343`, `8d3872a`, `cd516c7`, `7b1e944`, `eee4454` | Setups no longer depend on a race, a slot, a free port or a late audit | **As strict.** The dishonest holder must still upload |
+| `bab4c83`, `8468e7d`, `f2d3dce`, `e620b42`, `86f6b85`, `13eb337`, `26ad023`, `7139edf` | Tests, harnesses and mutants follow the code; a lookup is reported once | **As strict** |
+
+Of the earlier open items, these are closed: the justified restart (`cd68945`), the refusal's message (`70bd87a`), the failed unshare (`18fb942`), the wait of 30 s (`5d74641`),
+the transfer under the sandbox (`ce7440e`), path discovery during the history (`8637364`), and the seeds 1027 and 1098 (`7e5fca6`).
+Still open are the three items of `c8fe10b`, and the causes of [P43's original failures](bug-P43-late-catalogs-in-saved-cases.md).
+
+Two new tests prove little. `path_discovery_ends_soon_if_radios_are_25_s_late` passes without its fix. `key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one` sleeps for 6 s
+before it requires a name's absence, so a loaded machine can hide that bug.
+
 ## Can the checker fail?
 
 A build that ignored slice digests and shared 16 tokens too many gave 13 wrong answers in 349, and 10 bad
