@@ -631,6 +631,8 @@ Still open are the three items of `c8fe10b`, and the causes of [P43's original f
 Two new tests prove little. `path_discovery_ends_soon_if_radios_are_25_s_late` passes without its fix. `key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one` sleeps for 6 s
 before it requires a name's absence, so a loaded machine can hide that bug.
 
+After that review, the README and `tests/test_known_issues.py` were updated for P5, P6, P43, P54 and S28. The scenario `collusion` has lost its force after the revocation, because an audit catches the colluders first.
+
 ## Can the checker fail?
 
 A build that ignored slice digests and shared 16 tokens too many gave 13 wrong answers in 349, and 10 bad

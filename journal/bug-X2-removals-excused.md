@@ -7,3 +7,5 @@
 **Tests.** `a_missing_file_is_reported_unless_it_was_removed_or_wiped`, `a_revocation_excuses_no_removal_on_a_node_that_fetched_nothing` and `tests/test_audit_removals.py`.
 
 **Limit.** A trace does not say whose signatures a block rests on. After a revocation or forgery, the lab excuses the blocks that a node saved after another had received a request from it, and the audit excuses all.
+
+**Open.** Seed 1252 reports a removal after a deletion had failed. That file probably still filled the budget, which `is_cache_full` does not count. This is by reading the trace, and unconfirmed (`test_known_issue[X2]`).

@@ -30,10 +30,12 @@ RUST_TESTS = {
     "P58": "known_issue_path_discovery_is_paced_after_an_outage_of_all_radios",
 }
 CASES = {
+    "W50": "records/running_group_outdated_text.py",
     "H21": "engine/memory_of_a_small_machine.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
-    "P54": "../../crates/kvmesh-lab/tests/large_regressions/sweeps-after-a-heal-fill-slow-links.case.jsonl",
+    "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
+    "X2": "simulator/1252.case.jsonl",
 }
 
 
