@@ -109,6 +109,11 @@ fn replay_changes(changes: Vec<(f64, Change)>) -> Vec<Holding> {
                 if let Some(&index) = open_indexes.get(&key) {
                     holdings[index].damage_s.get_or_insert(time_s);
                     holdings[index].may_be_damaged = true;
+                } else if let Some(holding) = (holdings.iter_mut())
+                    .rfind(|holding| holding.id.key == key && holding.period.end == time_s)
+                {
+                    // In virtual time, a read can find the damage in the instant of its injection.
+                    holding.may_be_damaged = true;
                 }
             }
             Change::Reset => {

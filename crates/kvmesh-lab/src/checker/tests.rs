@@ -415,6 +415,17 @@ fn a_torn_file_is_reported_unless_the_lab_damaged_it() {
 }
 
 #[test]
+fn damage_excuses_a_simultaneous_removal_but_no_earlier_one() {
+    for (removal_s, expected_violations) in [(160.0, &[][..]), (159.999, &[Durability])] {
+        let mut fixture = Fixture::new();
+        fixture.corrupt_marked_block();
+        let key = derive_block(MARKED_TEXT).key;
+        fixture.add_event(removal_s, HOLDER, Event::BlockRemoved { key });
+        fixture.assert_violations(expected_violations);
+    }
+}
+
+#[test]
 fn advertising_a_damaged_block_after_a_restart_is_reported() {
     let mut fixture = Fixture::new();
     fixture.corrupt_marked_block();
