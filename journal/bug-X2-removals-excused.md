@@ -8,4 +8,4 @@
 
 **Limit.** A trace does not say whose signatures a block rests on. After a revocation or forgery, the lab excuses the blocks that a node saved after another had received a request from it, and the audit excuses all.
 
-**Open.** Seed 1252 reports a removal after a deletion had failed. That file probably still filled the budget, which `is_cache_full` does not count. This is by reading the trace, and unconfirmed (`test_known_issue[X2]`).
+Its report in seed 1252 was right: see [L46](bug-L46-undeleted-file-evicts-blocks.md).

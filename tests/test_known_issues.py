@@ -35,7 +35,6 @@ CASES = {
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
-    "X2": "simulator/1252.case.jsonl",
 }
 
 

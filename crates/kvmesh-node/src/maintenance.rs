@@ -162,6 +162,7 @@ impl Maintenance {
     async fn enforce_budget(self: Arc<Self>) {
         loop {
             self.env.store.wait_for_exceeded_budget().await;
+            self.env.store.retry_deletions().await;
             let keys = self.evictor.plan_admission(&[]).evicted_keys;
             let holdings = self.rendezvous.list_holdings(keys.iter());
             for key in &keys {

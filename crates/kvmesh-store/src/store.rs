@@ -219,6 +219,16 @@ impl Store {
         (self.get_budget_bytes()).min(budget_bytes - undeleted_bytes.min(budget_bytes / 4))
     }
 
+    /// Repeats failed deletions. Call this before an eviction, so that a deletable file displaces no block.
+    pub async fn retry_deletions(&self) {
+        if !self.0.index.lock().undeleted_files.is_empty() {
+            let shared = self.0.clone();
+            let operation = async move { recovery::retry_deletions(&shared).await };
+            // Fails only at shutdown.
+            let _ = self.0.run_to_completion(operation).await;
+        }
+    }
+
     /// Resolves when the budget has fallen below the used bytes. The owner then removes blocks.
     pub async fn wait_for_exceeded_budget(&self) {
         self.0.budget_exceeded.notified().await;

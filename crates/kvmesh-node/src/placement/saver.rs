@@ -136,6 +136,7 @@ impl Saver {
         if blocks.is_empty() {
             return false;
         }
+        self.env.store.retry_deletions().await;
         let plan = self.evictor.plan_admission(&blocks);
         blocks.retain(|block| plan.admitted_keys.contains(&block.id().key));
         let holdings = self

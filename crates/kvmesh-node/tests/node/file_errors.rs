@@ -275,6 +275,33 @@ fn few_undeletable_files_do_not_stop_saves() {
     });
 }
 
+#[test]
+fn file_that_became_deletable_displaces_no_block() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::LOCAL_ONLY,
+            cache_budget_bytes: 12_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(1, settings).await;
+        let (disk, store) = (mesh.network.get_disk(0), mesh.nodes[0].store());
+        // Each prompt has 5 MB of state.
+        let cache_prompt = async |name| {
+            mesh.ask(0, create_private_request(name)).await;
+            sleep_seconds(5).await;
+            store.list_blocks()
+        };
+        disk.set_removal_failure(true);
+        for block in cache_prompt("removed").await {
+            store.remove(&block.id.key).await;
+        }
+        let saved_blocks = cache_prompt("first").await;
+        disk.set_removal_failure(false);
+        assert_eq!(cache_prompt("second").await.len(), 2 * saved_blocks.len());
+        assert!(saved_blocks.len() >= 4);
+    });
+}
+
 /// Returns the engine time that the node counts as spent after five short jobs.
 async fn measure_compute_debt_s(crashes_after_each_job: bool) -> f64 {
     let mut mesh = TestMesh::start(1, Settings::default()).await;
