@@ -22,6 +22,9 @@ const MAX_POWER_CUT_RECOVERY_S: f64 = 60.0;
 /// A pair that is unlinked after a block has waited this long has evaded its deadline, unless
 /// another neighbor took the slot. A first exchange or a publication begins within 11 s.
 const MAX_WAIT_BEFORE_UNLINK_S: f64 = 15.0;
+/// A shorter connection may end before its first exchange. On slow flash, a node sends its first
+/// packet seconds after its start.
+const MIN_CONNECTION_S: f64 = 10.0;
 
 /// What one node knew of one neighbor.
 #[derive(Default)]
@@ -166,23 +169,35 @@ fn find_join_time_s(run: &Run, node: usize) -> f64 {
         .map_or(run.evidence.end_s, |event| event.time_s)
 }
 
-/// From each start of `restarted` until it was connected to a third member. Meanwhile it cannot tell
-/// whether `peer` is revoked, and must exchange no summary with it.
-fn list_unconfirmed_periods(run: &Run, restarted: usize, peer: usize) -> Vec<Range<f64>> {
+/// The start of the first connection of `nodes` after `time_s` that lasted [`MIN_CONNECTION_S`].
+fn find_connection_time_s(run: &Run, nodes: [usize; 2], time_s: f64) -> f64 {
+    let periods = (run.timeline).subtract_outages(nodes, [time_s..f64::INFINITY].into());
+    (periods.iter())
+        .find(|period| period.end - period.start >= MIN_CONNECTION_S)
+        .map_or(f64::INFINITY, |period| period.start)
+}
+
+/// From each start of `restarted` until it was connected to a third member, or sent `peer` a summary.
+/// Meanwhile it cannot tell whether `peer` is revoked, and must exchange no summary with it.
+fn list_unconfirmed_periods(
+    run: &Run,
+    [restarted, peer]: [usize; 2],
+    peer_view: &NeighborView,
+) -> Vec<Range<f64>> {
     let list_period = |stop: &Range<f64>| {
         let mut end_s = None::<f64>;
         for other in (0..run.holdings.len()).filter(|node| ![restarted, peer].contains(node)) {
-            let periods = (run.timeline).subtract_outages(
-                [restarted, other],
-                [stop.end.max(find_join_time_s(run, other))..f64::INFINITY].into(),
-            );
-            let time_s = periods.first().map_or(f64::INFINITY, |period| period.start);
+            let earliest_s = stop.end.max(find_join_time_s(run, other));
+            let time_s = find_connection_time_s(run, [restarted, other], earliest_s);
             if time_s <= stop.end {
                 return None;
             }
             end_s = Some(end_s.map_or(time_s, |end_s| end_s.min(time_s)));
         }
-        Some(stop.end..end_s?)
+        let summary_s = (peer_view.summaries[peer_view.count_updates_until(stop.end)..].iter())
+            .find(|(_, summary)| summary.is_some())
+            .map_or(f64::INFINITY, |(time_s, _)| *time_s);
+        Some(stop.end..end_s?.min(summary_s))
     };
     (run.timeline.get_stops(restarted).iter())
         .filter_map(list_period)
@@ -214,9 +229,11 @@ fn list_connected_periods(
                 .any(|time_s| (linked.start..=linked.end).contains(time_s));
             let owed = subtract_periods(
                 vec![linked],
-                [(holder, receiver), (receiver, holder)]
-                    .into_iter()
-                    .flat_map(|(node, peer)| list_unconfirmed_periods(run, node, peer)),
+                [
+                    list_unconfirmed_periods(run, [holder, receiver], receiver_view),
+                    list_unconfirmed_periods(run, [receiver, holder], holder_view),
+                ]
+                .concat(),
             );
             for period in (run.timeline).subtract_outages([holder, receiver], owed) {
                 let is_outage =

@@ -111,6 +111,12 @@ impl Fixture {
         self.add_event(time_s, HOLDER, Event::BlockRemoved { key });
     }
 
+    fn save_unadvertised_block(&mut self, time_s: f64) {
+        let id = derive_block("one two ");
+        self.add_event(time_s, HOLDER, Event::BlockSaved { id });
+        self.evidence.disk_listings[0].files.push(create_file(id));
+    }
+
     fn add_neighbor(&mut self, time_s: f64, node: usize, neighbor: usize) {
         let neighbors = vec![self.evidence.node_ids[neighbor]];
         self.add_event(time_s, node, Event::NeighborsChanged { neighbors });
@@ -491,6 +497,25 @@ fn a_restarted_neighbor_needs_the_summary_again() {
     fixture.assert_violations(&[CatalogDelay]);
     fixture.add_summary(229.0, &[derive_block(MARKED_TEXT)]);
     fixture.assert_violations(&[]);
+}
+
+#[test]
+fn a_restarted_node_owes_its_summary_once_it_could_reach_a_third() {
+    for (partition_s, sends_summary, expected) in [
+        (209.0, false, &[][..]),
+        (209.0, true, &[CatalogDelay]),
+        (211.0, false, &[CatalogDelay]),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.restart_node(HOLDER, REQUESTER);
+        let partition = FaultAction::Link(LinkFault::Partition);
+        fixture.add_fault(partition_s, partition, &[HOLDER, REQUESTER]);
+        if sends_summary {
+            fixture.add_summary(220.0, &[derive_block(MARKED_TEXT)]);
+        }
+        fixture.save_unadvertised_block(230.0);
+        fixture.assert_violations(expected);
+    }
 }
 
 fn create_unlink_event() -> Event {
