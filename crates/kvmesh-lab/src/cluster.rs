@@ -25,6 +25,8 @@ use crate::workload::{LinkFault, Publication, Scenario};
 
 /// Requests that may wait at a node. Arrivals are open-loop, so the lab must not be refused.
 pub const QUEUE_CAPACITY: usize = 256;
+/// The node whose address all nodes join through.
+pub const JOIN_NODE: usize = 0;
 /// The subdirectories of a data directory that survive a `wipe`.
 pub const IDENTITY_DIRECTORIES: [&str; 2] = ["identity", "records"];
 /// The subdirectories that a `wipe` empties.

@@ -518,6 +518,36 @@ fn a_restarted_node_owes_its_summary_once_it_could_reach_a_third() {
     }
 }
 
+#[test]
+fn a_new_node_is_a_third_member_once_it_could_reach_the_join_address() {
+    const NEW_NODE: usize = 1;
+    for (kill_s, has_neighbor, expected) in [
+        (109.0, false, &[][..]),
+        (109.0, true, &[CatalogDelay]),
+        (111.0, false, &[CatalogDelay]),
+    ] {
+        let mut fixture = Fixture::new();
+        let other_nodes: Vec<_> = (NEW_NODE..REQUESTER).collect();
+        fixture.add_fault(0.0, FaultAction::Kill, &other_nodes);
+        fixture.add_fault(100.0, FaultAction::Start, &[NEW_NODE]);
+        if has_neighbor {
+            fixture.add_neighbor(105.0, NEW_NODE, REQUESTER);
+        }
+        // `HOLDER` has the join address.
+        fixture.add_fault(kill_s, FaultAction::Kill, &[HOLDER]);
+        fixture.restart_node(REQUESTER, HOLDER);
+        fixture.add_fault(220.0, FaultAction::Kill, &[NEW_NODE]);
+        // `HOLDER` reaches node 2, which `REQUESTER` never does.
+        fixture.add_fault(221.0, FaultAction::Pause, &[REQUESTER]);
+        fixture.add_fault(222.0, FaultAction::Start, &[HOLDER, 2]);
+        fixture.add_neighbor(222.0, HOLDER, REQUESTER);
+        fixture.add_neighbor(222.0, 2, HOLDER);
+        fixture.add_fault(240.0, FaultAction::Kill, &[2]);
+        fixture.add_fault(241.0, FaultAction::Resume, &[REQUESTER]);
+        fixture.assert_violations(expected);
+    }
+}
+
 fn create_unlink_event() -> Event {
     let neighbors = Vec::new();
     Event::NeighborsChanged { neighbors }

@@ -11,12 +11,11 @@ use kvmesh_core::key::Scope;
 use super::Findings;
 use super::changes::has_member_record;
 use crate::checker::{Intervals, Timeline};
+use crate::cluster::JOIN_NODE;
 use crate::simulation::SimulatedCluster;
 
 const MAX_REVOCATION_DELAY_S: f64 = 60.0;
 const PROBED_NODE_COUNT: usize = 3;
-/// The node whose address all nodes join through.
-const JOIN_NODE: usize = 0;
 
 pub struct Revocation {
     pub node: usize,
