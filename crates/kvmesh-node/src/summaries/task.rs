@@ -4,6 +4,7 @@
 //! retransmissions.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,9 @@ const ADDITION_DEBOUNCE: Duration = Duration::from_millis(1500);
 /// A stale entry costs only a miss, so a removal waits for an addition to travel with.
 const REMOVAL_DEBOUNCE: Duration = Duration::from_secs(12);
 const PUBLICATION_INTERVAL: Duration = Duration::from_secs(6);
+/// After a start, the deadline of all blocks counts from that start. A block that is verified in this
+/// period has no time left for `PUBLICATION_INTERVAL`.
+const URGENT_PUBLICATION_PERIOD: Range<Duration> = Duration::from_secs(15)..Duration::from_secs(30);
 /// Spreads the copies of one delta, so that they do not queue ahead of a block transfer.
 const PUBLICATION_JITTER: Duration = Duration::from_millis(300);
 /// Spreads first exchanges after a power cut. One per pair suffices, so the later one is skipped.
@@ -244,7 +248,10 @@ impl SyncTask {
             StoreChange::Removed(id) => (local.remove(&id.key), REMOVAL_DEBOUNCE),
         };
         if has_changed {
-            let time = (Instant::now() + debounce).max(self.earliest_publication_time);
+            let mut time = Instant::now() + debounce;
+            if !URGENT_PUBLICATION_PERIOD.contains(&self.start_time.elapsed()) {
+                time = time.max(self.earliest_publication_time);
+            }
             advance_deadline(&mut self.publication_time, time);
         }
     }

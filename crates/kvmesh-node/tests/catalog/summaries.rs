@@ -369,6 +369,26 @@ fn full_default_cache_is_advertised_within_60_s_of_a_power_cut_during_a_prompt()
     });
 }
 
+/// The store announces blocks at 20 s and at 26 s, each time just after a publication.
+#[test]
+fn blocks_that_are_verified_within_26_s_of_a_restart_are_advertised_in_time() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        cluster.save_blocks(0, 0..500, None).await;
+        cluster.start_nodes([0]).await;
+        cluster.network.get_disk(0).set_faults(DiskFaults {
+            latency: Duration::from_millis(50),
+            ..DiskFaults::default()
+        });
+        let save_block = async {
+            sleep_seconds(17).await;
+            cluster.save_blocks(0, 500..501, None).await;
+        };
+        futures::join!(save_block, sleep_seconds(PROMISED_DELAY_S));
+        assert!(cluster.are_catalogs_current(0..3));
+    });
+}
+
 /// The card needs 50 s for the verification, and no block may be advertised without it.
 #[test]
 #[should_panic(expected = "condition is false after 30 s")]
