@@ -9,6 +9,7 @@ use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use serde::{Deserialize, Serialize};
 
 use crate::named_template::NAME_SEPARATOR;
+use crate::pending_name::PendingName;
 use crate::record::derive_slot;
 use crate::view::MeshView;
 
@@ -30,8 +31,9 @@ pub struct FormerKeys {
     removed_name_hashes: Vec<u32>,
 }
 
-fn hash_name(name: &str) -> u32 {
-    derive_slot(name) as u32
+/// `box_id` identifies the mesh of the removal, because a later operator may accept `name`.
+fn hash_removal(name: &str, box_id: NodeId) -> u32 {
+    derive_slot(&(name, box_id)) as u32
 }
 
 impl FormerKeys {
@@ -52,10 +54,9 @@ impl FormerKeys {
         (keys.signatures).insert(0, (former_id, former_key.sign(SIGNATURE_CONTEXT, &new_id)));
         keys.signatures.truncate(MAX_KEY_COUNT);
         for name in former_view.get_template_names() {
-            if name.contains(NAME_SEPARATOR)
-                && !keys.removed_name_hashes.contains(&hash_name(&name))
-            {
-                keys.removed_name_hashes.insert(0, hash_name(&name));
+            let hash = hash_removal(&name, former_id);
+            if name.contains(NAME_SEPARATOR) && !keys.removed_name_hashes.contains(&hash) {
+                keys.removed_name_hashes.insert(0, hash);
             }
         }
         keys.removed_name_hashes.truncate(MAX_REMOVED_NAME_COUNT);
@@ -66,52 +67,71 @@ impl FormerKeys {
         self.signatures.is_empty()
     }
 
-    /// Whether these keys of another box, `member_id`, show that the `name` of `author` may have ended:
-    /// it was removed, or another copy of the author's disk has enrolled and can have withdrawn it.
-    pub fn outdates_name(&self, member_id: NodeId, name: &str, author: NodeId) -> bool {
-        let authors = BTreeSet::from([author]);
-        self.removed_name_hashes.contains(&hash_name(name))
-            || [false, true].into_iter().all(|verifies_signatures| {
-                self.find_former_id(member_id, &authors, verifies_signatures)
-                    .is_some()
-            })
+    /// Whether this box had `id` before one of its enrolments.
+    pub fn contains_id(&self, id: &NodeId) -> bool {
+        self.signatures.iter().any(|(former_id, _)| former_id == id)
     }
 
-    /// Returns the first ID in `former_ids` from which the keys lead to `member_id`.
-    fn find_former_id(
+    /// Whether these keys of the box `member_id` show a removal of `pending` in its mesh or a later one.
+    pub fn shows_removal(&self, member_id: NodeId, pending: &PendingName) -> bool {
+        let ids = Vec::from_iter(self.iter_former_ids(member_id, false));
+        let Some(index) = (ids.iter()).rposition(|id| pending.former_member_ids.contains(id))
+        else {
+            return false;
+        };
+        // The first builds of 0.7.0 hashed the name alone.
+        (ids[..=index]
+            .iter()
+            .map(|id| hash_removal(&pending.name, *id)))
+        .chain([derive_slot(&pending.name) as u32])
+        .any(|hash| self.removed_name_hashes.contains(&hash))
+    }
+
+    /// Whether these keys prove that the box `member_id` had the ID `former_id`.
+    pub fn proves_former_id(&self, member_id: NodeId, former_id: NodeId) -> bool {
+        self.contains_id(&former_id)
+            && (self.iter_former_ids(member_id, true)).any(|id| id == former_id)
+    }
+
+    /// Iterates over the IDs from which the keys lead to `member_id`, newest first.
+    fn iter_former_ids(
         &self,
         member_id: NodeId,
-        former_ids: &BTreeSet<NodeId>,
         verifies_signatures: bool,
-    ) -> Option<NodeId> {
-        let mut successor = member_id;
-        for (id, signature) in self.signatures.iter().take(MAX_KEY_COUNT) {
+    ) -> impl Iterator<Item = NodeId> {
+        let signatures = self.signatures.iter().take(MAX_KEY_COUNT);
+        signatures.scan(member_id, move |successor, (id, signature)| {
             if verifies_signatures {
-                id.verify(SIGNATURE_CONTEXT, &successor, signature).ok()?;
+                id.verify(SIGNATURE_CONTEXT, successor, signature).ok()?;
             }
-            if former_ids.contains(id) {
-                return Some(*id);
-            }
-            successor = *id;
-        }
-        None
+            *successor = *id;
+            Some(*id)
+        })
     }
 }
 
 /// Whether the boxes that both meshes have are more than half of `former_ids` and of `members`.
-/// Without `verifies_signatures`, it is a cheap upper bound.
+/// A box with several IDs in a mesh counts once. Without `verifies_signatures`, it is a cheap upper bound.
 pub fn is_same_building(
     former_ids: &BTreeSet<NodeId>,
     members: &BTreeMap<NodeId, FormerKeys>,
     verifies_signatures: bool,
 ) -> bool {
-    let common_ids: BTreeSet<_> = (members.iter())
-        .filter_map(|(id, keys)| {
-            (former_ids.get(id).copied())
-                .or_else(|| keys.find_former_id(*id, former_ids, verifies_signatures))
-        })
-        .collect();
-    2 * common_ids.len() > former_ids.len().max(members.len())
+    let (mut common_ids, mut replaced_ids) = (BTreeSet::new(), BTreeSet::new());
+    for (id, keys) in members {
+        let ids = Vec::from_iter(keys.iter_former_ids(*id, verifies_signatures));
+        let common_id = [id]
+            .into_iter()
+            .chain(&ids)
+            .find(|id| former_ids.contains(id));
+        common_ids.extend(common_id.copied());
+        replaced_ids.extend(ids);
+    }
+    let is_current = |id: &&NodeId| !replaced_ids.contains(*id);
+    let former_count = (former_ids.iter())
+        .filter(|id| is_current(id) || common_ids.contains(*id))
+        .count();
+    2 * common_ids.len() > former_count.max(members.keys().filter(is_current).count())
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! After a start from an old disk, a box can use a slot twice. Boxes then keep both names in effect.
 //! A withdrawal has the next version after its name's, as has every record of a release up to 0.6.0.
 
-use crate::record::Record;
+use crate::record::{Header, Record};
 
 const GENERATION_BITS: u32 = 12;
 const ROOT_BITS: u32 = 8;
@@ -72,6 +72,18 @@ impl NameVersion {
     }
 }
 
+/// Returns how many records separate `version` from its naming, or `None` in generation 0.
+pub(crate) fn get_counter(version: u64) -> Option<u64> {
+    (NameVersion::decode(version).generation > 0).then(|| keep_low_bits(version, COUNTER_BITS))
+}
+
+impl Header {
+    /// Whether a release up to 0.6.0 has signed the name with this header.
+    pub fn is_legacy_naming(&self) -> bool {
+        get_counter(self.version) != Some(0)
+    }
+}
+
 /// Returns the root of a name's `version`, and 31 bits that order the versions with that root.
 pub fn split_name_version(version: u64) -> (u64, u32) {
     let NameVersion {
@@ -86,16 +98,18 @@ pub fn split_name_version(version: u64) -> (u64, u32) {
 
 /// Whether the author of two records with one key evidently signed `newer` without knowing `older`.
 pub(crate) fn are_concurrent_names(older: &Record, newer: &Record) -> bool {
-    if !older.is_name_or_withdrawal() {
-        return false;
-    }
-    let [old, new] = [older, newer].map(|record| NameVersion::decode(record.header.version));
+    older.is_name_or_withdrawal()
+        && are_concurrent_versions(older.header.version, newer.header.version)
+}
+
+pub(crate) fn are_concurrent_versions(older: u64, newer: u64) -> bool {
+    let [old, new] = [older, newer].map(NameVersion::decode);
     match (
         old.generation,
         new.generation.saturating_sub(old.generation),
     ) {
         (0, 0) => false,
-        (0, 1) => new.root != 0 || older.header.version > new.parent,
+        (0, 1) => new.root != 0 || older > new.parent,
         (0, _) => new.root != 0,
         (_, 0) => (old.root, old.tag) != (new.root, new.tag),
         (_, 1) => (old.root, old.tag) != (new.root, new.parent),

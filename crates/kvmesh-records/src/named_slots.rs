@@ -6,14 +6,14 @@ use kvmesh_core::identity::NodeId;
 
 use crate::content::{Content, Member};
 use crate::error::MeshError;
-use crate::name_version::NameVersion;
+use crate::name_version::{NameVersion, are_concurrent_versions, get_counter};
 use crate::named_template::NamedTemplate;
 use crate::pending_name::PendingName;
 use crate::record::{Header, Record};
 use crate::record_set::RecordSet;
 use crate::topic::{
     MAX_NAMED_MEMBER_BYTES, MAX_NAMED_TOTAL_BYTES, NAMED_TEMPLATE_LIMITS, NAMED_TEMPLATE_SLOTS,
-    NAMED_TEMPLATE_TOPIC, RecordKey,
+    NAMED_TEMPLATE_TOPIC, RecordKey, is_named_slot,
 };
 
 /// One member's record. Members that choose the same title and text have the same name.
@@ -68,9 +68,35 @@ impl RecordSet {
 
     /// Returns the record in which `signer` published the [`PendingName`] with `tag`, or its successor.
     pub fn find_tagged_record(&self, signer: NodeId, tag: u32) -> Option<&Arc<Record>> {
-        (NAMED_TEMPLATE_SLOTS.filter_map(|slot| self.get_named_record(signer, slot)))
-            .flat_map(|latest| self.iter_versions(latest))
+        self.iter_named_records(signer)
             .find(|record| NameVersion::decode(record.header.version).contains_tag(tag))
+    }
+
+    /// Iterates over the names and withdrawals of `signer` that are in effect.
+    pub fn iter_named_records(&self, signer: NodeId) -> impl Iterator<Item = &Arc<Record>> {
+        (NAMED_TEMPLATE_SLOTS.filter_map(move |slot| self.get_named_record(signer, slot)))
+            .flat_map(|latest| self.iter_versions(latest))
+    }
+
+    /// Iterates over the withdrawals of `signer` in effect that directly follow their naming.
+    pub fn iter_replayable_withdrawals(
+        &self,
+        signer: NodeId,
+    ) -> impl Iterator<Item = &Arc<Record>> {
+        self.iter_named_records(signer).filter(|record| {
+            record.body.is_empty() && get_counter(record.header.version) == Some(1)
+        })
+    }
+
+    /// Whether a stored record would keep one with `header` from taking effect.
+    pub fn supersedes_header(&self, header: &Header) -> bool {
+        let latest = self.get_by_key(&header.key).into_iter();
+        (latest.flat_map(|latest| self.iter_versions(latest))).any(|stored| {
+            stored.header.version > header.version
+                && (!is_named_slot(&header.key)
+                    || (stored.is_name_or_withdrawal()
+                        && !are_concurrent_versions(header.version, stored.header.version)))
+        })
     }
 
     pub(crate) fn get_named_record(&self, signer: NodeId, slot: u128) -> Option<&Arc<Record>> {

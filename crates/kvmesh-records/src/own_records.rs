@@ -16,7 +16,7 @@ use crate::error::{InsertError, MeshError, RecordError};
 use crate::name_version::NameVersion;
 use crate::named_slots::NamedTemplateEntry;
 use crate::pending_name::PendingName;
-use crate::record::{Header, Record, derive_slot};
+use crate::record::{Header, Record};
 use crate::record_set::RecordSet;
 use crate::topic::{NAMED_TEMPLATE_TOPIC, RecordKey, Topic, Urgency, is_named_slot};
 
@@ -193,11 +193,13 @@ impl OwnRecords {
     }
 
     /// Returns the stored record of `slot` if it has `body`, unless that name is pending.
+    /// `random_tag` keeps an unseen withdrawal of the same text from ending the new record.
     pub fn sign_name(
         &self,
         records: &RecordSet,
         slot: u128,
         body: Bytes,
+        random_tag: u32,
     ) -> Result<Arc<Record>, RecordError> {
         let signer = self.credentials.key_pair.public_key();
         let pending_tag = (self.pending_names.values())
@@ -209,15 +211,13 @@ impl OwnRecords {
             return Ok(stored.clone());
         }
         let previous_version = stored.map(|stored| stored.header.version);
-        // Two disks that name one text then sign one record, which either can withdraw.
-        let tag = derive_slot(&(signer, previous_version, &body)) as u32;
         let header = Header {
             key: RecordKey {
                 topic: NAMED_TEMPLATE_TOPIC,
                 signer,
                 slot,
             },
-            version: NameVersion::compute_next(previous_version, pending_tag.unwrap_or(tag)),
+            version: NameVersion::compute_next(previous_version, pending_tag.unwrap_or(random_tag)),
             urgency: Urgency::Immediate,
         };
         self.sign_record(header, body)

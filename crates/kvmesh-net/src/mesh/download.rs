@@ -40,8 +40,7 @@ impl State {
     fn mark_if_obsolete(&mut self, peer: NodeId, id: RecordId, prefix: &[u8]) {
         if let Some(header) = Record::decode_header(prefix)
             && !header.key.topic.is_revocation_topic()
-            && (self.records.get_by_key(&header.key))
-                .is_some_and(|stored| stored.header.version > header.version)
+            && self.records.supersedes_header(&header)
         {
             let records = &mut self.freshness.obsolete_records;
             if records.len() == MAX_OBSOLETE_RECORD_COUNT {

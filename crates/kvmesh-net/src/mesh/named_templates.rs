@@ -1,6 +1,7 @@
 //! Names a text for the building, and withdraws it. See [`NamedTemplate`].
 
 mod pending;
+mod replay;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -13,14 +14,17 @@ use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::{Disk, commit_file};
 use kvmesh_records::{
-    InsertError, MeshError, NAME_SEPARATOR, NamedTemplate, NamedTemplateEntry, Record, RecordId,
-    RecordKey,
+    InsertError, MeshError, NAME_SEPARATOR, NamedTemplate, NamedTemplateEntry, PendingName, Record,
+    RecordId, RecordKey,
 };
 use parking_lot::Mutex;
+use rand::RngExt;
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::replay::NameCommands;
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
+use super::state::State;
 
 /// A peer that takes longer to save a name may run 0.6.0 or an earlier release.
 const SAVE_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
@@ -29,6 +33,19 @@ const WITHDRAWAL_FORMAT_VERSION: u8 = 1;
 /// The file has the withdrawals and the text of `name` until they are confirmed.
 fn format_withdrawal_path(name: &str) -> String {
     format!("records/withdrawal-{}", Digest::compute(name.as_bytes()))
+}
+
+impl State {
+    /// An empty `body` is a withdrawal.
+    fn create_command(&mut self, name: &str, body: Bytes) -> PendingName {
+        PendingName {
+            name: name.to_owned(),
+            body,
+            version_tag: self.rng.random(),
+            author: self.local_id,
+            former_member_ids: BTreeSet::new(),
+        }
+    }
 }
 
 impl Mesh {
@@ -59,29 +76,46 @@ impl Mesh {
         }
         // A pending withdrawal of the name would undo this naming.
         self.cancel_pending_withdrawal(template.name()).await?;
-        let record = self.publish_named_template(template.name(), body)?;
-        self.confirm_named_records(&[record]).await?;
+        let command = self.lock_state().create_command(template.name(), body);
+        let records = self.publish_named_template(&command, true)?;
+        self.confirm_named_records(&records).await?;
         Ok(template)
     }
 
-    fn publish_named_template(&self, name: &str, body: Bytes) -> Result<Arc<Record>, MeshError> {
+    /// Returns the records that supersede earlier withdrawals, and that of the name. Unless
+    /// `is_new_command`, `naming` may be from a backup.
+    fn publish_named_template(
+        &self,
+        naming: &PendingName,
+        is_new_command: bool,
+    ) -> Result<Vec<Arc<Record>>, MeshError> {
+        let PendingName { name, body, .. } = naming;
         let may_withhold = self.may_withhold_records();
         let (state, signer) = (&mut *self.lock_state(), self.local_id());
-        let slot = (state.own_records).allocate_slot_for_naming(&state.records, name, &body)?;
-        let record = (state.own_records).sign_name(&state.records, slot, body)?;
-        if state.records.get_by_id(&record.id).is_some() {
-            return Ok(record);
-        }
-        if !(state.admission).admit_naming(signer, record.body.len(), &state.records) {
-            return Err(MeshError::Naming(
+        let slot = (state.own_records).allocate_slot_for_naming(&state.records, name, body)?;
+        let record = (state.own_records).sign_name(
+            &state.records,
+            slot,
+            body.clone(),
+            naming.version_tag,
+        )?;
+        if state.records.get_by_id(&record.id).is_none() {
+            if !(state.admission).admit_naming(signer, record.body.len(), &state.records) {
+                return Err(MeshError::Naming(
                 "nothing was changed: the rate limit for naming texts is reached; repeat the command in a few hours".into(),
             ));
+            }
+            if may_withhold {
+                state.broadcast.withhold_new_record(&record, &state.records);
+            }
+            state.insert(&record, &[])?;
         }
-        if may_withhold {
-            state.broadcast.withhold_new_record(&record, &state.records);
+        if is_new_command {
+            state.name_commands.register_command(naming.clone());
         }
-        state.insert(&record, &[])?;
-        Ok(record)
+        let mut records = state.supersede_withdrawals(Some(name))?;
+        records.push(record);
+        Ok(records)
     }
 
     /// Empties this box's records of `name`, and confirms that like [`Self::name_template`].
@@ -102,6 +136,7 @@ impl Mesh {
                     .collect::<Result<_, _>>()?
             };
             if withdrawals.is_empty() {
+                self.register_withdrawal_command(name);
                 return Ok(template);
             }
             // An empty record does not show which name a repeated command refers to.
@@ -112,7 +147,8 @@ impl Mesh {
             );
             let content = encode_versioned(WITHDRAWAL_FORMAT_VERSION, &(ids, template.text()));
             commit_file(disk, &path, vec![content.into()]).await?;
-            (self.insert_withdrawals(&withdrawals)?, template)
+            self.register_withdrawal_command(name);
+            (self.insert_withdrawals(name, &withdrawals)?, template)
         } else {
             self.load_unconfirmed_withdrawal(name).await?
         };
@@ -122,13 +158,26 @@ impl Mesh {
         Ok(template)
     }
 
+    fn register_withdrawal_command(&self, name: &str) {
+        let state = &mut *self.lock_state();
+        let command = state.create_command(name, Bytes::new());
+        state.name_commands.register_command(command);
+        // Another record of `name` may have arrived during the command.
+        state.name_commands.wakeup.notify_one();
+    }
+
     /// Returns each of `withdrawals`, or the record with which a concurrent command has reused its slot.
     fn insert_withdrawals(
         &self,
+        name: &str,
         withdrawals: &[Arc<Record>],
     ) -> Result<Vec<Arc<Record>>, MeshError> {
         let insert_withdrawal = |record: &Arc<Record>| {
-            let result = self.lock_state().insert(record, &[]);
+            let result = {
+                let state = &mut *self.lock_state();
+                state.name_commands.register_withdrawal(record.id, name);
+                state.insert(record, &[])
+            };
             match result {
                 Ok(()) | Err(InsertError::Outdated) => {
                     self.find_withdrawal((record.header.key, record.id))
@@ -172,6 +221,10 @@ impl Mesh {
                     .into(),
             )
         })?;
+        self.register_withdrawal_command(name);
+        for (_, id) in &ids {
+            (self.lock_state().name_commands).register_withdrawal(*id, name);
+        }
         let withdrawals = ids.into_iter().map(|id| self.find_withdrawal(id));
         Ok((withdrawals.collect::<Result<_, _>>()?, template))
     }
@@ -185,8 +238,15 @@ impl Mesh {
                 () = self.request_saves(peer, renewal_time) => None,
             }
         };
-        (self.confirm_records(records, save_on_peer).await)
-            .map_err(|error| MeshError::Unconfirmed(error.into()))
+        let confirm = async {
+            if records.iter().any(|record| record.body.is_empty()) {
+                self.save_withdrawn_names().await?;
+            }
+            // A concurrent naming may reuse the slots of the empty records that accompany a name.
+            let name_index = records.iter().position(|record| !record.body.is_empty());
+            (self.confirm_records(&records[name_index.unwrap_or(0)..], save_on_peer)).await
+        };
+        (confirm.await).map_err(|error| MeshError::Unconfirmed(error.into()))
     }
 
     /// Boxes up to 0.6.0 save a name only after 300 s, but all their records 10 s after a new

@@ -23,6 +23,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::broadcast::state::BroadcastState;
+use super::named_templates::NameCommands;
 
 /// A box has lost its links if one fails and none was heard from for this long.
 const LINK_LOSS_SILENCE: Duration = Duration::from_secs(15);
@@ -52,6 +53,7 @@ pub enum MeshChange {
 
 pub struct State {
     pub own_records: OwnRecords,
+    pub name_commands: NameCommands,
     pub local_id: NodeId,
     pub records: RecordSet,
     pub link_table: LinkTable,
@@ -96,6 +98,7 @@ impl State {
             !config.join_addresses.is_empty() && records.members().keys().all(|id| *id == local_id);
         Self {
             own_records: OwnRecords::new(credentials, &records),
+            name_commands: NameCommands::default(),
             reconciler: Reconciler::new(
                 Instant::now(),
                 local_id,
@@ -253,6 +256,9 @@ impl State {
             }
         }
         self.driver_wakeup.notify_one();
+        if record.header.key.signer == self.local_id && record.is_name_or_withdrawal() {
+            self.name_commands.wakeup.notify_one();
+        }
         match &record.content {
             Content::Membership(member) => {
                 if removed_records.is_empty() {

@@ -831,3 +831,5 @@ fn known_issue_name_on_a_backup_is_lost_to_two_later_namings_in_its_slot() {
         );
     });
 }
+
+mod replay;

@@ -290,6 +290,63 @@ fn key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one() {
     assert!(list_names().is_empty());
 }
 
+fn name_recipes(test_box: &TestBox) -> String {
+    let path = test_box.write_file("recipes", "Suggest recipes.");
+    let result = test_box.run_json_command(&["template", "name", "--yes", &path]);
+    result["name"].as_str().unwrap().to_owned()
+}
+
+fn wait_for_name(test_box: &TestBox, name: &str) {
+    wait_until("the name has returned", || {
+        (test_box.get_json("/admin/named-templates")[0]["name"] == name).then_some(())
+    });
+}
+
+#[test]
+fn name_returns_although_boxes_enrol_twice_during_a_key_replacement() {
+    let mut office_box = TestBox::start_member("office", None);
+    let [mut author_box, mut second_box, _third_box] =
+        ["1A", "1B", "1C"].map(|label| TestBox::start_member(label, Some(&office_box)));
+    author_box.wait_for_members(4);
+    let name = name_recipes(&author_box);
+    move_to_new_operator(&mut [&mut office_box, &mut author_box], "new");
+    let invitation_path = office_box.directory.path().join("new");
+    let addresses = [&office_box, &author_box].map(|test_box| test_box.config.mesh.listen_address);
+    for (test_box, member_count) in [&mut author_box, &mut office_box, &mut second_box]
+        .into_iter()
+        .zip(3..)
+    {
+        test_box.stop_process(Signal::TERM);
+        test_box.config.mesh.join_addresses = addresses.to_vec();
+        replace_enrolment(test_box, &invitation_path.display().to_string());
+        test_box.start_process();
+        test_box.wait_for_members(member_count);
+    }
+    wait_for_name(&office_box, &name);
+}
+
+#[test]
+fn removal_under_an_earlier_key_keeps_no_later_name_private() {
+    let mut office_box = TestBox::start_member("office", None);
+    let mut author_box = TestBox::start_member("1A", Some(&office_box));
+    author_box.wait_for_members(2);
+    let name = name_recipes(&author_box);
+    let key_option = office_box.write_operator_key();
+    let arguments = [
+        "template",
+        "remove",
+        &name,
+        "--yes",
+        "--accept-members",
+        &key_option,
+    ];
+    office_box.run_json_command(&arguments);
+    move_to_new_operator(&mut [&mut office_box, &mut author_box], "second");
+    assert_eq!(name_recipes(&author_box), name);
+    move_to_new_operator(&mut [&mut office_box, &mut author_box], "third");
+    wait_for_name(&office_box, &name);
+}
+
 #[test]
 fn revoke_resolves_a_label_after_a_catch_up() {
     let mut office_box = TestBox::start_member("office", None);

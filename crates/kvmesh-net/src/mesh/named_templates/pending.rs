@@ -1,13 +1,12 @@
 //! Keeps each [`PendingName`] of this box, and publishes it once a quorum shows a free slot.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_platform::retry_until_success;
-use kvmesh_records::{MeshError, PendingName, is_same_building};
+use kvmesh_records::{FormerKeys, MeshError, PendingName, is_same_building};
 use rand::RngExt;
 use tokio::time::sleep;
 
@@ -20,7 +19,7 @@ const MAX_DELAY_PER_MEMBER: Duration = Duration::from_millis(500);
 const MAX_PENDING_WITHDRAWAL_COUNT: usize = 64;
 
 impl Mesh {
-    /// Repeats failed reads in the background.
+    /// Repeats failed reads in the background, and starts the replay of commands.
     pub(in crate::mesh) async fn load_pending_names(&self) {
         if self.read_pending_names().await.is_err() {
             let mesh = self.clone();
@@ -28,6 +27,7 @@ impl Mesh {
                 retry_until_success("read a named text", || mesh.read_pending_names()).await;
             });
         }
+        (self.inner.platform).spawn(self.clone().replay_name_commands());
     }
 
     async fn read_pending_names(&self) -> io::Result<()> {
@@ -45,7 +45,7 @@ impl Mesh {
         (self.lock_state().own_records.pending_names.get(name)).cloned()
     }
 
-    fn insert_pending_name(&self, pending: PendingName) {
+    pub(super) fn insert_pending_name(&self, pending: PendingName) {
         let name = pending.name.clone();
         let replaced = (self.lock_state().own_records.pending_names).insert(name.clone(), pending);
         if replaced.is_none() {
@@ -55,19 +55,13 @@ impl Mesh {
 
     pub(super) async fn save_pending_name(&self, name: &str, body: Bytes) -> Result<(), MeshError> {
         let _writer = self.inner.storage.lock().await;
-        let version_tag = {
+        let pending = {
             let state = &mut *self.lock_state();
             (state.own_records).allocate_slot_for_naming(&state.records, name, &body)?;
-            state.rng.random()
-        };
-        let pending = PendingName {
-            name: name.to_owned(),
-            body,
-            version_tag,
-            author: self.local_id(),
-            former_member_ids: BTreeSet::new(),
+            state.create_command(name, body)
         };
         pending.save(&*self.inner.platform.disk).await?;
+        (self.lock_state().name_commands).register_command(pending.clone());
         self.insert_pending_name(pending);
         Ok(())
     }
@@ -111,14 +105,17 @@ impl Mesh {
     }
 
     async fn run_publication(self, name: String) {
+        let disk = &*self.inner.platform.disk;
+        let own_keys =
+            &retry_until_success("read the former keys", || FormerKeys::load(disk)).await;
         let mut failure_count = 0;
         while let Some(pending) = self.get_pending_name(&name) {
-            if self.is_outdated(&pending) {
+            if self.is_outdated(&pending, own_keys) {
                 // The evidence ends with the revocation of its member.
                 retry_until_success("keep a named text private", || self.keep_private(&name)).await;
             } else if !self.is_publishable(&pending, false) {
                 sleep(POLL_INTERVAL).await;
-            } else if let Err(error) = self.publish_pending_name(&pending).await {
+            } else if let Err(error) = self.publish_pending_name(&pending, own_keys).await {
                 if failure_count == 0 {
                     tracing::warn!(%error, "cannot offer a named text to the other boxes; retrying");
                 }
@@ -128,11 +125,22 @@ impl Mesh {
         }
     }
 
-    fn is_outdated(&self, pending: &PendingName) -> bool {
+    /// Whether a name from a former mesh was removed, or may have been withdrawn under another ID.
+    fn is_outdated(&self, pending: &PendingName, own_keys: &FormerKeys) -> bool {
+        let may_have_withdrawn = |id, keys: &FormerKeys| {
+            if !own_keys.contains_id(&id) {
+                // Another copy of the author's disk has enrolled, with other tags.
+                return keys.proves_former_id(id, pending.author);
+            }
+            (self.lock_state().records)
+                .find_tagged_record(id, pending.version_tag)
+                .is_some_and(|record| !pending.is_published_in(record))
+        };
         pending.author != self.local_id()
             && !pending.former_member_ids.is_empty()
             && self.collect_former_keys().iter().any(|(id, keys)| {
-                *id != self.local_id() && keys.outdates_name(*id, &pending.name, pending.author)
+                *id != self.local_id()
+                    && (keys.shows_removal(*id, pending) || may_have_withdrawn(*id, keys))
             })
     }
 
@@ -173,7 +181,11 @@ impl Mesh {
     }
 
     /// Succeeds without effect if a command has changed `pending` meanwhile.
-    async fn publish_pending_name(&self, pending: &PendingName) -> Result<(), MeshError> {
+    async fn publish_pending_name(
+        &self,
+        pending: &PendingName,
+        own_keys: &FormerKeys,
+    ) -> Result<(), MeshError> {
         let PendingName { name, body, .. } = pending;
         let is_current = || {
             self.get_pending_name(name).is_some_and(|current| {
@@ -186,7 +198,7 @@ impl Mesh {
             sleep(delay).await;
         }
         self.catch_up().await?;
-        if !is_current() || self.is_outdated(pending) {
+        if !is_current() || self.is_outdated(pending, own_keys) {
             return Ok(());
         }
         if !self.is_publishable(pending, true) {
@@ -199,13 +211,13 @@ impl Mesh {
             .cloned();
         let records = match tagged_record {
             None if body.is_empty() => Vec::new(),
-            None => vec![self.publish_named_template(name, body.clone())?],
+            None => self.publish_named_template(pending, false)?,
             Some(record) if body.is_empty() && pending.is_published_in(&record) => {
                 let withdrawal = self
                     .lock_state()
                     .own_records
                     .sign_withdrawal(record.header)?;
-                self.insert_withdrawals(&[withdrawal])?
+                self.insert_withdrawals(name, &[withdrawal])?
             }
             Some(record) => vec![record],
         };
