@@ -802,8 +802,7 @@ fn request_after_a_start_waits_for_the_withdrawal_of_a_name_that_shares_a_slot()
 }
 
 #[test]
-#[should_panic = "lost the name"]
-fn known_issue_name_on_a_backup_is_lost_to_two_later_namings_in_its_slot() {
+fn name_on_a_backup_outlasts_two_later_namings_in_its_slot() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::flat(6), 6).await;
         let cycle_names = async |cluster: &Cluster, name_count: usize| {
