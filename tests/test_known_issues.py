@@ -18,7 +18,7 @@ CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
     "L39": "known_issue_unused_computer_whose_key_was_copied_confirms_no_change_on_a_blank_card",
-    "L40": "known_issue_name_on_a_backup_is_lost_to_two_later_namings_in_its_slot",
+    "L40": "known_issue_repeated_naming_on_a_backup_outlasts_a_restart_and_an_unseen_withdrawal",
     "W25": "colluding_origin_and_verifier_change_no_answer",
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
     "S27": "known_issue_boxes_that_all_missed_a_revocation_give_the_revoked_box_nothing",
