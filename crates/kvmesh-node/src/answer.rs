@@ -167,6 +167,12 @@ impl PromptRunner {
             ..Prefill::new(&self.prefiller, sequence, &job.layout, goal, &interrupt)
         };
         let snapshot_range = suspended.as_ref().map(SuspendedSequence::token_range);
+        if job.buffer.is_open() {
+            let start = position.max(snapshot_range.as_ref().map_or(0, |range| range.end));
+            let shared_range = start..job.layout.boundaries().count_shared_tokens();
+            let token_count = self.cache.count_missing_tokens(&job.layout, shared_range);
+            self.work.reclaim_fetch_memory(&job.buffer, token_count);
+        }
         let mut preemptor = None;
         let watch_queue = async {
             while preemptor.is_none() {
@@ -292,6 +298,7 @@ impl PromptRunner {
             .lock_usage()
             .record_conversation_blocks(&conversation);
         let blocks = sequence.cache_blocks(&conversation).await?;
+        self.work.defer_disk_for_suspended_prefills();
         self.cache.request_write(WriteRequest {
             blocks,
             is_background: false,

@@ -17,6 +17,7 @@ use crate::priority::{MAX_PREEMPTING_TOKENS, Progress, select_next};
 use crate::request::SubmitError;
 use crate::sequence::{ReusablePrefix, count_min_snapshot_tokens};
 use crate::templates::Template;
+use crate::transfer::reorder_buffer::ReorderBuffer;
 
 /// The least urgent job is dropped beyond this.
 const MAX_BACKGROUND_JOB_COUNT: usize = 64;
@@ -90,8 +91,23 @@ impl WorkQueue {
     }
 
     pub fn has_suspended_prefill(&self) -> bool {
-        (self.state.lock().prompts.iter())
-            .any(|job| job.state.suspended.is_some() && job.state.generated_tokens == 0)
+        self.state.lock().prompts.iter().any(is_suspended_prefill)
+    }
+
+    /// Call this before a finished prompt's save, which would else precede the reads of the prefill
+    /// that it had interrupted.
+    pub fn defer_disk_for_suspended_prefills(&self) {
+        let mut state = self.state.lock();
+        for job in (state.prompts.iter_mut()).filter(|job| is_suspended_prefill(job)) {
+            job.disk_deferral = Some(self.env.platform.disk.defer_queued_operations());
+        }
+    }
+
+    /// Discards fetched state of waiting prompts, as far as `buffer` needs room for `token_count` tokens.
+    pub fn reclaim_fetch_memory(&self, buffer: &ReorderBuffer, token_count: usize) {
+        for job in self.state.lock().prompts.iter().rev() {
+            buffer.reclaim_memory(&job.buffer, token_count);
+        }
     }
 
     /// Whether a new prompt would wait for nothing but the interruption of a background job.
@@ -265,6 +281,10 @@ impl WorkQueue {
             Work::Idle(interrupt)
         }
     }
+}
+
+fn is_suspended_prefill(job: &PromptJob) -> bool {
+    job.state.suspended.is_some() && job.state.generated_tokens == 0
 }
 
 /// Other boxes see when these jobs end, which therefore must not depend on private prefixes.

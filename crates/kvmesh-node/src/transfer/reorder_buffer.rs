@@ -120,6 +120,25 @@ impl ReorderBuffer {
         self.buffered_bytes.load(Ordering::Relaxed) >= limit_bytes
     }
 
+    /// A suspended prompt may hold all the memory. Discards the first slices of `other`, which
+    /// arrived last, until `token_count` tokens or half of the memory are left to this buffer.
+    pub fn reclaim_memory(&self, other: &Self, token_count: usize) {
+        let held_bytes = self.state.lock().held_bytes;
+        let mut state = other.state.lock();
+        while token_count > 0
+            && let Some((_, (slice, _))) = state.slices.first_key_value()
+        {
+            let required_bytes = (token_count * slice.bytes().len() / slice.token_range().len())
+                .min(self.max_buffered_bytes / 2);
+            let buffered_bytes = self.buffered_bytes.load(Ordering::Relaxed);
+            if buffered_bytes + required_bytes <= self.max_buffered_bytes + held_bytes {
+                break;
+            }
+            state.slices.pop_first();
+            other.update_buffered_bytes(&mut state);
+        }
+    }
+
     pub fn close(&self) {
         self.closed.cancel();
     }

@@ -495,3 +495,71 @@ fn fetched_state_of_all_prompts_has_one_memory_limit() {
         }
     });
 }
+
+#[test]
+fn full_buffer_of_a_suspended_prompt_blocks_no_other_fetch() {
+    run_simulation(async {
+        let mut settings = Settings {
+            policy: Policy {
+                attests: false,
+                ..Policy::NO_REPLICATION
+            },
+            cache_budget_bytes: 1 << 30,
+            ..Settings::with_realistic_engine()
+        };
+        settings.engine.profile.state_bytes_per_token = 23_040;
+        settings.engine.prefill_tokens_per_s = Some(4.0);
+        let mesh = TestMesh::start(3, settings).await;
+        let [long, short] = [("long", 3000), ("short", 240)]
+            .map(|(name, token_count)| create_marked_request(&create_text(name, token_count)));
+        for request in [&long, &short] {
+            mesh.ask(0, request.clone()).await;
+            sleep_seconds(60).await;
+        }
+        let (long, short) = futures::join!(mesh.ask(1, long), ask_after(&mesh, 1, 200.0, short));
+        assert!(short.ttft_s < 30.0, "{short:?}");
+        // The limit of 32 MiB holds 1,456 tokens.
+        assert!(
+            (1400..1500).contains(&long.sources.fetched_tokens),
+            "{long:?}"
+        );
+    });
+}
+
+#[test]
+fn resumed_prefill_does_not_wait_for_the_save_of_its_preemptor() {
+    const LATENCY_S: f64 = 0.4;
+    let [ttft_with_save_s, ttft_without_save_s] = [false, true].map(|is_command_cached| {
+        run_simulation(async move {
+            let settings = Settings {
+                policy: Policy {
+                    preempts: true,
+                    ..Policy::LOCAL_ONLY
+                },
+                ..Settings::default()
+            };
+            let mut mesh = TestMesh::start(1, settings).await;
+            let text = create_text("cached", 1000);
+            let command = create_request("lights", 0);
+            mesh.ask(0, create_marked_request(&text)).await;
+            if is_command_cached {
+                mesh.ask(0, command.clone()).await;
+            }
+            sleep_seconds(5).await;
+            mesh.restart_node(0).await;
+            sleep_seconds(100).await;
+            mesh.network.get_disk(0).set_faults(kvmesh_sim::DiskFaults {
+                latency: Duration::from_secs_f64(LATENCY_S),
+                ..Default::default()
+            });
+            let request = create_request(&(text.clone() + &create_text("new", 300)), text.len());
+            let (long, short) =
+                futures::join!(mesh.ask(0, request), ask_after(&mesh, 0, 0.3, command));
+            long.ttft_s - short.duration_s
+        })
+    });
+    assert!(
+        ttft_with_save_s < ttft_without_save_s + LATENCY_S / 4.0,
+        "{ttft_with_save_s} s against {ttft_without_save_s} s"
+    );
+}
