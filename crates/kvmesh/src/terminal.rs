@@ -24,11 +24,21 @@ pub struct Output {
 impl Output {
     pub fn print_result(self, json: impl Serialize, text: &str) -> anyhow::Result<()> {
         if self.is_json {
-            print_text(&(serde_json::to_string(&json)? + "\n"))
+            print_text(&(escape_control_characters(&serde_json::to_string(&json)?) + "\n"))
         } else {
             print_text(&format!("{text}\n"))
         }
     }
+}
+
+/// serde_json leaves U+007F to U+009F unescaped, and terminals can act on them.
+fn escape_control_characters(json: &str) -> String {
+    json.chars()
+        .map(|character| match character.is_control() {
+            true => format!(r"\u{:04x}", u32::from(character)),
+            false => character.into(),
+        })
+        .collect()
 }
 
 /// Writes to standard output. A reader that has seen enough, such as `head`, is not an error.
