@@ -1,5 +1,6 @@
 //! Makes the validator read a schema as the grammar compiler does.
 
+use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use jsonschema::{Keyword, PatternOptions, PatternSyntax, ValidationError, ValidationOptions};
@@ -67,6 +68,11 @@ pub fn normalize_keywords(schema: &mut Value) {
     for (keyword, value) in fields.iter_mut() {
         match (keyword.as_str(), value) {
             ("const" | "enum", _) => {}
+            // The validator reports a repeated name as missing.
+            ("required", Value::Array(names)) => {
+                let mut seen_names = BTreeSet::new();
+                names.retain(|name| seen_names.insert(name.to_string()));
+            }
             ("pattern", Value::String(pattern)) => *pattern = translate_pattern(pattern),
             ("$ref", Value::String(pointer)) => *pointer = pointer.replace("/oneOf/", "/anyOf/"),
             ("patternProperties", Value::Object(schemas)) => {

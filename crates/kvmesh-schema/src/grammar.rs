@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::SchemaError;
-use crate::escapes::{accepts_text, allow_escapes, decode_escapes};
+use crate::escapes::{JsonPosition, accepts_text, allow_escapes, decode_escapes};
 
 /// For a prefix that [`crate::SchemaProcess::start_answer`] refuses.
 pub const INVALID_PREFIX_MESSAGE: &str = r#"the final assistant message must start the requested JSON or a call of an offered tool, with the separators ", " and ": " and no other whitespace"#;
@@ -83,6 +83,8 @@ pub struct GrammarState {
     answer_matcher: Option<Matcher>,
     /// A final incomplete escape, which `answer_matcher` has not consumed.
     pending_text: Vec<u8>,
+    /// The position before `pending_text`.
+    position: JsonPosition,
 }
 
 impl GrammarState {
@@ -137,6 +139,7 @@ impl GrammarState {
             .ok_or("no grammar is compiled")?;
         self.answer_matcher = Some(matcher.deep_clone());
         self.pending_text.clear();
+        self.position = JsonPosition::default();
         let has_token = |mask: TokenMask| mask.0.iter().any(|bits| *bits != 0);
         Ok(self.consume_tokens(&tokens).is_ok()
             && (self.pending_text.is_empty() || self.compute_mask(&[])?.is_some_and(has_token)))
@@ -160,7 +163,7 @@ impl GrammarState {
             Ok(trie.alloc_token_set())
         };
         let mut mask = mask.map_err(summarize_error)?;
-        allow_escapes(matcher, trie, &self.pending_text, &mut mask);
+        allow_escapes(matcher, trie, self.position, &self.pending_text, &mut mask);
         Ok(Some(TokenMask(mask.as_slice().to_vec())))
     }
 
@@ -170,11 +173,12 @@ impl GrammarState {
         let matcher = self.answer_matcher.as_mut().ok_or("no answer is started")?;
         for &token in tokens {
             let mut text = [&self.pending_text, trie.token(token)].concat();
+            let decoded = decode_escapes(&text, self.position);
+            self.position = decoded.position;
             if !text.contains(&b'\\') {
                 matcher.consume_token(token).map_err(summarize_error)?;
                 continue;
             }
-            let decoded = decode_escapes(&text);
             self.pending_text = text.split_off(text.len() - decoded.pending_bytes);
             if !accepts_text(matcher, trie, &text) {
                 text = decoded.bytes;

@@ -97,19 +97,38 @@ pub fn apply_defaults(root: &Value) -> Value {
             .flatten();
         (std::ptr::from_ref(schema), names)
     };
-    copy_with_defaults(root, &schemas.into_iter().map(find_names).collect())
+    let decimal_schemas = (schemas.iter())
+        .map(|schema| list_parts(root, schema))
+        .filter(|parts| parts.iter().copied().any(declares_decimals))
+        .flatten()
+        .map(std::ptr::from_ref)
+        .collect();
+    copy_with_defaults(
+        root,
+        &schemas.into_iter().map(find_names).collect(),
+        &decimal_schemas,
+    )
 }
 
 /// `schemas` has an entry for every subschema, with the property names of those to close.
-fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str>>>) -> Value {
+fn copy_with_defaults(
+    value: &Value,
+    schemas: &BTreeMap<Address, Option<Vec<&str>>>,
+    decimal_schemas: &BTreeSet<Address>,
+) -> Value {
     let mut fields: Map<_, _> = match value {
         Value::Object(fields) => (fields.iter())
-            .map(|(key, field)| (key.clone(), copy_with_defaults(field, schemas)))
+            .map(|(key, field)| {
+                (
+                    key.clone(),
+                    copy_with_defaults(field, schemas, decimal_schemas),
+                )
+            })
             .collect(),
         Value::Array(items) => {
             return items
                 .iter()
-                .map(|item| copy_with_defaults(item, schemas))
+                .map(|item| copy_with_defaults(item, schemas, decimal_schemas))
                 .collect();
         }
         scalar => return scalar.clone(),
@@ -139,7 +158,9 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
     }
     fields.retain(|keyword, value| is_compilable(keyword, value));
     adapt_patterns(&mut fields);
-    allow_decimal_points(&mut fields);
+    if decimal_schemas.contains(&std::ptr::from_ref(value)) {
+        allow_decimal_points(&mut fields);
+    }
     encode_reference(&mut fields);
     if let Some(names) = allowed_names
         && let Value::Object(properties) = fields.entry("properties").or_insert(json!({}))
@@ -150,6 +171,16 @@ fn copy_with_defaults(value: &Value, schemas: &BTreeMap<Address, Option<Vec<&str
         fields.insert("additionalProperties".into(), false.into());
     }
     fields.into()
+}
+
+fn declares_decimals(schema: &Value) -> bool {
+    let list_values = |keyword| match &schema[keyword] {
+        Value::Array(values) => values.iter(),
+        value => std::slice::from_ref(value).iter(),
+    };
+    schema["const"].is_f64()
+        || list_values("enum").any(Value::is_f64)
+        || list_values("type").any(|name| name == "number")
 }
 
 /// The compiler allows the constant 21.0 only as `21`, so that a model's `21.` would become 21.5.
@@ -170,9 +201,7 @@ fn allow_decimal_points(fields: &mut Map<String, Value>) {
         let mut alternatives: Vec<_> = (values.iter().filter_map(get_whole_number))
             .map(|number| json!({"type": "number", "minimum": number - 0.0625, "maximum": number + 0.0625, "multipleOf": 0.1}))
             .collect();
-        let is_decimal = values.iter().any(Value::is_f64)
-            || fields.get("type").is_some_and(|name| name == "number");
-        if alternatives.is_empty() || !is_decimal {
+        if alternatives.is_empty() {
             continue;
         }
         alternatives.push(json!({"enum": values}));

@@ -191,3 +191,59 @@ fn prefix_may_end_only_in_an_escape_that_can_be_completed() {
         .map(|prefix| process.start_answer(prefix).unwrap());
     assert_eq!(results, [true, false, false]);
 }
+
+#[test]
+fn ascii_may_be_escaped_only_within_strings() {
+    let string = json!({"type": "string", "maxLength": 4});
+    let pattern = json!({"type": "string", "pattern": r"^[^\s=]+$"});
+    let values = json!({"enum": ["a/b", "<\"&\">", [" ", 1]]});
+    let object = json!({"type": "object", "properties": {"a/b": {"type": "number"}}, "additionalProperties": false});
+    for (schema, text, is_valid) in [
+        (&string, r#""a\/\/b""#, true),
+        (&string, r#""a\\/\/b""#, false),
+        (&pattern, r#""a\/b\u0026\u0041\u0022\u005c""#, true),
+        (&pattern, r#""a\u003d""#, false),
+        (&values, r#""a\/b""#, true),
+        (&values, r#""\u003c\"\u0026\u0022\u003E""#, true),
+        (&values, r#""a/b\u0022"#, false),
+        (&values, r#"[" ", \u0031]"#, false),
+        (&object, r#"{"a\/b": 1e+2}"#, true),
+        (&object, r#"{"a\/b": 1e\u002b2}"#, false),
+    ] {
+        for token_bytes in 1..=8 {
+            assert_eq!(
+                can_generate(schema, text, token_bytes),
+                is_valid,
+                "{text}, {token_bytes}"
+            );
+        }
+    }
+}
+
+#[test]
+fn escape_cannot_start_where_only_letters_are_allowed() {
+    assert!(!can_generate(&json!({"const": "a"}), r#""\u0061""#, 1));
+}
+
+#[test]
+fn whole_number_may_have_a_decimal_point_if_another_subschema_allows_decimals() {
+    for schema in [
+        json!({"type": "number", "oneOf": [{"const": 21}, {"const": 22}]}),
+        json!({"anyOf": [{"const": 21}, {"const": 21.5}]}),
+        json!({"anyOf": [{"anyOf": [{"enum": [20, 21]}]}, {"type": "number", "minimum": 21.5}]}),
+        json!({"type": ["number", "null"], "enum": [21, null]}),
+    ] {
+        check_agreement(schema, "21.0", "21.1");
+    }
+    let schema = json!({"anyOf": [{"type": "integer", "const": 21}, {"const": 0.5}]});
+    check_agreement(schema, "21", "22");
+}
+
+#[test]
+fn repeated_required_name_counts_once() {
+    check_agreement(
+        json!({"properties": {"a": {}, "b": {}}, "required": ["a", "b", "a"]}),
+        r#"{"a": 1, "b": 2}"#,
+        r#"{"a": 1}"#,
+    );
+}
