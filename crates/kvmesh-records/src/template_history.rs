@@ -218,12 +218,21 @@ impl TemplateHistory {
                 return Err(create_concurrent_error(revisions));
             }
             if revision.staged_text.is_some() {
-                return Ok(
-                    (revision.staged_text.clone()).filter(|_| revision.staged_text != current.text)
-                );
+                return Ok(revision.staged_text.clone());
             }
         }
         Ok(None)
+    }
+
+    /// Whether the last edit put a removed text into effect again.
+    pub fn is_removal_undone(&self) -> bool {
+        matches!(
+            self.find_previous_text(),
+            Err(HistoryError::Unchanged { .. })
+        ) && matches!(
+            self.find_text((self.version - 1).into()),
+            Err(HistoryError::NoText(_))
+        )
     }
 
     /// Returns the text that was replaced last.

@@ -199,6 +199,9 @@ fn apply_action(
         {
             session.operator.sign_discarded_staging(name, change)?
         }
+        Action::Activate if view.get_text() == view.get_staged_text() => {
+            session.operator.sign_discarded_staging(name, change)?
+        }
         _ => change,
     };
     let change = match session.members_view.get_members().len() {

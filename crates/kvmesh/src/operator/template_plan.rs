@@ -117,6 +117,7 @@ impl Action {
             Self::Rollback(None) if view.get_staged_text().is_some() => {
                 publish_or_remove(view.get_text().cloned())
             }
+            Self::Rollback(None) if view.history.is_removal_undone() => TemplateEdit::Remove,
             Self::Rollback(None) => match view
                 .history
                 .find_dropped_staged_text()

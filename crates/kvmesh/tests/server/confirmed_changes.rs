@@ -514,3 +514,31 @@ fn rollback_that_is_interrupted_after_its_confirmation_can_be_repeated() {
     test_box.run_json_command(&rollback);
     assert_eq!(get_texts(&test_box)[0], "good");
 }
+
+#[test]
+fn second_rollback_undoes_the_first_after_an_equal_staged_text_or_a_removal() {
+    let test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
+    test_box.publish_text("obsolete", &[&key_option]);
+    test_box.publish_text("current", &[&key_option]);
+    test_box.publish_text("current", &[&key_option, "--stage"]);
+    for (command, expected_texts) in [
+        ("rollback", json!(["current", null])),
+        ("rollback", json!(["current", "current"])),
+        ("activate", json!(["current", null])),
+        ("rollback", json!(["obsolete", null])),
+    ] {
+        test_box.run_json_command(&["template", command, "house", "--yes", &key_option]);
+        assert_eq!(get_texts(&test_box), expected_texts);
+    }
+    test_box.run_json_command(&["template", "remove", "house", "--yes", &key_option]);
+    for expected_count in [1, 0, 1] {
+        test_box.run_json_command(&["template", "rollback", "house", "--yes", &key_option]);
+        let list = test_box.run_json_command(&["template", "list"]);
+        assert_eq!(
+            list.to_string().matches(r#""name":"house""#).count(),
+            expected_count,
+            "{list}"
+        );
+    }
+}
