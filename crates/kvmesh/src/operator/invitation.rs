@@ -54,6 +54,9 @@ pub struct InviteOptions {
     /// Close the invitation even if it admits no box, such as an unused one
     #[arg(long, requires = "close", conflicts_with_all = ["file", "list"])]
     allow_empty: bool,
+    /// Close a whole ID that `kvmesh invite --list` does not list, such as another computer's unused invitation
+    #[arg(long, requires = "close", conflicts_with_all = ["file", "list"])]
+    allow_unlisted: bool,
     #[command(flatten)]
     change_options: ChangeOptions,
 }
@@ -173,15 +176,27 @@ fn list_invitations(options: &ViewerOptions, output: Output) -> anyhow::Result<(
     output.print_result(entries, &format_table(&table))
 }
 
-fn find_invitation(file_or_id: &str, session: &OperatorSession) -> anyhow::Result<PublicKey> {
+fn find_invitation(
+    file_or_id: &str,
+    session: &OperatorSession,
+    allows_unlisted: bool,
+) -> anyhow::Result<PublicKey> {
+    let box_counts = count_boxes(&session.members_view, &session.journal);
     if let Ok(id) = file_or_id.parse() {
+        ensure!(
+            box_counts.contains_key(&id)
+                || session.members_view.is_invitation_closed(&id)
+                || allows_unlisted,
+            "nothing was changed: no listed invitation has the ID {id}; compare it with `kvmesh invite --list --json`, \
+             or pass --allow-unlisted for another computer's unused invitation"
+        );
         return Ok(id);
     }
     if Path::new(file_or_id).exists() {
         return Ok(InvitationFile::load(file_or_id.as_ref())?.invitation.id());
     }
-    let ids = count_boxes(&session.members_view, &session.journal).into_keys();
-    match ids
+    match box_counts
+        .into_keys()
         .filter(|id| matches_id_prefix(id, file_or_id))
         .collect::<Vec<_>>()[..]
     {
@@ -199,7 +214,7 @@ fn close_invitation(
 ) -> anyhow::Result<()> {
     let session = OperatorSession::open(&options.change_options, true)?;
     let view = &session.members_view;
-    let id = find_invitation(file_or_id, &session)?;
+    let id = find_invitation(file_or_id, &session, options.allow_unlisted)?;
     let mut members = view.get_members().to_vec();
     members.retain(|member| member.invitation == id);
     members.sort_by_cached_key(|member| create_sort_key(&member.label));

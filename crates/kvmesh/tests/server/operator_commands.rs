@@ -303,3 +303,21 @@ fn building_view_and_doctor_warn_of_an_invitation_until_it_is_closed() {
     ]);
     check_warnings(false);
 }
+
+#[test]
+fn closure_of_an_unknown_id_requires_allow_unlisted() {
+    let test_box = TestBox::start_member("1A", None);
+    let (key_option, id) = (test_box.write_operator_key(), "ab".repeat(32));
+    let close = [
+        "invite",
+        "--close",
+        &id,
+        "--allow-empty",
+        "--yes",
+        "--accept-members",
+        &key_option,
+    ];
+    test_box.assert_failure(&close, "--allow-unlisted");
+    test_box.run_text_command(&[&close[..], &["--allow-unlisted"]].concat());
+    test_box.run_text_command(&close);
+}
