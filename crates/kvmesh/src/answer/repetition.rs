@@ -1,6 +1,6 @@
 //! Detects an answer that would repeat itself until the context is full, so that no turn could follow.
 
-use kvmesh_engine::{OutputFormat, Sampling};
+use kvmesh_engine::{OutputFormat, Sampling, ToolCall};
 use serde_json::Value;
 
 /// Shorter repetitions are ordinary.
@@ -15,6 +15,7 @@ const CHECK_INTERVAL_TOKENS: usize = 16;
 pub struct RepetitionDetector {
     context_tokens: usize,
     expects_repetition: bool,
+    expects_repetition_in_call: bool,
     text: Vec<u8>,
     /// With each run of digits as one zero, because a runaway list still counts its items. `None`
     /// for JSON, in which numbers are the content.
@@ -24,13 +25,14 @@ pub struct RepetitionDetector {
 impl RepetitionDetector {
     pub fn new(context_tokens: usize, sampling: &Sampling) -> Self {
         let is_json = sampling.format != OutputFormat::Text;
+        let expects_repetition_in_call =
+            (sampling.tools.iter()).any(|tool| has_fixed_repetition(&tool.parameters));
         Self {
             context_tokens,
             expects_repetition: matches!(&sampling.format, OutputFormat::JsonSchema(schema) if has_fixed_repetition(schema))
-                || sampling
-                    .tools
-                    .iter()
-                    .any(|tool| is_json && has_fixed_repetition(&tool.parameters)),
+                || (expects_repetition_in_call
+                    && (is_json || starts_call(sampling.answer_prefix.as_bytes()))),
+            expects_repetition_in_call,
             text: Vec::new(),
             text_without_numbers: (!is_json).then(Vec::new),
         }
@@ -66,13 +68,21 @@ impl RepetitionDetector {
             (String::from_utf8_lossy(period).split(|character: char| !character.is_alphabetic()))
                 .any(|word| word.len() >= MIN_WORD_BYTES)
         };
-        !self.expects_repetition
+        let expects_repetition =
+            self.expects_repetition || (self.expects_repetition_in_call && starts_call(&self.text));
+        !expects_repetition
             && prompt_tokens + 2 * answer_tokens >= self.context_tokens
             && answer_tokens.is_multiple_of(CHECK_INTERVAL_TOKENS)
             && (find_period(&self.text).is_some()
                 || (self.text_without_numbers.as_deref().and_then(find_period))
                     .is_some_and(has_words))
     }
+}
+
+/// A call has a tag, or is an answer of only JSON.
+fn starts_call(answer: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(answer);
+    text.contains(ToolCall::OPENING_TAG) || text.trim_start().starts_with('{')
 }
 
 /// Whether `schema` can force an answer to repeat itself.
@@ -97,4 +107,38 @@ fn find_period(text: &[u8]) -> Option<&[u8]> {
             .checked_sub(min_bytes.max(period * MIN_PERIOD_COUNT))?..];
         tail.starts_with(&tail[period..]).then_some(&tail[..period])
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use kvmesh_engine::ToolSchema;
+
+    use super::*;
+
+    #[test]
+    fn required_items_exempt_an_optional_call_but_no_plain_text() {
+        for (answer_prefix, start, is_runaway) in [
+            ("", "", true),
+            ("", "<tool_call>", false),
+            ("<tool_call>", "", false),
+            ("", " {", false),
+        ] {
+            let sampling = Sampling {
+                tools: vec![ToolSchema {
+                    name: "set_pixels".into(),
+                    is_strict: false,
+                    parameters: serde_json::json!({"minItems": 300}),
+                }],
+                answer_prefix: answer_prefix.into(),
+                ..Sampling::default()
+            };
+            let mut detector = RepetitionDetector::new(1024, &sampling);
+            detector.push_bytes((start.to_owned() + &"0, ".repeat(256)).as_bytes());
+            assert_eq!(
+                detector.is_runaway(100, 512),
+                is_runaway,
+                "{answer_prefix}{start}"
+            );
+        }
+    }
 }
