@@ -134,6 +134,13 @@ impl ChatTemplate {
         let tools = [json!({"type": "function", "function": {
             "name": "probe_tool", "description": "", "parameters": {"type": "object", "properties": {}},
         }})];
+        // A template without this level would print it, or refuse it.
+        if source.is_some_and(|text| text.contains("'none'") || text.contains(r#""none""#)) {
+            template.environment.add_global("reasoning_effort", "none");
+            if template.render_probe(&messages[1..], &[]).is_err() {
+                template.environment.remove_global("reasoning_effort");
+            }
+        }
         let without_tools = template.render_probe(&messages, &[]).unwrap_or_default();
         let with_tools = template.render_probe(&messages, &tools).unwrap_or_default();
         let system_end = without_tools

@@ -442,3 +442,24 @@ fn reasoning_with_another_tag_or_variable_is_disabled() {
         );
     }
 }
+
+#[test]
+fn reasoning_effort_is_none_if_the_template_has_that_level() {
+    for (effort_template, expected) in [
+        (
+            "{{ {'none': 0, 'high': 9}[reasoning_effort | default('high')] }}",
+            "[1]A0",
+        ),
+        ("{{ reasoning_effort | default('low') }}", "[1]Alow"),
+        (
+            "{% if reasoning_effort == 'none' %}{{ raise_exception('invalid') }}{% endif %}",
+            "[1]A",
+        ),
+    ] {
+        let template = "{{ messages[0].content }}".to_owned() + effort_template;
+        assert_eq!(
+            render_prompt(Some(template.leak()), &create_conversation(&[Role::User])),
+            expected
+        );
+    }
+}
