@@ -13,6 +13,7 @@ mod label;
 mod model;
 pub mod operator;
 mod serve;
+mod service_access;
 mod shared_texts;
 mod state_format;
 mod status;

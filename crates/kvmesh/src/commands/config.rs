@@ -11,6 +11,7 @@ use toml_edit::{DocumentMut, Item, Value};
 
 use crate::cli::ConfigOptions;
 use crate::config::{Config, DEFAULT_CONFIG_PATH, MAX_CONFIG_BYTES};
+use crate::service_access::check_model_access;
 use crate::terminal::Output;
 use crate::text_file::{read_text_file, replace_text_file};
 
@@ -95,6 +96,7 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
         .parse()
         .or_else(|_| Config::parse(text).and(Err(anyhow!("the file is not valid TOML"))))?;
     let defaults = serde_json::to_value(Config::default())?;
+    let mut changes_model = false;
     for assignment in assignments {
         let Some((key, value)) = assignment.split_once('=') else {
             bail!("expected KEY=VALUE, but {assignment:?} has no '='");
@@ -127,6 +129,7 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
             )
         })?;
         check_change(&change)?;
+        changes_model |= change.model.path.is_some();
         let mut item = document.as_item_mut();
         for name in key.split('.') {
             if item.is_none() {
@@ -142,7 +145,11 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
         *item = Item::Value(value);
     }
     let text = document.to_string();
-    Config::parse(&text)?.validate()?;
+    let config = Config::parse(&text)?;
+    config.validate()?;
+    if changes_model {
+        check_model_access(&config)?;
+    }
     Ok(text)
 }
 

@@ -11,6 +11,7 @@ use crate::data_directory::{DirectoryLock, Endpoint, ModelFile};
 use crate::label::create_sort_key;
 use crate::model::load_model;
 use crate::operator::check_image_files;
+use crate::service_access::check_model_access;
 use crate::status::local::{LocalStatus, NeighborStatus};
 use crate::status::{Problem, ProblemKind};
 use crate::terminal::{Output, Rows, format_bytes, run_with_progress};
@@ -117,7 +118,7 @@ fn diagnose_stopped_box(options: &ClientOptions) -> anyhow::Result<Option<Proble
         return Ok(None);
     }
     let mut summary = format!("No box is running in {}", config.data_directory.display());
-    if let Err(error) = config.validate() {
+    if let Err(error) = config.validate().and_then(|()| check_model_access(&config)) {
         summary += &format!(", and {error}");
     } else if let Some(path) = config.model.path.as_ref().filter(|path| !path.is_file()) {
         summary += &format!(", and model.path {} is not a file", path.display());
