@@ -12,6 +12,8 @@ use kvmesh_records::RecordId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::pending_edits::PendingEdits;
+
 /// This long after its first sync, the links of a box have brought it what the mesh holds.
 pub const CONVERGENCE_PERIOD: Duration = Duration::from_secs(60);
 /// A box that has reached no member for this long inserts the texts that it has.
@@ -70,6 +72,7 @@ pub struct Freshness {
     pub newer_peers: BTreeSet<NodeId>,
     /// The records whose first chunk from a peer had an earlier version than this box holds.
     pub obsolete_records: BTreeSet<(NodeId, RecordId)>,
+    pub pending_edits: PendingEdits,
     /// When the last chunks of a check's downloads arrived, oldest first.
     pub chunk_times: [Option<Instant>; MIN_PROGRESS_CHUNK_COUNT],
     /// The start of the last successful check.
@@ -104,6 +107,7 @@ impl Default for Freshness {
             is_eager: false,
             newer_peers: BTreeSet::new(),
             obsolete_records: BTreeSet::new(),
+            pending_edits: PendingEdits::default(),
             chunk_times: Default::default(),
             checked_time: None,
             verified_time: None,

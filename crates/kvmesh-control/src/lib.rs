@@ -6,6 +6,7 @@ pub mod backoff;
 pub mod freshness;
 pub mod links;
 pub mod peers;
+pub mod pending_edits;
 pub mod protocol;
 pub mod pull;
 pub mod push;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::codec::{decode_versioned, encode_versioned};
+use kvmesh_core::signed_prefix::SignedPrefix;
 use kvmesh_platform::MAX_DATAGRAM_BYTES;
 use kvmesh_records::{Record, RecordId, RecordKey, Urgency};
 use serde::de::DeserializeOwned;
@@ -95,6 +96,29 @@ pub enum Request {
         cursor: Option<RecordId>,
     },
     Broadcast(BroadcastRequest),
+    /// Edits that the sender lacks, but can prove. No response. Boxes before 0.7.0 ignore this and the next.
+    NotifyEdits(Vec<EditNotice>),
+    /// The response is an `Option<(RecordId, ChangeProof)>`, for the first of `ids` that has a proof.
+    /// A proof contains text, so a sender that may lack a revocation gets no response.
+    ProveChange {
+        revocation_digest: u64,
+        ids: Vec<RecordId>,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct EditNotice {
+    pub id: RecordId,
+    /// What remains of it, so that boxes without the text cannot renew each other's notices.
+    pub lifetime_s: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum ChangeProof {
+    /// A confirmed record that fits a datagram.
+    Record(Bytes),
+    /// The start of a longer published template.
+    Header(SignedPrefix),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -74,17 +74,20 @@ impl PublicKey {
         value: &impl Serialize,
         signature: &Signature,
     ) -> Result<(), SignatureError> {
-        let message = hash_message(context, value);
+        let is_valid = self.verify_hash(hash_message(context, value), signature);
+        is_valid.then_some(()).ok_or(SignatureError {
+            signer: *self,
+            context,
+        })
+    }
+
+    pub(crate) fn verify_hash(&self, message: [u8; 32], signature: &Signature) -> bool {
         let verify_message = || {
             let key = VerifyingKey::from_bytes(&self.0);
             key.and_then(|key| key.verify_strict(&message, signature))
                 .is_ok()
         };
-        let is_valid = self.memoize_validity(message, signature, verify_message);
-        is_valid.then_some(()).ok_or(SignatureError {
-            signer: *self,
-            context,
-        })
+        self.memoize_validity(message, signature, verify_message)
     }
 
     fn memoize_validity(
@@ -99,7 +102,11 @@ impl PublicKey {
 }
 
 fn hash_message(context: &'static str, value: &impl Serialize) -> [u8; 32] {
-    Digest::compute(&encode(&("kvmesh signature 1", context, value))).0
+    Digest::compute(&encode_signed_message(context, value)).0
+}
+
+pub(crate) fn encode_signed_message(context: &'static str, value: &impl Serialize) -> Vec<u8> {
+    encode(&("kvmesh signature 1", context, value))
 }
 
 #[test]

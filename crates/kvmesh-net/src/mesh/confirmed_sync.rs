@@ -19,7 +19,7 @@ use super::handle::Mesh;
 use super::state::State;
 
 /// From then on, requests wait for the records that a comparison found.
-const LATE_DOWNLOAD_TIME: Duration = Duration::from_secs(10);
+pub(super) const LATE_DOWNLOAD_TIME: Duration = Duration::from_secs(10);
 
 impl State {
     /// Covers the confirmed records, their earlier versions and the member list.

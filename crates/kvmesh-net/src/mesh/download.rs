@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use kvmesh_control::pending_edits::EDIT_LIFETIME;
 use kvmesh_control::protocol::{Announcement, MAX_CHUNK_BYTES, Request};
 use kvmesh_control::pull::PullGroup;
 use kvmesh_core::identity::NodeId;
@@ -69,6 +70,7 @@ impl Mesh {
             }
         }
         drop(guard);
+        self.watch_announcements(peer, announcements);
         self.start_downloads();
     }
 
@@ -225,6 +227,8 @@ impl Mesh {
         while let Some(chunk) = responses.next().await {
             encoded.extend_from_slice(&chunk?);
             let mut state = self.lock_state();
+            (state.freshness.pending_edits)
+                .extend_lifetime(group.ids[0], Instant::now() + EDIT_LIFETIME);
             if encoded.len() < group.size_bytes {
                 state.mark_if_obsolete(peer, group.ids[0], &encoded);
             }

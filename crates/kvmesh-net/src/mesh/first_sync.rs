@@ -16,7 +16,7 @@ use crate::transport::Service;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Every prompt must be answered, even if no check succeeds.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Of a request for an unknown template during a series of publications.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
 /// Within this time of hearing a member, an isolated box has asked it.

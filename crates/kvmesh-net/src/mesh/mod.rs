@@ -11,6 +11,7 @@ mod confirmed_sync;
 mod directory;
 mod download;
 mod driver;
+mod edit_notices;
 mod first_sync;
 mod handle;
 mod join;

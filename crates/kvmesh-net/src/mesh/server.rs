@@ -48,6 +48,8 @@ impl Mesh {
                 Request::ListRevocations { .. }
                     | Request::QueryTemplates(_)
                     | Request::TemplateCheckEnded
+                    | Request::NotifyEdits(_)
+                    | Request::ProveChange { .. }
             ) {
                 self.lock_state().sync_if_recovered(&peer);
             }
@@ -66,9 +68,18 @@ impl Mesh {
             key.topic.is_revocation_topic()
                 || (key.topic, key.signer) == (Topic::Membership, state.local_id)
         };
+        if let Request::ProveChange {
+            revocation_digest, ..
+        } = request
+            && state.records.has_revocations()
+            && *revocation_digest != state.records.compute_revocation_digest()
+        {
+            return true;
+        }
         !state.may_serve_records(&peer)
             && match request {
                 Request::Compare { .. }
+                | Request::ProveChange { .. }
                 | Request::List { .. }
                 | Request::CompareSuperseded
                 | Request::ListSuperseded { .. } => true,
@@ -180,7 +191,15 @@ impl Mesh {
                 self.lock_state().freshness.finished_peers.insert(peer);
                 encode_message(&())
             }
+            Request::NotifyEdits(notices) => {
+                self.receive_edit_notices(peer, &notices);
+                encode_message(&())
+            }
+            Request::ProveChange { ids, .. } => {
+                encode_message(&self.lock_state().prove_change(&ids))
+            }
             Request::QueryTemplates(query) => {
+                self.send_edit_notices(peer);
                 encode_message(&self.answer_template_query(peer, query))
             }
             Request::ListTemplates { cursor } => {

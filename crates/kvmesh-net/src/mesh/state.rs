@@ -168,6 +168,7 @@ impl State {
         for record in Record::verify_all(&operator, encoded).map_while(Result::ok) {
             let mut holders = self.pull_queue.complete(&record.id);
             holders.push(peer);
+            self.freshness.pending_edits.remove_candidate(&record.id);
             self.link_table.cancel_push(&peer, &record.id);
             if record.header.key.signer != self.local_id
                 && !self.admission.admit_record(&record, &self.records)

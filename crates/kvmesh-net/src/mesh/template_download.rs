@@ -55,6 +55,7 @@ impl TemplateDownloader {
                 return None;
             }
             (page.announcements).retain(|item| item.size_bytes != WITHHELD_SIZE_BYTES);
+            mesh.watch_announcements(peer, &page.announcements);
             for announcement in page.announcements {
                 self.download_record(mesh, peer, announcement).await?;
             }

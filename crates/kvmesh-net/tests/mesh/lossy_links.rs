@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::join_all;
+use kvmesh_core::budget::BudgetLimit;
 use kvmesh_net::mesh::Mesh;
+use kvmesh_platform::rate_limiter::RateLimiter;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
@@ -141,5 +144,100 @@ fn request_does_not_wait_for_an_obsolete_text_of_slow_peers() {
             cluster.start_box(index).await;
         }
         assert!(cluster.meshes[0].wait_for_first_sync().await);
+    });
+}
+
+/// Drops what the first three boxes send to the others beyond `mbps`. Slow radios would instead take
+/// the airtime of all boxes.
+fn limit_uplink_rate(cluster: &Cluster, mbps: f64) {
+    let mut limiter = RateLimiter::new(BudgetLimit {
+        burst: 8000.0,
+        refill_per_s: mbps * 1e6 / 8.0,
+    });
+    cluster.network.set_packet_filter(move |packet| {
+        packet.source >= 3
+            || packet.destination < 3
+            || limiter.try_spend((), packet.payload.len() as f64)
+    });
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Uplink {
+    Slow,
+    Lossy,
+}
+
+/// Confirms `text` on the first three boxes, which then serve it over `uplink` for a minute.
+async fn publish_behind_uplink(cluster: &Cluster, seed: u64, text: &str, uplink: Uplink) {
+    block_downloads(cluster, 3);
+    cluster.publish_template(0, text).await.unwrap();
+    match uplink {
+        Uplink::Slow => limit_uplink_rate(cluster, 0.01),
+        Uplink::Lossy => set_uplink_loss(cluster, seed, 0..3, 0.7),
+    }
+    sleep_seconds(60).await;
+}
+
+/// Waits as a request for the template `name` does.
+async fn accepts_request(mesh: &Mesh, name: &str) -> bool {
+    let request_time = Instant::now();
+    mesh.wait_for_first_sync().await && mesh.wait_for_pending_edit(name, request_time).await
+}
+
+/// Every box that accepts a request must have `text`.
+async fn count_refusals(meshes: &[Mesh], text: &str) -> usize {
+    let requests = meshes.iter().enumerate().map(async |(index, mesh)| {
+        let is_refused = !accepts_request(mesh, "house").await;
+        assert!(
+            is_refused || has_template_text(mesh, text),
+            "box {index} inserts a replaced text"
+        );
+        usize::from(is_refused)
+    });
+    join_all(requests).await.into_iter().sum()
+}
+
+#[test]
+fn running_group_behind_a_slow_link_inserts_no_replaced_text() {
+    for (box_count, uplink) in [
+        (9, Uplink::Slow),
+        (30, Uplink::Slow),
+        (9, Uplink::Lossy),
+        (30, Uplink::Lossy),
+    ] {
+        println!("box_count is {box_count}, uplink is {uplink:?}");
+        run_with_seeds(async |seed| {
+            let mut cluster = start_idle_cluster(seed, box_count).await;
+            let text = "a".repeat(60_000);
+            publish_behind_uplink(&cluster, seed, &text, uplink).await;
+            cluster.start_box(box_count - 1).await;
+            cluster.set_nearby_groups(10);
+            assert!(!has_template_text(&cluster.meshes[3], &text));
+            count_refusals(&cluster.meshes, &text).await;
+            set_uplink_loss(&cluster, seed, 0..3, 0.0);
+            assert_eq!(count_refusals(&cluster.meshes, &text).await, 0);
+        });
+    }
+}
+
+#[test]
+fn pending_edit_blocks_only_its_template_and_only_while_a_box_holds_it() {
+    run_with_seeds(async |seed| {
+        let cluster = start_idle_cluster(seed, 30).await;
+        let text = "a".repeat(60_000);
+        publish_behind_uplink(&cluster, seed, &text, Uplink::Lossy).await;
+        block_downloads(&cluster, 3);
+        for _ in 0..10 {
+            assert_eq!(count_refusals(&cluster.meshes, &text).await, 27);
+        }
+        (0..3).for_each(|index| cluster.network.kill_node(index));
+        for (name, delay_s) in [("other", 120), ("house", 125)] {
+            sleep_seconds(delay_s).await;
+            let start_time = Instant::now();
+            for mesh in &cluster.meshes[3..] {
+                assert!(mesh.wait_for_pending_edit(name, start_time).await);
+            }
+            assert_eq!(start_time.elapsed(), Duration::ZERO);
+        }
     });
 }

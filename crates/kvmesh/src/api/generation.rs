@@ -131,8 +131,10 @@ impl Server {
         }
         super::records::check_mesh_files(self)?;
         let request_time = tokio::time::Instant::now();
+        let published_name = name.strip_suffix(":latest").unwrap_or(name);
         if let Some(mesh) = self.node.mesh()
-            && !mesh.wait_for_first_sync().await
+            && !(mesh.wait_for_first_sync().await
+                && (mesh.wait_for_pending_edit(published_name, request_time)).await)
         {
             let message = "another box has newer templates, which this box could not download within a minute; try again, or run `kvmesh doctor`";
             return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
