@@ -30,7 +30,6 @@ RUST_TESTS = {
     "P58": "known_issue_path_discovery_is_paced_after_an_outage_of_all_radios",
 }
 CASES = {
-    "W50": "records/running_group_outdated_text.py",
     "H21": "engine/memory_of_a_small_machine.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
@@ -63,6 +62,13 @@ def test_known_issue(bug_id: str, tmp_path: Path) -> None:
     if result.returncode == 1:
         raise BrokenPromiseError(result.stdout)
     assert result.returncode == 0, result.stdout
+
+
+@pytest.mark.skipif(not os.environ.get("KVMESH_ALL_KNOWN_ISSUES"), reason="requires KVMESH_ALL_KNOWN_ISSUES=1")
+def test_running_group_behind_a_slow_link_inserts_no_replaced_text() -> None:
+    """The case of the fixed bug W50, on real processes."""
+    command = [sys.executable, str(CASE_DIRECTORY / "records/running_group_outdated_text.py")]
+    subprocess.run(command, env=os.environ | {"KVMESH_BINARY_DIRECTORY": str(BINARY_DIRECTORY)}, check=True)
 
 
 def test_readme_lists_exactly_the_known_issues() -> None:
