@@ -11,12 +11,12 @@ In a mesh of up to 200 boxes, an edit without a list of seen revisions has a mar
 
 **Tests.** `restored_computer_confirms_no_edit_on_a_batch_of_new_cards` and `edit_of_a_separate_mesh_is_flagged_beside_a_long_history_of_an_earlier_release`.
 
-**Limits.** Two situations equal the installation of a new building: the operator first closes the new cards' invitation, or the key's only known copy was copied without `init --backup`.
+**Limits.** Two situations equal the installation of a new building: the operator first closes the new cards' invitation, or the computer that created the key has also invited every listed box ([L45](bug-L45-copied-key-skips-guard.md)).
 The edit is then confirmed, and after the merge it is a flagged concurrent edit. Refusing it would refuse every first installation.
 
 **Cost.** One small record with each of a template's first nine edits. If a computer with 0.6.0 makes the next nine, the marked version is flagged once without cause.
 The building's own evicted revision of that version can return from a file at a restart, and is then flagged too.
 
 **Follow-up.** An independent model that tested the fix found a regression: a restored computer recorded no members until the first closure, which could then expel boxes that it had listed.
-The file `operator.key.restored` marks such a computer instead (`restored_computer_remembers_the_boxes_of_an_open_invitation`).
+It now records them (`restored_computer_remembers_the_boxes_of_an_open_invitation`).
 It also lost the edit beside 102 versions, so the list keeps the first nine permanently (`edit_of_a_separate_mesh_is_flagged_beside_more_versions_than_the_list_holds`).

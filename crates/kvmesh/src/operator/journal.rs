@@ -4,12 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_net::mesh::{KnownMembers, RevisionId, SignedChange};
+use kvmesh_net::mesh::{KnownMembers, MeshView, RevisionId, SignedChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +27,7 @@ const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
 const REVOCATIONS_EXTENSION: &str = "revocations";
 const UNCHECKED_LABELS_EXTENSION: &str = "unchecked-labels";
-const RESTORED_EXTENSION: &str = "restored";
+const CREATED_EXTENSION: &str = "created";
 /// Has the public key to which the other files belong.
 const OWNER_EXTENSION: &str = "owner";
 /// Exists from the creation of a key until its first backup.
@@ -47,6 +48,14 @@ pub struct UnconfirmedEdit {
     pub target_revision: Option<String>,
 }
 
+#[derive(Serialize, Deserialize)]
+struct KeyCreation {
+    /// Differs in a copy of the key's directory.
+    key_inode: u64,
+    /// Whether the key's creator signs invitations without `kvmesh invite`.
+    has_unrecorded_invitations: bool,
+}
+
 pub struct Journal {
     key_path: PathBuf,
     /// `None` if the key cannot be read.
@@ -63,7 +72,11 @@ impl Journal {
     }
 
     /// Records that the key is new, and forgets an earlier key at its path.
-    pub fn start_new_mesh(&self, has_backup: bool) -> anyhow::Result<()> {
+    pub fn start_new_mesh(
+        &self,
+        has_backup: bool,
+        has_unrecorded_invitations: bool,
+    ) -> anyhow::Result<()> {
         for extension in [
             VERSIONS_EXTENSION,
             UNCONFIRMED_EXTENSION,
@@ -72,6 +85,11 @@ impl Journal {
             let _ = std::fs::remove_file(self.resolve_path(extension)?);
         }
         self.write_file(MEMBERS_EXTENSION, &KnownMembers::default())?;
+        let creation = KeyCreation {
+            key_inode: self.key_path.metadata()?.ino(),
+            has_unrecorded_invitations,
+        };
+        self.write_file(CREATED_EXTENSION, &creation)?;
         if has_backup {
             return Ok(());
         }
@@ -146,20 +164,26 @@ impl Journal {
     }
 
     /// Returns `None` if another computer may have the key, and it has not been used with a mesh here.
-    pub fn load_known_members(&self) -> anyhow::Result<Option<KnownMembers>> {
+    pub fn load_known_members(&self, view: &MeshView) -> anyhow::Result<Option<KnownMembers>> {
         let path = self.key_path.with_added_extension(SINGLE_COPY_EXTENSION);
-        let is_single_copy = path.try_exists()?;
+        let is_single_copy = path.try_exists()? && self.has_installed_mesh(view)?;
         let members = self.load_file(MEMBERS_EXTENSION)?;
         Ok(members.filter(|members| is_single_copy || *members != KnownMembers::default()))
     }
 
-    /// Whether the key was restored here, and has made no confirmed change since.
-    pub fn is_newly_restored(&self) -> anyhow::Result<bool> {
-        Ok(self.load_file(RESTORED_EXTENSION)?.unwrap_or(false))
-    }
-
-    pub fn set_newly_restored(&self, is_newly_restored: bool) -> anyhow::Result<()> {
-        self.write_file(RESTORED_EXTENSION, &is_newly_restored)
+    /// Whether this computer has created the key, and the invitation of every member of `view`.
+    pub fn has_installed_mesh(&self, view: &MeshView) -> anyhow::Result<bool> {
+        let Some(creation) = self.load_file::<KeyCreation>(CREATED_EXTENSION)? else {
+            return Ok(false);
+        };
+        let paths = self.load_invitations();
+        let is_own_invitation = |id| paths.get(id).is_some_and(|path| !path.is_empty());
+        let members = view.get_members();
+        Ok(creation.key_inode == self.key_path.metadata()?.ino()
+            && (creation.has_unrecorded_invitations
+                || members
+                    .iter()
+                    .all(|member| is_own_invitation(&member.invitation))))
     }
 
     pub fn update_known_members(

@@ -103,9 +103,7 @@ pub fn create_key(options: InitOptions, output: Output) -> anyhow::Result<()> {
         }
     }
     if !had_key && restore.is_none() {
-        warn_if_unsaved(Journal::new(&path).start_new_mesh(has_copy));
-    } else if !had_key {
-        warn_if_unsaved(Journal::new(&path).set_newly_restored(true));
+        warn_if_unsaved(Journal::new(&path).start_new_mesh(has_copy, false));
     }
     text += match has_copy {
         true => "Keep the copy offline. Never put the key on a box or an SD image.",
@@ -147,5 +145,5 @@ fn check_destination(
 /// Creates the file that `--operator-key` names, as `kvmesh init` does. Fails if `path` exists.
 pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> anyhow::Result<()> {
     write_secret_file(path, KEY_HEADER, seed)?;
-    Journal::new(path).start_new_mesh(false)
+    Journal::new(path).start_new_mesh(false, true)
 }

@@ -81,7 +81,7 @@ impl OperatorSession {
         let known_members = if options.accept_members {
             KnownMembers::default()
         } else {
-            let known_members = journal.load_known_members()?;
+            let known_members = journal.load_known_members(&view)?;
             ensure!(
                 known_members.is_some() || !is_possibly_blank(&view),
                 "the box lists only {} of the building's boxes, and this computer has seen no member list, so the box may have a new or old card; {LOST_MEMBERS_ADVICE}",
@@ -114,11 +114,11 @@ impl OperatorSession {
         ensure!(
             self.accepts_members
                 || has_closure
-                || !self.journal.is_newly_restored()?
+                || self.journal.has_installed_mesh(view)?
                 || !fetch_view(&self.client, ViewScope::Templates)?
                     .get_template_names()
                     .is_empty(),
-            "the box has no template and no closed invitation, and this computer has made no change yet, so the box may list only new cards; {LOST_MEMBERS_ADVICE}"
+            "the box has no template and no closed invitation, and another computer may have installed the building, so the box may list only new cards; {LOST_MEMBERS_ADVICE}"
         );
         Ok(())
     }
@@ -191,9 +191,6 @@ impl OperatorSession {
             submit_change(&self.client, &complete_change, base)
         })?;
         warn_if_unsaved(self.journal.clear_unchecked_labels());
-        if self.journal.is_newly_restored().unwrap_or(false) {
-            warn_if_unsaved(self.journal.set_newly_restored(false));
-        }
         // A closure is saved only now, when a quorum has synchronized with its box.
         let revocations = self.members_view.list_revocation_records();
         let new_revocation =
@@ -227,7 +224,7 @@ fn is_possibly_blank(members_view: &MeshView) -> bool {
 
 /// Adds the boxes of `members_view` to those that a box must list before it confirms a change.
 pub fn record_members(journal: &Journal, members_view: &MeshView) {
-    let is_incomplete = match journal.load_known_members() {
+    let is_incomplete = match journal.load_known_members(members_view) {
         Ok(Some(known_members)) => known_members.check_quorum(members_view).is_err(),
         _ => is_possibly_blank(members_view),
     };

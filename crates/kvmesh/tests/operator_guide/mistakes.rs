@@ -186,6 +186,45 @@ fn restored_computer_confirms_no_edit_on_a_batch_of_new_cards() {
 }
 
 #[test]
+fn computer_with_a_copied_key_confirms_no_edit_on_a_batch_of_new_cards() {
+    let mut building = Building::start_boxes(3);
+    building.follow_step("laptop", "mv .config/kvmesh old", &[]);
+    for copy_script in [
+        // Also the files that `init --restore` of 0.6.0 leaves.
+        "mkdir .config/kvmesh && cp -p old/operator.key .config/kvmesh/",
+        "rm -r .config/kvmesh && cp -a old .config/kvmesh",
+    ] {
+        building.follow_step("laptop", copy_script, &[]);
+        building.follow_step("laptop", "kvmesh members", &["Boxes: 3"]);
+        let publish = "echo Rules >> house.txt; kvmesh template publish house.txt --yes";
+        building.assert_failure("laptop", publish, "--accept-members");
+    }
+}
+
+#[test]
+fn unused_computer_confirms_no_edit_on_new_cards_that_another_has_invited() {
+    let mut building = Building::new();
+    building.follow_step(
+        "laptop",
+        "kvmesh init && cp -p .config/kvmesh/operator.key key",
+        &[],
+    );
+    let invite = "kvmesh invite /media/invitation --join-address 192.0.2.1 --operator-key key";
+    building.follow_step("laptop", invite, &[]);
+    for box_count in 1..=3 {
+        building.enrol_box(&format!("box{box_count}"));
+        building.follow_step("laptop", "export KVMESH_URL=http://192.0.2.1:11435", &[]);
+        building.follow_step(
+            "laptop",
+            "kvmesh members",
+            &[&format!("Boxes: {box_count}")],
+        );
+        let publish = "echo Rules > house.txt; kvmesh template publish house.txt --yes";
+        building.assert_failure("laptop", publish, "--accept-members");
+    }
+}
+
+#[test]
 fn restored_computer_remembers_the_boxes_of_an_open_invitation() {
     let mut building = Building::start_boxes(3);
     let restore = "mv .config/kvmesh old && kvmesh init --restore old/operator.key";
