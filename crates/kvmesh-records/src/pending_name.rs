@@ -16,7 +16,7 @@ use crate::content::Content;
 use crate::name_version::NameVersion;
 use crate::named_template::NamedTemplate;
 use crate::record::Record;
-use crate::storage::DIRECTORY;
+use crate::storage::{DIRECTORY, format_segment_path};
 use crate::topic::NAMED_TEMPLATE_TOPIC;
 use crate::view::MeshView;
 
@@ -71,6 +71,11 @@ impl PendingName {
         view: &MeshView,
         create_tag: impl Fn() -> u32,
     ) -> io::Result<Vec<Self>> {
+        if let Some(path) = view.unread_segment_index.map(format_segment_path) {
+            return Err(io::Error::other(format!(
+                "cannot read {path}, which may have named templates; try again, or delete that file"
+            )));
+        }
         let (records, author) = (&view.records, view.box_id);
         let (pending_names, result) = Self::load_all(disk).await;
         result?;

@@ -32,6 +32,8 @@ pub struct RecordSet {
     admitted_boxes: BTreeMap<PublicKey, Vec<NodeId>>,
     /// The last membership record of each box that a closure has unlisted here. Boxes do not exchange these.
     expelled_memberships: BTreeMap<NodeId, Arc<Record>>,
+    /// Names and withdrawals from flash that wait for their signer's membership record.
+    unlisted_names: BTreeMap<RecordId, Arc<Record>>,
     quotas: BTreeMap<MemberTopic, Quota>,
     pub(crate) named_template_quota: Quota,
     concurrent_name_quota: Quota,
@@ -58,6 +60,7 @@ impl RecordSet {
             trust_counts: BTreeMap::new(),
             admitted_boxes: BTreeMap::new(),
             expelled_memberships: BTreeMap::new(),
+            unlisted_names: BTreeMap::new(),
             quotas: BTreeMap::new(),
             named_template_quota: Quota::new(NAMED_TEMPLATE_LIMITS),
             concurrent_name_quota: Quota::new(CONCURRENT_NAME_LIMITS),
@@ -86,7 +89,32 @@ impl RecordSet {
                 records.record_expulsion(record);
             }
         }
+        records.retain_unlisted_names(stored_records);
         records
+    }
+
+    /// Call after inserting `stored_records`. A name may be the last copy, while the segment with its
+    /// signer's membership is unreadable or damaged.
+    pub fn retain_unlisted_names(&mut self, stored_records: &[Arc<Record>]) {
+        let keys = stored_records.iter().map(|record| record.header.key);
+        let known_signers: BTreeSet<_> = (keys.filter(|key| key.topic == Topic::Membership))
+            .map(|key| key.signer)
+            .collect();
+        for record in stored_records {
+            let signer = &record.header.key.signer;
+            if record.is_name_or_withdrawal()
+                && !known_signers.contains(signer)
+                && !self.members.contains_key(signer)
+                && !self.is_revoked(signer)
+            {
+                self.unlisted_names.insert(record.id, record.clone());
+            }
+        }
+    }
+
+    /// Such a record must stay on flash.
+    pub fn get_unlisted_name(&self, id: &RecordId) -> Option<&Arc<Record>> {
+        self.unlisted_names.get(id)
     }
 
     /// Returns the records that are no longer stored: replaced, evicted or unauthorized.
@@ -124,6 +152,12 @@ impl RecordSet {
             self.expelled_memberships.remove(&member.id);
             self.members.insert(member.id, member.clone());
             self.member_list.take();
+            let names: Vec<_> = (self.unlisted_names)
+                .extract_if(.., |_, name| name.header.key.signer == member.id)
+                .collect();
+            for (_, name) in names {
+                _ = self.insert(&name);
+            }
         }
         if key.topic.is_revocation_topic() {
             self.apply_revocation(record, &mut removed);

@@ -25,6 +25,7 @@ impl Mesh {
             let get_current = |id: &_| {
                 (state.records.get_by_id(id))
                     .or_else(|| state.records.get_expelled_membership(id))
+                    .or_else(|| state.records.get_unlisted_name(id))
                     .cloned()
             };
             // The new segment has the unsaved records, so their older copies are outdated.
@@ -95,7 +96,9 @@ impl Mesh {
                     .iter()
                     .flat_map(|record| record.encoded.clone())
                     .collect();
-                self.lock_state().receive_records(self.local_id(), &encoded);
+                let mut state = self.lock_state();
+                state.receive_records(self.local_id(), &encoded);
+                state.records.retain_unlisted_names(&records);
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Residents' named templates: immutability, quotas, durability and traffic.
 
+mod replay;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,8 +10,9 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_net::mesh::{MemberTopic, Mesh, MeshError, Urgency};
 use kvmesh_platform::Disk;
 use kvmesh_records::{
-    Credentials, Header, MembershipBody, NAMED_TEMPLATE_TOPIC, NamedTemplate, OwnRecords, Record,
-    RecordKey, RecordSet, Topic, commit_record_file, format_segment_path,
+    Credentials, Header, MembershipBody, MeshView, NAMED_TEMPLATE_TOPIC, NamedTemplate, OwnRecords,
+    PendingName, Record, RecordKey, RecordSet, Topic, ViewScope, commit_record_file,
+    format_segment_path,
 };
 use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, ReadFault, get_node_address, run_simulation};
 
@@ -831,4 +834,49 @@ fn name_on_a_backup_outlasts_two_later_namings_in_its_slot() {
     });
 }
 
-mod replay;
+#[test]
+fn last_copy_of_a_name_outlasts_a_bad_segment_with_its_authors_membership() {
+    for is_damaged in [false, true] {
+        run_simulation(async {
+            let mut cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+            let members = cluster.meshes[0].export_view(&ViewScope::Members);
+            let operator = cluster.operator.public_key();
+            let members = Vec::from_iter(Record::verify_all(&operator, &members[32..]).flatten());
+            let (_, body) = NamedTemplate::encode("recipes", "soup").unwrap();
+            let name = sign_named_slot(&cluster, 3, FIRST_NAMED_SLOT, 1, body.to_vec());
+            cluster.network.kill_node(0);
+            cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
+            let (disk, path) = (cluster.network.get_disk(0), format_segment_path(0));
+            disk.delete_files("");
+            commit_record_file(&disk, &path, &members).await.unwrap();
+            (commit_record_file(&disk, &format_segment_path(1), &[name]).await).unwrap();
+            match is_damaged {
+                true => disk.set_file(&path, Bytes::from("damaged")),
+                false => disk.set_read_fault(&path, Some(ReadFault::Error)),
+            }
+            for _ in 0..2 {
+                cluster.start_box(0).await;
+                sleep_seconds(30).await;
+            }
+            disk.set_read_fault(&path, None);
+            assert_texts_after_heal(&cluster, &["soup"]).await;
+        });
+    }
+}
+
+#[test]
+fn enrolment_exports_no_partial_list_of_names_after_a_read_error() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        name_text(&cluster.meshes[0], "recipes", "soup").await;
+        cluster.network.kill_node(0);
+        let disk = cluster.network.get_disk(0);
+        let credentials = Credentials::enrol(&cluster.invitation, create_key_pair(0), "flat");
+        for (fault, expected_count) in [(Some(ReadFault::Error), None), (None, Some(1))] {
+            disk.set_read_fault("records/0", fault);
+            let view = MeshView::load(&disk, &credentials).await.unwrap();
+            let names = PendingName::collect_own_names(&disk, &view, || 1).await;
+            assert_eq!(names.ok().map(|names| names.len()), expected_count);
+        }
+    });
+}
