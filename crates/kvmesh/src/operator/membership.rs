@@ -161,9 +161,12 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         .confirmation
         .require_answer(&question)?;
     record_invitations(&session.journal, view);
-    session
-        .submit_change(&change, None)
-        .map_err(|error| anyhow!("{error:#}; to repeat it, run `kvmesh revoke {id}`"))?;
+    session.submit_change(&change, None).map_err(|error| {
+        let commands =
+            (other_boxes.values().chain([&id])).map(|id| format!("`kvmesh revoke {id}`"));
+        let commands = Vec::from_iter(commands).join(" and ");
+        anyhow!("{error:#}; to repeat it, run {commands}")
+    })?;
     if let Some(member) = member
         .as_ref()
         .filter(|member| !view.is_invitation_closed(&member.invitation))

@@ -421,6 +421,31 @@ fn two_dead_boxes_of_three_are_revoked_once_both_labels_are_given() {
 }
 
 #[test]
+fn failed_revocation_of_two_boxes_names_both_ids() {
+    let office_box = TestBox::start_member("office", None);
+    let dead_boxes = ["1A", "1B"].map(|label| TestBox::start_member(label, Some(&office_box)));
+    office_box.wait_for_members(3);
+    drop(dead_boxes);
+    let key_option = &office_box.write_operator_key();
+    office_box.abort_command(&["revoke", "1A", "--yes", key_option], "Does not answer");
+    // No segment can be saved below a file.
+    let records_path = office_box.config.data_directory.join("records");
+    wait_until("a file replaces the directory", || {
+        _ = fs::remove_dir_all(&records_path);
+        fs::write(&records_path, "").ok()
+    });
+    let mut command = office_box.create_command(&["revoke", "1B", "--yes", key_option]);
+    let stderr = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    for label in ["1A", "1B"] {
+        let id = create_credentials(label).key_pair.public_key();
+        assert!(
+            stderr.contains(&format!("`kvmesh revoke {id}`")),
+            "{stderr}"
+        );
+    }
+}
+
+#[test]
 fn revoke_refuses_unlisted_ids_and_keeps_the_invitation_closable() {
     let office_box = TestBox::start_member("office", None);
     office_box.close_invitation(&["office"]);
