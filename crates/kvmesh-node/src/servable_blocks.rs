@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::demand::advertisements::Advertisements;
+use crate::demand::certification::Certifier;
 use crate::demand::pacing::Pacer;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
@@ -37,6 +38,7 @@ pub struct ServableBlocks {
     templates: Arc<TemplateRegistry>,
     trust: Arc<Trust>,
     advertisements: Arc<Advertisements>,
+    certifier: Arc<Certifier>,
     pacer: Arc<Pacer>,
     summary_changes: mpsc::UnboundedSender<StoreChange>,
     /// The blocks that each certificate makes servable.
@@ -140,6 +142,7 @@ impl ServableBlocks {
             }
             StoreChange::Added(_) => {}
             StoreChange::Removed(id) => {
+                self.certifier.set_block_withheld(id.key, false);
                 // A withheld block is not in the summary, or already waits to leave it.
                 let block = self.saved_blocks.remove(&id.key);
                 if block.is_none_or(|block| block.is_servable != Some(false)) {
@@ -162,6 +165,7 @@ impl ServableBlocks {
                 continue;
             }
             let is_new = block.is_servable.replace(is_servable).is_none();
+            self.certifier.set_block_withheld(key, !is_servable);
             self.env.record_event(match is_servable {
                 true => Event::BlockServable { key },
                 false => Event::BlockWithheld { key },

@@ -391,6 +391,7 @@ impl NodeState {
                 templates.clone(),
                 trust.clone(),
                 advertisements,
+                certifier.clone(),
                 pacer.clone(),
                 summary_sender,
             );
@@ -403,7 +404,7 @@ impl NodeState {
             );
             platform.spawn(texts.run_text_server(transport.receive_datagrams(Service::Texts)));
             platform.spawn(member_shares.run_storage());
-            platform.spawn(certifier.clone().repair_certificates());
+            platform.spawn(certifier.clone().repair_certificates(peers.mesh.clone()));
             platform.spawn(certifier.clone().poll_signer_changes(peers.mesh.clone()));
             if policy.replicates {
                 platform.spawn(replicator.run_planner());

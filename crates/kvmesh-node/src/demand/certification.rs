@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
+use kvmesh_control::peers::PeerChange;
 use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation};
 use kvmesh_core::fetch::Lookup;
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::{BlockId, KeyHash};
+use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_net::mesh::Mesh;
 use kvmesh_platform::ReadPriority;
 use kvmesh_platform::lookup_scope::run_in_lookup;
+use kvmesh_platform::timing::advance_deadline;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -40,14 +42,16 @@ const VERIFICATION_MARGIN: Duration = Duration::from_secs(10);
 const INITIAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// After a failure, prompts with the template cause no request to its verifiers for this long.
 const RETRY_DELAY: Duration = Duration::from_secs(120);
-/// Per maintenance interval, so that a mesh without working verifiers stays quiet.
+/// Per pass, so that a mesh without working verifiers stays quiet.
 const MAX_RETRIED_TEMPLATE_COUNT: usize = 4;
 /// Members and templates change in bursts, and a publication must first reach the verifiers.
 const REPAIR_DELAY: Duration = Duration::from_secs(5);
 /// The delay between passes grows to this while changes keep arriving, as during an installation.
 const MAX_REPAIR_DELAY: Duration = Duration::from_secs(20);
-/// Passes that repeat a failed repair, before maintenance takes over.
-const REPAIR_RETRY_COUNT: u32 = 3;
+/// Between the passes that repeat a failed repair. It grows to a quarter of the time since their cause.
+const MIN_REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(15);
+/// The boxes that request signatures in one pass, if all of them lack those of a published text.
+const MAX_REQUESTER_COUNT: f64 = 48.0;
 /// Concurrent certifications of new publications. Some wait for verifiers while one computes.
 const PUBLICATION_WINDOW_SIZE: usize = 4;
 /// A lookup that has spent its contacts without finding a signer is repeated this long after its start.
@@ -96,6 +100,14 @@ pub struct Certifier {
     /// The templates whose blocks another box was refused recently.
     #[new(default)]
     requested_repairs: TaskSet<TemplateVersion>,
+    /// Of the saved blocks that lack a signature.
+    #[new(default)]
+    withheld_keys: Mutex<BTreeSet<BlockKey>>,
+    #[new(default)]
+    block_withheld: Notify,
+    /// Ends the [`RETRY_DELAY`] of all failed certifications.
+    #[new(default)]
+    retry_due: Notify,
 }
 
 impl Certifier {
@@ -138,17 +150,19 @@ impl Certifier {
                     if certifier.trust.get_signed_certificate(version).is_none()
                         || !certifier.trust.is_origin(&template)
                     {
-                        break sleep(RETRY_DELAY).await;
+                        break certifier.wait_for_retry().await;
                     }
-                    if timeout(RETRY_DELAY, signers_changed.cancelled())
-                        .await
-                        .is_err()
-                    {
+                    let wait = certifier.wait_for_retry();
+                    if signers_changed.run_until_cancelled(wait).await.is_some() {
                         break;
                     }
                     sleep(REPAIR_DELAY).await;
                 }
             });
+    }
+
+    async fn wait_for_retry(&self) {
+        let _ = timeout(RETRY_DELAY, self.retry_due.notified()).await;
     }
 
     /// The origins of the published `version`, if this box is one of them.
@@ -207,10 +221,10 @@ impl Certifier {
         let compute_s = template.layout.tokens().len() as f64 / self.env.get_prefill_tokens_per_s();
         let timeout = Duration::from_secs_f64(compute_s) + VERIFICATION_MARGIN;
         // Hundreds of boxes may be here at once, and an advertisement will bring the signatures.
-        let is_advertised = self.advertisements.get_index().get(&version).is_some();
+        let advertisement = self.advertisements.get_index().get(&version);
         let awaits_advertisement = match template.is_published() {
             true => !self.trust.is_origin(template),
-            false => is_advertised,
+            false => advertisement.is_some_and(|(_, template)| template.attestations.is_empty()),
         };
         if awaits_advertisement
             && !self.trust.is_attested(version)
@@ -222,7 +236,7 @@ impl Certifier {
         let mut verifiers = self.trust.list_usable_verifiers(version.anchor);
         verifiers.retain(|id| *id != self.env.local_id());
         let (mut has_asked_origin, mut response_count) = (false, 0);
-        for verifier in verifiers {
+        for &verifier in &verifiers {
             if (self.trust.is_attested(version) && !needs_announcement)
                 || response_count == ASKED_VERIFIER_COUNT
             {
@@ -257,6 +271,11 @@ impl Certifier {
                         .await;
                 }
             }
+        }
+        if response_count == 0 && !self.trust.is_attested(version) {
+            // Their recovery then causes a retry.
+            let neighbors = &self.env.peers.as_ref()?.neighbors;
+            verifiers.iter().for_each(|id| neighbors.report_timeout(id));
         }
         Some(())
     }
@@ -333,25 +352,53 @@ impl Certifier {
         self.trust.notify_signer_change();
     }
 
+    /// No box requests a withheld block, so only this box can notice that its signatures are missing.
+    pub fn set_block_withheld(&self, key: BlockKey, is_withheld: bool) {
+        if !is_withheld {
+            self.withheld_keys.lock().remove(&key);
+        } else if self.withheld_keys.lock().insert(key) {
+            self.block_withheld.notify_one();
+        }
+    }
+
     /// Completes this box's certificates after a start, and whenever other signatures may be required.
-    pub async fn repair_certificates(self: Arc<Self>) {
+    /// Repeats a failed attempt, sooner if a peer has recovered or a block is newly withheld.
+    pub async fn repair_certificates(self: Arc<Self>, mesh: Mesh) {
         self.templates.library().wait_until_loaded().await;
-        let (mut delay, mut retry_count) = (REPAIR_DELAY, 0);
+        let mut peer_changes = mesh.transport().peers().subscribe();
+        let (mut delay, mut cause_time) = (REPAIR_DELAY, Instant::now());
         loop {
             sleep(delay).await;
             let (signers_changed, started_at) =
                 (self.signers_changed.lock().clone(), Instant::now());
             self.certify_own_templates();
+            let has_withheld_text = self.certify_withheld_published_text();
             // Lets the queued publications start.
             tokio::task::yield_now().await;
-            let may_retry =
-                retry_count < REPAIR_RETRY_COUNT && !self.certifications.list_keys().is_empty();
-            tokio::select! {
-                biased;
-                () = signers_changed.cancelled() => retry_count = 0,
-                () = sleep(RETRY_DELAY * (1 + retry_count)), if may_retry => retry_count += 1,
+            let may_retry = has_withheld_text || !self.certifications.list_keys().is_empty();
+            let mut retry_time = may_retry
+                .then(|| started_at + MIN_REPAIR_RETRY_INTERVAL.max(cause_time.elapsed() / 4));
+            loop {
+                let has_cause = tokio::select! {
+                    biased;
+                    Some(change) = peer_changes.recv() => {
+                        may_retry && matches!(change, PeerChange::Recovered(_))
+                    }
+                    () = signers_changed.cancelled() => {
+                        cause_time = Instant::now();
+                        break;
+                    }
+                    () = sleep_until(retry_time.unwrap_or(started_at)), if retry_time.is_some() => {
+                        break self.retry_due.notify_waiters();
+                    }
+                    () = self.block_withheld.notified() => true,
+                };
+                if has_cause {
+                    cause_time = Instant::now();
+                    advance_deadline(&mut retry_time, cause_time + MIN_REPAIR_RETRY_INTERVAL);
+                }
             }
-            delay = match started_at.elapsed() < delay {
+            delay = match signers_changed.is_cancelled() && started_at.elapsed() < delay {
                 true => (2 * delay).min(MAX_REPAIR_DELAY),
                 false => REPAIR_DELAY,
             };
@@ -447,9 +494,30 @@ impl Certifier {
         };
         (texts.into_iter())
             .filter_map(resolve_unattested)
-            .filter(|template| self.has_last_block(template))
+            .filter(|template| {
+                self.has_last_block(template)
+                    || self.has_withheld_block(&template.layout.list_template_blocks())
+            })
+            .filter(|template| !self.is_contradicted(template.version.anchor))
             .take(MAX_RETRIED_TEMPLATE_COUNT)
             .for_each(|template| self.start_certification(template, None));
+    }
+
+    /// The advertisement of a published text may be lost, or name a signer that this box has blocked.
+    /// Returns whether any such text has a withheld block.
+    fn certify_withheld_published_text(self: &Arc<Self>) -> bool {
+        let mut texts = self.templates.get_published_texts();
+        texts.sort_by_key(|text| text.blocks.len());
+        // Of the texts that share a block, the shortest suffices.
+        let mut keys = self.withheld_keys.lock().clone();
+        texts.retain(|text| text.blocks.iter().filter(|id| keys.remove(&id.key)).count() > 0);
+        texts.retain(|text| !self.is_contradicted(text.get_anchor()));
+        let probability = (MAX_REQUESTER_COUNT / self.env.count_members() as f64).min(1.0);
+        if !texts.is_empty() && self.env.lock_rng().random_bool(probability) {
+            texts.shuffle(&mut *self.env.lock_rng());
+            self.certify_anchor(texts[0].get_anchor());
+        }
+        !texts.is_empty()
     }
 
     /// Call this when a published text has changed, and with it the versions of its extensions.
@@ -525,6 +593,19 @@ impl Certifier {
                 self.certify_anchor(anchor);
             }
         }
+    }
+
+    /// If several verifiers signed other state, this box's own is probably wrong, and a retry would
+    /// only make the remaining ones compute.
+    fn is_contradicted(&self, anchor: KeyHash) -> bool {
+        let mut verifiers = self.trust.select_confirmed_verifiers(anchor);
+        verifiers.retain(|id| self.trust.is_blocked(id));
+        verifiers.len() > 1
+    }
+
+    fn has_withheld_block(&self, ids: &[BlockId]) -> bool {
+        let withheld_keys = self.withheld_keys.lock();
+        ids.iter().any(|id| withheld_keys.contains(&id.key))
     }
 
     fn has_last_block(&self, template: &Template) -> bool {

@@ -113,9 +113,12 @@ impl Trust {
     }
 
     /// The box that published the template last, if no trusted box has signed this box's certificate.
+    /// Revoked and blocked boxes do not count.
     pub fn find_missing_origin(&self, version: TemplateVersion) -> Option<NodeId> {
         let certificate = self.templates.library().get_certificate(version)?;
-        let (_, origins) = self.find_trusted_origins(&certificate)?;
+        let (_, mut origins) = self.find_trusted_origins(&certificate)?;
+        let mesh = self.env.mesh.as_ref()?;
+        origins.retain(|id| mesh.get_member(id).is_some() && !self.is_blocked(id));
         let is_missing = origins
             .iter()
             .all(|id| certificate.get_attestation(id).is_none());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::{TemplateEdit, ViewScope};
 use kvmesh_node::{CompletionRequest, Policy};
-use kvmesh_sim::run_simulation;
+use kvmesh_sim::{LinkFault, run_simulation};
 
 use crate::harness::*;
 
@@ -384,6 +384,24 @@ fn is_advertised(mesh: &TestMesh, holder: usize, receiver: usize, text: &str) ->
             .find_holders(*key_hash)
             .contains(&mesh.get_id(holder))
     })
+}
+
+#[test]
+fn block_is_advertised_soon_after_its_verifiers_become_reachable() {
+    run_simulation(async {
+        let (mesh, text) = (
+            start_without_requester(Policy::NO_REPLICATION).await,
+            create_text_without_roles(),
+        );
+        let verifiers = rank_verifier_indexes(NODE_COUNT, &text);
+        mesh.network.apply_fault(&LinkFault::Partition(verifiers));
+        mesh.ask(2, create_marked_request(&text)).await;
+        sleep_seconds(1000).await;
+        assert!(!is_advertised(&mesh, 2, 1, &text));
+        mesh.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(90).await;
+        assert!(is_advertised(&mesh, 2, 1, &text));
+    });
 }
 
 #[test]
