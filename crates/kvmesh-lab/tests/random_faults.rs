@@ -53,6 +53,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_check_and_fault() {
         "revoked_contact",
         "revoked_contact_after_start",
         "revoked_fetch",
+        "signature_delay",
         "slow_fallback",
         "starvation",
         "summary_bits",

@@ -23,6 +23,7 @@ use super::final_state::check_final_state;
 use super::revocation::Revocation;
 use super::revoked_contact::ContactChecker;
 use super::serving::{PROBE_PERIOD_S, Probe, probe_holders};
+use super::signature_delay::{UsedBlock, list_used_blocks};
 use crate::checker::Timeline;
 use crate::cluster::{
     Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, TrafficCounters,
@@ -40,13 +41,14 @@ pub struct FaultyCluster<'a> {
     pub inner: SimulatedCluster,
     pub(super) findings: Findings,
     pub(super) probes: RefCell<Vec<Probe>>,
+    pub(super) used_blocks: RefCell<Vec<UsedBlock>>,
     case: &'a Case,
     settings: &'a ClusterSettings,
     /// The case's time 0.
     origin: Instant,
     disk_copies: RefCell<BTreeMap<usize, Vec<(String, Bytes)>>>,
     stopped_nodes: RefCell<BTreeSet<usize>>,
-    change_log: ChangeLog,
+    pub(super) change_log: ChangeLog,
     revocation: OnceCell<Revocation>,
     wrong_positions: WrongPositions,
 }
@@ -73,6 +75,7 @@ impl<'a> FaultyCluster<'a> {
             inner: start.await?,
             findings: Findings::default(),
             probes: RefCell::default(),
+            used_blocks: RefCell::default(),
             case,
             settings,
             origin: Instant::now(),
@@ -97,6 +100,7 @@ impl<'a> FaultyCluster<'a> {
         let probes = async {
             let start_s = (self.settings.scenario.duration_s - PROBE_PERIOD_S).max(0.0);
             sleep_until(self.origin + Duration::from_secs_f64(start_s)).await;
+            self.used_blocks.replace(list_used_blocks(self.case, self));
             probe_holders(self.case, self, |probe| {
                 self.probes.borrow_mut().push(probe)
             })

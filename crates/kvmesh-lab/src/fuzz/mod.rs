@@ -18,6 +18,7 @@ mod prompt_delay;
 mod revocation;
 mod revoked_contact;
 mod serving;
+mod signature_delay;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
@@ -121,6 +122,17 @@ pub(crate) fn run_observed_case(
         cluster.complete_evidence(&mut evidence);
         cluster.check_revocation(&evidence);
         serving::check_probes(&evidence, &cluster.probes.take(), &cluster.findings);
+        let used_blocks = cluster.used_blocks.take();
+        signature_delay::check_signature_delays(
+            case,
+            &evidence,
+            &used_blocks,
+            settings
+                .engine_profile
+                .unwrap_or_default()
+                .prefill_tokens_per_s,
+            &cluster.findings,
+        );
         let is_restart_justified = |delay: &PromptDelay| {
             let knew_revocation = cluster.knows_revocation(delay.node, delay.sent_s);
             prompt_delay::is_restart_justified(&case.injections, delay, knew_revocation)

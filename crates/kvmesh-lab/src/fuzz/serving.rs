@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kvmesh_core::key::BlockKey;
+use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::Event;
+use kvmesh_node::Node;
 
 use super::{Case, FaultyCluster, Findings};
 use crate::cluster::ChatRequest;
 use crate::evidence::{Evidence, Timed};
-use crate::workload::EventKind;
+use crate::workload::{EventKind, PromptEvent};
 
 /// The probes start this long before the end of a case.
 pub const PROBE_PERIOD_S: f64 = 15.0;
@@ -38,12 +40,6 @@ pub async fn probe_holders(case: &Case, cluster: &FaultyCluster<'_>, record_prob
         let EventKind::Prompt(prompt) = &event.kind else {
             continue;
         };
-        let request = ChatRequest {
-            system_text: prompt.system_text.clone(),
-            shared_prefix_bytes: usize::from(prompt.is_marked) * prompt.instruction_bytes,
-            turns: vec![prompt.user_text.clone()],
-            max_tokens: 1,
-        };
         let holders = [prompt.node, event.line % cluster.inner.count_nodes()];
         for (holder, holder_node) in nodes.iter().filter(|(index, _)| holders.contains(index)) {
             let mut requesters = nodes.iter().cycle().skip(event.line).take(nodes.len());
@@ -55,9 +51,7 @@ pub async fn probe_holders(case: &Case, cluster: &FaultyCluster<'_>, record_prob
             else {
                 continue;
             };
-            let Ok(layout) =
-                requester_node.lay_out_prompt(&request.to_prompt(), request.shared_prefix_bytes)
-            else {
+            let Some(layout) = lay_out_prompt(requester_node, prompt) else {
                 continue;
             };
             let mut ids = layout.list_shared_blocks();
@@ -81,6 +75,16 @@ pub async fn probe_holders(case: &Case, cluster: &FaultyCluster<'_>, record_prob
             }
         }
     }
+}
+
+pub fn lay_out_prompt(node: &Node, prompt: &PromptEvent) -> Option<Layout> {
+    let request = ChatRequest {
+        system_text: prompt.system_text.clone(),
+        shared_prefix_bytes: usize::from(prompt.is_marked) * prompt.instruction_bytes,
+        turns: vec![prompt.user_text.clone()],
+        max_tokens: 1,
+    };
+    (node.lay_out_prompt(&request.to_prompt(), request.shared_prefix_bytes)).ok()
 }
 
 pub fn check_probes(evidence: &Evidence, probes: &[Probe], findings: &Findings) {
