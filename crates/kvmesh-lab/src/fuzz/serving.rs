@@ -57,7 +57,10 @@ pub async fn probe_holders(case: &Case, cluster: &FaultyCluster<'_>, record_prob
             let mut ids = layout.list_shared_blocks();
             ids.retain(|id| holder_node.store().get(&id.key).is_some());
             for &id in ids.first().into_iter().chain(ids.last()) {
-                if !probed_blocks.insert((*holder, id.key)) {
+                // The holder may have evicted it during the previous probe.
+                if holder_node.store().get(&id.key).is_none()
+                    || !probed_blocks.insert((*holder, id.key))
+                {
                     continue;
                 }
                 let (node, holder_id, layout) =
@@ -89,9 +92,11 @@ pub fn lay_out_prompt(node: &Node, prompt: &PromptEvent) -> Option<Layout> {
 
 pub fn check_probes(evidence: &Evidence, probes: &[Probe], findings: &Findings) {
     for probe in probes {
-        let is_consistent = [probe.period.start, probe.period.end]
-            .map(|time_s| is_reported_servable(&evidence.traces[probe.holder], probe.key, time_s))
-            .contains(&probe.is_served);
+        let trace = &evidence.traces[probe.holder];
+        let is_consistent = (trace.iter().map(|event| event.time_s))
+            .filter(|time_s| probe.period.contains(time_s))
+            .chain([probe.period.start, probe.period.end])
+            .any(|time_s| is_reported_servable(trace, probe.key, time_s) == probe.is_served);
         findings.check("advertised_block_served", is_consistent, || {
             format!("the holder reported the opposite of {probe:?}")
         });
@@ -128,6 +133,31 @@ fn refusing_a_servable_block_and_withholding_a_served_one_are_reported() {
             holder: 0,
             key,
             is_served,
+        };
+        let findings = Findings::default();
+        check_probes(&evidence, &[probe], &findings);
+        assert_eq!(findings.failures.borrow().len(), expected_failure_count);
+    }
+}
+
+#[test]
+fn only_a_suspension_during_the_probe_excuses_a_refusal() {
+    let key = BlockKey([1; 32]);
+    for (period, expected_failure_count) in [(1.5..4.0, 0), (3.5..4.0, 1)] {
+        let trace = [
+            (1.0, Event::BlockServable { key }),
+            (2.0, Event::BlockRemoved { key }),
+            (3.0, Event::BlockServable { key }),
+        ];
+        let evidence = Evidence {
+            traces: vec![trace.map(|(time_s, value)| Timed { time_s, value }).into()],
+            ..Evidence::default()
+        };
+        let probe = Probe {
+            period,
+            holder: 0,
+            key,
+            is_served: false,
         };
         let findings = Findings::default();
         check_probes(&evidence, &[probe], &findings);
