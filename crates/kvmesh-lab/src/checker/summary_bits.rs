@@ -102,8 +102,14 @@ fn check_summary(run: &Run, holder: usize, received: &ReceivedSummary) -> Option
         let key_hash = holding.id.key.to_key_hash();
         summary.contains(key_hash) && !expected.contains(key_hash)
     });
-    let offender =
-        unexpected_holdings.find(|holding| !is_shared(holding) || is_damage_known(holding));
+    // A later file of the same block explains a stale entry, unless a restart has found it damaged too.
+    let is_replaced = |holding: &Holding| {
+        holdings().any(|later| {
+            later.is_claimed && later.id == holding.id && later.period.start > holding.period.start
+        })
+    };
+    let offender = unexpected_holdings
+        .find(|holding| !is_shared(holding) || (is_damage_known(holding) && !is_replaced(holding)));
     let all_shared = || build_filter(summary.byte_count(), holdings().filter(is_shared));
     let (kind, content) = match offender {
         Some(holding) if is_shared(&holding) => (

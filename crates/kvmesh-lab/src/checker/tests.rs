@@ -442,6 +442,20 @@ fn advertising_a_damaged_block_after_a_restart_is_reported() {
 }
 
 #[test]
+fn stale_entry_of_a_damaged_block_is_legal_only_after_a_new_save() {
+    for (save_s, expected_violations) in [(202.0, &[][..]), (291.0, &[Durability])] {
+        let mut fixture = Fixture::new();
+        let id = derive_block(MARKED_TEXT);
+        fixture.corrupt_marked_block();
+        fixture.restart_node(HOLDER, REQUESTER);
+        fixture.add_event(save_s, HOLDER, Event::BlockSaved { id });
+        fixture.evict_block(save_s + 1.0, id.key);
+        fixture.add_summary(290.0, &[id]);
+        fixture.assert_violations(expected_violations);
+    }
+}
+
+#[test]
 fn a_late_summary_is_reported() {
     Fixture::with_summary_at(41.0).assert_violations(&[CatalogDelay]);
 }
