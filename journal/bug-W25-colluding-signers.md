@@ -26,6 +26,10 @@ A model found this with the case `network4/interrupted_audit_never_ends`, which 
 
 **Test.** `audit_ends_although_prompts_keep_interrupting_it`. **Cost.** A background job reads each cached block once more.
 
+## Fixed: an audit that found no blocks
+
+See [W60](bug-W60-audit-without-blocks.md).
+
 ## Why the first answer cannot be protected
 
 **Claim.** Suppose that a box V answers a prompt, in some run in which all boxes are honest, with a value *x* of the state that it did not compute. Let *S* be the boxes that had computed *x*

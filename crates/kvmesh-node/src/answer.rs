@@ -360,11 +360,17 @@ impl PromptRunner {
         Ok(())
     }
 
-    /// Has the template recomputed when the box is idle, if the prompt used other boxes' state.
+    /// Has the template recomputed when the box is idle, if this box has used other boxes' state of it.
     fn queue_audit(&self, job: &PromptJob, sequence: &EngineSequence) {
         let is_local =
             sequence.get_provenance(usize::MAX).is_local() && sequence.fetched_headers.is_empty();
-        if let Some(template) = job.template.clone().filter(|_| !is_local) {
+        // Private blocks may rest on an earlier fetch, whose certificate this box has yet to compare.
+        let was_fetched = |version| {
+            self.trust.is_attested(version) && self.trust.get_signed_certificate(version).is_none()
+        };
+        if let Some(template) =
+            (job.template.clone()).filter(|template| !is_local || was_fetched(template.version))
+        {
             let mut job = BackgroundJob::new(Purpose::Attestation, template);
             job.fetched_headers = sequence.fetched_headers.clone();
             self.work.push_background_job(job);

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kvmesh_core::attestation::Provenance;
+use kvmesh_core::attestation::{Certificate, Provenance};
 use kvmesh_core::block::{BlockHeader, VerifiedBlock, VerifiedHeader};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
-use kvmesh_core::key::BlockKey;
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_net::mesh::{MemberRecord, MemberTopic, Urgency};
 
 use super::Trust;
@@ -31,6 +32,34 @@ impl Trust {
             {
                 self.report_wrong_state(header, expected_digest, &fetched.provenance);
             }
+        }
+    }
+
+    /// Blocks the signers of each stored certificate that contradicts `own`, which this box
+    /// computed. Their blocks may be unreadable or evicted, while private ones still rest on them.
+    pub(super) fn audit_certificates(self: &Arc<Self>, chain: &[BlockId], own: &Certificate) {
+        let (mut signers, mut wrong_ids) = (BTreeSet::new(), Vec::new());
+        for id in chain.iter().filter(|id| own.get_digest(id).is_some()) {
+            let mut certificates = self.templates.library().list_certificates(id);
+            certificates.retain(|(_, other)| other.get_digest(id) != own.get_digest(id));
+            wrong_ids.extend(certificates.first().map(|_| *id));
+            let attestations = certificates
+                .iter()
+                .flat_map(|(_, other)| other.attestations());
+            signers.extend(attestations.map(|attestation| attestation.signer));
+        }
+        signers.retain(|signer| *signer != self.env.local_id() && !self.is_blocked(signer));
+        if !signers.is_empty() {
+            tracing::error!("the certificate of {signers:?} is wrong; blocking them");
+            self.env.lock_status().failed_audit_count += 1;
+            self.block_sources(&Provenance {
+                signers: signers.clone(),
+                has_unrecorded_source: false,
+            });
+            let expected_digests = wrong_ids
+                .into_iter()
+                .filter_map(|id| Some((id, own.get_digest(&id)?)));
+            self.request_evidence(signers, expected_digests.collect());
         }
     }
 
@@ -66,14 +95,25 @@ impl Trust {
             return;
         }
         // This box computed a part of the block, so only the signers' own headers are evidence.
+        self.request_evidence(sources.signers, vec![(id, expected_digest)]);
+    }
+
+    /// Publishes each header of `signers` that contradicts `expected_digests`.
+    fn request_evidence(
+        self: &Arc<Self>,
+        signers: BTreeSet<NodeId>,
+        expected_digests: Vec<(BlockId, Digest)>,
+    ) {
         let trust = self.clone();
+        let (ids, digests): (Vec<_>, Vec<_>) = expected_digests.into_iter().unzip();
         self.env.platform.spawn(async move {
-            for signer in sources.signers {
-                for header in download_headers(&trust.env, signer, &[id]).await {
+            for signer in signers {
+                let headers = download_headers(&trust.env, signer, &ids).await;
+                for (header, &expected_digest) in headers.iter().zip(&digests) {
                     if header.producer == signer
                         && header.compute_payload_digest() != expected_digest
                     {
-                        trust.publish_evidence(&header, expected_digest);
+                        trust.publish_evidence(header, expected_digest);
                     }
                 }
             }

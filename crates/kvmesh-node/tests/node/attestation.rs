@@ -551,6 +551,42 @@ fn colluders_change_no_answer_after_their_victim_was_idle() {
 }
 
 #[test]
+fn recomputation_exposes_colluders_whose_blocks_it_cannot_read() {
+    let results = [false, true].map(|is_evicted| {
+        run_simulation(async move {
+            let text = create_text("word", 1200);
+            let (mut mesh, _, victim) = start_with_collusion(&text, create_settings()).await;
+            let (disk, request) = (
+                mesh.network.get_disk(victim),
+                create_request_with_private_text(&text),
+            );
+            let answer = mesh.ask_unchecked(victim, request.clone()).await;
+            assert!(!answer.is_identical, "the collusion had no effect");
+            sleep_seconds(1).await;
+            let mut paths = disk.list_paths("blocks/");
+            paths.retain(|path| !path.contains("-private-"));
+            for path in &paths {
+                match is_evicted {
+                    true => disk.delete_files(path),
+                    false => disk.set_read_fault(path, Some(kvmesh_sim::ReadFault::Error)),
+                }
+            }
+            // The restart discards the fetched headers, and no holder is left to send them again.
+            (0..NODE_COUNT).for_each(|index| mesh.network.kill_node(index));
+            mesh.start_node_again(victim).await;
+            mesh.ask(victim, create_marked_request(&text)).await;
+            for path in &paths {
+                disk.set_read_fault(path, None);
+            }
+            sleep_seconds(300).await;
+            mesh.ask(victim, create_request("other", 0)).await;
+            mesh.ask_unchecked(victim, request).await.is_identical
+        })
+    });
+    assert_eq!(results, [true; 2]);
+}
+
+#[test]
 fn colluders_change_no_answer_to_a_text_that_their_victim_has_computed() {
     run_simulation(async {
         let text = create_text("word", 1200);
