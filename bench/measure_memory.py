@@ -24,6 +24,7 @@ from harness.lab_mesh import (
     send_chat,
     wait_for_endpoint,
 )
+from harness.memory import create_memory_size_wrapper, read_child_heap_mb, send_request_bursts
 from harness.real_model import create_request
 from harness.real_words import WordSource
 
@@ -92,7 +93,8 @@ def measure_stages(holders: list[Node], node: Node, context_tokens: int, executo
         return send_chat(target.url, request, is_marked=name in template_names, timeout_s=PROMPT_TIMEOUT_S)
 
     def print_stage(name: str, **details: object) -> None:
-        print(json.dumps({"stage": name, "peak_rss_mb": round(read_peak_rss_mb(node.pid)), **details}), flush=True)
+        sizes = {"peak_rss_mb": round(read_peak_rss_mb(node.pid)), "child_mb": round(read_child_heap_mb(node.pid))}
+        print(json.dumps({"stage": name, **sizes, **details}), flush=True)
 
     print_stage("start")
     template_futures = [executor.submit(send_text, holder, name) for holder in holders for name in template_names]
@@ -120,6 +122,8 @@ def measure_stages(holders: list[Node], node: Node, context_tokens: int, executo
     prefill_s = round(future.result().first_token_s)
     print_stage("a prompt that fills the context, preempted", prefill_s=prefill_s, command_count=command_count)
 
+    print_stage("bursts of large requests", statuses=sorted(send_request_bursts(node.url)))
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -128,6 +132,7 @@ def main() -> None:
     parser.add_argument("--state-format", default="coded", choices=["coded", "f16"])
     parser.add_argument("--record-mb", type=int, default=0, help="published texts, with their earlier revisions")
     parser.add_argument("--cgroup", type=Path, help="the directory of a cgroup with a memory limit for the box")
+    parser.add_argument("--memory-mb", type=int, help="the memory that the box is told it has; needs root")
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
     arguments = parser.parse_args()
     with (
@@ -142,6 +147,8 @@ def main() -> None:
             configure_node(holder, **settings, thread_count=max(1, thread_count // 2))
         if arguments.cgroup:
             node.command = ["sh", "-c", 'echo $$ >"$0/cgroup.procs" && exec "$@"', str(arguments.cgroup), *node.command]
+        if arguments.memory_mb:
+            node.command = [*create_memory_size_wrapper(arguments.memory_mb), *node.command]
         configure_node(node, **settings, thread_count=thread_count, budget_bytes=CACHE_BUDGET_BYTES)
         measure_stages(holders, node, context_tokens, executor)
 

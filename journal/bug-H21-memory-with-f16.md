@@ -24,5 +24,32 @@ Without records, the burst of chats takes 415 MB of anonymous memory instead of 
 **Cost.** On a box with 512 MB, a prefix of over 270 tokens is decoded again after another prompt, and a fetch of `f16` state ends after about 1,450 tokens: at 40 Mbps, a template of 3,300 took 41 s instead of 18.
 My first version applied that limit to every context of 4,096 tokens, whatever the memory.
 
-**Not built.** Weights, context and heap take 316 MB, which leaves 94 MB on that machine. Mapping the weights would let the kernel evict them, but a damaged card could then change answers.
-Earlier revisions could stay on flash instead of in memory.
+## Second fix: smaller buffers
+
+A burst of refused requests alone raised an idle box from 316 to 391 MB. With up to 600 MB of memory, these limits now apply:
+
+| Buffer | Before | After |
+| --- | --- | --- |
+| Unsaved blocks | 32 MiB | 12 MiB, and 3 more for shared ones |
+| Blocks that wait for flash | 24 MiB | 9 MiB |
+| Fetched state | 32 MB | 12 MiB |
+| Arriving request bodies | 32 MiB | 4 MiB |
+| Waiting requests | 24 MiB | 6 MiB |
+| JSON values of a request | 50,000 | 12,000 |
+
+`bench/measure_memory.py --memory-mb 480 --thread-count 2` now ends with such bursts. The figures are one run each of a debug build: the peak RSS, of which the kernel can evict up to 40 MB of program, plus the schema process's heap.
+The box read that size from a mock cgroup file, and no limit was enforced. The case with a real cgroup was not run again.
+
+| State | Published texts with revisions | Peak |
+| --- | --- | --- |
+| `coded` | 7 MB | 423 MB |
+| `f16` | 7 MB | 376 MB |
+| `coded` | 70 MB | **489 MB** |
+
+**Test.** `tests/test_small_machine.py` allows 412 MB for a full context, a grammar and the bursts. It measured 429 MB before, and 395 MB after.
+
+**Cost.** Such a box keeps fewer conversations in memory, and saves copies in smaller groups, which the simulator's profiles do not model. It fetches about 550 tokens of `f16` state at a time. More than four simultaneous bodies of 1 MB get 429.
+
+**Open.** Published texts have no limit, and their revisions stay in memory. Members' records (39 MiB), the library (16 MiB) and the schema processes (56 MiB) also have limits that such a machine cannot meet together with a full context.
+Keeping revisions on flash needs a fallible read wherever a record is sent. Compressing each against its successor avoids that, but changes every use of `Record::encoded`; neither was built.
+Mapping the weights or the records would let the kernel evict them, but a damaged card could then change answers or kill the process.

@@ -2,6 +2,7 @@
 
 use std::fs::read_to_string;
 use std::path::Path;
+use std::sync::LazyLock;
 
 pub const MIN_DEFAULT_CONTEXT_TOKENS: usize = 4096;
 /// Holds the prompt of a home with many devices. A longer one would take too long to compute.
@@ -11,6 +12,9 @@ const MAX_DEFAULT_CONTEXT_TOKENS: usize = 8192;
 const BUFFER_BYTES: u64 = 330_000_000;
 /// For the operating system and the page cache.
 const FREE_MEMORY_SHARE: f64 = 0.25;
+pub const MAX_SMALL_MEMORY_BYTES: u64 = 600_000_000;
+/// Holds a whole context of coded state.
+const SMALL_MEMORY_FETCHED_BYTES: usize = 12 << 20;
 
 pub fn select_context_tokens(
     weight_bytes: u64,
@@ -26,9 +30,18 @@ pub fn select_context_tokens(
     }
 }
 
-/// A box with 512 MB can spare a sixteenth, which holds a whole context of coded state.
 pub fn select_max_fetched_bytes(memory_bytes: u64) -> usize {
-    (memory_bytes / 16) as usize
+    match memory_bytes {
+        ..=MAX_SMALL_MEMORY_BYTES => SMALL_MEMORY_FETCHED_BYTES,
+        _ => (memory_bytes / 16) as usize,
+    }
+}
+
+/// Whether the model, its context and the system leave only tens of MB for all buffers.
+pub fn has_small_memory() -> bool {
+    static IS_SMALL: LazyLock<bool> =
+        LazyLock::new(|| read_memory_limit_bytes() <= MAX_SMALL_MEMORY_BYTES);
+    *IS_SMALL
 }
 
 /// Returns the machine's memory, or the limit of this process's cgroup if that is less. The package's

@@ -32,7 +32,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_engine::{EngineError, Model, ModelInfo, StateReuse};
 use serde::{Deserialize, Serialize};
 
-pub use crate::context_length::MIN_DEFAULT_CONTEXT_TOKENS;
+pub use crate::context_length::{MIN_DEFAULT_CONTEXT_TOKENS, has_small_memory};
 use crate::context_length::{
     read_memory_limit_bytes, select_context_tokens, select_max_fetched_bytes,
 };
@@ -220,6 +220,7 @@ fn load_session(
             _ => session.count_max_snapshot_tokens(read_memory_limit_bytes()),
         },
         max_fetched_bytes: select_max_fetched_bytes(read_memory_limit_bytes()),
+        has_small_memory: has_small_memory(),
         state_reuse: report.state_reuse,
         state_bytes_per_token: session.count_state_bytes_per_token(),
         uncoded_state_bytes_per_token: session.count_cache_bytes_per_token(),

@@ -51,6 +51,7 @@ impl JobRunner {
         let is_allowed = match job.purpose {
             Purpose::Replica => self.budgets.has_replica_budget(),
             Purpose::Trending => self.budgets.has_trending_budget(),
+            Purpose::Published if !self.can_use_result(job) => false,
             Purpose::Published | Purpose::Verification | Purpose::Attestation => {
                 self.budgets.has_attestation_budget()
             }
@@ -103,6 +104,22 @@ impl JobRunner {
             self.cache.stage_blocks(blocks);
         }
         Ok(true)
+    }
+
+    /// Whether the write budget allows the job's missing blocks, or the mesh needs its signature.
+    fn can_use_result(&self, job: &BackgroundJob) -> bool {
+        let needs_signature = job.template.as_ref().is_some_and(|template| {
+            self.trust.is_origin(template)
+                && self
+                    .trust
+                    .get_signed_certificate(template.version)
+                    .is_none()
+        });
+        let missing_bytes: usize = (job.layout.list_blocks().iter())
+            .filter(|id| !self.cache.is_held(id))
+            .map(|id| usize::from(id.token_count) * self.env.model_info.state_bytes_per_token)
+            .sum();
+        needs_signature || missing_bytes as u64 <= self.budgets.count_writable_bytes()
     }
 
     /// Caches or audits each block as soon as it is computed, so that an interruption loses less
@@ -166,6 +183,14 @@ impl JobRunner {
         // A fetched header names exactly its signers and its producer, unlike a cached block.
         self.trust
             .audit_headers(&job.fetched_headers, id.key, digest);
+        if cached.is_none()
+            && self.env.store.get(&id.key).is_some()
+            && self.trust.blocklist().is_loaded()
+        {
+            // The saved block rests on an unknown signer.
+            let replacement = interrupt.run_until_cancelled(self.replace_block(&block));
+            return Ok(replacement.await.map(|()| digest));
+        }
         if let Some(cached) = cached.filter(|cached| !cached.provenance().is_local()) {
             self.env.lock_status().audited_block_count += 1;
             let is_correct = cached.header().compute_payload_digest() == digest;
@@ -198,6 +223,9 @@ impl JobRunner {
             return self.cache.lock_memory_tier().insert(block.clone());
         }
         let size_bytes = store.compute_size_bytes(block);
+        if size_bytes > self.budgets.count_writable_bytes() {
+            return;
+        }
         self.budgets.charge_write(size_bytes);
         self.env.lock_status().flash_written_bytes += size_bytes;
         if let Err(error) = store.replace(block).await {

@@ -28,8 +28,10 @@ const REPLICA_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 5400.0,
     ..COMPUTE_LIMIT
 };
-/// In any 24 hours. The rest of 1 GB is left to published templates and to the staged copies.
-const MAX_DAILY_REPLICA_BYTES: f64 = 900e6;
+/// For all background work, in any 24 hours.
+const MAX_DAILY_WRITE_BYTES: f64 = 900e6;
+/// The rest is left to published templates and to the staged copies.
+const MAX_DAILY_REPLICA_BYTES: f64 = 800e6;
 /// The copy in the node's statistics is saved whenever the spending has grown by this share of a limit.
 const MAX_UNSAVED_SHARE: f64 = 0.02;
 /// Unlike the statistics, it is small enough to be saved after each charge.
@@ -118,6 +120,11 @@ impl BackgroundBudgets {
 
     pub fn has_replica_budget(&self) -> bool {
         self.get_scarcity() < 1.0
+    }
+
+    pub fn count_writable_bytes(&self) -> u64 {
+        let written_bytes = (self.spending.lock().writes).sum_amounts(self.env.get_uptime_s());
+        (MAX_DAILY_WRITE_BYTES - written_bytes) as u64
     }
 
     pub fn get_scarcity(&self) -> f64 {

@@ -18,7 +18,6 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::cache::decoded::{DecodedBlock, DecodedTier};
-use crate::cache::memory::MEMORY_TIER_BYTES;
 use crate::cache::{BlockCache, WriteRequest};
 use crate::environment::Environment;
 use crate::trust::Trust;
@@ -207,7 +206,7 @@ impl EngineSequence {
     /// tier cannot hold it. Each suspension would otherwise discard them.
     pub async fn save_oversized_prompt(&mut self, layout: &Layout) -> Result<(), EngineError> {
         let model_info = &self.env.model_info;
-        let tier_tokens = MEMORY_TIER_BYTES
+        let tier_tokens = self.cache.lock_memory_tier().capacity_bytes()
             / (BLOCK_TOKENS * model_info.state_bytes_per_token).max(1)
             * BLOCK_TOKENS;
         let can_suspend = self.env.policy.preempts && model_info.max_snapshot_tokens > 0;
@@ -481,8 +480,9 @@ impl EngineSequence {
         ids.retain(|id| {
             id.token_range().end <= self.tokens.len() && self.env.store.get(&id.key).is_none()
         });
+        let tier_bytes = self.cache.lock_memory_tier().capacity_bytes();
         let mut entries = Vec::new();
-        for id in &ids[..count_leading_blocks(&self.env.model_info, &ids, MEMORY_TIER_BYTES)] {
+        for id in &ids[..count_leading_blocks(&self.env.model_info, &ids, tier_bytes)] {
             entries.push(self.load_block(*id).await?);
         }
         // The front is inserted last, so that it stays longest in the memory tier.

@@ -149,6 +149,7 @@ pub fn load_model(config: StandInConfig) -> Model {
             prefill_step_tokens: profile.prefill_step_tokens,
             max_snapshot_tokens: profile.max_snapshot_tokens,
             max_fetched_bytes: MAX_FETCHED_BYTES,
+            has_small_memory: false,
             prefill_tokens_per_s: (config.prefill_tokens_per_s).unwrap_or(UNDELAYED_TOKENS_PER_S),
             import_s_per_token: profile.import_s_per_token,
         },

@@ -11,11 +11,11 @@ use kvmesh_engine::{Snapshot, StateCopy};
 
 use super::LlamaSession;
 use crate::MIN_DEFAULT_CONTEXT_TOKENS;
+use crate::context_length::MAX_SMALL_MEMORY_BYTES;
 use crate::sampler::Sampler;
 
 /// What a box with 512 MB can spare beside the system and its other buffers. See `journal/memory.md`.
 const SMALL_MEMORY_SNAPSHOT_BYTES: usize = 12 << 20;
-const MAX_SMALL_MEMORY_BYTES: u64 = 600_000_000;
 const SHORT_CONTEXT_SNAPSHOT_BYTES: usize = 60 << 20;
 /// A box with a longer context has more memory.
 const LONG_CONTEXT_SNAPSHOT_BYTES: usize = 90 << 20;

@@ -4,14 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash, Scope};
+use kvmesh_engine::ModelInfo;
 
-/// What a box with 512 MB can spare beside the model and its context.
-pub const MEMORY_TIER_BYTES: usize = 32 << 20;
-/// Leaves room for conversations.
-const MAX_STAGED_BYTES: usize = MEMORY_TIER_BYTES / 8 * 7;
-/// Of the newest private blocks, which no other block evicts. The rest of the tier keeps
-/// the progress of a background job.
-const MAX_PROTECTED_BYTES: usize = MEMORY_TIER_BYTES / 4 * 3;
+const MEMORY_TIER_BYTES: usize = 32 << 20;
+/// What a box with 512 MB can spare beside the system. It holds a whole context of coded state.
+const SMALL_MEMORY_TIER_BYTES: usize = 12 << 20;
 
 pub struct MemoryTier {
     /// Oldest first.
@@ -20,16 +17,25 @@ pub struct MemoryTier {
     staged_keys: BTreeSet<BlockKey>,
     is_group_full: bool,
     padding_bytes_per_token: usize,
+    capacity_bytes: usize,
 }
 
 impl MemoryTier {
-    pub fn new(padding_bytes_per_token: usize) -> Self {
+    pub fn new(model_info: &ModelInfo) -> Self {
         Self {
             blocks: VecDeque::new(),
             staged_keys: BTreeSet::new(),
             is_group_full: false,
-            padding_bytes_per_token,
+            padding_bytes_per_token: model_info.padding_bytes_per_token,
+            capacity_bytes: match model_info.has_small_memory {
+                true => SMALL_MEMORY_TIER_BYTES,
+                false => MEMORY_TIER_BYTES,
+            },
         }
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.capacity_bytes
     }
 
     pub fn get(&self, key: &BlockKey) -> Option<VerifiedBlock> {
@@ -55,7 +61,10 @@ impl MemoryTier {
         self.blocks.retain(|other| other.id() != block.id());
         self.blocks.push_back(block);
         let protected_keys = self.list_protected_keys();
-        while count_payload_bytes(&self.blocks, self.padding_bytes_per_token) > MEMORY_TIER_BYTES {
+        // A quarter of the capacity always remains for the progress of a background job.
+        let max_bytes =
+            (self.count_protected_bytes() + self.capacity_bytes / 4).max(self.capacity_bytes);
+        while count_payload_bytes(&self.blocks, self.padding_bytes_per_token) > max_bytes {
             let mut ids = (self.blocks.iter().map(VerifiedBlock::id))
                 .filter(|id| !protected_keys.contains(&id.key));
             // The oldest staged blocks are the most valuable, because they were computed first.
@@ -68,16 +77,23 @@ impl MemoryTier {
         }
     }
 
+    /// The newest private blocks, which no other block evicts.
     fn list_protected_keys(&self) -> BTreeSet<BlockKey> {
         let mut total_bytes = 0;
         (self.blocks.iter().rev())
             .filter(|block| block.id().scope == Scope::Private)
             .take_while(|block| {
                 total_bytes += count_payload_bytes([*block], self.padding_bytes_per_token);
-                total_bytes <= MAX_PROTECTED_BYTES
+                total_bytes <= self.capacity_bytes
             })
             .map(|block| block.id().key)
             .collect()
+    }
+
+    fn count_protected_bytes(&self) -> usize {
+        let keys = self.list_protected_keys();
+        let blocks = (self.blocks.iter()).filter(|block| keys.contains(&block.id().key));
+        count_payload_bytes(blocks, self.padding_bytes_per_token)
     }
 
     pub fn remove(&mut self, key: &BlockKey) {
@@ -108,14 +124,10 @@ impl MemoryTier {
     /// Returns whether `size_bytes` more fit the group, which otherwise counts as full.
     pub fn request_staging(&mut self, size_bytes: usize) -> bool {
         let staged_bytes = count_payload_bytes(&self.list_staged(), self.padding_bytes_per_token);
-        let protected_keys = self.list_protected_keys();
-        let protected_blocks = self
-            .blocks
-            .iter()
-            .filter(|block| protected_keys.contains(&block.id().key));
         let free_bytes =
-            MEMORY_TIER_BYTES - count_payload_bytes(protected_blocks, self.padding_bytes_per_token);
-        let fits = staged_bytes + size_bytes <= MAX_STAGED_BYTES.min(free_bytes);
+            (self.capacity_bytes - self.count_protected_bytes()).max(self.capacity_bytes / 4);
+        // An eighth is left for conversations.
+        let fits = staged_bytes + size_bytes <= (self.capacity_bytes / 8 * 7).min(free_bytes);
         self.is_group_full = !fits && staged_bytes > 0;
         fits
     }

@@ -26,8 +26,6 @@ use crate::trust::Trust;
 
 /// Write requests that may wait for slow flash or for time padding. Further ones are dropped.
 const WRITE_QUEUE_CAPACITY: usize = 32;
-/// The state that may wait for flash, exceeded by at most one block. The rest stays in the engine.
-const MAX_PENDING_WRITE_BYTES: usize = 24 << 20;
 
 /// Blocks that the cache may save if they are worth their flash.
 pub struct WriteRequest {
@@ -59,7 +57,7 @@ impl BlockCache {
     ) -> (Self, mpsc::Receiver<WriteRequest>) {
         let (write_requests, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
         let cache = Self {
-            memory: Mutex::new(MemoryTier::new(env.model_info.padding_bytes_per_token)),
+            memory: Mutex::new(MemoryTier::new(&env.model_info)),
             env,
             trust,
             usage: Mutex::new(usage),
@@ -132,8 +130,10 @@ impl BlockCache {
         permit.send(request);
     }
 
+    /// The state that waits for flash exceeds its limit by at most one block. The rest stays in the engine.
     pub fn count_free_write_bytes(&self) -> usize {
-        MAX_PENDING_WRITE_BYTES.saturating_sub(*self.pending_write_bytes.borrow())
+        let max_pending_bytes = self.memory.lock().capacity_bytes() / 4 * 3;
+        max_pending_bytes.saturating_sub(*self.pending_write_bytes.borrow())
     }
 
     pub fn has_pending_writes(&self) -> bool {
@@ -214,7 +214,10 @@ impl BlockCache {
         } else {
             // An expelled signer looks like one whose records are unreadable or have yet to arrive.
             self.memory.lock().remove(&id.key);
-            self.env.store.suspend_block(&id.key);
+            // Only a prompt's fetch and save need the miss. A background job replaces the block.
+            if priority != ReadPriority::Background {
+                self.env.store.suspend_block(&id.key);
+            }
         }
         None
     }

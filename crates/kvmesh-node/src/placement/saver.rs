@@ -133,6 +133,13 @@ impl Saver {
     async fn save_blocks(&self, mut blocks: Vec<VerifiedBlock>, is_background: bool) -> bool {
         let _writer = self.writer.lock().await;
         blocks.retain(|block| self.env.store.get(&block.id().key).is_none());
+        if is_background {
+            let (writable_bytes, mut total_bytes) = (self.budgets.count_writable_bytes(), 0);
+            blocks.retain(|block| {
+                total_bytes += self.env.store.compute_size_bytes(block);
+                total_bytes <= writable_bytes
+            });
+        }
         if blocks.is_empty() {
             return false;
         }

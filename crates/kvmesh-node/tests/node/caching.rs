@@ -320,6 +320,63 @@ fn work_for_other_boxes_keeps_an_unsaved_conversation() {
 }
 
 #[test]
+fn work_for_other_boxes_keeps_a_conversation_that_fills_the_memory_tier() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::NO_REPLICATION,
+            ..Settings::default()
+        };
+        let mut mesh = TestMesh::start(3, settings).await;
+        mesh.settings.cache_budget_bytes = 0;
+        mesh.restart_node(1).await;
+        sleep_seconds(60).await;
+        let request = create_request(&create_text("document", 7800), 0);
+        mesh.ask(1, request.clone()).await;
+        let text = create_text_with_verifier(1, 3000);
+        mesh.ask(0, create_marked_request(&text)).await;
+        sleep_seconds(300).await;
+        assert!(mesh.nodes[1].get_status().background_compute_s > 50.0);
+        let answer = mesh.ask(1, request).await;
+        assert!(answer.sources.local_tokens >= 7800, "{answer:?}");
+    });
+}
+
+#[test]
+fn copies_of_published_templates_keep_the_daily_write_budget() {
+    run_simulation(async {
+        let mut settings = Settings {
+            cache_budget_bytes: 200_000_000,
+            ..Settings::default()
+        };
+        settings.engine.profile.state_bytes_per_token = 23_040;
+        let mesh = TestMesh::start(2, settings).await;
+        let get_written_mb =
+            |index: usize| mesh.nodes[index].get_status().flash_written_bytes / 1_000_000;
+        // Each text has 69 MB of state, and takes 70 s to compute.
+        for index in 0..20 {
+            mesh.publish_template("house", &create_text(&format!("v{index}x"), 3000))
+                .await;
+            sleep_seconds(300).await;
+        }
+        let get_compute_times_s =
+            || [0, 1].map(|index| mesh.nodes[index].get_status().background_compute_s);
+        let compute_times_s = get_compute_times_s();
+        sleep_seconds(3600).await;
+        // No box repeats a computation that it cannot save.
+        assert_eq!(get_compute_times_s(), compute_times_s);
+        for index in 0..2 {
+            let written_mb = get_written_mb(index);
+            assert!(
+                (800..900).contains(&written_mb),
+                "written_mb is {written_mb}"
+            );
+        }
+        sleep_seconds(25 * 3600).await;
+        assert!(get_written_mb(1) > 900);
+    });
+}
+
+#[test]
 fn spending_is_saved_soon_after_background_work() {
     run_simulation(async {
         let mesh = TestMesh::start(1, Settings::default()).await;

@@ -193,6 +193,54 @@ fn block_of_an_unknown_signer_keeps_its_file() {
     });
 }
 
+#[test]
+fn background_job_suspends_no_block_of_an_unknown_signer() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::NO_REPLICATION,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(3, settings).await;
+        let (text, store) = (create_text_with_verifier(1, 1200), mesh.nodes[2].store());
+        mesh.ask(0, create_marked_request(&text)).await;
+        sleep_seconds(120).await;
+        let provenance = kvmesh_core::attestation::Provenance {
+            signers: [kvmesh_core::identity::KeyPair::from_seed([99; 32]).public_key()].into(),
+            has_unrecorded_source: false,
+        };
+        let mut ids = Vec::from_iter(
+            mesh.nodes[0]
+                .store()
+                .list_blocks()
+                .iter()
+                .map(|block| block.id),
+        );
+        ids.retain(|id| id.scope == kvmesh_core::key::Scope::Shared);
+        for id in &ids {
+            let block = mesh.nodes[0].store().read(&id.key).await.unwrap();
+            store
+                .save(&block.with_provenance(provenance.clone()))
+                .await
+                .unwrap();
+        }
+        let operator = create_operator();
+        operator
+            .publish_template(mesh.get_mesh(2), "house", &text)
+            .await
+            .unwrap();
+        for time_s in 0..120 {
+            sleep_seconds(1).await;
+            assert!(
+                ids.iter().all(|id| store.get(&id.key).is_some()),
+                "at {time_s} s"
+            );
+        }
+        for id in &ids {
+            assert!(store.read(&id.key).await.unwrap().provenance().is_local());
+        }
+    });
+}
+
 fn count_block_bytes(disk: &SimDisk) -> usize {
     (disk.copy_files("blocks/").iter())
         .map(|(_, content)| content.len())

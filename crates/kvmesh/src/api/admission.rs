@@ -9,10 +9,8 @@ use serde_json::Value;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::ApiError;
+use super::memory_limits::get_memory_limits;
 
-/// What a box with 512 MB can spare. A larger request is admitted alone, beside small ones.
-const MAX_TOTAL_BYTES: usize = 24 << 20;
-const MAX_REQUEST_BYTES: usize = 20 << 20;
 /// A schema is also kept with its defaults, and a conversation also for Ollama's `context`.
 const COPY_COUNT: usize = 2;
 /// The smallest hash table and entry list of an object.
@@ -39,7 +37,7 @@ impl Admission {
             queue_capacity,
             request_permits: Arc::new(Semaphore::new(permit_count + 1)),
             preparation_permits: Arc::new(Semaphore::new(permit_count)),
-            byte_permits: Arc::new(Semaphore::new(MAX_TOTAL_BYTES)),
+            byte_permits: Arc::new(Semaphore::new(get_memory_limits().max_waiting_bytes)),
         }
     }
 
@@ -60,10 +58,12 @@ impl Admission {
     ) -> Result<Permits, ApiError> {
         let slot = self.acquire_slot(&self.request_permits)?;
         let until_submission = self.acquire_slot(&self.preparation_permits)?;
+        let max_bytes = get_memory_limits().max_waiting_bytes;
+        // A larger request is admitted alone, beside small ones.
         let byte_count =
-            (COPY_COUNT * estimate_request_bytes(prompt, format)).min(MAX_REQUEST_BYTES);
+            (COPY_COUNT * estimate_request_bytes(prompt, format)).min(max_bytes / 6 * 5);
         let bytes = self.byte_permits.clone().try_acquire_many_owned(byte_count as u32).map_err(|_| {
-            let message = format!("the waiting requests would take more than {MAX_TOTAL_BYTES} bytes of memory; retry later");
+            let message = format!("the waiting requests would take more than {max_bytes} bytes of memory; retry later");
             ApiError::new(StatusCode::TOO_MANY_REQUESTS, message).with_code("queue_full")
         })?;
         Ok(Permits {

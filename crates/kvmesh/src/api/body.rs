@@ -1,6 +1,7 @@
 //! Reads a request's JSON body within its limits. Unknown fields are ignored, and null is absent.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
@@ -14,7 +15,8 @@ use serde_json::{Number, Value};
 use tokio::sync::Semaphore;
 
 use super::ApiError;
-use super::json_limits::{MAX_VALUE_COUNT, check_count, count_values};
+use super::json_limits::{check_count, count_values};
+use super::memory_limits::get_memory_limits;
 use crate::answer::quote_number;
 
 /// About 250,000 tokens of text.
@@ -22,8 +24,6 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 /// An oversized body is discarded up to this size, because a client that is still sending sees a
 /// connection reset instead of the error.
 const MAX_DISCARDED_BYTES: usize = 64 << 20;
-/// For the bodies that are arriving on all connections.
-const MAX_BUFFERED_BYTES: usize = 32 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A JSON object, whatever the `Content-Type`: Ollama's documented `curl` commands send none.
@@ -44,7 +44,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
         check_count(
             "the request body",
             count_values(&bytes),
-            MAX_VALUE_COUNT,
+            get_memory_limits().max_value_count,
             "JSON values",
         )?;
         replace_lone_surrogates(&mut bytes);
@@ -109,7 +109,9 @@ fn replace_lone_surrogates(json: &mut [u8]) {
 }
 
 async fn read_body(request: Request) -> Result<Vec<u8>, ApiError> {
-    static FREE_BYTES: Semaphore = Semaphore::const_new(MAX_BUFFERED_BYTES);
+    static FREE_BYTES: LazyLock<Semaphore> =
+        LazyLock::new(|| Semaphore::new(get_memory_limits().max_buffered_bytes));
+    let max_bytes = get_memory_limits().max_buffered_bytes;
     let mut reserved_bytes = FREE_BYTES
         .try_acquire_many(0)
         .expect("the semaphore is never closed");
@@ -125,7 +127,7 @@ async fn read_body(request: Request) -> Result<Vec<u8>, ApiError> {
         received_bytes += chunk.len();
         if received_bytes <= MAX_BODY_BYTES {
             reserved_bytes.merge(FREE_BYTES.try_acquire_many(chunk.len() as u32).map_err(|_| {
-                let message = format!("the request bodies that are arriving exceed {MAX_BUFFERED_BYTES} bytes in all; retry later");
+                let message = format!("the request bodies that are arriving exceed {max_bytes} bytes in all; retry later");
                 ApiError::new(StatusCode::TOO_MANY_REQUESTS, message)
             })?);
             bytes.extend_from_slice(&chunk);

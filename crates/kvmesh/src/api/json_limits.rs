@@ -4,9 +4,6 @@ pub use kvmesh_schema::count_values;
 
 use super::ApiError;
 
-/// A parsed value takes up to 350 bytes, so a body of 1 MiB could otherwise take 170 MB.
-pub const MAX_VALUE_COUNT: usize = 50_000;
-
 pub fn check_count(
     subject: &str,
     count: usize,

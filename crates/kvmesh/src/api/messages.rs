@@ -8,7 +8,8 @@ use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use super::ApiError;
-use super::json_limits::{MAX_VALUE_COUNT, check_count, count_values};
+use super::json_limits::{check_count, count_values};
+use super::memory_limits::get_memory_limits;
 use super::tool_results::{CallLabel, LabeledMessage, order_tool_results};
 
 const TEXT_ONLY_MESSAGE: &str = "this server accepts only text, not images, audio or files";
@@ -74,7 +75,7 @@ pub fn convert_messages(messages: Vec<RequestMessage>) -> Result<Vec<Message>, A
     check_count(
         "the text of all tool_calls' arguments",
         value_count,
-        MAX_VALUE_COUNT,
+        get_memory_limits().max_value_count,
         "JSON values",
     )?;
     let user_names: BTreeSet<_> = (messages.iter())

@@ -10,6 +10,7 @@ mod error;
 mod generation;
 mod json_limits;
 mod management;
+mod memory_limits;
 mod messages;
 mod metrics;
 pub(crate) mod named_templates;

@@ -1,0 +1,36 @@
+"""A box with 512 MB stays within what Debian leaves of them."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+from conftest import BINARY_DIRECTORY
+from harness.lab_mesh import MODEL_PATH, read_peak_rss_mb, run_process, send_chat
+from harness.memory import create_memory_size_wrapper, read_child_heap_mb, send_request_bursts
+
+AVAILABLE_MB = 427
+# For a mesh's records. bench/measure_memory.py also fills the other buffers.
+RESERVED_MB = 15
+PROMPT_TIMEOUT_S = 1800
+
+
+def test_full_context_and_bursts_of_large_requests_fit_the_memory(tmp_path: Path) -> None:
+    wrapper = create_memory_size_wrapper(512)
+    if subprocess.run([*wrapper, "true"]).returncode:
+        pytest.skip("mount namespaces need root")
+    config_path = tmp_path / "kvmesh.toml"
+    config_path.write_text(
+        f'data_directory = "{tmp_path}/data"\n'
+        'http = { listen_address = "127.0.0.1:0" }\n'
+        f'model = {{ path = "{MODEL_PATH}", thread_count = 1 }}'
+    )
+    command = [*wrapper, str(BINARY_DIRECTORY / "kvmesh"), "serve", "--json", "--config", str(config_path)]
+    with run_process(command, stdout=subprocess.PIPE) as process:
+        assert process.stdout
+        url = json.loads(process.stdout.readline())["url"]
+        messages = [{"role": "user", "content": "word " * 3900}]
+        request = {"messages": messages, "max_tokens": 8, "response_format": {"type": "json_object"}}
+        send_chat(url, request, timeout_s=PROMPT_TIMEOUT_S)
+        assert send_request_bursts(url) <= {400, 429}
+        assert read_peak_rss_mb(process.pid) + read_child_heap_mb(process.pid) < AVAILABLE_MB - RESERVED_MB
