@@ -49,6 +49,7 @@ The box read that size from a mock cgroup file, and no limit was enforced. The c
 **Test.** `tests/test_small_machine.py` allows 412 MB for a full context, a grammar and the bursts. It measured 429 MB before, and 395 MB after.
 
 **Cost.** Such a box keeps fewer conversations in memory, and saves copies in smaller groups, which the simulator's profiles do not model. It fetches about 550 tokens of `f16` state at a time. More than four simultaneous bodies of 1 MB get 429.
+With `f16` and no room on flash, 21 interruptions made a prefill of 24 s take 132 s.
 
 **Open.** Published texts have no limit, and their revisions stay in memory. Members' records (39 MiB), the library (16 MiB) and the schema processes (56 MiB) also have limits that such a machine cannot meet together with a full context.
 Keeping revisions on flash needs a fallible read wherever a record is sent. Compressing each against its successor avoids that, but changes every use of `Record::encoded`; neither was built.

@@ -29,7 +29,7 @@ def read_child_heap_mb(pid: int) -> float:
 
 
 def send_request_bursts(url: str) -> set[int]:
-    """Send simultaneous chats that exceed the context, in the shapes that take the most memory. Returns the statuses."""
+    """Send simultaneous chats that exceed the context, in the shapes that take most memory; return the statuses."""
 
     def post_chat(body: bytes) -> int:
         try:
