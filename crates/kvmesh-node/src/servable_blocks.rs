@@ -87,6 +87,9 @@ impl ServableBlocks {
                 Some(change) = store_changes.recv() => self.handle_store_change(change),
                 () = library.wait_until_loaded(), if !is_library_loaded => {
                     is_library_loaded = true;
+                    // A block without its signatures has no deadline.
+                    let counts = &self.certificate_counts;
+                    env.store.postpone_verification(|key| !counts.contains_key(key));
                     self.changed_keys.extend(self.saved_blocks.keys());
                 }
                 () = env.store.wait_until_verified(),

@@ -332,6 +332,11 @@ impl Store {
         self.0.verifier.prioritize_blocks(keys);
     }
 
+    /// Verifies the blocks that satisfy `is_postponed` after the others, and otherwise keeps the order.
+    pub fn postpone_verification(&self, is_postponed: impl Fn(&BlockKey) -> bool) {
+        self.0.verifier.postpone_blocks(is_postponed);
+    }
+
     /// Leaves the disk and the CPU to a prompt, except in the first 60 s of verification, which
     /// yields only to reads.
     pub fn defer_verification(&self) -> Deferral {

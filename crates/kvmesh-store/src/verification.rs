@@ -18,6 +18,10 @@ use crate::store::StoreState;
 const FIRST_BATCH_DELAY: Duration = Duration::from_millis(2500);
 /// The second batch is the last that reaches the neighbors' catalogs within the promised 30 s.
 const SECOND_BATCH_DELAY: Duration = Duration::from_secs(20);
+/// If at most this many shared blocks remain after the second batch, most can still be on time, and
+/// their deltas are small. They follow at `SMALL_BATCH_INTERVAL`.
+const MAX_SMALL_REMAINDER_COUNT: usize = 64;
+const SMALL_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_secs(640);
 /// A [`Deferral`] has no effect until verification has read for this long. A prompt would otherwise
 /// make a cache miss the 60 s that are promised after a power cut. A full default one takes 50 s.
@@ -54,6 +58,11 @@ impl Verifier {
             let rank = ranks.get(key).copied().unwrap_or(usize::MAX);
             (*scope == Scope::Private, rank)
         });
+    }
+
+    pub fn postpone_blocks(&self, is_postponed: impl Fn(&BlockKey) -> bool) {
+        (self.queue.lock().make_contiguous())
+            .sort_by_cached_key(|(scope, key)| (*scope == Scope::Private, is_postponed(key)));
     }
 
     pub fn defer_for_read(&self) -> Deferral {
@@ -110,9 +119,13 @@ impl Verifier {
         sleep(FIRST_BATCH_DELAY).await;
         self.announce_batch(store);
         sleep(SECOND_BATCH_DELAY - FIRST_BATCH_DELAY).await;
+        let max_interval = match self.queue.lock().get(MAX_SMALL_REMAINDER_COUNT) {
+            Some((Scope::Shared, _)) => MAX_BATCH_INTERVAL,
+            _ => SMALL_BATCH_INTERVAL,
+        };
         loop {
             self.announce_batch(store);
-            sleep(start_time.elapsed().min(MAX_BATCH_INTERVAL)).await;
+            sleep(start_time.elapsed().min(max_interval)).await;
         }
     }
 

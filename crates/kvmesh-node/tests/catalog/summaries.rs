@@ -389,6 +389,23 @@ fn blocks_that_are_verified_within_26_s_of_a_restart_are_advertised_in_time() {
     });
 }
 
+/// The card reads 66 blocks in 20 s, and 86 in 26 s.
+#[test]
+fn last_blocks_of_a_small_cache_do_not_wait_for_each_other_after_a_restart() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        let mut keys = cluster.save_blocks(0, 0..100, None).await;
+        cluster.start_nodes([0]).await;
+        cluster.network.get_disk(0).set_faults(DiskFaults {
+            latency: Duration::from_millis(300),
+            ..DiskFaults::default()
+        });
+        sleep_seconds(PROMISED_DELAY_S).await;
+        keys.retain(|key| cluster.is_in_catalog(1, 0, key));
+        assert!(keys.len() >= 86, "{} blocks are advertised", keys.len());
+    });
+}
+
 /// The card needs 50 s for the verification, and no block may be advertised without it.
 #[test]
 #[should_panic(expected = "condition is false after 30 s")]
