@@ -112,6 +112,19 @@ fn burst_to_new_destinations_floods_once_per_request_interval() {
 }
 
 #[test]
+fn radio_discovers_destinations_in_the_order_of_their_packets() {
+    let mut model = create_line(10, HwmpConfig::PRESCRIBED);
+    let expected_destinations = [9, 5, 8, 4];
+    for destination in expected_destinations {
+        model.send_packet(0, get_node_ip(destination).into(), 0, Bytes::new());
+    }
+    model.advance_to(Duration::from_secs(5));
+    let deliveries = std::iter::from_fn(|| model.pop_delivery());
+    let destinations = Vec::from_iter(deliveries.map(|(_, packet)| packet.destination));
+    assert_eq!(destinations, expected_destinations);
+}
+
+#[test]
 fn radio_forgets_its_paths_when_it_loses_power() {
     let mut model = create_line(10, HwmpConfig::PRESCRIBED);
     send_packet(&mut model, 0, 0, 8);

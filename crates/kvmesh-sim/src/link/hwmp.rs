@@ -73,6 +73,8 @@ struct Discovery {
     pending_packets: VecDeque<Packet>,
     request_count: u32,
     deadline_ns: u64,
+    /// A radio sends its due requests in this order. `u64::MAX` until a repetition is due.
+    queue_position: u64,
     /// Whether a radio other than the target's may still reply from its own path.
     accepts_intermediate_reply: bool,
 }
@@ -95,14 +97,15 @@ pub(super) struct Hwmp {
     /// Indexed by node, then by target.
     paths: Vec<Vec<Path>>,
     discoveries: BTreeMap<PathKey, Discovery>,
-    deadlines: BTreeSet<(u64, PathKey)>,
+    deadlines: BTreeSet<(u64, u64, PathKey)>,
+    queued_request_count: u64,
     /// Per node, the earliest time of its next request.
     next_request_times_ns: Vec<u64>,
 }
 
 impl Hwmp {
     pub fn get_next_deadline_ns(&self) -> Option<u64> {
-        self.deadlines.first().map(|(time_ns, _)| *time_ns)
+        self.deadlines.first().map(|(time_ns, ..)| *time_ns)
     }
 
     /// A radio that loses power forgets its paths.
@@ -115,14 +118,21 @@ impl Hwmp {
             Some(now_ns + self.config.active_path_timeout_tu * TU_NS);
     }
 
+    fn allocate_queue_position(&mut self) -> u64 {
+        self.queued_request_count += 1;
+        self.queued_request_count
+    }
+
     fn insert_discovery(&mut self, key: PathKey, discovery: Discovery) {
-        self.deadlines.insert((discovery.deadline_ns, key));
+        self.deadlines
+            .insert((discovery.deadline_ns, discovery.queue_position, key));
         self.discoveries.insert(key, discovery);
     }
 
     fn remove_discovery(&mut self, key: PathKey) -> Option<Discovery> {
         let discovery = self.discoveries.remove(&key)?;
-        self.deadlines.remove(&(discovery.deadline_ns, key));
+        self.deadlines
+            .remove(&(discovery.deadline_ns, discovery.queue_position, key));
         Some(discovery)
     }
 }
@@ -136,6 +146,7 @@ impl LinkModel {
             paths: vec![vec![Path::default(); node_count]; node_count],
             discoveries: BTreeMap::new(),
             deadlines: BTreeSet::new(),
+            queued_request_count: 0,
             next_request_times_ns: vec![0; node_count],
         });
     }
@@ -159,6 +170,7 @@ impl LinkModel {
         let is_active = hwmp.paths[source][target].is_active(now_ns);
         let mut discovery = hwmp.remove_discovery(key).unwrap_or(Discovery {
             deadline_ns: now_ns,
+            queue_position: hwmp.allocate_queue_position(),
             accepts_intermediate_reply: !is_active,
             ..Discovery::default()
         });
@@ -177,7 +189,7 @@ impl LinkModel {
     /// Sends the next request of the discovery whose deadline has come, or ends it.
     pub(super) fn handle_discovery_deadline(&mut self) -> Option<()> {
         let hwmp = self.hwmp.as_mut()?;
-        let (_, key) = *hwmp.deadlines.first()?;
+        let (.., key) = *hwmp.deadlines.first()?;
         let mut discovery = hwmp.remove_discovery(key)?;
         if discovery.request_count > hwmp.config.max_retry_count || self.radios[key.source].is_off {
             self.counters.unreachable_packets += discovery.pending_packets.len() as u64;
@@ -185,6 +197,7 @@ impl LinkModel {
         }
         discovery.deadline_ns = hwmp.next_request_times_ns[key.source];
         if discovery.deadline_ns > self.now_ns {
+            discovery.queue_position = discovery.queue_position.min(hwmp.allocate_queue_position());
             hwmp.insert_discovery(key, discovery);
             return None;
         }
