@@ -39,6 +39,10 @@ impl Backoff {
     /// Exchanges that repeat one version of a summary, so that a faulty neighbor cannot cause a
     /// loop or request snapshots without limit.
     pub const SUMMARY_EXCHANGE: Self = Self::from_millis(250, 8000, 2.0);
+    /// Of a box that receives nothing, to the peers within its radio range.
+    pub const DIRECT_PING: Self = Self::from_millis(80, 1000, 1.2);
+    /// Of such a box, to all members. Linux takes two minutes for the path discoveries of one sweep.
+    pub const MEMBER_SWEEP: Self = Self::from_millis(480_000, 1_800_000, 3.0);
 
     const fn from_millis(min_interval_ms: u64, max_interval_ms: u64, growth_factor: f64) -> Self {
         Self {

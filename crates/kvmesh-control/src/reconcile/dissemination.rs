@@ -49,6 +49,13 @@ impl Dissemination {
         self.start_time.get_or_insert(context.now + delay);
     }
 
+    /// Begins again later, with the neighbors. The sampling would otherwise resume with distant members.
+    pub fn postpone_sampling(&mut self, context: &mut ReconcilerInput) {
+        if self.sampling.take().is_some() {
+            self.schedule(context);
+        }
+    }
+
     pub fn poll_timeout(&self) -> Option<Instant> {
         let round_deadline = self
             .sampling

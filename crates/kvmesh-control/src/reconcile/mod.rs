@@ -22,6 +22,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
+use crate::push::MIN_GOSSIP_MEMBER_COUNT;
 use dissemination::Dissemination;
 pub use gate::RevocationSyncGate;
 pub use local_period::select_direct_peers;
@@ -52,6 +53,8 @@ pub enum Message {
     NewRevocation,
     /// A closure that expels no known box has no deadline, and starts no peer sampling.
     NewClosure,
+    /// This box has confirmed a change. Boxes that receive nothing hardly search, so it must find them.
+    Confirmed,
     NewAddress(NodeId),
     /// The peer is at a join address.
     Identified(NodeId),
@@ -59,6 +62,8 @@ pub enum Message {
     NeighborsLoaded,
     /// All links have failed, or this process was paused.
     LinksLost,
+    /// This box receives nothing, or its channel is just recovering.
+    ChannelOutage,
 }
 
 pub struct Reconciler {
@@ -97,6 +102,11 @@ impl Reconciler {
         self.acknowledged_peers.contains(peer)
     }
 
+    /// Whether this box is offering a revocation or its own change to other members, or is about to.
+    pub fn is_disseminating(&self) -> bool {
+        self.dissemination.poll_timeout().is_some()
+    }
+
     pub fn handle_message(&mut self, message: Message, context: &mut ReconcilerInput) {
         let now = context.now;
         match message {
@@ -120,6 +130,13 @@ impl Reconciler {
                 self.dissemination.schedule(context);
             }
             Message::NewClosure => self.acknowledged_peers.clear(),
+            Message::Confirmed => {
+                if context.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT
+                    && !self.is_disseminating()
+                {
+                    self.dissemination.schedule(context);
+                }
+            }
             Message::NewAddress(peer) => self.search.record_new_address(peer),
             Message::Identified(peer) => self.search.record_join_peer(peer, now),
             Message::Joined(peer) => {
@@ -127,6 +144,7 @@ impl Reconciler {
                 self.search.record_join(peer, now);
             }
             Message::NeighborsLoaded => self.search.record_loaded_neighbors(now),
+            Message::ChannelOutage => self.dissemination.postpone_sampling(context),
             Message::LinksLost => self.search.record_link_loss(now),
         }
     }

@@ -126,8 +126,14 @@ impl Mesh {
         let deadline =
             earliest_time.max(self.lock_state().freshness.contact_time + RESPONSE_TIMEOUT);
         let mut queries = FuturesUnordered::new();
-        for (index, &peer) in candidates.iter().cycle().enumerate() {
+        for (index, mut peer) in candidates.iter().copied().cycle().enumerate() {
             let is_silent = !self.has_heard_member_since(start_time);
+            let is_neighbor = self.lock_state().link_table.nearby_peers().contains(&peer);
+            // After an outage of all radios, distant queries would flood the channel.
+            if !is_neighbor && self.transport().had_channel_outage(RING_INTERVAL) {
+                let senders = self.transport().peers().list_recent_senders(RING_INTERVAL);
+                peer = *senders.choose(&mut self.lock_state().rng).unwrap_or(&peer);
+            }
             let interval = {
                 let state = &mut *self.lock_state();
                 if state.freshness.contact_time > start_time {
@@ -169,6 +175,11 @@ impl Mesh {
         loop {
             let share = self.lock_state().rng.random_range(0.9..1.0);
             sleep(RING_INTERVAL.mul_f64(share)).await;
+            if self.transport().had_channel_outage(RING_INTERVAL) {
+                // That explains the unanswered queries, which all boxes may have had.
+                self.lock_state().freshness.has_unanswered_query = false;
+                continue;
+            }
             let successors = {
                 let state = &mut *self.lock_state();
                 let successors = state.list_successors();
@@ -213,6 +224,9 @@ impl Mesh {
             // Congested relays look like dead successors, and more requests would keep them so.
             if is_large_mesh && self.transport().are_relays_congested() {
                 break;
+            }
+            if self.transport().had_channel_outage(RING_INTERVAL) {
+                return (0, None);
             }
             queries.push(self.query_digest(peer));
             request_count += 1;

@@ -3,12 +3,14 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use kvmesh_control::links::iter_successors;
 use kvmesh_control::reconcile::select_direct_peers;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, is_invitation_full};
 use parking_lot::Mutex;
 
+use super::handle::MIN_CONGESTING_MEMBER_COUNT;
 use super::state::State;
 use crate::transport::{PeerDirectory, Service};
 
@@ -66,6 +68,21 @@ impl PeerDirectory for Mutex<State> {
             return Vec::new();
         }
         select_direct_peers(state.link_table.nearby_peers()).to_vec()
+    }
+
+    fn list_breaker_neighbors(&self) -> Option<Vec<NodeId>> {
+        let state = self.lock();
+        (state.records.members().len() >= MIN_CONGESTING_MEMBER_COUNT)
+            .then(|| state.link_table.nearby_peers().to_vec())
+    }
+
+    fn is_disseminating(&self) -> bool {
+        self.lock().reconciler.is_disseminating()
+    }
+
+    fn list_other_members(&self) -> Vec<NodeId> {
+        let state = self.lock();
+        iter_successors(&state.records.get_member_list(), state.local_id).collect()
     }
 
     fn get_address(&self, peer: &NodeId) -> Option<SocketAddr> {

@@ -19,6 +19,8 @@ use super::state::State;
 /// How often a box compares all records with one link. It delivers the advertisements and the
 /// evidence that all pushes failed to deliver.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1800);
+/// After an outage of all radios, the path discoveries of 600 boxes take about this long.
+const OUTAGE_RECOVERY_TIME: Duration = Duration::from_secs(10);
 
 enum Action {
     Push(NodeId, Push),
@@ -37,7 +39,8 @@ impl Mesh {
         let mut repair_time =
             Instant::now() + add_jitter(REPAIR_INTERVAL, &mut self.lock_state().rng);
         loop {
-            let is_congested = self.transport().is_congested();
+            let had_outage = self.transport().had_channel_outage(OUTAGE_RECOVERY_TIME);
+            let is_congested = had_outage || self.transport().is_congested();
             let (actions, next_deadline) = {
                 let state = &mut *self.lock_state();
                 if repair_time <= Instant::now() {
@@ -47,6 +50,9 @@ impl Mesh {
                 let (reconciler, mut context) = state.split_reconciler();
                 context.is_congested = is_congested;
                 context.is_catching_up |= self.inner.sync_lock.try_lock().is_err();
+                if had_outage {
+                    reconciler.handle_message(Message::ChannelOutage, &mut context);
+                }
                 reconciler.handle_timeout(&mut context);
                 let actions = collect_due_actions(state);
                 let deadlines = [

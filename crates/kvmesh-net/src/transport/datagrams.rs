@@ -14,6 +14,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use super::circuit_breaker::{CircuitBreaker, OutgoingMessage};
 use super::congestion::CongestionControl;
 use super::first_contact::ContactPacer;
 use super::limits::PeerLimiter;
@@ -63,6 +64,7 @@ pub(super) struct DatagramLayer {
     pub peers: PeerTable,
     pub congestion_control: CongestionControl,
     pub contact_pacer: ContactPacer,
+    pub circuit_breaker: CircuitBreaker,
     pub queues: ServiceQueues<Datagram>,
     /// Starts at random, so that a response from before a restart matches no request.
     next_request_id: Mutex<u32>,
@@ -86,6 +88,7 @@ impl DatagramLayer {
             directory: directory.clone(),
             limiter,
             contact_pacer: ContactPacer::new(StdRng::seed_from_u64(first_request_id.into())),
+            circuit_breaker: CircuitBreaker::new(directory.clone()),
             next_request_id: Mutex::new(first_request_id),
             sessions: Mutex::new(SessionTable::new(
                 key_pair,
@@ -133,7 +136,30 @@ impl DatagramLayer {
         } else if (message.first()).is_some_and(|header| self.may_serve(&peer, *header))
             && self.admit_message(peer, &message)
         {
-            self.sessions.lock().send_message(peer, service, message);
+            let message = OutgoingMessage {
+                peer,
+                service,
+                plaintext: message,
+            };
+            if let Some(message) = self.circuit_breaker.filter_message(message) {
+                self.transmit_message(message);
+            }
+        }
+    }
+
+    fn transmit_message(&self, message: OutgoingMessage) {
+        (self.sessions.lock()).send_message(message.peer, message.service, message.plaintext);
+    }
+
+    /// Even an unauthenticated packet shows that the channel carries data.
+    pub fn reset_circuit_breaker(&self) {
+        for message in self.circuit_breaker.record_packet() {
+            // The peer may have been revoked meanwhile.
+            if (message.plaintext.first())
+                .is_some_and(|header| self.may_serve(&message.peer, *header))
+            {
+                self.transmit_message(message);
+            }
         }
     }
 
@@ -155,6 +181,22 @@ impl DatagramLayer {
             })
     }
 
+    fn allocate_request_id(&self) -> RequestId {
+        let mut next_request_id = self.next_request_id.lock();
+        *next_request_id = next_request_id.wrapping_add(1);
+        next_request_id.to_le_bytes()
+    }
+
+    /// Bypasses the circuit breaker, and awaits no response.
+    pub fn send_ping(&self, peer: NodeId) {
+        if self.directory.may_serve(&peer, Service::Neighbors)
+            && let Ok(message) = encode_message(PING, &self.allocate_request_id(), &[])
+        {
+            self.circuit_breaker.record_request(&peer);
+            self.sessions.lock().send_message(peer, None, message);
+        }
+    }
+
     /// Calls `service`, or pings the peer's transport if it is `None`.
     pub async fn call(
         self: &Arc<Self>,
@@ -164,11 +206,7 @@ impl DatagramLayer {
         attempt_count: u32,
         timeout: Duration,
     ) -> Result<Bytes, TransportError> {
-        let request_id = {
-            let mut next_request_id = self.next_request_id.lock();
-            *next_request_id = next_request_id.wrapping_add(1);
-            next_request_id.to_le_bytes()
-        };
+        let request_id = self.allocate_request_id();
         let header = service.map_or(PING, |service| REQUEST | service as u8);
         let message = encode_message(header, &request_id, payload)
             .map_err(|cause| TransportError::Failed { peer, cause })?;
@@ -221,6 +259,7 @@ impl DatagramLayer {
         let peer = received.peer;
         self.peers.record_datagram(peer);
         self.contact_pacer.record_datagram();
+        self.circuit_breaker.record_sender(peer);
         if received.is_response_deferred {
             let layer = self.clone();
             self.spawner.spawn(Box::pin(async move {
@@ -258,6 +297,7 @@ impl DatagramLayer {
                 let request_id = take_array(&mut payload)?;
                 if peer != self.local_id {
                     self.peers.record_response();
+                    self.circuit_breaker.record_response(&peer);
                 }
                 self.congestion_control
                     .state

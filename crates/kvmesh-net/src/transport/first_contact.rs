@@ -12,9 +12,9 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_platform::lookup_scope::get_current_lookup;
 use kvmesh_platform::timing::add_jitter;
 use parking_lot::Mutex;
-use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -40,6 +40,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// It then sends to other than direct peers in bursts, this far apart. When the radios come up, the
 /// boxes hear each other before more than a few have sent a burst.
 const BURST_INTERVAL: Duration = Duration::from_secs(12);
+/// Within a burst. A radio discovers one path a second, so those to the neighbors must come first.
+const NEIGHBOR_LEAD_TIME: Duration = Duration::from_millis(2);
 
 pub(super) struct ContactPacer {
     start_time: Instant,
@@ -84,6 +86,10 @@ impl ContactPacer {
             queue_lock: tokio::sync::Mutex::default(),
             wakeup: Notify::new(),
         }
+    }
+
+    pub fn fork_rng(&self) -> StdRng {
+        StdRng::from_rng(&mut self.state.lock().rng)
     }
 
     pub fn record_response(&self, round_trip_time: Duration) {
@@ -135,9 +141,9 @@ impl ContactPacer {
 }
 
 impl Transport {
-    /// Whether the first request to some peer is waiting for a free channel.
+    /// Whether the first request to some peer is waiting for a free channel, or would be dropped.
     pub fn has_waiting_first_contact(&self) -> bool {
-        self.datagrams.contact_pacer.queue_lock.try_lock().is_err()
+        self.datagrams.contact_pacer.queue_lock.try_lock().is_err() || self.is_breaker_tripped()
     }
 
     /// Resolves when a message to `peer` is due. Returns false if it must count as lost instead.
@@ -150,6 +156,9 @@ impl Transport {
             return true;
         }
         pacer.wait_for_burst().await;
+        if !(self.datagrams.circuit_breaker.state.lock().neighbors).contains(&peer) {
+            sleep(NEIGHBOR_LEAD_TIME).await;
+        }
         // The messages that all boxes have accumulated would block the channel that has just come up.
         pacer.is_silent() || !self.needs_pacing(&peer)
     }

@@ -25,11 +25,14 @@ use super::packet_kind::PacketKind;
 use super::repetition::RepetitionTable;
 use super::service::{PeerDirectory, Service, ServiceQueues, TransportError};
 use super::sessions::{SAFE_DATAGRAM_BYTES, compute_handshake_capacity};
+use super::silence_probes::PROBE_DURATION;
 use super::stream::Stream;
 
 const STREAM_QUEUE_CAPACITY: usize = 256;
 /// A peer can be 16 lossy hops away, where one round trip in six succeeds.
 const IDENTIFY_REQUEST_COUNT: u32 = 12;
+/// While the circuit breaker is tripped, a join address is asked once per this many of its probes.
+const PROBES_PER_IDENTIFICATION: u32 = 3;
 
 #[derive(Clone)]
 pub struct Transport {
@@ -97,6 +100,8 @@ impl Transport {
             stream_sink,
             resumptions: Arc::new(vec![watch::Sender::new(Instant::now())].into()),
         };
+        let rng = transport.datagrams.contact_pacer.fork_rng();
+        platform.spawn(transport.clone().run_silence_probes(rng));
         let (receiver, task_platform) = (transport.clone(), platform.clone());
         platform.spawn(async move {
             let log = receiver.datagrams.sessions.lock().initiation_log.clone();
@@ -212,7 +217,14 @@ impl Transport {
         mut schedule: IdentifySchedule,
     ) -> Option<Identification> {
         let pacer = &self.datagrams.contact_pacer;
-        if pacer.is_silent() {
+        if self.is_breaker_tripped() {
+            let max_wait = self.compute_probe_interval() * PROBES_PER_IDENTIFICATION;
+            if self.wait_for_breaker_reset(max_wait).await {
+                tokio::time::sleep(schedule.duration).await;
+                return None;
+            }
+            schedule.duration = schedule.duration.min(PROBE_DURATION);
+        } else if pacer.is_silent() {
             pacer.wait_for_burst().await;
             if !pacer.is_silent() {
                 // The links get this time to recover, which makes a join needless.
@@ -282,6 +294,7 @@ impl Transport {
             return;
         }
         self.socket.count_received(&payload);
+        self.datagrams.reset_circuit_breaker();
         match kind {
             PacketKind::BlockQuic => self.block_endpoint.receive_packet(source, payload),
             PacketKind::ControlQuic => self.control_endpoint.receive_packet(source, payload),

@@ -16,6 +16,10 @@ pub(super) const PING: u8 = 0x30;
 pub(super) type RequestId = [u8; 4];
 pub(super) const REQUEST_HEADER_BYTES: usize = 1 + size_of::<RequestId>();
 
+pub(super) fn is_request(message: &[u8]) -> bool {
+    (message.first()).is_some_and(|header| matches!(header & TYPE_MASK, REQUEST | PING))
+}
+
 /// Whether `message` is exchanged only between neighbors, which list each other as members.
 pub(super) fn is_between_neighbors(message: &[u8]) -> bool {
     message.first() == Some(&(REQUEST | Service::Summaries as u8))

@@ -1,6 +1,7 @@
 //! Mutually authenticated, encrypted datagrams (Noise) and streams (QUIC) on one UDP socket.
 
 mod chacha_poly;
+mod circuit_breaker;
 mod congestion;
 mod datagrams;
 mod endpoint;
@@ -26,10 +27,12 @@ mod requests;
 mod retry;
 mod service;
 mod sessions;
+mod silence_probes;
 mod stream;
 mod tls;
 mod x25519;
 
+pub use circuit_breaker::BreakerExemption;
 pub use congestion::{Priority, RetryTimer, SendPermit};
 pub use datagrams::{Datagram, Responder};
 pub use handle::Transport;

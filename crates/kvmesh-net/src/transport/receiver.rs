@@ -68,6 +68,7 @@ impl Transport {
         });
         // The task's budget would otherwise make the socket look empty after 128 packets.
         tokio::task::coop::unconstrained(discard_packets).await;
+        self.datagrams.circuit_breaker.record_resumption();
         for sender in self.resumptions.lock().iter() {
             sender.send_replace(Instant::now());
         }

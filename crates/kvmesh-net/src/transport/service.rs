@@ -103,6 +103,20 @@ pub trait PeerDirectory: Send + Sync {
     fn list_direct_peers(&self) -> Vec<NodeId> {
         Vec::new()
     }
+
+    /// The reachable neighbors, nearest first. `None` in a mesh that needs no circuit breaker.
+    fn list_breaker_neighbors(&self) -> Option<Vec<NodeId>> {
+        None
+    }
+
+    /// Whether this box has a recent change that it has yet to offer to other members.
+    fn is_disseminating(&self) -> bool {
+        false
+    }
+
+    fn list_other_members(&self) -> Vec<NodeId> {
+        Vec::new()
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

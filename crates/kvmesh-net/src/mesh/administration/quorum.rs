@@ -57,6 +57,7 @@ impl Mesh {
     where
         F: Future<Output = Option<()>>,
     {
+        let _exemption = self.transport().create_breaker_exemption();
         let operation = &operation;
         let run_step = |peer, previous: Option<Outcome>, needs_probe: bool| async move {
             if previous == Some(Outcome::Failed) {
