@@ -143,8 +143,7 @@ fn starting_box_soon_contacts_its_last_running_neighbors() {
 
 /// Their radios work by the time of the burst, and discover one of its destinations a second.
 #[test]
-#[should_panic(expected = "catalogs are late")]
-fn known_issue_catalogs_are_current_after_a_burst_to_all_members() {
+fn catalogs_are_current_after_a_burst_to_all_members() {
     run_simulation(async {
         let mut cluster = start_cluster().await;
         (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
@@ -163,8 +162,7 @@ fn known_issue_catalogs_are_current_after_a_burst_to_all_members() {
 }
 
 #[test]
-#[should_panic(expected = "too many floods")]
-fn known_issue_path_discovery_is_paced_after_an_outage_of_all_radios() {
+fn path_discovery_is_paced_after_an_outage_of_all_radios() {
     run_simulation(async {
         let cluster = start_cluster().await;
         (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
