@@ -1,5 +1,6 @@
 //! Neighbor discovery and summary replication in virtual time.
 
+mod circuit_breaker;
 mod cluster;
 mod discovery;
 mod joining;

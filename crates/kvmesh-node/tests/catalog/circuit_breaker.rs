@@ -1,0 +1,117 @@
+//! Running boxes of a large mesh that receive nothing, in an outage of all radios or in a partition.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kvmesh_core::identity::KeyPair;
+use kvmesh_sim::{HwmpConfig, LinkConfig, LinkFault, run_simulation};
+use parking_lot::Mutex;
+
+use crate::cluster::{Cluster, PROMISED_DELAY_S, create_operator, sleep_seconds};
+
+/// The smallest mesh with circuit breakers.
+const BOX_COUNT: usize = 200;
+
+async fn start_idle_cluster(box_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(LinkConfig::building(box_count), 24);
+    cluster.start_nodes(0..box_count).await;
+    cluster.wait_until_settled(1200).await;
+    sleep_seconds(120).await;
+    cluster
+}
+
+fn check_outages_of_all_radios(box_count: usize) {
+    run_simulation(async {
+        let cluster = start_idle_cluster(box_count).await;
+        (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
+        let boxes = Vec::from_iter(0..box_count);
+        for outage_s in [10, 40] {
+            (cluster.network).apply_fault(&LinkFault::PowerOff(boxes.clone()));
+            for index in (0..box_count).step_by(20) {
+                (cluster.save_blocks(index, outage_s..outage_s + 1, None)).await;
+            }
+            sleep_seconds(outage_s.into()).await;
+            (cluster.network).apply_fault(&LinkFault::PowerOn(boxes.clone()));
+            cluster.network.take_counters();
+            sleep_seconds(PROMISED_DELAY_S).await;
+            let flood_count = cluster.network.take_counters().path_floods;
+            println!("flood_count is {flood_count} with outage_s {outage_s}");
+            assert!(cluster.are_catalogs_current(0..box_count));
+            assert!(flood_count < 5 * box_count as u64);
+            sleep_seconds(60).await;
+        }
+    });
+}
+
+#[test]
+fn mesh_recovers_from_an_outage_of_all_radios_with_few_floods() {
+    check_outages_of_all_radios(BOX_COUNT);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn large_mesh_recovers_from_an_outage_of_all_radios() {
+    check_outages_of_all_radios(600);
+}
+
+#[test]
+fn box_that_receives_nothing_contacts_few_distant_members() {
+    const SILENT: usize = 55;
+    run_simulation(async {
+        let cluster = start_idle_cluster(BOX_COUNT).await;
+        let neighbors = cluster.list_neighbors(SILENT);
+        let destinations = Arc::new(Mutex::new(BTreeSet::new()));
+        let filter_destinations = destinations.clone();
+        cluster.network.set_packet_filter(move |packet| {
+            if packet.source == SILENT && !neighbors.contains(&packet.destination) {
+                filter_destinations.lock().insert(packet.destination);
+            }
+            packet.source != SILENT && packet.destination != SILENT
+        });
+        sleep_seconds(120).await;
+        // One probe per 8 s, the successor and the join address.
+        let destination_count = destinations.lock().len();
+        assert!(
+            (5..20).contains(&destination_count),
+            "destination_count is {destination_count}"
+        );
+    });
+}
+
+#[test]
+fn changes_reach_scattered_boxes_that_receive_nothing_else() {
+    run_simulation(async {
+        let (cluster, operator) = (start_idle_cluster(BOX_COUNT).await, create_operator());
+        let mut side = Vec::new();
+        for index in 1..BOX_COUNT {
+            let neighbors = cluster.list_neighbors(index);
+            if side.len() < 7 && !side.iter().any(|other| neighbors.contains(other)) {
+                side.push(index);
+            }
+        }
+        let meshes = Vec::from_iter(side.iter().map(|index| &cluster.nodes[*index].mesh));
+        (cluster.network).apply_fault(&LinkFault::Partition(side.clone()));
+        sleep_seconds(40).await;
+        (operator.publish_template(meshes[0], "house", "text").await).unwrap();
+        let has_template =
+            || (meshes.iter()).all(|mesh| !mesh.get_published_templates().is_empty());
+        cluster.wait_until(60, has_template).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(120).await;
+
+        // A partition leaves one box that has just got a revocation with one that has missed it.
+        let uninformed = side[1];
+        (cluster.network).set_packet_filter(move |packet| packet.destination != uninformed);
+        let revoked_id = KeyPair::from_seed([9; 32]).public_key();
+        let change = operator.sign_revocation(revoked_id).unwrap();
+        let submission = cluster.nodes[0].mesh.submit_change(&change.encoded);
+        let separate_pair = async {
+            (cluster.wait_until(10, || meshes[0].is_revoked(&revoked_id))).await;
+            (cluster.network).apply_fault(&LinkFault::Partition(side[..2].to_vec()));
+            sleep_seconds(1).await;
+            cluster.network.set_packet_filter(|_| true);
+            (cluster.wait_until(60, || meshes[1].is_revoked(&revoked_id))).await;
+        };
+        tokio::join!(submission, separate_pair).0.unwrap();
+    });
+}
