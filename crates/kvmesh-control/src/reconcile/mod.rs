@@ -53,8 +53,9 @@ pub enum Message {
     NewRevocation,
     /// A closure that expels no known box has no deadline, and starts no peer sampling.
     NewClosure,
-    /// This box has confirmed a change. Boxes that receive nothing hardly search, so it must find them.
-    Confirmed,
+    /// A command has found several members silent. In a partition, scattered boxes receive nothing
+    /// and hardly search, so this box must find them.
+    PartitionSuspected,
     NewAddress(NodeId),
     /// The peer is at a join address.
     Identified(NodeId),
@@ -102,7 +103,7 @@ impl Reconciler {
         self.acknowledged_peers.contains(peer)
     }
 
-    /// Whether this box is offering a revocation or its own change to other members, or is about to.
+    /// Whether this box is offering a recent change to other members, or is about to.
     pub fn is_disseminating(&self) -> bool {
         self.dissemination.poll_timeout().is_some()
     }
@@ -130,7 +131,7 @@ impl Reconciler {
                 self.dissemination.schedule(context);
             }
             Message::NewClosure => self.acknowledged_peers.clear(),
-            Message::Confirmed => {
+            Message::PartitionSuspected => {
                 if context.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT
                     && !self.is_disseminating()
                 {

@@ -9,7 +9,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::Request;
-use kvmesh_control::reconcile::Message;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{
     ChangeTarget, InsertError, MeshError, REPLICA_COUNT, Record, RecordError, Topic, ViewScope,
@@ -156,10 +155,7 @@ impl Mesh {
         tokio::select! {
             biased;
             () = wait_until_superseded => Err(MeshError::Superseded),
-            result = self.reach_quorum(&[], save_on_peer) => {
-                self.lock_state().reconcile(Message::Confirmed);
-                self.check_current(records).and(result)
-            }
+            result = self.reach_quorum(&[], save_on_peer) => self.check_current(records).and(result),
         }
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use kvmesh_control::reconcile::Message;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MeshError, REPLICA_COUNT};
 use tokio::time::{Instant, sleep, timeout};
@@ -93,6 +94,12 @@ impl Mesh {
                 });
             }
             if has_quorum(&members, &outcomes, required_count) {
+                let failures = outcomes
+                    .values()
+                    .filter(|outcome| **outcome == Outcome::Failed);
+                if failures.count() >= REPLICA_COUNT {
+                    self.lock_state().reconcile(Message::PartitionSuspected);
+                }
                 return Ok(());
             }
             if start_time.elapsed() >= QUORUM_TIMEOUT {
