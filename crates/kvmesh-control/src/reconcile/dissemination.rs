@@ -37,6 +37,8 @@ const SUCCESSORS_PER_ROUND: usize = 3;
 pub struct Dissemination {
     /// When the next sampling replaces the running one. It covers all revocations until then.
     start_time: Option<Instant>,
+    /// Of the last change or postponement.
+    pub schedule_time: Option<Instant>,
     pub sampling: Option<Sampling>,
     /// The successors that the sampling has asked.
     successor_count: usize,
@@ -46,6 +48,7 @@ impl Dissemination {
     pub fn schedule(&mut self, context: &mut ReconcilerInput) {
         let delay = DELAY_PER_MEMBER * context.records.members().len() as u32;
         let delay = add_jitter(delay.clamp(MIN_DELAY, MAX_DELAY), context.rng);
+        self.schedule_time = Some(context.now);
         self.start_time.get_or_insert(context.now + delay);
     }
 

@@ -108,6 +108,11 @@ impl Reconciler {
         self.dissemination.poll_timeout().is_some()
     }
 
+    /// When this box last scheduled such offers.
+    pub fn get_dissemination_time(&self) -> Option<Instant> {
+        self.dissemination.schedule_time
+    }
+
     pub fn handle_message(&mut self, message: Message, context: &mut ReconcilerInput) {
         let now = context.now;
         match message {

@@ -9,6 +9,7 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, is_invitation_full};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::handle::MIN_CONGESTING_MEMBER_COUNT;
 use super::state::State;
@@ -78,6 +79,10 @@ impl PeerDirectory for Mutex<State> {
 
     fn is_disseminating(&self) -> bool {
         self.lock().reconciler.is_disseminating()
+    }
+
+    fn get_dissemination_time(&self) -> Option<Instant> {
+        self.lock().reconciler.get_dissemination_time()
     }
 
     fn list_other_members(&self) -> Vec<NodeId> {

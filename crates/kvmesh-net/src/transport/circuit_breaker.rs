@@ -37,6 +37,7 @@ const PARTITION_PERIOD: Duration = Duration::from_secs(60);
 /// After a revocation, all boxes may be about to ping all members. So messages are dropped for this
 /// long after a reset too, in which the others receive a packet.
 const QUIET_PERIOD: Duration = Duration::from_millis(1500);
+const DISSEMINATION_PERIOD: Duration = Duration::from_secs(120);
 const MAX_NEIGHBOR_COUNT: usize = 32;
 /// Further messages count as lost.
 const MAX_WAITING_MESSAGE_COUNT: usize = 128;
@@ -163,7 +164,8 @@ impl CircuitBreaker {
         }
         let reset_time = self.state.lock().reset_time;
         let is_quiet = reset_time.is_some_and(|time| time.elapsed() < QUIET_PERIOD)
-            && self.directory.is_disseminating();
+            && (self.directory.get_dissemination_time())
+                .is_some_and(|time| time.elapsed() < DISSEMINATION_PERIOD);
         let mut state = self.state.lock();
         if (state.trip_time.is_none() && !is_quiet)
             || self.has_exemption()

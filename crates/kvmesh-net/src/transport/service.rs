@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 pub const MAX_CREDENTIAL_BYTES: usize = 400;
 
@@ -112,6 +113,11 @@ pub trait PeerDirectory: Send + Sync {
     /// Whether this box has a recent change that it has yet to offer to other members.
     fn is_disseminating(&self) -> bool {
         false
+    }
+
+    /// When it last got such a change.
+    fn get_dissemination_time(&self) -> Option<Instant> {
+        None
     }
 
     fn list_other_members(&self) -> Vec<NodeId> {

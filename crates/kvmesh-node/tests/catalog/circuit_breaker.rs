@@ -80,15 +80,29 @@ fn box_that_receives_nothing_contacts_few_distant_members() {
 
 #[test]
 fn changes_reach_scattered_boxes_that_receive_nothing_else() {
+    check_scattered_boxes(BOX_COUNT);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn changes_reach_scattered_boxes_of_a_large_mesh() {
+    check_scattered_boxes(600);
+}
+
+fn check_scattered_boxes(box_count: usize) {
     run_simulation(async {
-        let (cluster, operator) = (start_idle_cluster(BOX_COUNT).await, create_operator());
-        let mut side = Vec::new();
-        for index in 1..BOX_COUNT {
+        let (cluster, operator) = (start_idle_cluster(box_count).await, create_operator());
+        // The quorum is found among the low IDs, and the ring reaches the highest one last.
+        let mut indices = Vec::from_iter(1..box_count);
+        indices.sort_by_key(|index| cluster.get_id(*index));
+        let mut side = Vec::from_iter(indices.pop());
+        for &index in &indices[5..] {
             let neighbors = cluster.list_neighbors(index);
-            if side.len() < 7 && !side.iter().any(|other| neighbors.contains(other)) {
+            if side.len() < 4 && !side.iter().any(|other| neighbors.contains(other)) {
                 side.push(index);
             }
         }
+        side.reverse();
         let meshes = Vec::from_iter(side.iter().map(|index| &cluster.nodes[*index].mesh));
         (cluster.network).apply_fault(&LinkFault::Partition(side.clone()));
         sleep_seconds(40).await;
