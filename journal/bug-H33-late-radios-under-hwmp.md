@@ -15,5 +15,4 @@ the return of the radios and their first datagram. The others drop what they hav
 
 **Cost.** A starting box whose eight nearest neighbors are all unreachable reaches another member, or its join address, after up to 15 s. A burst to all members can overflow a queue, and is then only partly repeated.
 
-**What remains.** The few boxes whose burst does meet a working radio, up to 9 of 600, queue a discovery for each member. Their catalogs of neighbors out of radio range can then be late by minutes, as was one in the last run with 25 s.
-The model's queue is unbounded, while that of Linux holds 64 requests, or about a minute.
+**What remains.** The few boxes whose burst does meet a working radio, up to 9 of 600, queue a discovery for each member. That [delayed their catalogs](bug-P57-burst-fills-discovery-queue.md).

@@ -1,14 +1,15 @@
-# P57: A burst to all members delays a box's catalogs under 802.11s
+# P57: A burst to all members delayed a box's catalogs under 802.11s
 
-**Open.** A model found it in the simulator, as the remainder of [H33](bug-H33-late-radios-under-hwmp.md).
+**Found by** a model, in the simulator, as the remainder of [H33](bug-H33-late-radios-under-hwmp.md).
 
-**How it shows.** With the radios of 600 boxes 25 s late, one catalog had not arrived by the end of the run, more than two minutes later.
+**How it showed.** With the radios of 600 boxes 25 s late, one catalog had not arrived by the end of the run, more than two minutes later.
 
-**Cause.** A box that has heard nobody for 13 s asks all members. If its radio works by then, it discovers one destination a second, and a neighbor out of radio range waits for its turn.
-The model's queue is unbounded, while that of Linux holds 64 requests.
+**Cause.** A box that has heard nobody for 13 s asks all members, because it may reach only one distant member. If its radio works by then, it discovers one destination a second,
+and a neighbor out of radio range waited for its turn among all members.
 
-**Why it stays.** A silent box cannot tell this from a partition in which it reaches only one distant member, and it must find that member within 30 s.
+**Fix.** A burst goes to the neighbors 2 ms before the other members. Linux discovers paths in order of arrival (`mesh_queue_preq`). The model had used the order of node indices, and now follows Linux.
+Its queue stays unbounded, while that of Linux holds 64 requests.
 
-**To try.** Sending to the neighbors first within a burst. The model would also have to serve its queue in order of arrival, as Linux does.
+**Test.** `catalogs_are_current_after_a_burst_to_all_members`. It still failed with the corrected model and the [circuit breaker](bug-P58-outage-of-all-radios.md) alone.
 
-**Test.** `known_issue_catalogs_are_current_after_a_burst_to_all_members`.
+**Cost.** None. Such a box's paths to distant members still wait for the burst, for about two minutes under Linux.
