@@ -16,9 +16,10 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::handle::Transport;
+use super::silence_probes::CHANNEL_CHECK_DURATION;
 
 /// From the first datagram that this process receives.
 const PACING_PERIOD: Duration = Duration::from_secs(80);
@@ -121,11 +122,15 @@ impl ContactPacer {
             && self.start_time.elapsed() >= SILENCE_TIMEOUT
     }
 
-    /// Resolves at the next burst, or soon after the silence ends.
-    pub async fn wait_for_burst(&self) {
+    fn compute_next_burst_time(&self) -> Instant {
         let first_time = self.start_time + self.burst_offset;
         let burst_count = first_time.elapsed().div_duration_f64(BURST_INTERVAL).ceil();
-        let deadline = first_time + BURST_INTERVAL.mul_f64(burst_count);
+        first_time + BURST_INTERVAL.mul_f64(burst_count)
+    }
+
+    /// Resolves at the next burst, or soon after the silence ends.
+    pub async fn wait_for_burst(&self) {
+        let deadline = self.compute_next_burst_time();
         while self.is_silent() && Instant::now() < deadline {
             sleep(PING_INTERVAL.min(deadline - Instant::now())).await;
         }
@@ -141,6 +146,19 @@ impl ContactPacer {
 }
 
 impl Transport {
+    /// If the radios have just come up, a response prevents the burst.
+    pub(super) async fn ping_before_bursts(self) {
+        let pacer = &self.datagrams.contact_pacer;
+        while pacer.state.lock().reception_time.is_none() {
+            sleep_until(pacer.compute_next_burst_time() - CHANNEL_CHECK_DURATION).await;
+            if pacer.is_silent() {
+                let peers = pacer.state.lock().direct_peers.clone();
+                self.check_channel(&peers).await;
+            }
+            sleep(BURST_INTERVAL / 2).await;
+        }
+    }
+
     /// Whether the first request to some peer is waiting for a free channel, or would be dropped.
     pub fn has_waiting_first_contact(&self) -> bool {
         self.datagrams.contact_pacer.queue_lock.try_lock().is_err() || self.is_breaker_tripped()

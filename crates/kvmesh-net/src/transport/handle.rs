@@ -102,6 +102,7 @@ impl Transport {
         };
         let rng = transport.datagrams.contact_pacer.fork_rng();
         platform.spawn(transport.clone().run_silence_probes(rng));
+        platform.spawn(transport.clone().ping_before_bursts());
         let (receiver, task_platform) = (transport.clone(), platform.clone());
         platform.spawn(async move {
             let log = receiver.datagrams.sessions.lock().initiation_log.clone();

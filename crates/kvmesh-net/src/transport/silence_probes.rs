@@ -27,8 +27,8 @@ const EARLY_SWEEP_DELAY: Range<Duration> = Duration::from_secs(20)..Duration::fr
 const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
 /// The second burst of a sweep makes up for losses and full queues.
 const SWEEP_BURST_COUNT: u32 = 2;
-/// A round trip to a direct peer on a free channel.
-const DIRECT_PING_TIMEOUT: Duration = Duration::from_millis(20);
+/// One round trip to each direct peer on a free channel.
+pub(super) const CHANNEL_CHECK_DURATION: Duration = Duration::from_millis(160);
 
 impl Transport {
     pub(super) async fn run_silence_probes(self, mut rng: StdRng) {
@@ -106,15 +106,19 @@ impl Transport {
         let mut members = self.directory.list_other_members();
         for _ in 0..SWEEP_BURST_COUNT {
             // If the radios have just come up, a response prevents the burst.
-            for peer in select_direct_peers(neighbors) {
-                self.send_pings([peer]);
-                sleep(DIRECT_PING_TIMEOUT).await;
-            }
+            self.check_channel(select_direct_peers(neighbors)).await;
             members.shuffle(rng);
             // A radio discovers one path a second, in this order.
             members.sort_by_cached_key(|id| !neighbors.contains(id));
             self.send_pings(&members);
             sleep(PROBE_DURATION).await;
+        }
+    }
+
+    pub(super) async fn check_channel(&self, direct_peers: &[NodeId]) {
+        for peer in direct_peers {
+            self.send_pings([peer]);
+            sleep(CHANNEL_CHECK_DURATION / direct_peers.len() as u32).await;
         }
     }
 
