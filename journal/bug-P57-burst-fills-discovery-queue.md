@@ -10,6 +10,9 @@ and a neighbor out of radio range waited for its turn among all members.
 **Fix.** A burst goes to the neighbors 2 ms before the other members. Linux discovers paths in order of arrival (`mesh_queue_preq`). The model had used the order of node indices, and now follows Linux.
 Its queue stays unbounded, while that of Linux holds 64 requests.
 
+That alone left two late catalogs in the original case, where about 20 boxes sent a burst after their radios had come up. So a box also pings its direct peers in the 160 ms before a burst, and a response prevents it.
+All catalogs of 600 boxes were then current 25 and 30 s after the radios (seeds 1 and 2).
+
 **Test.** `catalogs_are_current_after_a_burst_to_all_members`. It still failed with the corrected model and the [circuit breaker](bug-P58-outage-of-all-radios.md) alone.
 
-**Cost.** None. Such a box's paths to distant members still wait for the burst, for about two minutes under Linux.
+**Cost.** Eight pings per burst. Such a box's paths to distant members still wait for the burst, for about two minutes under Linux.

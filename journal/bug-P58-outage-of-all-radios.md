@@ -18,7 +18,11 @@ ten successors a second. The failed links then started a search of all members.
 Scattered boxes in a partition hardly search any more, so a change must find them. A command that meets three silent members samples the mesh as a revocation does. A tripped box that has yet to offer
 a revocation pings all members once, after 20 to 32 s. With 5 to 100 scattered boxes of 600, an edit took at most 44 s, and a revocation that raced the partition at most 50 s (eight runs each).
 
-RESULTS
+**Results.** With a new block on every twentieth box, the catalogs of 600 boxes were current 20 s after outages of 10 and 90 s, and 25 to 30 s after three outages that followed a revocation.
+1,000 boxes took 35 s after an outage of a minute, as after a power cut. One run each.
+
+Of the 18 large saved cases, `two-lost-pings-after-a-long-outage` and `surveys-grow-while-a-closure-is-downloaded` each had one late catalog (37.5 and 30.8 s) with an intermediate version.
+Both passed before it and with a later one, and I did not trace those two delays.
 
 **Failed attempts.**
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use kvmesh_control::freshness::CONVERGENCE_PERIOD;
 use kvmesh_control::pending_edits::EDIT_LIFETIME;
 use kvmesh_control::protocol::{Announcement, MAX_CHUNK_BYTES, Request};
 use kvmesh_control::pull::PullGroup;
@@ -146,8 +147,11 @@ impl Mesh {
 
     async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {
         let chunk_count = group.size_bytes.div_ceil(MAX_CHUNK_BYTES);
+        // Large records that follow a publication are probably further ones, which have a deadline.
+        let publication_time = self.lock_state().freshness.publication_time;
         let is_expedited = chunk_count > 1
-            && (self.lock_state().expedited_limiter).try_spend((), chunk_count as f64);
+            && ((self.lock_state().expedited_limiter).try_spend((), chunk_count as f64)
+                || publication_time.is_some_and(|time| time.elapsed() < CONVERGENCE_PERIOD));
         let policy = if is_expedited {
             RetryPolicy::EXPEDITED
         } else {
