@@ -26,8 +26,6 @@ RUST_TESTS = {
     "P6": "known_issue_full_default_cache_is_advertised_within_30_s_of_a_restart",
     "P7": "known_issue_mass_restart_stays_within_the_packet_budget",
     "P53": "known_issue_first_delta_crosses_a_near_link_that_begins_to_lose_90_percent",
-    "P57": "known_issue_catalogs_are_current_after_a_burst_to_all_members",
-    "P58": "known_issue_path_discovery_is_paced_after_an_outage_of_all_radios",
 }
 CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
