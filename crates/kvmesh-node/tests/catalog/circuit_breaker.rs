@@ -129,3 +129,29 @@ fn check_scattered_boxes(box_count: usize) {
         tokio::join!(submission, separate_pair).0.unwrap();
     });
 }
+
+#[test]
+#[should_panic(expected = "the edit is late")]
+fn known_issue_box_that_reconnects_to_a_few_distant_members_gets_an_edit() {
+    run_simulation(async {
+        let cluster = start_idle_cluster(BOX_COUNT).await;
+        let is_cut_off = |index: usize| index < 100 && index % 10 == 5;
+        (cluster.network).set_packet_filter(move |packet| {
+            !is_cut_off(packet.source) && !is_cut_off(packet.destination)
+        });
+        let (operator, mesh) = (create_operator(), &cluster.nodes[0].mesh);
+        operator
+            .publish_template(mesh, "house", "text")
+            .await
+            .unwrap();
+        sleep_seconds(45).await;
+        cluster.network.set_packet_filter(move |packet| {
+            let ends = [packet.source, packet.destination];
+            !ends.into_iter().any(is_cut_off) || ends.iter().any(|index| *index >= BOX_COUNT - 10)
+        });
+        sleep_seconds(PROMISED_DELAY_S).await;
+        let late_nodes =
+            (cluster.nodes.iter()).filter(|node| node.mesh.get_published_templates().is_empty());
+        assert_eq!(late_nodes.count(), 0, "the edit is late");
+    });
+}
