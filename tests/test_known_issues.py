@@ -25,6 +25,7 @@ RUST_TESTS = {
     "S29": "known_issue_handshake_just_before_a_crash_is_not_delivered_again",
     "P6": "known_issue_full_default_cache_is_advertised_within_30_s_of_a_restart",
     "P7": "known_issue_mass_restart_stays_within_the_packet_budget",
+    "P81": "known_issue_box_that_reconnects_to_a_few_distant_members_gets_an_edit",
     "P53": "known_issue_first_delta_crosses_a_near_link_that_begins_to_lose_90_percent",
 }
 CASES = {
