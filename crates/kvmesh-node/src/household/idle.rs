@@ -19,9 +19,14 @@ use crate::sequence::EngineSequence;
 
 /// In seconds of engine time: 0.9 % of a day, which the other background work leaves of its 10 %.
 /// The budgets are separate, because other boxes can observe when the shared one is exhausted.
-const REBUILD_LIMIT: BudgetLimit = BudgetLimit {
+pub(super) const REBUILD_LIMIT: BudgetLimit = BudgetLimit {
     burst: 420.0,
     refill_per_s: 0.004,
+};
+/// Next turns are speculative, and leave half of the budget to the recurring prefixes.
+const NEXT_TURN_LIMIT: BudgetLimit = BudgetLimit {
+    burst: REBUILD_LIMIT.burst / 2.0,
+    ..REBUILD_LIMIT
 };
 /// The most time that an idle box spends on one rebuild of its private prefixes. It is the same for
 /// every box, so an operator can wait for it without learning about any household.
@@ -69,7 +74,7 @@ impl Household {
                     < max_tokens
         };
         let mut state = self.state.lock();
-        self.has_budget(&state).then_some(())?;
+        self.has_budget(&state, NEXT_TURN_LIMIT).then_some(())?;
         (state.conversations.iter_mut().filter(is_eligible))
             .find_map(|conversation| self.find_step(&mut conversation.next_turn, false))
     }
@@ -77,11 +82,14 @@ impl Household {
     /// Next turns come first, then prefixes on texts in effect, then those on staged texts.
     pub fn find_preparation(&self) -> Option<Preparation> {
         let state = &mut *self.state.lock();
-        self.has_budget(state).then_some(())?;
+        self.has_budget(state, REBUILD_LIMIT).then_some(())?;
+        let has_next_turn_budget = self.has_budget(state, NEXT_TURN_LIMIT);
         let mut conversations: Vec<_> = state.conversations.iter_mut().collect();
         conversations.sort_by_key(|conversation| std::cmp::Reverse(conversation.answer_bytes));
         for conversation in conversations {
-            if let Some(step) = self.find_step(&mut conversation.next_turn, false) {
+            if has_next_turn_budget
+                && let Some(step) = self.find_step(&mut conversation.next_turn, false)
+            {
                 return Some(step);
             }
         }
@@ -98,8 +106,8 @@ impl Household {
             .find_map(|target| self.find_step(target, true))
     }
 
-    fn has_budget(&self, state: &State) -> bool {
-        !(state.rebuild_budget).is_exhausted(REBUILD_LIMIT, self.env.get_uptime_s())
+    fn has_budget(&self, state: &State, limit: BudgetLimit) -> bool {
+        !(state.rebuild_budget).is_exhausted(limit, self.env.get_uptime_s())
     }
 
     fn find_step(&self, target: &mut Target, is_rebuild: bool) -> Option<Preparation> {

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use self::idle::REBUILD_LIMIT;
 use self::prefixes::{Prefix, PrefixTable, Target, remove_last_word};
 use crate::cache::BlockCache;
 use crate::environment::Environment;
@@ -36,7 +37,7 @@ const FORMAT_VERSION: u8 = 1;
 /// Bounds the flash writes of a client whose prefixes keep changing.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(600);
 /// A crash forgets at most this much of the time that rebuilding has spent.
-const BUDGET_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+const BUDGET_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A chat client follows each answer with up to three requests of its own.
 const MAX_CONVERSATION_COUNT: usize = 6;
 /// How long after an answer its conversation is expected to continue.
@@ -112,13 +113,16 @@ impl Household {
         })
     }
 
-    /// Adds the prefixes of a file that was unreadable at the start.
+    /// Adds the prefixes and the spending of a file that was unreadable at the start.
     async fn merge_unread_state(&self) -> io::Result<()> {
         if self.state.lock().is_file_unread {
             let saved_state = Self::read_state(&self.env.store).await?;
             let mut state = self.state.lock();
             if std::mem::take(&mut state.is_file_unread) {
                 state.prefixes.merge_table(saved_state.prefixes);
+                let now_s = self.env.get_uptime_s();
+                let debt_s = saved_state.rebuild_budget.get_debt(REBUILD_LIMIT, now_s);
+                state.rebuild_budget.spend(REBUILD_LIMIT, debt_s, now_s);
             }
         }
         Ok(())

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use kvmesh_engine::{Message, Prompt, Role};
 use kvmesh_node::{CompletionRequest, Policy};
-use kvmesh_sim::run_simulation;
+use kvmesh_sim::{ReadFault, run_simulation};
 
 use crate::harness::*;
 
@@ -271,4 +271,65 @@ fn preparing_next_turns_stays_within_the_households_budget() {
             "prepared_count is {prepared_count}"
         );
     });
+}
+
+/// Returns whether box 0 prepared the turn after an answer of 500 tokens, which takes 12 s.
+async fn is_next_turn_prepared(mesh: &TestMesh, number: usize) -> bool {
+    let mut request = create_request("", 0);
+    request.prompt = Prompt::Chat {
+        messages: vec![Message::new(Role::User, format!("chat{number}"))],
+        tools: Vec::new(),
+    };
+    request.max_tokens = Some(500);
+    let first = mesh.ask(0, request.clone()).await;
+    sleep_seconds(20).await;
+    request.max_tokens = Some(1);
+    let second = mesh.ask(0, create_next_turn(request, &first)).await;
+    second.sources.computed_tokens < 256
+}
+
+#[test]
+fn next_turns_leave_budget_for_a_rebuild() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+        let [house, edited, devices] =
+            ["house", "edited", "device"].map(|name| create_text(name, 1500));
+        let ask = |base: &str| mesh.ask(0, create_request(&format!("{base}{devices}"), 0));
+        mesh.publish_template("house", &house).await;
+        for number in 0..60 {
+            is_next_turn_prepared(&mesh, number).await;
+        }
+        ask(&house).await;
+        ask(&house).await;
+        mesh.publish_template("house", &edited).await;
+        sleep_seconds(120).await;
+        let answer = ask(&edited).await;
+        assert!(
+            answer.sources.computed_tokens <= QUESTION_TOKENS,
+            "{answer:?}"
+        );
+    });
+}
+
+#[test]
+fn crashes_and_read_errors_do_not_renew_the_households_budget() {
+    for fault in [None, Some(ReadFault::Error)] {
+        run_simulation(async move {
+            let mut mesh = TestMesh::start(1, Settings::with_realistic_engine()).await;
+            let (disk, mut prepared_count) = (mesh.network.get_disk(0), 0);
+            for number in 0..40 {
+                prepared_count += usize::from(is_next_turn_prepared(&mesh, number).await);
+                mesh.network.kill_node(0);
+                disk.set_read_fault("state/household", fault);
+                mesh.start_node_again(0).await;
+                sleep_seconds(2).await;
+                disk.set_read_fault("state/household", None);
+                sleep_seconds(10).await;
+            }
+            assert!(
+                (16..=21).contains(&prepared_count),
+                "prepared_count is {prepared_count} with {fault:?}"
+            );
+        });
+    }
 }
