@@ -265,9 +265,9 @@ fn preparing_next_turns_stays_within_the_households_budget() {
 
             prepared_count += usize::from(second.sources.computed_tokens < 256);
         }
-        // Each preparation takes 12 of the 420 s.
+        // Each preparation takes 12 of the 210 s.
         assert!(
-            (33..=39).contains(&prepared_count),
+            (16..=21).contains(&prepared_count),
             "prepared_count is {prepared_count}"
         );
     });
