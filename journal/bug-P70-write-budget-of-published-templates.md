@@ -6,6 +6,6 @@
 
 **Fix.** Every background save and replacement checks it. A box does not compute a published template that it cannot save, unless it is the origin and has yet to sign.
 
-**Test.** `copies_of_published_templates_keep_the_daily_write_budget`, which failed before with 1,383 MB.
+**Test.** `copies_of_published_templates_keep_the_daily_write_budget`, which failed before with 1,383 MB. The first case, with real processes, now writes 899 MB.
 
 **Cost.** The planner's copies stop at 0.8 GB, to leave room for published templates. Beyond 0.9 GB, a new text is saved only when a prompt uses it.

@@ -6,6 +6,6 @@
 
 **Fix.** Private blocks are protected up to the tier's whole size. Shared ones always have a quarter of that size, if necessary in addition.
 
-**Test.** `work_for_other_boxes_keeps_a_conversation_that_fills_the_memory_tier`, which failed before.
+**Test.** `work_for_other_boxes_keeps_a_conversation_that_fills_the_memory_tier`, which failed before. The first case, with real processes, now passes.
 
 **Cost.** Up to 8 MiB more memory, or 3 MiB on a box with 512 MB.
