@@ -20,4 +20,4 @@
 
 **To try** for 600 boxes: postpone discovery once a box has a third of its neighbors, download several chunks per request, send new fingerprints in batches, and offer the tree only to a box without one.
 
-**Test.** `known_issue_mass_restart_stays_within_the_packet_budget`: 79 packets/s among 200 boxes, whose share is 50.
+**Test.** `known_issue_mass_restart_stays_within_the_packet_budget`: 72 packets/s among 200 boxes, whose share is 50.

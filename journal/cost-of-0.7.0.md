@@ -16,3 +16,7 @@ The figures are in [the manual](../docs/performance.md#this-release). One seed i
 
 **Later fixes** added to that. Between 15b8acc and 99d6ea5, p99 excess rose from 5.8 to 6.3 s on `default-cache`, from 12.1 to 13.0 s on `peak`, and from 17.0 to 20.0 s on `faults`.
 Idle traffic rose from 56 to 75 packets/s. I did not measure those fixes separately, and the simulator's start changed too (X9).
+
+**A search for a defect** counted the messages by type in the first simulated hour of `idle` and `default-cache` (seed 101), and found none. A mesh without prompts sends only 27 comparisons a second and their
+responses, as designed. Nearly every request has one response, so retries are rare. While caches fill, the pacer charges about 125 packets/s for the comparisons and about 45 for batches.
+That leaves about as much as the summaries and texts took, 30 and 17 packets/s. The 2.6 s with weight 0 remain unexplained.
