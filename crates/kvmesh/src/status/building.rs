@@ -207,6 +207,7 @@ impl BuildingStatus {
     ) -> Self {
         let node_status = reporter.node.get_status();
         let mut local_report = reporter.create_report(&node_status);
+        local_report.redact_prompt_effects();
         let local_templates = std::mem::take(&mut local_report.templates);
         let tag_list = TagList::new(&local_templates);
         let mut results = poller.view_results(grant, &tag_list);

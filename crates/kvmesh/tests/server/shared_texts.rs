@@ -129,3 +129,18 @@ fn failed_unshare_can_be_repeated() {
         json!([])
     );
 }
+
+#[test]
+fn view_through_a_box_with_sharing_off_omits_which_templates_it_has_cached() {
+    let test_box = TestBox::start_with(|test_box| {
+        test_box.enrol_box("1A", None);
+        test_box.config.mesh.sharing = false;
+    });
+    test_box.publish_text(&create_text("rule", 300), &[&test_box.write_operator_key()]);
+    wait_until("the box has cached the template", || {
+        let template = &test_box.get_json("/status")["report"]["templates"][0];
+        (template["is_cached"] == true).then_some(())
+    });
+    let view = test_box.run_json_command(&["status", "--building"]);
+    assert_eq!(view["boxes"][0]["cached_template_count"], 0);
+}
