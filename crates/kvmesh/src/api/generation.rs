@@ -27,6 +27,8 @@ pub struct NamedModel {
     pub template_version: Option<u64>,
     /// Whether selecting the model marks its text as shareable. A published text needs no mark.
     marks_text: bool,
+    /// The text was named in another building, so no mark may include it.
+    is_private: bool,
 }
 
 impl From<&NamedTemplateEntry> for NamedModel {
@@ -37,6 +39,7 @@ impl From<&NamedTemplateEntry> for NamedModel {
             template_text: Some(template.text().into()),
             template_version: None,
             marks_text: !entry.is_private,
+            is_private: entry.is_private,
         }
     }
 }
@@ -106,12 +109,14 @@ impl Server {
                 template_text: template.text,
                 template_version: Some(template.version),
                 marks_text: false,
+                is_private: false,
             });
         std::iter::once(NamedModel {
             name: base_name.clone(),
             template_text: None,
             template_version: None,
             marks_text: false,
+            is_private: false,
         })
         .chain(template_models)
         .collect()
@@ -256,7 +261,9 @@ impl Server {
                 shared_prefix_bytes = normalize_system_text(messages, shared_prefix_bytes);
                 if let Some(text) = &model.template_text {
                     let inserted_bytes = insert_template(messages, text);
-                    if shared_prefix_bytes > 0 {
+                    if model.is_private {
+                        shared_prefix_bytes = 0;
+                    } else if shared_prefix_bytes > 0 {
                         shared_prefix_bytes += inserted_bytes;
                     } else if model.marks_text {
                         shared_prefix_bytes = text.len();

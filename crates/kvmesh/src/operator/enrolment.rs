@@ -184,7 +184,10 @@ async fn enrol_box(
     let label = parse_label(&label)?;
     let credentials = Credentials::enrol(&file.invitation, key_pair, label);
     let (disk, operator) = (&open_disk(data_directory), file.invitation.operator());
-    if data_directory.join(IDENTITY_DIRECTORY).try_exists()? {
+    // Records also show an earlier enrolment if the identity is lost.
+    if data_directory.join(IDENTITY_DIRECTORY).try_exists()?
+        || data_directory.join("records").try_exists()?
+    {
         let earlier_operator = load_operator(disk).await?;
         export_named_templates(disk, data_directory, &credentials).await?;
         update_former_operators(disk, earlier_operator, operator).await?;

@@ -551,3 +551,38 @@ fn invitation_on_a_read_only_boot_partition_is_imported_once() {
     prepare_data_directory(root, &["find"]);
     assert!(!boot_path.exists() && path.exists());
 }
+
+#[test]
+fn change_of_operator_erases_the_shared_texts_of_a_box_that_lost_its_identity() {
+    let mut test_box = TestBox::start_member("1A", None);
+    let text_path = test_box.write_file("recipes.txt", "Suggest recipes.");
+    test_box.run_json_command(&["template", "share", &text_path, "--yes"]);
+    test_box.publish_text("Be brief.", &[&test_box.write_operator_key()]);
+    test_box.stop_process(Signal::TERM);
+    fs::remove_dir_all(test_box.config.data_directory.join("identity")).unwrap();
+    replace_enrolment(
+        &test_box,
+        &create_operator_with_invitation(&test_box, "new").1,
+    );
+    test_box.start_process();
+    assert!(test_box.run_json_command(&["status"])["shared_texts"][0].is_null());
+}
+
+#[test]
+fn header_does_not_mark_the_named_text_of_a_former_building() {
+    let mut test_box = TestBox::start_member("1A", None);
+    let peer = TestBox::start_member("1B", Some(&test_box));
+    peer.wait_for_members(2);
+    test_box.wait_for_members(2);
+    let name = name_recipes(&test_box);
+    drop(peer);
+    move_to_new_operator(&mut [&mut test_box], "other");
+    let body = serde_json::json!({"model": name, "max_tokens": 1, "messages": [
+        {"role": "system", "content": "word ".repeat(600)}, {"role": "user", "content": "Hi"},
+    ]});
+    let headers = [("Kvmesh-Shared-Prefix-Bytes", "2900")];
+    let response =
+        test_box.send_request("POST", "/v1/chat/completions", &headers, body.to_string());
+    assert_eq!(response.status, 200);
+    assert!(test_box.run_json_command(&["status"])["marked_texts"][0].is_null());
+}
