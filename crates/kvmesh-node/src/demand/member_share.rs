@@ -138,23 +138,12 @@ impl MemberShares {
 
     /// Charges `member` for a job of `token_count` tokens, unless its share is spent.
     pub fn admit_member_job(&self, member: NodeId, token_count: usize) -> bool {
-        let is_admitted = !self.is_member_share_spent(member);
-        if is_admitted {
-            self.charge_member_job(member, token_count, 1.0);
-        }
-        is_admitted
-    }
-
-    /// Returns the charge for `missing_count` of the `token_count` tokens of an interrupted job.
-    pub fn refund_member_job(&self, member: NodeId, token_count: usize, missing_count: usize) {
-        let missing_share = missing_count.min(token_count) as f64 / token_count.max(1) as f64;
-        self.charge_member_job(member, token_count, -missing_share);
-    }
-
-    fn charge_member_job(&self, member: NodeId, token_count: usize, share: f64) {
         let member_count = self.env.count_members();
         let weight = (member_count as f64 / FULL_CHARGE_MEMBER_COUNT as f64).min(1.0);
         let duration_s = token_count as f64 / self.env.get_prefill_tokens_per_s();
+        if self.is_member_share_spent(member) {
+            return false;
+        }
         let (budgets, now_s) = (
             &mut self.charges.lock().compute_budgets,
             self.env.get_uptime_s(),
@@ -162,10 +151,11 @@ impl MemberShares {
         budgets.retain(|_, budget| budget.get_debt(COMPUTE_LIMIT, now_s) > 0.0);
         budgets.entry(member).or_default().spend(
             COMPUTE_LIMIT,
-            share * weight * duration_s.max(MIN_JOB_DURATION_S),
+            weight * duration_s.max(MIN_JOB_DURATION_S),
             now_s,
         );
         self.charges_changed.notify_one();
+        true
     }
 
     /// The advertiser and the sponsor of a marked template. The operator's templates have no limit.

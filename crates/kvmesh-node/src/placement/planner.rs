@@ -439,21 +439,13 @@ impl Planner {
             .texts
             .obtain_advertised_template(advertiser, &advertisement)
             .await;
-        let chain = Vec::from_iter(
-            template
-                .iter()
-                .flat_map(|template| &template.chain)
-                .copied(),
-        );
-        let count_missing_tokens = || {
-            let missing_blocks = chain.iter().filter(|id| !replicator.cache.is_cached(id));
-            missing_blocks.map(|id| usize::from(id.token_count)).sum()
-        };
-        let (token_count, mut charged_members) = (count_missing_tokens(), Vec::new());
+        let missing_blocks = (template.iter().flat_map(|template| &template.chain))
+            .filter(|id| !replicator.cache.is_cached(id));
+        let token_count = missing_blocks.map(|id| usize::from(id.token_count)).sum();
         for member in members {
-            if (replicator.member_shares).admit_member_job(member, token_count) {
-                charged_members.push(member);
-            }
+            replicator
+                .member_shares
+                .admit_member_job(member, token_count);
             (replicator.member_shares).record_copy(member, advertisement.clone());
         }
         let template = template.filter(|template| {
@@ -472,13 +464,6 @@ impl Planner {
             .filter(|_| is_interrupted)
         {
             *count = MAX_INTERRUPTION_COUNT.min(*count);
-            for member in charged_members {
-                (replicator.member_shares).refund_member_job(
-                    member,
-                    token_count,
-                    count_missing_tokens(),
-                );
-            }
         }
         let is_needed_soon = replicator.advertisements.is_flash_scarce()
             && !replicator.has_neighbor_copy(&advertisement);
