@@ -633,6 +633,25 @@ before it requires a name's absence, so a loaded machine can hide that bug.
 
 After that review, the README and `tests/test_known_issues.py` were updated for P5, P6, P43, P54 and S28. The scenario `collusion` has lost its force after the revocation, because an audit catches the colluders first.
 
+### Changes of tests after `f180ac7`
+
+A model that wrote none of them reviewed the changes to existing tests, checkers and simulator models in `f180ac7..70889d0`, by reading only, so the last column rests on the diffs and the journal.
+
+| Commit | Change | Strictness | Verdict | Failing runs now pass |
+| --- | --- | --- | --- | --- |
+| `47dbcc9` | The 802.11s model discovers paths in order of arrival | Weaker for early destinations | **Objected** in part. The order of first requests is right. But a repetition keeps its first `queue_position`, because the `u64::MAX` of its comment is never assigned. It overtakes a whole burst instead of joining the end of the queue, which favors P57's fix | P57's test, together with its fix |
+| `93bd427` | The test of scattered boxes partitions 4 boxes chosen by ID instead of 7, and gains a variant with 600 | Not comparable | **Objected.** A fault test's workload changed in a product commit that does not say so. Four boxes may be harder to find, but the case of seven is gone | Not recorded |
+| `87e111e` | Seed 1252 moves, unchanged, from the known issues to the regressions | Stricter | **Objected** in form only: it is part of the fix's commit, which does not say so | By the fix |
+| `82a685d` | A third box counts after a connection of 10 s, or once a summary was sent | Weaker | Accepted. The old check demanded a summary that the protocol forbids, and no promise covers so short a connection. A box that wastes one goes unnoticed | Seeds 2389, 3922 |
+| `a25a466` | Damage excuses a removal at the same instant | Weaker by that instant | Accepted. The block was damaged, and a removal 1 ms earlier still fails | Seeds 3304, 3966 |
+| `268a560` | Reports during a probe count, and an evicted block is not probed | Weaker | Accepted. A response must still match a report from the time of its request. Only the journal mentions the second part | Seeds 11536, 14206, 16576, one saved case |
+| `9ee1e4c` | A summary entry belongs to a block's last file | Weaker | Accepted. Stale entries are legal, and a damaged last file or a private block still fails | Seed 7005 |
+| `e3c7667` | 16 to 21 next turns are prepared instead of 33 to 39 | Weaker minimum, stricter maximum | Accepted. It has no faults, and follows a documented halving of their budget | That test, after `a906b25` |
+| `1bf4409`, `e83288f` | A new box is a third member once it can join; the time to a second signature is bounded | Stricter | Accepted | No |
+| `c3dfeae`, `83b23c9`, `859a677` | The cases of L40, W50, P57 and P58 must pass | Stricter | Accepted. Their bodies are unchanged. W50's runs only with `KVMESH_ALL_KNOWN_ISSUES=1` | By the fixes |
+| `7fa4032`, `169d0e6`, `c14eae1` | The known issues lose P57 and P58, narrow L40 and gain P81 | Equal | Accepted. P58's fix made P81 worse: 7 late boxes of 10 instead of 1 | No |
+| `f8014da`, `d425c8d`, `91aaf10`, `a906b25`, `6986fe1` | A new field, imports, and a further stage of the memory measurement | Equal | Accepted | No |
+
 ## Can the checker fail?
 
 A build that ignored slice digests and shared 16 tokens too many gave 13 wrong answers in 349, and 10 bad
