@@ -1,4 +1,4 @@
-# On a lossy link, a running box never got a long edit
+# W50: On a lossy link, a running box never got a long edit
 
 **Found by** a model that tested 0.7.0 before its release: `core3/lossy_link_never_gets_edit`.
 
