@@ -125,6 +125,20 @@ fn radio_discovers_destinations_in_the_order_of_their_packets() {
 }
 
 #[test]
+fn repeated_request_waits_behind_the_queued_requests() {
+    let mut model = create_line(10, HwmpConfig::PRESCRIBED);
+    model.apply_fault(&LinkFault::PowerOff(vec![9]));
+    for destination in [9, 5, 8, 4] {
+        model.send_packet(0, get_node_ip(destination).into(), 0, Bytes::new());
+    }
+    model.advance_to(Duration::from_secs(10));
+    let deliveries = std::iter::from_fn(|| model.pop_delivery());
+    let delivery_times_s = Vec::from_iter(deliveries.map(|(time, _)| time.as_secs()));
+    assert_eq!(delivery_times_s, [1, 2, 3]);
+    assert_eq!(model.take_counters().path_floods, 5);
+}
+
+#[test]
 fn radio_forgets_its_paths_when_it_loses_power() {
     let mut model = create_line(10, HwmpConfig::PRESCRIBED);
     send_packet(&mut model, 0, 0, 8);

@@ -206,6 +206,7 @@ impl LinkModel {
         let timeout_ms = hwmp.config.min_discovery_timeout_ms << discovery.request_count;
         discovery.deadline_ns = self.now_ns + timeout_ms * 1_000_000;
         discovery.request_count += 1;
+        discovery.queue_position = u64::MAX;
         hwmp.insert_discovery(key, discovery);
         let own_path = &mut hwmp.paths[key.source][key.source];
         own_path.sequence_number += 1;
