@@ -80,29 +80,55 @@ fn box_that_receives_nothing_contacts_few_distant_members() {
 
 #[test]
 fn changes_reach_scattered_boxes_that_receive_nothing_else() {
-    check_scattered_boxes(BOX_COUNT);
+    check_scattered_boxes(BOX_COUNT, select_four_boxes_by_id);
+}
+
+#[test]
+fn changes_reach_seven_scattered_boxes_that_receive_nothing_else() {
+    check_scattered_boxes(BOX_COUNT, select_seven_boxes_by_index);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn changes_reach_scattered_boxes_of_a_large_mesh() {
-    check_scattered_boxes(600);
+    check_scattered_boxes(600, select_four_boxes_by_id);
 }
 
-fn check_scattered_boxes(box_count: usize) {
+/// The quorum is found among the low IDs, and the ring reaches the highest one last.
+fn select_four_boxes_by_id(cluster: &Cluster) -> Vec<usize> {
+    let mut indices = Vec::from_iter(1..cluster.nodes.len());
+    indices.sort_by_key(|index| cluster.get_id(*index));
+    let highest_index = indices.pop();
+    let candidates = (highest_index.into_iter()).chain(indices.drain(5..));
+    let mut side = select_scattered_boxes(cluster, candidates, 4);
+    side.reverse();
+    side
+}
+
+fn select_seven_boxes_by_index(cluster: &Cluster) -> Vec<usize> {
+    select_scattered_boxes(cluster, 1..cluster.nodes.len(), 7)
+}
+
+/// Returns the first `box_count` of `candidates` of which none is a neighbor of another.
+fn select_scattered_boxes(
+    cluster: &Cluster,
+    candidates: impl Iterator<Item = usize>,
+    box_count: usize,
+) -> Vec<usize> {
+    let mut side = Vec::new();
+    for index in candidates {
+        let neighbors = cluster.list_neighbors(index);
+        if side.len() < box_count && !side.iter().any(|other| neighbors.contains(other)) {
+            side.push(index);
+        }
+    }
+    side
+}
+
+fn check_scattered_boxes(box_count: usize, select_side: fn(&Cluster) -> Vec<usize>) {
     run_simulation(async {
         let (cluster, operator) = (start_idle_cluster(box_count).await, create_operator());
-        // The quorum is found among the low IDs, and the ring reaches the highest one last.
-        let mut indices = Vec::from_iter(1..box_count);
-        indices.sort_by_key(|index| cluster.get_id(*index));
-        let mut side = Vec::from_iter(indices.pop());
-        for &index in &indices[5..] {
-            let neighbors = cluster.list_neighbors(index);
-            if side.len() < 4 && !side.iter().any(|other| neighbors.contains(other)) {
-                side.push(index);
-            }
-        }
-        side.reverse();
+        let side = select_side(&cluster);
         let meshes = Vec::from_iter(side.iter().map(|index| &cluster.nodes[*index].mesh));
         (cluster.network).apply_fault(&LinkFault::Partition(side.clone()));
         sleep_seconds(40).await;
