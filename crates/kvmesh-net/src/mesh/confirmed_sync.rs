@@ -101,6 +101,18 @@ impl Mesh {
         Some(page)
     }
 
+    /// Whether `page` or a later one of a withheld listing shows a change that this box lacks.
+    async fn lacks_withheld_change(&self, peer: NodeId, mut page: ListResponse) -> Option<bool> {
+        while !self.lock_state().lacks_withheld_template(&page) {
+            let cursor @ Some(_) = page.next_cursor else {
+                return Some(false);
+            };
+            let request = Request::ListTemplates { cursor };
+            page = self.call_peer(peer, &request, RetryPolicy::NORMAL).await?;
+        }
+        Some(true)
+    }
+
     /// Downloads the records of `page` and of the later pages, and offers `peer` those that it lacks.
     pub(super) async fn exchange_changes(&self, peer: NodeId, page: ListResponse) -> Option<()> {
         let first_id = page.announcements.first().map(|item| item.id);
@@ -114,12 +126,15 @@ impl Mesh {
         let create_request = |cursor| Request::ListTemplates { cursor };
         let (announcements, has_more_pages) =
             (page.announcements.clone(), page.next_cursor.is_some());
-        // A check reads the later pages of a withheld listing.
         if self.lock_state().lacks_withheld_template(&page)
             || (has_more_pages
                 && (announcements.iter()).any(|item| item.size_bytes == WITHHELD_SIZE_BYTES))
         {
-            self.lock_state().freshness.record_late_download(peer);
+            // A check reads the pages that fail here.
+            let result = timeout(LATE_DOWNLOAD_TIME, self.lacks_withheld_change(peer, page)).await;
+            if result != Ok(Some(false)) {
+                self.lock_state().freshness.record_late_download(peer);
+            }
             return None;
         }
         let may_lack_change = || {

@@ -17,7 +17,7 @@ use crate::transport::Service;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Every prompt must be answered, even if no check succeeds.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// Of a request for an unknown template during a series of publications.
+/// Of a request for an unknown template in a large mesh.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
 /// Within this time of hearing a member, an isolated box has asked it.
 const RECONNECTION_PERIOD: Duration = Duration::from_secs(3);
@@ -52,7 +52,7 @@ impl Mesh {
     }
 
     /// Call before refusing a request from `request_time` for an unknown template. In a large mesh,
-    /// the last publications of a series can be confirmed seconds before they arrive.
+    /// names and publications can be confirmed seconds before they arrive.
     pub async fn wait_for_recent_publication(
         &self,
         request_time: Instant,
@@ -62,11 +62,14 @@ impl Mesh {
             let freshness = &self.lock_state().freshness;
             (freshness.publication_time, freshness.is_eager)
         };
-        if self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT
-            || publication_time.is_none_or(|time| time.elapsed() > CONVERGENCE_PERIOD)
-        {
+        if self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT || is_present() {
             return;
         }
+        // Outside a series, a client that repeats a wrong name must not load the quorum.
+        let may_catch_up = !is_eager
+            && (publication_time.is_some_and(|time| time.elapsed() <= CONVERGENCE_PERIOD)
+                || (self.lock_state().freshness.delegation_limiter)
+                    .try_spend(self.local_id(), 1.0));
         let deadline = (request_time + REQUEST_TIMEOUT).min(Instant::now() + LOOKUP_TIMEOUT);
         let wait_until_present = async {
             while !is_present() && Instant::now() < deadline {
@@ -76,7 +79,7 @@ impl Mesh {
         tokio::select! {
             biased;
             () = wait_until_present => {}
-            Ok(()) = self.catch_up(), if !is_eager => {}
+            Ok(()) = self.catch_up(), if may_catch_up => {}
         }
     }
 

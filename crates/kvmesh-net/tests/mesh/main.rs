@@ -19,6 +19,7 @@ mod partitions;
 mod renumbering;
 mod revocation_priority;
 mod scale;
+mod template_lookup;
 mod traffic;
 
 use bytes::Bytes;

@@ -1,0 +1,69 @@
+//! What a request for a template waits for.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kvmesh_net::mesh::Mesh;
+use kvmesh_sim::{LinkConfig, run_simulation};
+use tokio::time::Instant;
+
+use crate::cluster::{Cluster, has_template_text, sleep_seconds};
+
+async fn assert_lookups_succeed(cluster: &Cluster, is_present: impl Fn(&Mesh) -> bool + Copy) {
+    let lookups = cluster.meshes.iter().map(|mesh| async move {
+        (mesh.wait_for_recent_publication(Instant::now(), || is_present(mesh))).await;
+        usize::from(!is_present(mesh))
+    });
+    let failure_count: usize = join_all(lookups).await.into_iter().sum();
+    assert_eq!(failure_count, 0, "of {} boxes", cluster.meshes.len());
+}
+
+#[test]
+fn request_finds_a_first_name_and_publication_in_a_large_mesh() {
+    let box_count = 200;
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(box_count), box_count).await;
+        cluster.set_nearby_groups(10);
+        cluster.meshes[box_count - 1].check_templates_eagerly();
+        sleep_seconds(300).await;
+        let text: String = (0..40)
+            .map(|part| blake3::hash(&[part]).to_string())
+            .collect();
+        (cluster.meshes[0].name_template("recipes", &text).await).unwrap();
+        assert_lookups_succeed(&cluster, |mesh| !mesh.list_named_templates().is_empty()).await;
+        sleep_seconds(120).await;
+        cluster.publish_template(0, &text).await.unwrap();
+        assert_lookups_succeed(&cluster, |mesh| has_template_text(mesh, &text)).await;
+    });
+}
+
+#[test]
+fn outdated_peer_with_many_withheld_templates_delays_no_later_request() {
+    for template_count in [20, 240] {
+        run_simulation(async {
+            let mut cluster = Cluster::start(LinkConfig::flat(5), 5).await;
+            for index in 0..template_count {
+                let (mesh, name) = (&cluster.meshes[0], format!("template-{index}"));
+                (cluster.operator.publish_template(mesh, &name, "old").await).unwrap();
+            }
+            sleep_seconds(60).await;
+            cluster.network.kill_node(4);
+            cluster.publish_template(0, "new").await.unwrap();
+            (0..5).for_each(|index| cluster.network.kill_node(index));
+            for index in [0, 4] {
+                cluster.start_box(index).await;
+            }
+            assert!(cluster.meshes[0].wait_for_first_sync().await);
+            for _ in 0..10 {
+                sleep_seconds(45).await;
+                let start_time = Instant::now();
+                assert!(cluster.meshes[0].wait_for_first_sync().await);
+                let delay = start_time.elapsed();
+                assert!(
+                    delay < Duration::from_secs(5),
+                    "{template_count}: {delay:?}"
+                );
+            }
+        });
+    }
+}
