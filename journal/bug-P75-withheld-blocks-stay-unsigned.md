@@ -20,3 +20,11 @@ A box that has blocked two of a template's verifiers now asks again only for a p
 and a p99 of the first token of 24.5 s, against 23.1 s.
 
 **Tests.** `block_is_advertised_soon_after_its_verifiers_become_reachable`, and the saved cases `holder-of-a-published-block-lacks-its-signatures` and `published-text-is-signed-but-not-advertised`. All failed without the fix.
+
+## Among 600 boxes
+
+In the large case `one-relay-serves-many-slow-boxes`, 417 boxes still lacked a published text's signatures three minutes after the last heal. Only seven had its advertisement, and 48 requests per pass were too few.
+A box whose neighbor advertises the text's last block now asks in any case, and without waiting for the advertisement. That case failed without this, and CI does not run it.
+
+**Cost.** A stale summary causes such requests too, for up to 20 minutes after a signer's revocation. Their number was not measured.
+`faults-building` had 221 control packets/s with this and other changes.

@@ -222,8 +222,10 @@ impl Certifier {
         let timeout = Duration::from_secs_f64(compute_s) + VERIFICATION_MARGIN;
         // Hundreds of boxes may be here at once, and an advertisement will bring the signatures.
         let advertisement = self.advertisements.get_index().get(&version);
+        let has_missed_advertisement =
+            self.is_signed_at_neighbor(version.anchor) && self.has_withheld_block(&template.chain);
         let awaits_advertisement = match template.is_published() {
-            true => !self.trust.is_origin(template),
+            true => !self.trust.is_origin(template) && !has_missed_advertisement,
             false => advertisement.is_some_and(|(_, template)| template.attestations.is_empty()),
         };
         if awaits_advertisement
@@ -513,9 +515,11 @@ impl Certifier {
         texts.retain(|text| text.blocks.iter().filter(|id| keys.remove(&id.key)).count() > 0);
         texts.retain(|text| !self.is_contradicted(text.get_anchor()));
         let probability = (MAX_REQUESTER_COUNT / self.env.count_members() as f64).min(1.0);
-        if !texts.is_empty() && self.env.lock_rng().random_bool(probability) {
-            texts.shuffle(&mut *self.env.lock_rng());
-            self.certify_anchor(texts[0].get_anchor());
+        texts.shuffle(&mut *self.env.lock_rng());
+        if let Some(anchor) = texts.first().map(|text| text.get_anchor())
+            && (self.is_signed_at_neighbor(anchor) || self.env.lock_rng().random_bool(probability))
+        {
+            self.certify_anchor(anchor);
         }
         !texts.is_empty()
     }
@@ -601,6 +605,11 @@ impl Certifier {
         let mut verifiers = self.trust.select_confirmed_verifiers(anchor);
         verifiers.retain(|id| self.trust.is_blocked(id));
         verifiers.len() > 1
+    }
+
+    /// This box has then missed the advertisement, and one request to a verifier will probably suffice.
+    fn is_signed_at_neighbor(&self, anchor: KeyHash) -> bool {
+        !self.env.find_holders(anchor).is_empty()
     }
 
     fn has_withheld_block(&self, ids: &[BlockId]) -> bool {
