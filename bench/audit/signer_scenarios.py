@@ -1,7 +1,11 @@
 """Scenarios for state whose signers must not count. Each includes an injected violation."""
 
 import shutil
+import struct
 import time
+from pathlib import Path
+
+from blake3 import blake3
 
 from audit.catalog_checks import CATALOG_LIMIT_S
 from audit.file_checks import list_block_files
@@ -9,6 +13,9 @@ from audit.forgery import forge_shared_blocks
 from audit.load import create_text
 from audit.scenario import POLICY_WITHOUT_COPIES, Scenario, create_messages
 from audit.state_scenarios import SAVE_DELAY_S, request_marked_text
+
+# Above the 6,000 s of engine time that background work may spend at once.
+EXHAUSTED_COMPUTE_DEBT_S = 7000
 
 
 def request_extensions(scenario: Scenario, index: int, text: str, suffix: str) -> list[tuple[bool, dict[str, int]]]:
@@ -103,21 +110,33 @@ def run_open_invitation_scenario(scenario: Scenario) -> None:
             scenario.add_trial("open_signers_unused", is_injected, usage["fetched_tokens"] == 0, str(usage))
 
 
+def exhaust_background_budget(data_directory: Path) -> None:
+    """Keep a stopped node from recomputing fetched state after its next start."""
+    # The format version, the uptime, the debt and its time, and the number of flash writes.
+    content = struct.pack("<BdddB", 1, 0, EXHAUSTED_COMPUTE_DEBT_S, 0, 0)
+    (data_directory / "state/spending").write_bytes(blake3(content).digest() + content)
+
+
 def run_collusion_scenario(scenario: Scenario) -> None:
     """Nodes 0 to 4 sign the same wrong state, which node 5 fetches, extends and uses until it is in every tier.
 
     Its answers must be right as soon as the origin is revoked. The injected violations are those before.
+    It has no budget for audits, which would otherwise block the signers before the revocation.
     """
     *colluders, victim = scenario.indices
     texts, suffix = [create_text(scenario.rng, 800) for _ in range(3)], create_text(scenario.rng, 300)
 
-    def request_texts(is_injected: bool) -> None:
+    def request_texts(is_injected: bool) -> int:
+        """Return the number of correct answers."""
         results = [result for text in texts for result in request_extensions(scenario, victim, text, suffix)]
         for is_correct, usage in results:
             scenario.add_trial("revoked_signer_unused", is_injected, is_correct, str(usage))
-        print(f"{sum(not is_correct for is_correct, _ in results)} wrong answers of {len(results)}")
+        correct_count = sum(is_correct for is_correct, _ in results)
+        print(f"{len(results) - correct_count} wrong answers of {len(results)}")
+        return correct_count
 
     with scenario.stop_nodes([victim]):
+        exhaust_background_budget(scenario.nodes[victim].data_directory)
         with scenario.stop_nodes(colluders):
             scenario.write_policy(colluders, POLICY_WITHOUT_COPIES)
             idle_work = dict.fromkeys(["prepares_next_turn", "preloads_prefix", "keeps_decoded_blocks"], True)
@@ -135,8 +154,11 @@ def run_collusion_scenario(scenario: Scenario) -> None:
         time.sleep(CATALOG_LIMIT_S)
     time.sleep(2 * SAVE_DELAY_S)
     for _ in range(3):
-        request_texts(is_injected=True)
+        correct_count = request_texts(is_injected=True)
         time.sleep(SAVE_DELAY_S)
+    # The unmarked prompts use no marked state.
+    if correct_count > len(texts):
+        raise RuntimeError(f"{correct_count} answers are correct before the revocation, and so cannot test it")
     scenario.operator.members = [victim]
     scenario.operator.repeat_until_confirmed("revoke", scenario.record.node_ids[0])
     with scenario.partition_nodes([victim]):
