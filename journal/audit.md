@@ -632,6 +632,7 @@ Two new tests prove little. `path_discovery_ends_soon_if_radios_are_25_s_late` p
 before it requires a name's absence, so a loaded machine can hide that bug.
 
 After that review, the README and `tests/test_known_issues.py` were updated for P5, P6, P43, P54 and S28. The scenario `collusion` has lost its force after the revocation, because an audit catches the colluders first.
+That is closed, as are the objections to `9191e4d` and, with [a check of signatures](bug-X15-unbounded-signature-delay.md), to `c4614b4`.
 
 ### Changes of tests after `f180ac7`
 

@@ -20,4 +20,6 @@ Records between distant boxes fill the relay's queues for up to 23 s. In the run
 
 None was kept: the gain is within the noise, and each delays records.
 
+Two later builds took 22.9 and 25.0 s, without a fix.
+
 **Test.** The saved case, which fails only with some timings.

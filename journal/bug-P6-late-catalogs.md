@@ -8,6 +8,7 @@ The cost is that prompts share the CPU with it for that long. Their reads still 
 
 **No design can meet 30 s.** A restarted box must serve a block intact or not advertise it, and only reading a block shows that it is intact. At 20 MB/s, 30 s read 600 MB of the default 1 GB.
 Test: `known_issue_full_default_cache_is_advertised_within_30_s_of_a_restart`.
+That deadline is not promised: the 30 s are for new blocks, and old ones have 60 s after a power cut.
 
 **Open.** If every box has a full cache, all send large snapshots at once, 40 and 50 s after a power cut. With 950 blocks each in `building`, all catalogs were current after 55 to 58 s among 30 and 100 boxes (six runs),
 but after 101 s among 600 (one run). Not tried: a filter that is sized for the whole cache at the start, and filled by small deltas.
