@@ -12,6 +12,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_net::mesh::Mesh;
+use kvmesh_net::transport::Priority;
 use kvmesh_platform::ReadPriority;
 use kvmesh_platform::lookup_scope::run_in_lookup;
 use kvmesh_platform::timing::advance_deadline;
@@ -66,6 +67,9 @@ struct SignerSearch {
     idle_time: Duration,
     #[new(value = "Instant::now()")]
     started_at: Instant,
+    /// Whether no advertisement will bring the signatures, so that only a few boxes request them.
+    #[new(default)]
+    is_urgent: bool,
 }
 
 #[derive(new)]
@@ -228,6 +232,7 @@ impl Certifier {
             true => !self.trust.is_origin(template) && !has_missed_advertisement,
             false => advertisement.is_some_and(|(_, template)| template.attestations.is_empty()),
         };
+        search.is_urgent = self.trust.is_origin(template) && !awaits_advertisement;
         if awaits_advertisement
             && !self.trust.is_attested(version)
             && !self.requested_repairs.list_keys().contains(&version)
@@ -293,16 +298,19 @@ impl Certifier {
         timeout: Duration,
     ) -> Option<bool> {
         self.wait_for_contact(search, signer, version).await?;
-        let started_at = Instant::now();
+        // A sum of sleeps, so that congestion or a pause of this process prolongs no later sleep.
+        let mut total_wait = Duration::ZERO;
         loop {
             let request = self.request_attestations(search, signer, version, own);
             let reply = request.await?;
             (self.verifier).receive_attestations(version, signer, &reply.attestations);
             if reply.is_pending {
-                sleep((started_at.elapsed() / 4).max(INITIAL_POLL_INTERVAL)).await;
+                let interval = (total_wait / 4).max(INITIAL_POLL_INTERVAL);
+                sleep(interval).await;
+                total_wait += interval;
             }
             let is_finished = self.trust.is_attested(version) && !self.needs_announcement(version);
-            if !reply.is_pending || is_finished || started_at.elapsed() >= 2 * timeout {
+            if !reply.is_pending || is_finished || total_wait >= 2 * timeout {
                 return Some(
                     reply
                         .attestations
@@ -321,8 +329,20 @@ impl Certifier {
         attestation: Attestation,
     ) -> Option<Reply> {
         self.wait_for_contact(search, signer, version).await?;
-        let request =
-            (self.rendezvous).request_attestations(signer, version, attestation, search.idle_time);
+        // One late response, as from a peer that is starting, stops distant traffic for a minute.
+        let neighbors = &self.env.peers.as_ref()?.neighbors;
+        let priority = match search.is_urgent || neighbors.is_reachable(&signer) {
+            true => Priority::Background,
+            false => Priority::DistantBackground,
+        };
+        let idle_time = search.idle_time;
+        let request = (self.rendezvous).request_attestations(
+            signer,
+            version,
+            attestation,
+            idle_time,
+            priority,
+        );
         run_in_lookup(search.lookup.id, request).await
     }
 
@@ -336,7 +356,7 @@ impl Certifier {
     ) -> Option<()> {
         while !self.rendezvous.claim_contact(&search.lookup, signer) {
             sleep_until(search.started_at + LOOKUP_INTERVAL).await;
-            *search = SignerSearch::new(self.create_lookup(), search.idle_time);
+            (search.lookup, search.started_at) = (self.create_lookup(), Instant::now());
             if self.trust.is_attested(version) && !self.needs_announcement(version) {
                 return None;
             }

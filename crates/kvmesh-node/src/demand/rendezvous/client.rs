@@ -71,14 +71,11 @@ impl RendezvousClient {
         version: TemplateVersion,
         own: Attestation,
         idle_time: Duration,
+        priority: Priority,
     ) -> Option<Reply> {
-        self.call_rendezvous(
-            verifier,
-            version,
-            idle_time.as_secs(),
-            RequestKind::Attest(Box::new(own)),
-        )
-        .await
+        let kind = RequestKind::Attest(Box::new(own));
+        self.call_with_priority(verifier, version, idle_time.as_secs(), kind, priority)
+            .await
     }
 
     pub async fn report_withdrawal(&self, version: TemplateVersion) {
@@ -258,6 +255,20 @@ impl RendezvousClient {
         lookup_id: LookupId,
         kind: RequestKind,
     ) -> Option<Reply> {
+        let priority = Priority::DistantBackground;
+        self.call_with_priority(rendezvous, version, lookup_id, kind, priority)
+            .await
+    }
+
+    /// A lookup ignores `priority`, because a prompt waits for it.
+    async fn call_with_priority(
+        &self,
+        rendezvous: NodeId,
+        version: TemplateVersion,
+        lookup_id: LookupId,
+        kind: RequestKind,
+        priority: Priority,
+    ) -> Option<Reply> {
         let peers = self.env.peers.as_ref()?;
         // A request names the text by its hash, which confirms a guess.
         if self.templates.library().is_withdrawn(&version.id)
@@ -289,7 +300,6 @@ impl RendezvousClient {
                 .await
                 .ok()
         } else {
-            let priority = Priority::DistantBackground;
             transport
                 .call_with_priority(
                     rendezvous,
