@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, rank_verifiers};
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::{BlockId, BlockKey, KeyHash, derive_shared_chain};
+use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash, derive_shared_chain};
 use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_node::Node;
@@ -54,7 +54,14 @@ pub fn list_used_blocks(case: &Case, cluster: &FaultyCluster) -> Vec<UsedBlock> 
             && let Some(mesh) = node.mesh()
             && let Some(layout) = lay_out_prompt(&node, prompt)
         {
-            let is_superseded = has_edited_base(cluster, mesh, &prompt.system_text);
+            // A published text can contain all blocks of a marked one, which is then not recorded.
+            let marked_text = (prompt.system_text.get(..prompt.instruction_bytes))
+                .filter(|_| prompt.is_marked)
+                .filter(|_| layout.boundaries().marked.is_multiple_of(BLOCK_TOKENS));
+            let is_superseded = has_edited_base(cluster, mesh, |text| {
+                prompt.system_text.starts_with(text)
+                    || marked_text.is_some_and(|marked_text| text.starts_with(marked_text))
+            });
             let create_block = |id: BlockId| {
                 let boundaries = layout.boundaries();
                 let (anchor, token_count, origins) = if id.token_range().end <= boundaries.published
@@ -89,7 +96,7 @@ pub fn list_used_blocks(case: &Case, cluster: &FaultyCluster) -> Vec<UsedBlock> 
 }
 
 /// A marked text that extends a published one follows its edits, and so leaves its old blocks.
-fn has_edited_base(cluster: &FaultyCluster, mesh: &Mesh, system_text: &str) -> bool {
+fn has_edited_base(cluster: &FaultyCluster, mesh: &Mesh, is_base: impl Fn(&str) -> bool) -> bool {
     let templates = mesh.get_published_templates();
     cluster.change_log.changes.borrow().iter().any(|change| {
         let is_current = |text| {
@@ -100,8 +107,7 @@ fn has_edited_base(cluster: &FaultyCluster, mesh: &Mesh, system_text: &str) -> b
                             && change.texts[0].as_ref() != Some(text)))
             })
         };
-        (change.texts.iter().flatten())
-            .any(|text| system_text.starts_with(&**text) && !is_current(text))
+        (change.texts.iter().flatten()).any(|text| is_base(text) && !is_current(text))
     })
 }
 
