@@ -189,8 +189,9 @@ fn list_unconfirmed_periods(
 ) -> Vec<Range<f64>> {
     let list_period = |stop: &Range<f64>| {
         let mut end_s = None::<f64>;
+        let member_s = stop.end.max(find_join_time_s(run, restarted));
         for other in (0..run.holdings.len()).filter(|node| ![restarted, peer].contains(node)) {
-            let earliest_s = stop.end.max(find_join_time_s(run, other));
+            let earliest_s = member_s.max(find_join_time_s(run, other));
             let time_s = find_connection_time_s(run, [restarted, other], earliest_s);
             if time_s <= stop.end {
                 return None;
