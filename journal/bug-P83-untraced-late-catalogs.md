@@ -1,6 +1,7 @@
-# P83: Two late catalogs are not traced
+# P83: Two late catalogs of the fuzzer
 
-**Open.** The fuzzer found both. In the small seed 23117, a new block arrived 38 s late. In seed 7024 of 600 boxes, on `f180ac7`, one arrived 2.9 s late
-at a box that had just gained its holder as a neighbor, which may be [P54](bug-P54-joining-box-without-summaries.md). No fix was attempted.
+**Found by** the fuzzer. A model read both traces. Neither is a bug of its own.
 
-**Test.** `simulator/late_catalog.case.jsonl`, which is seed 23117.
+- The small seed 23117 was [the check's mistake](bug-X21-third-member-before-a-join.md).
+- In seed 7024 of 600 boxes, on `f180ac7`, a box started with a blank card just before 260 power-offs, which included the box with the join address. It gained three neighbors from 105 s on,
+  and got the summaries of all three within 0.3 s, at 169 s. That is the pattern of [P54](bug-P54-joining-box-without-summaries.md), a box that still downloads the revocations. Its packets were not logged.
