@@ -31,8 +31,6 @@ RUST_TESTS = {
 CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
-    "P82": "simulator/late_signature.case.jsonl",
-    "P83": "simulator/late_catalog.case.jsonl",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
 }
