@@ -83,6 +83,8 @@ impl Mesh {
         // A dual-stack box lists the family over which it joins, and by default boxes use only IPv4.
         let mut addresses = self.inner.join_addresses.clone();
         addresses.sort_by_key(SocketAddr::is_ipv6);
+        let (mut has_ipv6_response, mut needs_ipv4_retry) =
+            (false, addresses.iter().any(SocketAddr::is_ipv4));
         for address in addresses.into_iter().cycle() {
             // After the loss of its state, a box knows three members, which may all be down.
             let is_unconnected = !has_joined && {
@@ -109,6 +111,12 @@ impl Mesh {
                 let identification = self.run_identify_round(address, schedule).await;
                 let has_found_peer =
                     identification.is_some_and(|found| found.id != self.local_id());
+                needs_ipv4_retry &= !(has_ipv6_response && address.is_ipv4());
+                if has_found_peer && address.is_ipv6() && needs_ipv4_retry {
+                    // The peer may have started after the last attempt over IPv4.
+                    has_ipv6_response = true;
+                    continue;
+                }
                 untried_addresses.remove(&address);
                 if !has_found_peer && self.may_be_first_box() {
                     if !untried_addresses.is_empty() {

@@ -1,8 +1,16 @@
 //! Boxes with two join addresses, and boxes that start at one of them without a member list.
 
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig};
+use kvmesh_platform::Socket;
 use kvmesh_sim::{LinkConfig, LinkFault, get_node_address};
+use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, create_key_pair, has_template_text, run_with_seeds, sleep_seconds};
 use crate::delivery::start_idle_cluster;
@@ -212,5 +220,55 @@ fn box_tries_its_ipv4_join_address_before_an_ipv6_one() {
         cluster.meshes.push(mesh);
         // A round with an unreachable address takes at least a second.
         (cluster.wait_until([3], 1, |mesh| mesh.get_members().len() > 1)).await;
+    });
+}
+
+const IPV6_ADDRESS: &str = "[fd16::1]:11436";
+
+/// Reaches the box 0 at [`IPV6_ADDRESS`] too, but at neither address before it has tried that one.
+struct DualStackSocket {
+    socket: Arc<dyn Socket>,
+    /// Of each packet that was sent since.
+    destinations: Arc<Mutex<Vec<SocketAddr>>>,
+}
+
+impl Socket for DualStackSocket {
+    fn local_address(&self) -> SocketAddr {
+        self.socket.local_address()
+    }
+
+    fn send(&self, destination: SocketAddr, payload: Bytes) {
+        let mut destinations = self.destinations.lock();
+        if destination.is_ipv6() || !destinations.is_empty() {
+            destinations.push(destination);
+            self.socket.send(get_node_address(0), payload);
+        }
+    }
+
+    fn poll_receive(&self, context: &mut Context<'_>) -> Poll<io::Result<(SocketAddr, Bytes)>> {
+        (self.socket.poll_receive(context))
+            .map_ok(|(_, payload)| (*self.destinations.lock().last().unwrap(), payload))
+    }
+}
+
+#[test]
+fn box_joins_over_ipv4_if_its_join_address_first_responds_over_ipv6() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_cluster(seed, 1).await;
+        let config = MeshConfig {
+            credentials: Credentials::enrol(&cluster.invitation, create_key_pair(1), "flat"),
+            join_addresses: vec![IPV6_ADDRESS.parse().unwrap(), get_node_address(0)],
+            fingerprint: Fingerprint::default(),
+        };
+        let (mut platform, destinations) = (cluster.network.start_node(1), Arc::default());
+        platform.socket = Arc::new(DualStackSocket {
+            socket: platform.socket,
+            destinations: Arc::clone(&destinations),
+        });
+        cluster
+            .meshes
+            .push(Mesh::start(&platform, config).await.unwrap());
+        (cluster.wait_until([1], 30, |mesh| mesh.get_members().len() > 1)).await;
+        assert_eq!(destinations.lock().last(), Some(&get_node_address(0)));
     });
 }
