@@ -9,6 +9,8 @@ and it asked a reachable one only 42 s later. In the second, its downloads yield
 
 **Rejected.** Sending summaries after 10 s again would restore S27. Not linking until then would pass the check, but give no box a catalog sooner.
 
-**Not tried.** Downloading a closure at the priority of a revocation, from a peer that has just responded.
+**Tried.** An urgent download of the closure, in one run of the second case. The worst catalog took 29.2 instead of 69.5 s, but the worst revocation 39 instead of 9 s. It was not kept.
+
+**Not tried.** Switching to a peer that has just responded.
 
 **Test.** Those two saved cases. Which one fails depends on the timing: in the last run it was `joining-boxes-resume-behind-slow-relays`, with 54 s.

@@ -78,6 +78,12 @@ pub struct Freshness {
     /// The start of the last successful check.
     pub checked_time: Option<Instant>,
     pub verified_time: Option<Instant>,
+    /// The start of the last check that has asked all members, even if it still waits for silent ones.
+    pub provisional_time: Option<Instant>,
+    /// The peers that have reported such a check to the running one.
+    pub provisional_peers: BTreeSet<NodeId>,
+    /// Whether requests needed the running check at its start. They then do until it ends.
+    pub is_check_required: bool,
     /// Of the first sync since the start, or since the last pause that broke the links.
     pub first_sync_time: Option<Instant>,
     pub heartbeat_time: Option<Instant>,
@@ -111,6 +117,9 @@ impl Default for Freshness {
             chunk_times: Default::default(),
             checked_time: None,
             verified_time: None,
+            provisional_time: None,
+            provisional_peers: BTreeSet::new(),
+            is_check_required: false,
             first_sync_time: None,
             heartbeat_time: None,
             running_check: None,
@@ -178,7 +187,13 @@ impl Freshness {
             !self.is_current()
                 || time.elapsed() < CONVERGENCE_PERIOD
                 || !self.newer_peers.is_empty()
+                || (self.is_check_required && !self.has_provisional_result(*time))
         })
+    }
+
+    /// Whether all members were asked since `required_time`, by this box or its coordinators.
+    pub fn has_provisional_result(&self, required_time: Instant) -> bool {
+        self.provisional_time >= Some(required_time)
     }
 
     pub fn record_heartbeat(&mut self) {
@@ -194,7 +209,8 @@ impl Freshness {
     }
 
     pub fn finish_check(&mut self, check: CheckTimes, result: CheckResult) {
-        self.running_check = None;
+        (self.running_check, self.is_check_required) = (None, false);
+        self.provisional_peers.clear();
         match result {
             CheckResult::Verified(time) => {
                 (self.verified_time, self.checked_time) = (Some(time), Some(check.start_time));

@@ -104,6 +104,9 @@ pub enum Request {
         revocation_digest: u64,
         ids: Vec<RecordId>,
     },
+    /// The sender's check has asked all members, and only waits for silent ones. No response.
+    /// Boxes before 0.7.0 ignore it.
+    ProvisionalCheckResult,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

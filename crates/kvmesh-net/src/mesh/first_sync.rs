@@ -27,7 +27,8 @@ const UNRESPONSIVE_PERIOD: Duration = Duration::from_secs(30);
 impl Mesh {
     /// Resolves once this box holds the confirmed records that it missed while it was down, paused
     /// or cut off, as far as reachable boxes hold them, or once it has reached no member for a
-    /// minute. Takes at most a minute, and then returns false if this box knows that it lacks some.
+    /// minute. Takes at most a minute, and then returns false if this box knows that it lacks some,
+    /// or its check has yet to ask members that may hold them.
     pub async fn wait_for_first_sync(&self) -> bool {
         let uncovered_time = {
             let freshness = &mut self.lock_state().freshness;
@@ -44,7 +45,10 @@ impl Mesh {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         while self.poll_template_check(required_time) {
             if Instant::now() >= deadline {
-                return self.lock_state().freshness.newer_peers.is_empty();
+                let freshness = &self.lock_state().freshness;
+                return freshness.newer_peers.is_empty()
+                    && (freshness.has_isolation_timed_out()
+                        || freshness.has_provisional_result(required_time));
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -153,6 +157,7 @@ impl Mesh {
             required_time: own_time.map_or(required_time, |time| time.max(required_time)),
         };
         state.freshness.running_check = Some(check);
+        state.freshness.is_check_required = state.freshness.get_uncovered_time().is_some();
         if !state.has_synced {
             // Later publications arrive over the links.
             state.select_links_now();
@@ -172,12 +177,27 @@ impl Mesh {
         });
     }
 
+    fn send_provisional_result(&self, peer: NodeId) {
+        let has_result = {
+            let freshness = &self.lock_state().freshness;
+            (freshness.running_check)
+                .is_some_and(|check| freshness.provisional_time == Some(check.start_time))
+        };
+        if has_result {
+            let payload = encode_message(&Request::ProvisionalCheckResult);
+            self.transport().send(peer, Service::Records, &payload);
+        }
+    }
+
     pub(super) fn answer_template_query(
         &self,
         peer: NodeId,
         query: TemplateQuery,
     ) -> TemplateResponse {
         let observed_address = self.transport().get_peer_address(&peer);
+        if query.delegation != Delegation::None {
+            self.send_provisional_result(peer);
+        }
         let state = &mut *self.lock_state();
         let running_time = state.reconciler.gate.start_time.elapsed();
         let required_time =

@@ -48,6 +48,7 @@ impl Mesh {
                 Request::ListRevocations { .. }
                     | Request::QueryTemplates(_)
                     | Request::TemplateCheckEnded
+                    | Request::ProvisionalCheckResult
                     | Request::NotifyEdits(_)
                     | Request::ProveChange { .. }
             ) {
@@ -189,6 +190,10 @@ impl Mesh {
             }
             Request::TemplateCheckEnded => {
                 self.lock_state().freshness.finished_peers.insert(peer);
+                encode_message(&())
+            }
+            Request::ProvisionalCheckResult => {
+                self.lock_state().freshness.provisional_peers.insert(peer);
                 encode_message(&())
             }
             Request::NotifyEdits(notices) => {

@@ -13,15 +13,16 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kvmesh_control::backoff::Backoff;
-use kvmesh_control::freshness::{CheckResult, CheckTimes, MIN_PAUSE, POLL_INTERVAL};
+use kvmesh_control::freshness::{CheckResult, CheckTimes, Freshness, MIN_PAUSE, POLL_INTERVAL};
 use kvmesh_control::protocol::{
-    Delegation, Request, TemplateQuery, TemplateResponse, decode_message, encode_message,
+    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, decode_message,
+    encode_message,
 };
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::REPLICA_COUNT;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::calls::RetryPolicy;
 use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
@@ -40,6 +41,9 @@ const MIN_WINDOW_SIZE: usize = 3;
 const MAX_WINDOW_SIZE: usize = 32;
 /// An unanswered query leaves the window after this time, on an idle channel.
 const WINDOW_TIMEOUT: Duration = Duration::from_millis(200);
+/// In a large mesh, while no query gets a response.
+const QUERIES_PER_PROBE: usize = 8;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 const ATTEMPT_COUNT: u32 = 3;
 /// For all attempts of a query, on an idle channel.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -57,6 +61,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const LATE_PEER_QUERY_INTERVAL: Duration = Duration::from_millis(250);
 /// After a power cut, a download can take half a minute.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+/// On slow links, the queries of hundreds of silent members take minutes.
+const LARGE_MESH_CHECK_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What a peer said about itself, once this box holds its templates.
 #[derive(Clone, Copy, Default)]
@@ -96,6 +102,7 @@ struct TemplateCheck<'a> {
     recovery_time: Mutex<Option<Instant>>,
     /// When any peer first responded.
     response_time: Mutex<Option<Instant>>,
+    last_response_time: Mutex<Instant>,
     late_peer_query_time: Mutex<Instant>,
 }
 
@@ -109,6 +116,33 @@ impl Mesh {
         }
     }
 
+    /// Resolves once this box's earlier packets have left its queue. Silent members give no sign of
+    /// congestion, and queries that overflowed a slow link would make running ones look dead too.
+    async fn probe_running_peer(&self) {
+        let (peer, digest) = {
+            let state = &mut *self.lock_state();
+            let senders = state
+                .link_table
+                .peers
+                .list_recent_senders(2 * PROBE_TIMEOUT);
+            let get_receive_time = |id: &NodeId| state.link_table.peers.get_status(id).receive_time;
+            let peer = senders.into_iter().max_by_key(get_receive_time);
+            (peer, state.records.compute_revocation_digest())
+        };
+        if let Some(peer) = peer {
+            let request = Request::ListRevocations {
+                digest,
+                cursor: None,
+            };
+            let call = self.call_peer::<ListResponse>(
+                peer,
+                &request,
+                RetryPolicy::NORMAL.with_urgency(true),
+            );
+            let _ = timeout(PROBE_TIMEOUT, call).await;
+        }
+    }
+
     /// Returns `None` if a peer is current, but may have yet to receive what this box missed.
     async fn attempt_template_check(&self, times: CheckTimes) -> Option<CheckResult> {
         let check = TemplateCheck {
@@ -119,6 +153,7 @@ impl Mesh {
             downloading_peers: Mutex::default(),
             recovery_time: Mutex::default(),
             response_time: Mutex::default(),
+            last_response_time: Instant::now().into(),
             late_peer_query_time: Instant::now().into(),
         };
         let mut queries = FuturesUnordered::new();
@@ -128,8 +163,11 @@ impl Mesh {
         queries.extend(first_peers.into_iter().map(|peer| check.start_query(peer)));
         let is_early = check.is_large_mesh() && times.required_time.elapsed() < PROPAGATION_TIME;
         let mut is_sample_complete = false;
+        let (mut probes, mut unanswered_count) = (FuturesUnordered::new(), 0);
         loop {
-            if is_early && check.has_current_peer() {
+            // Later, the report is not premature, and a new attempt would discard many queries.
+            if is_early && times.start_time.elapsed() < DOWNLOAD_TIMEOUT && check.has_current_peer()
+            {
                 return None;
             }
             if let result @ Some(_) = check.evaluate_reports() {
@@ -139,10 +177,19 @@ impl Mesh {
                 is_sample_complete = true;
                 queries.extend(peers.into_iter().map(|peer| check.start_query(peer)));
             }
-            queries.extend((check.select_peers().into_iter()).map(|peer| check.start_query(peer)));
+            let mut peers = check.select_peers();
+            if check.is_large_mesh() && check.last_response_time.lock().elapsed() > QUERY_TIMEOUT {
+                peers.truncate(QUERIES_PER_PROBE - unanswered_count);
+                unanswered_count += peers.len();
+            }
+            queries.extend(peers.into_iter().map(|peer| check.start_query(peer)));
+            if unanswered_count == QUERIES_PER_PROBE && probes.is_empty() {
+                probes.push(self.probe_running_peer());
+            }
             tokio::select! {
                 biased;
                 Some(()) = queries.next() => {}
+                Some(()) = probes.next() => unanswered_count = 0,
                 () = sleep(POLL_INTERVAL) => {}
             }
         }
@@ -238,6 +285,23 @@ impl TemplateCheck<'_> {
         Some(*failures.min_by_key(|(_, peer)| peer.query_time)?.0)
     }
 
+    /// Whether the coordinators have asked all members, or several peers need not.
+    fn has_provisional_reports(
+        &self,
+        peers: &BTreeMap<NodeId, PeerProgress>,
+        freshness: &Freshness,
+    ) -> bool {
+        // A running query may be downloading what the peer's check has found.
+        let reports =
+            (peers.iter()).filter_map(|(id, peer)| Some((id, peer.repeat_time.and(peer.report)?)));
+        let coordinators = reports.clone().filter(|(id, report)| {
+            self.is_verified(report)
+                || (report.is_checking && freshness.provisional_peers.contains(id))
+        });
+        coordinators.count() >= COORDINATOR_COUNT
+            || reports.filter(|(_, report)| report.is_current).count() >= REPLICA_COUNT
+    }
+
     /// Returns `None` while the check must continue.
     fn evaluate_reports(&self) -> Option<CheckResult> {
         let CheckTimes {
@@ -251,7 +315,8 @@ impl TemplateCheck<'_> {
         let is_alone = members.is_empty() && !self.mesh.has_other_join_address();
         let has_reached_peer =
             (peers.values()).any(|peer| peer.report.is_some() && !peer.has_failed);
-        let state = self.mesh.lock_state();
+        let is_large_mesh = self.is_large_mesh();
+        let mut state = self.mesh.lock_state();
         let iter_reports = || peers.values().filter_map(|peer| peer.report);
         let lists_all_members = state.has_synced
             || (!state.reconciler.gate.has_yet_to_join(&state.records)
@@ -275,7 +340,17 @@ impl TemplateCheck<'_> {
         let lacks_one_report =
             state.freshness.is_current() && has_reached_peer && complete_count + 1 == members.len();
 
-        if start_time.elapsed() >= CHECK_TIMEOUT {
+        if has_queried_all || self.has_provisional_reports(&peers, &state.freshness) {
+            state.freshness.provisional_time = Some(start_time);
+        }
+        let check_timeout =
+            if is_large_mesh && !state.freshness.has_provisional_result(required_time) {
+                LARGE_MESH_CHECK_TIMEOUT
+            } else {
+                CHECK_TIMEOUT
+            };
+
+        if start_time.elapsed() >= check_timeout {
             Some(CheckResult::TimedOut)
         } else if !is_alone && (is_isolated || (has_queried_all && !has_reached_peer)) {
             (start_time.elapsed() >= SILENCE_TIMEOUT).then_some(CheckResult::Isolated)
@@ -509,6 +584,7 @@ impl TemplateCheck<'_> {
         let response = call.await.and_then(|payload| decode_message(&payload));
         if response.is_some() {
             self.response_time.lock().get_or_insert_with(Instant::now);
+            *self.last_response_time.lock() = Instant::now();
         }
         (self.peers.lock().entry(peer)).and_modify(|peer| {
             peer.is_responsive = response.is_some();

@@ -1,6 +1,7 @@
 //! What a request gets on a box that reaches only some members, or only those of an earlier release.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use kvmesh_control::protocol::{
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::transport::{PeerDirectory, Service, Transport};
-use kvmesh_sim::{LinkFault, get_node_address};
+use kvmesh_sim::{LinkFault, get_node_address, run_simulation};
 use tokio::time::Instant;
 
 use crate::cluster::{Cluster, create_key_pair, has_template_text, run_with_seeds, sleep_seconds};
@@ -332,4 +333,53 @@ fn running_box_refuses_requests_if_its_only_peer_withholds_an_edit() {
         sleep_seconds(150).await;
         assert!(!cluster.meshes[3].wait_for_first_sync().await);
     });
+}
+
+/// Three boxes confirm an edit while all others are off. Three of those then start on links of `mbps`,
+/// and each gets requests until it accepts one.
+fn request_edit_in_sparse_mesh(seed: u64, mbps: f64) {
+    const BOX_COUNT: usize = 204;
+    const GROUP: Range<usize> = BOX_COUNT - 3..BOX_COUNT;
+    run_simulation(async {
+        let mut cluster = start_idle_cluster(seed, BOX_COUNT).await;
+        // A check asks the highest IDs last.
+        let mut indices = Vec::from_iter(1..BOX_COUNT - 10);
+        indices.sort_by_key(|index| cluster.get_id(*index));
+        let holders = indices.split_off(indices.len() - 3);
+        for index in (0..BOX_COUNT).filter(|index| !holders.contains(index)) {
+            cluster.network.kill_node(index);
+        }
+        // Among so many dead boxes, a confirmation can time out.
+        while cluster.publish_template(holders[0], "new").await.is_err() {}
+        sleep_seconds(200).await;
+        cluster.network.apply_fault(&LinkFault::Degrade {
+            nodes: GROUP.collect(),
+            mbps,
+            loss: 0.0,
+            corruption: 0.0,
+        });
+        for index in GROUP {
+            cluster.start_box(index).await;
+        }
+        cluster.set_nearby_groups(10);
+        let start_time = Instant::now();
+        let requests = cluster.meshes[GROUP].iter().map(async |mesh| {
+            while !mesh.wait_for_first_sync().await {
+                assert!(start_time.elapsed() < Duration::from_secs(360));
+            }
+            assert!(!mesh.is_isolated());
+            assert!(has_new_text(mesh), "text is outdated");
+        });
+        join_all(requests).await;
+    });
+}
+
+#[test]
+fn queries_of_silent_members_do_not_overflow_a_slow_link() {
+    (1..=2).for_each(|seed| request_edit_in_sparse_mesh(seed, 0.2));
+}
+
+#[test]
+fn request_is_refused_while_its_check_has_yet_to_ask_all_members() {
+    (1..=3).for_each(|seed| request_edit_in_sparse_mesh(seed, 0.03));
 }

@@ -141,7 +141,7 @@ impl Server {
             && !(mesh.wait_for_first_sync().await
                 && (mesh.wait_for_pending_edit(published_name, request_time)).await)
         {
-            let message = "another box has newer templates, which this box could not download within a minute; try again, or run `kvmesh doctor`";
+            let message = "another box may have newer templates, which this box could not get within a minute; try again, or run `kvmesh doctor`";
             return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
                 .with_code("templates_outdated"));
         }

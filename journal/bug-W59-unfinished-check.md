@@ -1,0 +1,19 @@
+# W59: A starting box of a large mesh inserted a replaced text before it had asked the holders
+
+**Found by** a model, in the simulator: three of 204 or 600 boxes hold an edit, three start on slow links, and all others are off.
+
+**How it showed.** Among 204, a request got the replaced text in all six seeds at 0.2, 0.1 and 0.03 Mbps, and in none at 0.5 Mbps.
+
+**Cause.** A request got the box's text after 60 s even if its check was unfinished. And silent members give no sign of congestion, so the queries probably overflowed the link, and running holders looked dead.
+
+**Fix.** While no query gets a response, a large mesh's check waits for a running peer's response after every eight. A request gets a 503 after 60 s unless all members were asked, three peers are current, or the box is isolated.
+Coordinators report that they have asked all. Such a check may take 300 s, and the box does not count as caught up meanwhile.
+
+**Failed attempts.** The refusal alone changed none of those seeds. Accepting only a coordinator's check that began after the box's start refused requests after staggered starts.
+
+**Test.** `queries_of_silent_members_do_not_overflow_a_slow_link` and `request_is_refused_while_its_check_has_yet_to_ask_all_members`. Both fail without the fix.
+
+**Cost.** Two packets per eight unanswered queries. On very slow links, or if a dishonest coordinator stalls, a starting box refuses templates for up to five minutes.
+
+**Not settled.** A holder that loses all its queries still looks dead. With the refusal alone, that gave replaced texts among 600 boxes at 0.5 Mbps and 70 % loss. That case was not repeated with the whole fix.
+Among 204 at 2 Mbps and 70 % loss, eight seeds passed.
