@@ -13,7 +13,8 @@ Coordinators report that they have asked all. Such a check may take 300 s, and t
 
 **Test.** `queries_of_silent_members_do_not_overflow_a_slow_link` and `request_is_refused_while_its_check_has_yet_to_ask_all_members`. Both fail without the fix.
 
-**Cost.** Two packets per eight unanswered queries. On very slow links, or if a dishonest coordinator stalls, a starting box refuses templates for up to five minutes.
+**Cost.** Two packets per eight unanswered queries. On very slow links, or if a dishonest coordinator stalls, a starting box refuses templates for minutes.
 
-**Not settled.** A holder that loses all its queries still looks dead. With the refusal alone, that gave replaced texts among 600 boxes at 0.5 Mbps and 70 % loss. That case was not repeated with the whole fix.
+**Not settled.** A holder that loses all its queries still looks dead. With the refusal alone, that gave replaced texts among 600 boxes at 0.5 Mbps and 70 % loss. With the whole fix, that case and the same at 0.03 Mbps without loss ran with three seeds each:
+4 of 18 boxes inserted the replaced text, all while they reported `isolated`, and the others refused requests for up to nine minutes.
 Among 204 at 2 Mbps and 70 % loss, eight seeds passed.
