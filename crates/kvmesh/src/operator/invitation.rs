@@ -193,7 +193,15 @@ fn find_invitation(
         return Ok(id);
     }
     if Path::new(file_or_id).exists() {
-        return Ok(InvitationFile::load(file_or_id.as_ref())?.invitation.id());
+        let invitation = InvitationFile::load(file_or_id.as_ref())?.invitation;
+        let operator = session.operator.key_pair().public_key();
+        ensure!(
+            invitation.operator() == operator,
+            "nothing was changed: {file_or_id} is from the operator {:?}, not {operator:?}; \
+             close it with its own --operator-key, through a box that has that key",
+            invitation.operator()
+        );
+        return Ok(invitation.id());
     }
     match box_counts
         .into_keys()

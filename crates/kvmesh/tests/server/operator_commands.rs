@@ -305,6 +305,33 @@ fn building_view_and_doctor_warn_of_an_invitation_until_it_is_closed() {
 }
 
 #[test]
+fn closure_of_another_keys_invitation_file_is_refused() {
+    let test_box = TestBox::start_member("1A", None);
+    let [key_path, path] =
+        ["other.key", "other.invitation"].map(|name| test_box.directory.path().join(name));
+    kvmesh::operator::write_key_file(&key_path, &[77; 32]).unwrap();
+    let path = path.to_str().unwrap();
+    test_box.run_json_command(&[
+        "invite",
+        path,
+        &format!("--operator-key={}", key_path.display()),
+    ]);
+    let key_option = test_box.write_operator_key();
+    test_box.assert_failure(
+        &[
+            "invite",
+            "--close",
+            path,
+            "--allow-empty",
+            "--yes",
+            "--accept-members",
+            &key_option,
+        ],
+        "is from the operator",
+    );
+}
+
+#[test]
 fn closure_of_an_unknown_id_requires_allow_unlisted() {
     let test_box = TestBox::start_member("1A", None);
     let (key_option, id) = (test_box.write_operator_key(), "ab".repeat(32));
