@@ -18,28 +18,30 @@ pub struct RepetitionDetector {
     expects_repetition_in_call: bool,
     text: Vec<u8>,
     /// With each run of digits as one zero, because a runaway list still counts its items. `None`
-    /// for JSON, in which numbers are the content.
+    /// for JSON and calls, in which numbers are the content.
     text_without_numbers: Option<Vec<u8>>,
 }
 
 impl RepetitionDetector {
     pub fn new(context_tokens: usize, sampling: &Sampling) -> Self {
         let is_json = sampling.format != OutputFormat::Text;
+        let has_call = starts_call(sampling.answer_prefix.as_bytes());
         let expects_repetition_in_call =
             (sampling.tools.iter()).any(|tool| has_fixed_repetition(&tool.parameters));
         Self {
             context_tokens,
             expects_repetition: matches!(&sampling.format, OutputFormat::JsonSchema(schema) if has_fixed_repetition(schema))
-                || (expects_repetition_in_call
-                    && (is_json || starts_call(sampling.answer_prefix.as_bytes()))),
+                || (expects_repetition_in_call && (is_json || has_call)),
             expects_repetition_in_call,
             text: Vec::new(),
-            text_without_numbers: (!is_json).then(Vec::new),
+            text_without_numbers: (!is_json && !has_call).then(Vec::new),
         }
     }
 
     pub fn push_bytes(&mut self, bytes: &[u8]) {
         self.text.extend(bytes);
+        self.text_without_numbers
+            .take_if(|_| starts_call(&self.text));
         let Some(text) = &mut self.text_without_numbers else {
             return;
         };
@@ -114,6 +116,26 @@ mod tests {
     use kvmesh_engine::ToolSchema;
 
     use super::*;
+
+    #[test]
+    fn items_that_differ_in_numbers_are_a_repetition_only_in_plain_text() {
+        let items = (0..40).map(|index| format!(r#"{{"meter": {index}}}, "#));
+        let items = String::from_iter(items);
+        for (answer_prefix, start, is_runaway) in [
+            ("", "List: ", true),
+            ("", "<tool_call>", false),
+            ("<tool_call>", "", false),
+            ("", "", false),
+        ] {
+            let sampling = Sampling {
+                answer_prefix: answer_prefix.into(),
+                ..Sampling::default()
+            };
+            let mut detector = RepetitionDetector::new(1024, &sampling);
+            detector.push_bytes((start.to_owned() + &items).as_bytes());
+            assert_eq!(detector.is_runaway(100, 512), is_runaway, "{start}");
+        }
+    }
 
     #[test]
     fn required_items_exempt_an_optional_call_but_no_plain_text() {
