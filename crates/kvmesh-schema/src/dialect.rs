@@ -1,7 +1,8 @@
 //! Makes the validator read a schema as the grammar compiler does.
 
 use std::collections::BTreeSet;
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use jsonschema::{Keyword, PatternOptions, PatternSyntax, ValidationError, ValidationOptions};
 use llguidance::derivre::{Regex, RegexAst};
@@ -10,9 +11,17 @@ use serde_json::{Value, json};
 use crate::patterns::{compile_regex, translate_pattern};
 use crate::schema_size::encode_reference;
 
-/// For a schema that [`normalize_keywords`] has rewritten.
-pub fn create_options<'a>() -> ValidationOptions<'a> {
-    create_base_options().with_keyword("pattern", |_, pattern, _| {
+/// For a schema that [`normalize_keywords`] has rewritten. The validator sets `has_long_dividend`
+/// when it applies `multipleOf` to a number beyond 64 bits.
+pub fn create_options<'a>(has_long_dividend: Arc<AtomicBool>) -> ValidationOptions<'a> {
+    let options = create_base_options().with_keyword("multipleOf", move |_, divisor, _| {
+        Ok(Box::new(MultipleOf {
+            inner: create_base_options().build(&json!({"multipleOf": divisor}))?,
+            divisor: divisor.clone(),
+            has_long_dividend: has_long_dividend.clone(),
+        }))
+    });
+    options.with_keyword("pattern", |_, pattern, _| {
         let ast = pattern
             .as_str()
             .map(|text| RegexAst::SearchRegex(text.into()));
@@ -28,6 +37,27 @@ pub fn create_options<'a>() -> ValidationOptions<'a> {
 fn create_base_options<'a>() -> ValidationOptions<'a> {
     jsonschema::options()
         .with_pattern_options(PatternOptions::fancy_regex().syntax(PatternSyntax::Engine))
+}
+
+struct MultipleOf {
+    inner: jsonschema::Validator,
+    divisor: Value,
+    has_long_dividend: Arc<AtomicBool>,
+}
+
+impl<'i> Keyword<'i> for MultipleOf {
+    fn validate(&self, instance: &'i Value) -> Result<(), ValidationError<'i>> {
+        self.is_valid(instance).then_some(()).ok_or_else(|| {
+            ValidationError::custom(format!("{instance} is not a multiple of {}", self.divisor))
+        })
+    }
+
+    fn is_valid(&self, instance: &'i Value) -> bool {
+        if instance.is_f64() && instance.as_f64().map(f64::abs) >= Some(i64::MAX as f64) {
+            self.has_long_dividend.store(true, Ordering::Relaxed);
+        }
+        self.inner.is_valid(instance)
+    }
 }
 
 enum Pattern {

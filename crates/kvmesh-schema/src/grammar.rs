@@ -12,6 +12,8 @@ use serde_json::{Value, json};
 
 use crate::SchemaError;
 use crate::escapes::{JsonPosition, accepts_text, allow_escapes, decode_escapes};
+use crate::exponents::OpenNumber;
+use crate::numbers::is_number_byte;
 
 /// For a prefix that [`crate::SchemaProcess::start_answer`] refuses.
 pub const INVALID_PREFIX_MESSAGE: &str = r#"the final assistant message must start the requested JSON or a call of an offered tool, with the separators ", " and ": " and no other whitespace"#;
@@ -85,6 +87,7 @@ pub struct GrammarState {
     pending_text: Vec<u8>,
     /// The position before `pending_text`.
     position: JsonPosition,
+    number: Option<OpenNumber>,
 }
 
 impl GrammarState {
@@ -110,7 +113,7 @@ impl GrammarState {
     }
 
     pub fn compile_grammar(&mut self, source: String) -> Result<(), String> {
-        self.answer_matcher = None;
+        (self.answer_matcher, self.number) = (None, None);
         self.compiled_grammar
             .take_if(|(last_source, _)| *last_source != source);
         if self.compiled_grammar.is_none() {
@@ -130,7 +133,7 @@ impl GrammarState {
     }
 
     pub fn start_answer(&mut self, prefix: &str) -> Result<bool, String> {
-        self.answer_matcher = None;
+        (self.answer_matcher, self.number) = (None, None);
         let trie = self.get_factory()?.tok_env().tok_trie();
         let tokens = trie.greedy_tokenize(prefix.as_bytes());
         let (_, matcher) = self
@@ -153,7 +156,12 @@ impl GrammarState {
         if matcher.is_stopped() {
             return Ok(None);
         }
-        let mask = if self.pending_text.is_empty() {
+        let mask = if let Some(number) = self.number.as_mut().filter(|number| number.has_exponent())
+        {
+            (number.finish_exponent(trie)).map_or(Ok(trie.alloc_token_set()), |mut matcher| {
+                matcher.compute_mask_or_eos()
+            })
+        } else if self.pending_text.is_empty() {
             matcher.compute_mask_or_eos()
         } else if accepts_text(matcher, trie, &self.pending_text) {
             let mut matcher = matcher.clone();
@@ -164,6 +172,9 @@ impl GrammarState {
         };
         let mut mask = mask.map_err(summarize_error)?;
         allow_escapes(matcher, trie, self.position, &self.pending_text, &mut mask);
+        if let Some(number) = &mut self.number {
+            number.adjust_mask(trie, &mut mask);
+        }
         Ok(Some(TokenMask(mask.as_slice().to_vec())))
     }
 
@@ -173,9 +184,23 @@ impl GrammarState {
         let matcher = self.answer_matcher.as_mut().ok_or("no answer is started")?;
         for &token in tokens {
             let mut text = [&self.pending_text, trie.token(token)].concat();
+            if let Some(number) = &mut self.number
+                && number.consume_exponent(matcher, trie, &text)
+            {
+                continue;
+            }
+            if let Some(mut number) = self.number.take_if(|number| number.has_exponent()) {
+                *matcher = (number.finish_exponent(trie))
+                    .filter(|_| !text.first().is_some_and(|byte| is_number_byte(&byte)))
+                    .ok_or("the grammar does not allow the number's exponent")?;
+            }
             let decoded = decode_escapes(&text, self.position);
             self.position = decoded.position;
+            let number = self.number.take();
             if !text.contains(&b'\\') {
+                if self.position != JsonPosition::InString {
+                    self.number = OpenNumber::append_text(number, matcher, &text);
+                }
                 matcher.consume_token(token).map_err(summarize_error)?;
                 continue;
             }

@@ -6,6 +6,7 @@
 mod child;
 mod dialect;
 mod escapes;
+mod exponents;
 mod grammar;
 mod limits;
 mod numbers;

@@ -18,7 +18,6 @@ pub fn replace_inexact_numbers(
             b'"' => is_in_string = !is_in_string,
             b'\\' => index += 1,
             b'-' | b'0'..=b'9' if !is_in_string => {
-                let is_number_byte = |byte: &&u8| b"+-.0123456789Ee".contains(byte);
                 let end = index + bytes[index..].iter().take_while(is_number_byte).count();
                 if is_inexact(&json[index..end]) {
                     result += &json[copied_bytes..index];
@@ -52,6 +51,10 @@ pub fn find_enclosing_floats(number: &str) -> [f64; 2] {
         nearest.abs().next_up()
     };
     [nearest, magnitude.copysign(nearest)].map(|float| float.clamp(f64::MIN, f64::MAX))
+}
+
+pub fn is_number_byte(byte: &&u8) -> bool {
+    b"+-.0123456789Ee".contains(byte)
 }
 
 pub fn is_integer_literal(number: &str) -> bool {

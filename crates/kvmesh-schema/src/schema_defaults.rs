@@ -15,6 +15,8 @@ use super::schema_size::{
 
 /// Their subschemas describe the same value as the schema that has them.
 const COMBINING_KEYWORDS: [&str; 4] = ["$ref", "allOf", "anyOf", "oneOf"];
+/// Likewise, but only the validator applies them.
+const CONDITIONAL_KEYWORDS: [&str; 5] = ["if", "then", "else", "dependentSchemas", "dependencies"];
 const IMPLIED_TYPES: [(&str, &str); 6] = [
     ("properties", "object"),
     ("items", "array"),
@@ -103,10 +105,25 @@ pub fn apply_defaults(root: &Value) -> Value {
         .flatten()
         .map(std::ptr::from_ref)
         .collect();
+    // The compiler spells the constant 0.5 only as `0.5`, and a multiple of 0.25 only as `0.50`.
+    let has_fraction = |schema: &Value| {
+        let constants = (schema["enum"].as_array().into_iter().flatten()).chain([&schema["const"]]);
+        constants
+            .filter_map(Value::as_f64)
+            .any(|number| number.fract() != 0.0)
+    };
+    let enumerated_schemas = (schemas.iter())
+        .filter(|schema| has_fraction(schema) || schema["multipleOf"].is_f64())
+        .map(|schema| list_parts(root, schema))
+        .filter(|parts| parts.iter().copied().any(has_fraction))
+        .flatten()
+        .map(std::ptr::from_ref)
+        .collect();
     copy_with_defaults(
         root,
         &schemas.into_iter().map(find_names).collect(),
         &decimal_schemas,
+        &enumerated_schemas,
     )
 }
 
@@ -115,20 +132,21 @@ fn copy_with_defaults(
     value: &Value,
     schemas: &BTreeMap<Address, Option<Vec<&str>>>,
     decimal_schemas: &BTreeSet<Address>,
+    enumerated_schemas: &BTreeSet<Address>,
 ) -> Value {
     let mut fields: Map<_, _> = match value {
         Value::Object(fields) => (fields.iter())
             .map(|(key, field)| {
                 (
                     key.clone(),
-                    copy_with_defaults(field, schemas, decimal_schemas),
+                    copy_with_defaults(field, schemas, decimal_schemas, enumerated_schemas),
                 )
             })
             .collect(),
         Value::Array(items) => {
             return items
                 .iter()
-                .map(|item| copy_with_defaults(item, schemas, decimal_schemas))
+                .map(|item| copy_with_defaults(item, schemas, decimal_schemas, enumerated_schemas))
                 .collect();
         }
         scalar => return scalar.clone(),
@@ -158,6 +176,10 @@ fn copy_with_defaults(
     }
     fields.retain(|keyword, value| is_compilable(keyword, value));
     adapt_patterns(&mut fields);
+    if enumerated_schemas.contains(&std::ptr::from_ref(value)) {
+        fields.shift_remove("multipleOf");
+    }
+    widen_bounds_of_multiples(&mut fields);
     if decimal_schemas.contains(&std::ptr::from_ref(value)) {
         allow_decimal_points(&mut fields);
     }
@@ -212,6 +234,30 @@ fn allow_decimal_points(fields: &mut Map<String, Value>) {
     }
 }
 
+/// The compiler spells a bound without trailing zeros, which a multiple of a decimal can need.
+fn widen_bounds_of_multiples(fields: &mut Map<String, Value>) {
+    /// Keeps the rounding error of a quotient far below `MAX_ERROR`.
+    const MAX_STEP_COUNT: f64 = 1e8;
+    const MAX_ERROR: f64 = 1e-7;
+    let step = fields.get("multipleOf").and_then(Value::as_f64);
+    let Some(step) = step.filter(|step| step.fract() > 0.0) else {
+        return;
+    };
+    for (keyword, exclusive_keyword, margin) in [
+        ("minimum", "exclusiveMinimum", -step / 2.0),
+        ("maximum", "exclusiveMaximum", step / 2.0),
+    ] {
+        if let Some(bound) = fields.get(keyword).and_then(Value::as_f64)
+            && let step_count = (bound / step).abs()
+            && (0.5..MAX_STEP_COUNT).contains(&step_count)
+            && (step_count - step_count.round()).abs() < MAX_ERROR
+            && fields.get(exclusive_keyword) != Some(&Value::Bool(true))
+        {
+            fields.insert(keyword.into(), json!(bound + margin));
+        }
+    }
+}
+
 /// The grammar compiler skips the keywords that it lacks, but fails on these values of others.
 fn is_compilable(keyword: &str, value: &Value) -> bool {
     match (keyword, value.as_f64()) {
@@ -234,7 +280,10 @@ fn list_allowed_names<'a>(
             .into_iter()
             .flatten(),
     );
-    let names: Vec<_> = parts.iter().copied().flat_map(list_own_names).collect();
+    let conditional_parts = list_conditional_parts(root, &parts);
+    let names: Vec<_> = (parts.iter().chain(&conditional_parts).copied())
+        .flat_map(list_own_names)
+        .collect();
     let name_count = BTreeSet::from_iter(&names).len() as u64;
     let has_own_rule = |part: &&Value| {
         part.get("additionalProperties").is_some()
@@ -254,9 +303,29 @@ fn list_own_names(schema: &Value) -> impl Iterator<Item = &str> {
         .into_iter()
         .flat_map(Map::keys);
     let required_names = schema["required"].as_array().into_iter().flatten();
-    declared_names
-        .map(String::as_str)
-        .chain(required_names.filter_map(Value::as_str))
+    let dependent_names = (["dependentRequired", "dependencies"].into_iter())
+        .filter_map(|keyword| schema[keyword].as_object())
+        .flat_map(Map::values)
+        .filter_map(Value::as_array)
+        .flatten();
+    declared_names.map(String::as_str).chain(
+        required_names
+            .chain(dependent_names)
+            .filter_map(Value::as_str),
+    )
+}
+
+/// Returns the subschemas that describe the same value as `parts` under some condition.
+fn list_conditional_parts<'a>(root: &'a Value, parts: &[&'a Value]) -> Vec<&'a Value> {
+    let is_followed = |keyword: &str| {
+        COMBINING_KEYWORDS.contains(&keyword) || CONDITIONAL_KEYWORDS.contains(&keyword)
+    };
+    (parts.iter())
+        .flat_map(|part| CONDITIONAL_KEYWORDS.map(|keyword| (keyword, part.get(keyword))))
+        .filter_map(|(keyword, value)| Some(list_subschemas(root, keyword, value?)))
+        .flatten()
+        .flat_map(|child| list_reachable(root, child, is_followed))
+        .collect()
 }
 
 /// Whether `schema` intersects several operands that each constrain properties.
@@ -287,7 +356,12 @@ fn merges_properties(root: &Value, schema: &Value) -> bool {
 fn find_nested_operands<'a>(root: &'a Value, schemas: &[&'a Value]) -> NestedOperands<'a> {
     let (mut nested_operands, mut visited) = (NestedOperands::new(), BTreeSet::new());
     let mut intersections: Vec<_> = (schemas.iter())
-        .filter(|schema| count_operands(schema) > 1)
+        .filter(|schema| {
+            count_operands(schema) > 1
+                || CONDITIONAL_KEYWORDS
+                    .iter()
+                    .any(|keyword| schema.get(keyword).is_some())
+        })
         .map(|schema| list_operands(root, schema))
         .collect();
     while let Some(operands) = intersections.pop() {
@@ -347,6 +421,7 @@ fn list_operands<'a>(root: &'a Value, schema: &'a Value) -> Vec<Vec<&'a Value>> 
             _ => operands.push(part_lists.flatten().collect()),
         }
     }
+    operands.push(list_conditional_parts(root, &list_parts(root, schema)));
     operands
 }
 
@@ -408,6 +483,7 @@ fn list_reachable<'a>(
 fn list_subschemas<'a>(root: &'a Value, keyword: &str, value: &'a Value) -> Vec<&'a Value> {
     match keyword {
         "$ref" => Vec::from_iter(resolve_reference(root, value)),
+        "dependentSchemas" | "dependencies" => list_children("properties", value),
         _ => list_children(keyword, value),
     }
 }

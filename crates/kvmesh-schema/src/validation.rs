@@ -1,5 +1,8 @@
 //! Validates finished output against a schema. It runs only in a schema process.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use jsonschema::{Draft, Registry};
 use serde_json::{Value, json};
 
@@ -13,7 +16,7 @@ const MAX_MESSAGE_CHARACTERS: usize = 300;
 
 pub struct Validator {
     inner: jsonschema::Validator,
-    has_multiple_of: bool,
+    has_long_dividend: Arc<AtomicBool>,
 }
 
 /// Like the grammar compiler, it accepts draft 4's boolean bounds without `$schema`.
@@ -26,13 +29,14 @@ pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
         fields.shift_remove("$schema");
     }
     normalize_keywords(&mut schema);
+    let has_long_dividend = Arc::<AtomicBool>::default();
     let build_validator = |draft: Draft| {
         let registry = (Registry::new().draft(draft).add(SCHEMA_URI, &schema))
             .and_then(|builder| builder.prepare())
             .map_err(shorten_message)?;
         // A referenced schema is not checked against the meta-schema, so a malformed annotation,
         // such as a null description, is harmless.
-        create_options()
+        create_options(has_long_dividend.clone())
             .with_draft(draft)
             .with_registry(&registry)
             .should_validate_formats(true)
@@ -43,7 +47,7 @@ pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
         .or_else(|error| build_validator(Draft::Draft4).or(Err(error)))?;
     Ok(Validator {
         inner,
-        has_multiple_of: schema.to_string().contains(r#""multipleOf":"#),
+        has_long_dividend,
     })
 }
 
@@ -58,9 +62,6 @@ pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
         has_long_integer |= is_integer_literal(number);
         String::new()
     });
-    if has_long_integer && validator.has_multiple_of {
-        return Some("multipleOf cannot be checked beside an integer beyond 64 bits".into());
-    }
     let validate_json = |json: &str| match serde_json::from_str(json) {
         Err(error) => Some(format!("it is not valid JSON: {error}")),
         Ok(value) if has_repeated_key(json, &value) => Some("an object repeats a key".into()),
@@ -72,11 +73,15 @@ pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
     };
     // The validator rounds a number that has too many digits. A bound holds for the exact number
     // if it holds for the floats on both sides.
-    (0..2).find_map(|index| {
+    let violation = (0..2).find_map(|index| {
         validate_json(&replace_inexact_numbers(json, |number| {
             format!("{:e}", find_enclosing_floats(number)[index])
         }))
-    })
+    });
+    if validator.has_long_dividend.swap(false, Ordering::Relaxed) && has_long_integer {
+        return Some("multipleOf cannot be checked for an integer beyond 64 bits".into());
+    }
+    violation
 }
 
 fn shorten_message(message: impl std::fmt::Display) -> String {

@@ -247,3 +247,87 @@ fn repeated_required_name_counts_once() {
         r#"{"a": 1}"#,
     );
 }
+
+#[test]
+fn constrained_number_may_have_an_exponent_if_its_value_fits() {
+    let positive = json!({"type": "number", "minimum": 0});
+    let fraction = json!({"type": "number", "minimum": 0, "maximum": 1});
+    let values = json!({"enum": [1e-5, 0.001, 1]});
+    let integer = json!({"type": "integer", "maximum": 5000});
+    for (schema, valid_value, invalid_value) in [
+        (&positive, "1.5e-3", "-1.5e-3"),
+        (&positive, "6.02E+23", "6.e2"),
+        (&positive, "1e-300", "1e"),
+        (&positive, "2e5", "2e5e1"),
+        (&fraction, "1e-05", "1e05"),
+        (&fraction, "0.1e1", "0.1e1.5"),
+        (&values, "1e-05", "1e-04"),
+        (&integer, "2e3", "2e4"),
+        (&integer, "20e-1", "2e-1"),
+        (&json!({"type": "number"}), "1e5", "1e5e1"),
+        (&json!({"enum": ["1,", "10,"]}), r#""1,""#, r#""1e1,""#),
+    ] {
+        check_agreement(schema.clone(), valid_value, invalid_value);
+        let list = json!({"type": "array", "items": schema, "maxItems": 2});
+        for (value, is_valid) in [(valid_value, true), (invalid_value, false)] {
+            let text = format!("[{value}, {value}]");
+            assert_eq!(can_generate(&list, &text, 1), is_valid, "{text}");
+        }
+    }
+}
+
+#[test]
+fn multiple_has_a_spelling_as_a_constant_and_as_a_bound() {
+    for schema in [
+        json!({"type": "number", "multipleOf": 0.25, "enum": [0.25, 0.5, 1]}),
+        json!({"multipleOf": 0.25, "anyOf": [{"const": 0.25}, {"const": 0.5}]}),
+    ] {
+        check_agreement(schema, "0.5", "0.75");
+    }
+    let schema = json!({"type": "number", "multipleOf": 0.25, "minimum": -0.5, "maximum": 21.5});
+    check_agreement(schema.clone(), "-0.50", "-0.75");
+    check_agreement(schema, "21.50", "21.75");
+    let schema = json!({"type": "number", "multipleOf": 0.125, "minimum": 0.1, "maximum": 0.25});
+    check_agreement(schema.clone(), "0.250", "0.375");
+    check_agreement(schema, "0.125", "0");
+}
+
+#[test]
+fn long_integer_is_valid_beside_the_multiple_of_another_value() {
+    for level in [json!({"enum": [0.5, 1]}), json!({"multipleOf": 0.5})] {
+        check_agreement(
+            json!({"properties": {"level": level, "parcel": {"type": "integer"}}}),
+            r#"{"level": 1, "parcel": 9400111899223197428490}"#,
+            r#"{"level": 1.2, "parcel": 9400111899223197428490}"#,
+        );
+    }
+}
+
+#[test]
+fn object_allows_the_properties_of_its_conditional_subschemas() {
+    let extension = json!({"properties": {"b": {"type": "integer"}}, "required": ["b"]});
+    for conditions in [
+        json!({"if": {"required": ["a"]}, "then": extension}),
+        json!({"if": {"required": ["z"]}, "else": {"allOf": [extension]}}),
+        json!({"allOf": [{"if": {"required": ["a"]}, "then": extension}]}),
+        json!({"dependentSchemas": {"a": extension}}),
+        json!({"dependencies": {"a": extension}}),
+        json!({"dependentRequired": {"a": ["b"]}}),
+    ] {
+        let mut schema = conditions;
+        schema["properties"] = json!({"a": {"type": "integer"}});
+        check_agreement(schema, r#"{"a": 1, "b": 2}"#, r#"{"a": "x", "b": 2}"#);
+    }
+    check_agreement(
+        json!({"properties": {"c": {"properties": {"a": {"type": "integer"}}}}, "if": true, "then": {"properties": {"c": extension}}}),
+        r#"{"c": {"a": 1, "b": 2}}"#,
+        r#"{"c": {"a": "x", "b": 2}}"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "grammar of")]
+fn known_issue_mantissa_may_exceed_the_bounds_of_its_number() {
+    let schema = json!({"type": "number", "minimum": 0, "maximum": 1});
+    check_agreement(schema, "1.5e-3", "1.5");
+}

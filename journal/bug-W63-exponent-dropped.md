@@ -1,0 +1,15 @@
+# W63: A bound on a number dropped its exponent
+
+**Found by** a model, with granite-4.0-350m and `minimum: 0`. "Set the volume to 1.5e-3" set 1.5. 0.6.0 has it too.
+
+**Cause.** llguidance's expressions for ranges, constants and integers have no exponent. The `e` was masked, so the model ended the number.
+
+**Fix.** `exponents.rs` keeps an exponent from the matcher, and then gives the matcher the value in its plain spelling. Only exponents whose value the grammar allows can be written, so no answer fails that passed before.
+
+**Rejected.** Leaving bounds to the validator would turn each value out of range into a 400. Allowing any mantissa would force an exponent on a model that writes 50 for a fraction.
+
+**Still open.** The mantissa must itself start an allowed number. With `maximum: 1`, the 5 of `1.5e-3` is masked, because the grammar cannot know that an exponent will follow.
+
+**Cost.** Up to 48 checks of the grammar after each digit of a constrained number.
+
+**Tests.** `constrained_number_may_have_an_exponent_if_its_value_fits` failed before the fix. `known_issue_mantissa_may_exceed_the_bounds_of_its_number` shows the rest.
