@@ -127,7 +127,9 @@ pub async fn run_server(
     if let Some(error) = &lock.sync_error {
         tracing::warn!("a new data directory may not survive a power cut: {error:#}");
     }
-    if let Err(error) = enrol_from_image(&config.data_directory).await {
+    if let Err(error) =
+        retry_at_start(async || enrol_from_image(&config.data_directory).await).await
+    {
         tracing::warn!("cannot use the invitation in the data directory: {error:#}");
     }
     let disk = open_disk(&config.data_directory);

@@ -150,7 +150,8 @@ pub async fn enrol_from_image(data_directory: &Path) -> anyhow::Result<()> {
     delete_invitation(&invitation_path)
 }
 
-/// Fails if the invitation or the label file in `data_directory` prevents [`enrol_from_image`].
+/// Fails if the invitation or the label file in `data_directory` prevents [`enrol_from_image`],
+/// or if the box runs without having used the invitation.
 pub fn check_image_files(data_directory: &Path) -> anyhow::Result<()> {
     let invitation_path = data_directory.join(IMAGE_INVITATION_FILE_NAME);
     let label_path = data_directory.join(IMAGE_LABEL_FILE_NAME);
@@ -159,6 +160,11 @@ pub fn check_image_files(data_directory: &Path) -> anyhow::Result<()> {
         if label_path.exists() {
             read_label_file(&label_path)?;
         }
+        ensure!(
+            !DirectoryLock::is_held(data_directory),
+            "{} is still unused; restart the box, and read its log if this remains",
+            invitation_path.display()
+        );
     }
     Ok(())
 }

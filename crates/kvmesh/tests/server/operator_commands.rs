@@ -348,3 +348,40 @@ fn closure_of_an_unknown_id_requires_allow_unlisted() {
     test_box.run_text_command(&[&close[..], &["--allow-unlisted"]].concat());
     test_box.run_text_command(&close);
 }
+
+#[test]
+fn new_invitation_is_reported_until_a_start_uses_it_despite_a_disk_error() {
+    let mut test_box = TestBox::start_member("1A", None);
+    let key_option = format!(
+        "--operator-key={}/new.key",
+        test_box.directory.path().display()
+    );
+    let operator = test_box.run_json_command(&["init", &key_option])["operator"].take();
+    let path = test_box.config.data_directory.join("invitation");
+    test_box.run_json_command(&["invite", path.to_str().unwrap(), &key_option]);
+    let doctor_output = String::from_utf8(test_box.run_command(&["doctor"]).stdout).unwrap();
+    test_box.stop_process(rustix::process::Signal::TERM);
+
+    // The first fsync of a regular file fails.
+    let source = "#include <errno.h>\n#include <sys/stat.h>\n\
+        int fsync(int descriptor) { static int count; struct stat status; fstat(descriptor, &status); \
+        if (!S_ISREG(status.st_mode) || count++) return 0; errno = EIO; return -1; }";
+    let source_path = test_box.write_file("fsync.c", source);
+    let library_path = format!("{source_path}.so");
+    let options = ["-shared", "-fPIC", &source_path, "-o", &library_path];
+    assert!(
+        std::process::Command::new("cc")
+            .args(options)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut command = test_box.create_command(&["serve", "--json"]);
+    command.env("LD_PRELOAD", library_path);
+    test_box.start_command(command);
+    assert_eq!(
+        test_box.get_json("/status")["membership"]["operator"],
+        operator
+    );
+    assert!(doctor_output.contains("is still unused"), "{doctor_output}");
+}
