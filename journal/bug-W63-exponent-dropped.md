@@ -4,7 +4,7 @@
 
 **Cause.** llguidance's expressions for ranges, constants and integers have no exponent. The `e` was masked, so the model ended the number.
 
-**Fix.** `exponents.rs` keeps an exponent from the matcher, and then gives the matcher the value in its plain spelling. Only exponents whose value the grammar allows can be written, so no answer fails that passed before.
+**Fix.** `number_spellings.rs` keeps an exponent from the matcher, and then gives the matcher the value in its plain spelling. Only exponents whose value the grammar allows can be written, so no answer fails that passed before.
 
 **Rejected.** Leaving bounds to the validator would turn each value out of range into a 400. Allowing any mantissa would force an exponent on a model that writes 50 for a fraction.
 

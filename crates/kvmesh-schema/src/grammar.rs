@@ -12,8 +12,7 @@ use serde_json::{Value, json};
 
 use crate::SchemaError;
 use crate::escapes::{JsonPosition, accepts_text, allow_escapes, decode_escapes};
-use crate::exponents::OpenNumber;
-use crate::numbers::is_number_byte;
+use crate::number_spellings::OpenNumber;
 
 /// For a prefix that [`crate::SchemaProcess::start_answer`] refuses.
 pub const INVALID_PREFIX_MESSAGE: &str = r#"the final assistant message must start the requested JSON or a call of an offered tool, with the separators ", " and ": " and no other whitespace"#;
@@ -156,12 +155,7 @@ impl GrammarState {
         if matcher.is_stopped() {
             return Ok(None);
         }
-        let mask = if let Some(number) = self.number.as_mut().filter(|number| number.has_exponent())
-        {
-            (number.finish_exponent(trie)).map_or(Ok(trie.alloc_token_set()), |mut matcher| {
-                matcher.compute_mask_or_eos()
-            })
-        } else if self.pending_text.is_empty() {
+        let mask = if self.pending_text.is_empty() {
             matcher.compute_mask_or_eos()
         } else if accepts_text(matcher, trie, &self.pending_text) {
             let mut matcher = matcher.clone();
@@ -173,7 +167,7 @@ impl GrammarState {
         let mut mask = mask.map_err(summarize_error)?;
         allow_escapes(matcher, trie, self.position, &self.pending_text, &mut mask);
         if let Some(number) = &mut self.number {
-            number.adjust_mask(trie, &mut mask);
+            number.adjust_mask(matcher, trie, &mut mask);
         }
         Ok(Some(TokenMask(mask.as_slice().to_vec())))
     }
@@ -185,14 +179,9 @@ impl GrammarState {
         for &token in tokens {
             let mut text = [&self.pending_text, trie.token(token)].concat();
             if let Some(number) = &mut self.number
-                && number.consume_exponent(matcher, trie, &text)
+                && number.consume_suffix(matcher, trie, &text)?
             {
                 continue;
-            }
-            if let Some(mut number) = self.number.take_if(|number| number.has_exponent()) {
-                *matcher = (number.finish_exponent(trie))
-                    .filter(|_| !text.first().is_some_and(|byte| is_number_byte(&byte)))
-                    .ok_or("the grammar does not allow the number's exponent")?;
             }
             let decoded = decode_escapes(&text, self.position);
             self.position = decoded.position;

@@ -6,9 +6,9 @@
 mod child;
 mod dialect;
 mod escapes;
-mod exponents;
 mod grammar;
 mod limits;
+mod number_spellings;
 mod numbers;
 mod patterns;
 mod process;

@@ -331,3 +331,29 @@ fn known_issue_mantissa_may_exceed_the_bounds_of_its_number() {
     let schema = json!({"type": "number", "minimum": 0, "maximum": 1});
     check_agreement(schema, "1.5e-3", "1.5");
 }
+
+#[test]
+fn fraction_may_have_or_omit_trailing_zeros() {
+    let positive = json!({"type": "number", "exclusiveMinimum": 0});
+    let signed = json!({"type": "number", "minimum": -1, "maximum": 0.25});
+    let cents = json!({"type": "number", "multipleOf": 0.01});
+    let values = json!({"enum": [0.5, 0.55]});
+    for (schema, valid_value, invalid_value) in [
+        (&positive, "0.90", "0.00"),
+        (&positive, "0.90e1", "0."),
+        (&signed, "-0.50", "-1.01"),
+        (&signed, "0.2500", "0.2501"),
+        (&cents, "19.9", "19.901"),
+        (&cents, "19.900", "19.9001"),
+        (&cents, "1.99e1", "1.99e-1"),
+        (&values, "0.50", "0.505"),
+        (&json!({"type": "integer", "maximum": 5}), "5", "50"),
+    ] {
+        let list = json!({"type": "array", "items": schema, "maxItems": 2});
+        for (value, is_valid) in [(valid_value, true), (invalid_value, false)] {
+            let text = format!("[{value}, {value}]");
+            assert_eq!(can_generate(&list, &text, 1), is_valid, "{text}");
+        }
+        check_agreement(schema.clone(), valid_value, invalid_value);
+    }
+}
