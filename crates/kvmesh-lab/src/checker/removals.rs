@@ -10,6 +10,8 @@ use super::lookups::list_received_lookups;
 
 /// The saves that an eviction makes room for follow within this time.
 const SAVE_GROUP_DURATION_S: f64 = 30.0;
+/// The longest delay between two retries of a suspended block.
+const MAX_RETRY_DELAY_S: f64 = 256.0;
 /// Upper bound of a file's header, provenance and encryption overhead.
 const FILE_OVERHEAD_BYTES: u64 = 2048;
 
@@ -66,8 +68,17 @@ fn is_cache_full(run: &Run, node: usize, time_s: f64, budget_bytes: u64) -> bool
         });
     // The earlier evictions of the group count, because a large one can leave room for a small one.
     let period = time_s - MAX_FAULT_DURATION_S..time_s + SAVE_GROUP_DURATION_S;
+    // A block that a read error has suspended keeps its file until a retry after the fault.
+    let may_be_suspended = |holding: &Holding| {
+        (run.evidence.removal_cause_periods.iter()).any(|(index, fault_period)| {
+            *index == node
+                && fault_period.contains(&holding.period.end)
+                && time_s <= fault_period.end + MAX_RETRY_DELAY_S
+        })
+    };
     let is_counted = |holding: &&Holding| {
-        holding.period.start <= period.end && period.start <= holding.period.end
+        holding.period.start <= period.end
+            && (period.start <= holding.period.end || may_be_suspended(holding))
     };
     let ids = run.holdings[node]
         .iter()

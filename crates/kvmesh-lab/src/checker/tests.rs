@@ -4,6 +4,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::filter::CountingFilter;
 use kvmesh_core::key::{BlockId, BlockKey, PrivateSalt, derive_shared_chain};
 use kvmesh_core::trace::Event;
+use kvmesh_engine::EngineProfile;
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
 use kvmesh_node::TokenSources;
 use kvmesh_store::format::FileName;
@@ -399,6 +400,24 @@ fn a_missing_file_is_reported_unless_it_was_removed_or_wiped() {
     fixture.add_fault(200.0, FaultAction::Kill, &[HOLDER]);
     fixture.add_fault(210.0, FaultAction::Wipe, &[HOLDER]);
     fixture.assert_violations(&[]);
+}
+
+#[test]
+fn a_suspended_block_fills_the_cache_until_its_last_retry() {
+    for (removal_s, expected_violations) in [(200.0, &[][..]), (290.0, &[Durability])] {
+        let mut fixture = Fixture::new();
+        // The marked block fits, but not together with the private one.
+        let bytes_per_token = EngineProfile::default().state_bytes_per_token;
+        let id = derive_block(MARKED_TEXT);
+        fixture.settings.scenario.flash_mb =
+            (usize::from(id.token_count) * bytes_per_token + 4096) as f64 / 1e6;
+        fixture.evidence.disk_listings[0].files.clear();
+        fixture.evidence.removal_cause_periods = vec![(HOLDER, 15.0..25.0)];
+        let key = derive_private_block().key;
+        fixture.add_event(20.0, HOLDER, Event::BlockRemoved { key });
+        fixture.add_event(removal_s, HOLDER, Event::BlockRemoved { key: id.key });
+        fixture.assert_violations(expected_violations);
+    }
 }
 
 #[test]
