@@ -12,4 +12,4 @@ Each prompt queues the audit of a template for which the box has only other boxe
 
 **Test.** `recomputation_exposes_colluders_whose_blocks_it_cannot_read`. Both of its cases failed before.
 
-**Limit.** A box stores a fetched certificate only if it covers exactly the prompt's template. Blocks of a common prefix that came with another one are still audited only by their headers or files.
+**Limit.** A box stores a fetched certificate only if it covers exactly the prompt's template. [W61](bug-W61-prefix-of-another-template.md) covers the blocks of a common prefix that came with another one.

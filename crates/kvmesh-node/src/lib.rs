@@ -1,6 +1,7 @@
 //! The running node: request scheduler and background tasks.
 
 mod answer;
+mod audit_recovery;
 mod background;
 mod budgets;
 mod cache;

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::answer::PromptRunner;
+use crate::audit_recovery::resume_audits;
 use crate::background::JobRunner;
 use crate::budgets::BackgroundBudgets;
 use crate::cache::BlockCache;
@@ -406,6 +407,9 @@ impl NodeState {
             platform.spawn(member_shares.run_storage());
             platform.spawn(certifier.clone().repair_certificates(peers.mesh.clone()));
             platform.spawn(certifier.clone().poll_signer_changes(peers.mesh.clone()));
+            if policy.attests {
+                platform.spawn(resume_audits(env.clone(), templates.clone(), work.clone()));
+            }
             if policy.replicates {
                 platform.spawn(replicator.run_planner());
                 platform.spawn(pacer.charge_unpaced_packets());

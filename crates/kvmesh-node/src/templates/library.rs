@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use kvmesh_core::attestation::Certificate;
+use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use parking_lot::Mutex;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
@@ -31,7 +33,10 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Each failed write is logged.
 const MAX_WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(300);
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// The accepted signers of each fetched block, by its key and payload digest.
+pub type FetchedDigests = BTreeMap<(BlockKey, Digest), BTreeSet<NodeId>>;
+
+#[derive(Clone, Default, Deserialize)]
 struct Entry {
     /// `None` once the resident has withdrawn it. The box then neither serves nor copies it.
     text: Option<Arc<TemplateText>>,
@@ -41,17 +46,39 @@ struct Entry {
     used_at_s: f64,
     /// For a registered text or one with a base: the ID, without a base, of the text that was marked last.
     /// It identifies that text after an edit of the base. Files of 0.6.0 end before this field.
-    #[serde(
-        skip_serializing_if = "Option::is_none",
-        deserialize_with = "deserialize_trailing_field"
-    )]
+    #[serde(deserialize_with = "deserialize_trailing_field")]
     whole_text_id: Option<TemplateId>,
-    /// Whether the resident's registration marked it. Implies `whole_text_id`, which precedes it in the file.
-    #[serde(
-        skip_serializing_if = "std::ops::Not::not",
-        deserialize_with = "deserialize_trailing_field"
-    )]
+    /// Whether the resident's registration marked it. Implies `whole_text_id`.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
     is_registered: bool,
+    /// Those that await an audit. Their certificate may be that of another template with the same prefix.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    fetched_digests: FetchedDigests,
+}
+
+/// Omits the trailing fields that have their defaults, so that earlier releases can read the file.
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_digests = !self.fetched_digests.is_empty();
+        let has_registration = has_digests || self.is_registered;
+        let has_whole_text_id = has_registration || self.whole_text_id.is_some();
+        let trailing_count = [has_whole_text_id, has_registration, has_digests].map(usize::from);
+        let mut fields = serializer.serialize_tuple(4 + trailing_count.iter().sum::<usize>())?;
+        fields.serialize_element(&self.text)?;
+        fields.serialize_element(&self.is_marked_here)?;
+        fields.serialize_element(&self.certificate)?;
+        fields.serialize_element(&self.used_at_s)?;
+        if has_whole_text_id {
+            fields.serialize_element(&self.whole_text_id)?;
+        }
+        if has_registration {
+            fields.serialize_element(&self.is_registered)?;
+        }
+        if has_digests {
+            fields.serialize_element(&self.fetched_digests)?;
+        }
+        fields.end()
+    }
 }
 
 fn deserialize_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
@@ -322,6 +349,39 @@ impl Library {
             .collect()
     }
 
+    /// Calls `change` on the digests that were fetched for the template. Does nothing without its text.
+    pub fn update_fetched_digests(&self, id: TemplateId, change: impl FnOnce(&mut FetchedDigests)) {
+        self.update_entry(id, |entry| {
+            let Some(entry) = entry.as_mut().filter(|entry| entry.text.is_some()) else {
+                return false;
+            };
+            let earlier_digests = entry.fetched_digests.clone();
+            change(&mut entry.fetched_digests);
+            entry.fetched_digests != earlier_digests
+        });
+    }
+
+    /// The signers of the unaudited fetches of block `key` whose digest is not `expected_digest`.
+    pub fn list_contradicting_signers(
+        &self,
+        key: &BlockKey,
+        expected_digest: Digest,
+    ) -> BTreeSet<NodeId> {
+        (self.state.lock().entries.values())
+            .flat_map(|entry| &entry.fetched_digests)
+            .filter(|((other_key, digest), _)| other_key == key && *digest != expected_digest)
+            .flat_map(|(_, signers)| signers.iter().copied())
+            .collect()
+    }
+
+    /// The templates whose fetched blocks await an audit.
+    pub fn list_unaudited_texts(&self) -> Vec<(Arc<TemplateText>, FetchedDigests)> {
+        (self.state.lock().entries.values())
+            .filter(|entry| !entry.fetched_digests.is_empty())
+            .filter_map(|entry| Some((entry.text.clone()?, entry.fetched_digests.clone())))
+            .collect()
+    }
+
     /// A template whose certificate covers block `id`, with its text.
     pub fn find_covering_template(
         &self,
@@ -460,6 +520,10 @@ impl Library {
                 entry.is_marked_here |= stored.is_marked_here;
                 entry.whole_text_id = entry.whole_text_id.or(stored.whole_text_id);
                 entry.certificate = entry.certificate.take().or(stored.certificate);
+                for (block, signers) in stored.fetched_digests {
+                    let known_signers = entry.fetched_digests.entry(block).or_default();
+                    known_signers.extend(signers);
+                }
             }
             false
         });
@@ -529,7 +593,7 @@ fn failed_removal_of_an_expired_text_is_repeated() {
             base_name: None,
             suffix: "text".into(),
         });
-        let id = kvmesh_core::digest::Digest([1; 32]);
+        let id = Digest([1; 32]);
         library.mark_text(id, id, &text, false, 0.0);
         assert!(library.save_changes(&disk).await);
         library.remove_expired(UNUSED_LIFETIME_S, |_| false);
@@ -545,4 +609,23 @@ fn failed_removal_of_an_expired_text_is_repeated() {
             );
         }
     });
+}
+
+#[test]
+fn entry_has_only_the_trailing_fields_that_it_needs() {
+    use kvmesh_core::codec::{decode, encode};
+
+    let mut entry = Entry::default();
+    let released_fields = (None::<()>, false, None::<()>, 0.0);
+    assert_eq!(encode(&entry), encode(&released_fields));
+    (entry.whole_text_id, entry.is_registered) = (Some(Digest([1; 32])), true);
+    let registered_fields = (released_fields, entry.whole_text_id, true);
+    assert_eq!(encode(&entry), encode(&registered_fields));
+    let block = (BlockKey::default(), Digest([2; 32]));
+    let entry = Entry {
+        fetched_digests: [(block, BTreeSet::new())].into(),
+        ..Entry::default()
+    };
+    let copy: Entry = decode(&encode(&entry)).unwrap();
+    assert_eq!(copy.fetched_digests, entry.fetched_digests);
 }

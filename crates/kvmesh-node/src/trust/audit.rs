@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kvmesh_core::attestation::{Certificate, Provenance};
+use kvmesh_core::attestation::{DigestList, Provenance};
 use kvmesh_core::block::{BlockHeader, VerifiedBlock, VerifiedHeader};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
@@ -14,6 +14,7 @@ use kvmesh_net::mesh::{MemberRecord, MemberTopic, Urgency};
 use super::Trust;
 use super::accepted_header::AcceptedHeader;
 use super::evidence::Evidence;
+use crate::templates::Template;
 use crate::transfer::download::download_headers;
 
 impl Trust {
@@ -35,19 +36,52 @@ impl Trust {
         }
     }
 
-    /// Blocks the signers of each stored certificate that contradicts `own`, which this box
-    /// computed. Their blocks may be unreadable or evicted, while private ones still rest on them.
-    pub(super) fn audit_certificates(self: &Arc<Self>, chain: &[BlockId], own: &Certificate) {
-        let (mut signers, mut wrong_ids) = (BTreeSet::new(), Vec::new());
-        for id in chain.iter().filter(|id| own.get_digest(id).is_some()) {
-            let mut certificates = self.templates.library().list_certificates(id);
-            certificates.retain(|(_, other)| other.get_digest(id) != own.get_digest(id));
-            wrong_ids.extend(certificates.first().map(|_| *id));
+    /// Keeps what the audit of `template` needs of `fetched_headers` across a restart.
+    pub fn record_fetched_headers(
+        &self,
+        template: &Template,
+        fetched_headers: &[Arc<AcceptedHeader>],
+    ) {
+        let ids = template.layout.list_blocks();
+        (self.templates.library()).update_fetched_digests(template.version.id, |digests| {
+            for fetched in fetched_headers {
+                let block = (
+                    fetched.header.id.key,
+                    fetched.header.compute_payload_digest(),
+                );
+                (digests.entry(block).or_default()).extend(&fetched.provenance.signers);
+            }
+            digests.retain(|(key, _), _| ids.iter().any(|id| id.key == *key));
+        });
+    }
+
+    /// Blocks the signers of each stored certificate or fetch that contradicts `own_digests`, which this
+    /// box computed. Their blocks may be unreadable or evicted, while private ones still rest on them.
+    pub(super) fn audit_certificates(
+        self: &Arc<Self>,
+        template: &Template,
+        own_digests: &DigestList,
+    ) {
+        let (library, mut unaudited_keys) = (self.templates.library(), BTreeSet::new());
+        let (mut signers, mut expected_digests) = (BTreeSet::new(), Vec::new());
+        for id in template.layout.list_blocks() {
+            let Some(&(_, digest)) = own_digests.iter().find(|(key, _)| *key == id.key) else {
+                unaudited_keys.insert(id.key);
+                continue;
+            };
+            let mut certificates = library.list_certificates(&id);
+            certificates.retain(|(_, other)| other.get_digest(&id) != Some(digest));
             let attestations = certificates
                 .iter()
                 .flat_map(|(_, other)| other.attestations());
-            signers.extend(attestations.map(|attestation| attestation.signer));
+            let mut wrong_signers = library.list_contradicting_signers(&id.key, digest);
+            wrong_signers.extend(attestations.map(|attestation| attestation.signer));
+            expected_digests.extend(wrong_signers.first().map(|_| (id, digest)));
+            signers.append(&mut wrong_signers);
         }
+        library.update_fetched_digests(template.version.id, |digests| {
+            digests.retain(|(key, _), _| unaudited_keys.contains(key));
+        });
         signers.retain(|signer| *signer != self.env.local_id() && !self.is_blocked(signer));
         if !signers.is_empty() {
             tracing::error!("the certificate of {signers:?} is wrong; blocking them");
@@ -56,10 +90,7 @@ impl Trust {
                 signers: signers.clone(),
                 has_unrecorded_source: false,
             });
-            let expected_digests = wrong_ids
-                .into_iter()
-                .filter_map(|id| Some((id, own.get_digest(&id)?)));
-            self.request_evidence(signers, expected_digests.collect());
+            self.request_evidence(signers, expected_digests);
         }
     }
 

@@ -64,9 +64,9 @@ impl Trust {
 
     /// `digests` must be those of state that this box computed without fetched state.
     pub fn sign_template(self: &Arc<Self>, template: &Template, mut digests: DigestList) {
+        self.audit_certificates(template, &digests);
         digests.retain(|(key, _)| template.chain.iter().any(|id| id.key == *key));
         let mut certificate = Certificate::new(digests);
-        self.audit_certificates(&template.chain, &certificate);
         certificate.sign(&self.env.key_pair);
         let (version, now_s) = (template.version, self.env.get_uptime_s());
         (self.templates.library()).insert_text(version.id, &template.text, now_s);

@@ -551,6 +551,23 @@ fn colluders_change_no_answer_after_their_victim_was_idle() {
 }
 
 #[test]
+fn pending_audit_survives_a_restart() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (mut mesh, _, victim) = start_with_collusion(&text, create_settings()).await;
+        let answer = mesh
+            .ask_unchecked(victim, create_marked_request(&text))
+            .await;
+        assert!(answer.sources.fetched_tokens > 0);
+        sleep_seconds(1).await;
+        mesh.restart_node(victim).await;
+        sleep_seconds(640).await;
+        let status = mesh.nodes[victim].get_status();
+        assert!(status.audited_block_count > 0, "no block was audited");
+    });
+}
+
+#[test]
 fn recomputation_exposes_colluders_whose_blocks_it_cannot_read() {
     let results = [false, true].map(|is_evicted| {
         run_simulation(async move {
@@ -584,6 +601,31 @@ fn recomputation_exposes_colluders_whose_blocks_it_cannot_read() {
         })
     });
     assert_eq!(results, [true; 2]);
+}
+
+#[test]
+fn recomputation_exposes_colluders_of_another_template_with_the_same_prefix() {
+    run_simulation(async {
+        let prefix = create_text("word", 1100);
+        let [colluders_text, text] =
+            ["first", "second"].map(|name| prefix.clone() + &create_text(name, 100));
+        let (mut mesh, _, victim) = start_with_collusion(&colluders_text, create_settings()).await;
+        let request = create_request_with_private_text(&text);
+        let answer = mesh.ask_unchecked(victim, request.clone()).await;
+        assert!(!answer.is_identical, "the collusion had no effect");
+        sleep_seconds(1).await;
+        (0..NODE_COUNT).for_each(|index| mesh.network.kill_node(index));
+        // Only the private blocks remain, which rest on the fetched ones.
+        let disk = mesh.network.get_disk(victim);
+        (disk.list_paths("blocks/").iter())
+            .filter(|path| !path.contains("-private-"))
+            .for_each(|path| disk.delete_files(path));
+        mesh.start_node_again(victim).await;
+        mesh.ask(victim, create_marked_request(&text)).await;
+        sleep_seconds(300).await;
+        mesh.ask(victim, create_request("other", 0)).await;
+        mesh.ask(victim, request).await;
+    });
 }
 
 #[test]
