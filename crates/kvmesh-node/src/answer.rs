@@ -104,7 +104,10 @@ impl PromptRunner {
             };
             match interruption {
                 None => break None,
-                Some(Interruption::Preemption(preemptor)) => break Some(preemptor),
+                Some(Interruption::Preemption(preemptor)) => {
+                    self.work.defer_disk_for_preemptor(preemptor);
+                    break Some(preemptor);
+                }
                 Some(Interruption::UntrustedState) => {
                     self.record_restart(job, &sequence.get_provenance(usize::MAX), started_at);
                     sequence.erase_state().await?;

@@ -103,6 +103,14 @@ impl WorkQueue {
         }
     }
 
+    /// Call this at a preemption. Queued operations would else start before the preemptor's reads.
+    pub fn defer_disk_for_preemptor(&self, lookup_id: LookupId) {
+        let mut state = self.state.lock();
+        if let Some(job) = (state.prompts.iter_mut()).find(|job| job.lookup_id == lookup_id) {
+            job.disk_deferral = Some(self.env.platform.disk.defer_queued_operations());
+        }
+    }
+
     /// Discards fetched state of waiting prompts, as far as `buffer` needs room for `token_count` tokens.
     pub fn reclaim_fetch_memory(&self, buffer: &ReorderBuffer, token_count: usize) {
         for job in self.state.lock().prompts.iter().rev() {
