@@ -69,6 +69,7 @@ impl JobRunner {
             .env
             .limit_compute_time_s(started_at.elapsed(), layout.tokens().len());
         self.budgets.charge_compute(duration_s);
+        *job.compute_time_s.lock() += duration_s;
         self.env.lock_status().background_compute_s += duration_s;
         self.env
             .record_event(Event::BackgroundCompute { duration_s });

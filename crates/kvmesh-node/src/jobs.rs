@@ -9,6 +9,7 @@ use kvmesh_core::layout::{KeySpace, Layout};
 use kvmesh_core::trace::LookupId;
 use kvmesh_engine::{Prompt, Sampling};
 use kvmesh_platform::DiskDeferral;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -143,6 +144,8 @@ pub struct BackgroundJob {
     pub fetched_headers: Vec<Arc<AcceptedHeader>>,
     /// Fires when the job has ended or was dropped.
     pub finished: Option<DropGuard>,
+    /// The engine time of its runs so far.
+    pub compute_time_s: Arc<Mutex<f64>>,
 }
 
 impl BackgroundJob {
@@ -153,6 +156,7 @@ impl BackgroundJob {
             template: Some(template),
             fetched_headers: Vec::new(),
             finished: None,
+            compute_time_s: Arc::default(),
         }
     }
 

@@ -69,14 +69,17 @@ pub struct WorkQueue {
 }
 
 impl WorkQueue {
-    /// Returns when this box has computed and signed `template`, or has skipped the job.
-    pub async fn run_job(&self, purpose: Purpose, template: Arc<Template>) {
-        let finished = CancellationToken::new();
+    /// Returns the job's engine time in seconds, when this box has computed and signed `template`, or
+    /// has skipped the job.
+    pub async fn run_job(&self, purpose: Purpose, template: Arc<Template>) -> f64 {
+        let (finished, compute_time_s) = (CancellationToken::new(), Arc::new(Mutex::new(0.0)));
         self.push_background_job(BackgroundJob {
             finished: Some(finished.clone().drop_guard()),
+            compute_time_s: compute_time_s.clone(),
             ..BackgroundJob::new(purpose, template)
         });
         finished.cancelled().await;
+        *compute_time_s.lock()
     }
 
     /// Returns once the running work has ended, and no prompt is left.

@@ -138,24 +138,36 @@ impl MemberShares {
 
     /// Charges `member` for a job of `token_count` tokens, unless its share is spent.
     pub fn admit_member_job(&self, member: NodeId, token_count: usize) -> bool {
+        let is_admitted = !self.is_member_share_spent(member);
+        if is_admitted {
+            self.charge_member(member, self.estimate_job_time_s(token_count));
+        }
+        is_admitted
+    }
+
+    /// Lowers the charge for an interrupted job of `token_count` tokens to its `used_time_s`.
+    pub fn refund_member_job(&self, member: NodeId, token_count: usize, used_time_s: f64) {
+        let unused_time_s = self.estimate_job_time_s(token_count) - used_time_s;
+        self.charge_member(member, -unused_time_s.max(0.0));
+    }
+
+    fn estimate_job_time_s(&self, token_count: usize) -> f64 {
+        (token_count as f64 / self.env.get_prefill_tokens_per_s()).max(MIN_JOB_DURATION_S)
+    }
+
+    fn charge_member(&self, member: NodeId, duration_s: f64) {
         let member_count = self.env.count_members();
         let weight = (member_count as f64 / FULL_CHARGE_MEMBER_COUNT as f64).min(1.0);
-        let duration_s = token_count as f64 / self.env.get_prefill_tokens_per_s();
-        if self.is_member_share_spent(member) {
-            return false;
-        }
         let (budgets, now_s) = (
             &mut self.charges.lock().compute_budgets,
             self.env.get_uptime_s(),
         );
         budgets.retain(|_, budget| budget.get_debt(COMPUTE_LIMIT, now_s) > 0.0);
-        budgets.entry(member).or_default().spend(
-            COMPUTE_LIMIT,
-            weight * duration_s.max(MIN_JOB_DURATION_S),
-            now_s,
-        );
+        budgets
+            .entry(member)
+            .or_default()
+            .spend(COMPUTE_LIMIT, weight * duration_s, now_s);
         self.charges_changed.notify_one();
-        true
     }
 
     /// The advertiser and the sponsor of a marked template. The operator's templates have no limit.

@@ -116,6 +116,7 @@ impl Pinner {
                     template,
                     fetched_headers: Vec::new(),
                     finished: None,
+                    compute_time_s: Arc::default(),
                 });
             }
         }

@@ -442,17 +442,18 @@ impl Planner {
         let missing_blocks = (template.iter().flat_map(|template| &template.chain))
             .filter(|id| !replicator.cache.is_cached(id));
         let token_count = missing_blocks.map(|id| usize::from(id.token_count)).sum();
+        let mut charged_members = Vec::new();
         for member in members {
-            replicator
-                .member_shares
-                .admit_member_job(member, token_count);
+            if (replicator.member_shares).admit_member_job(member, token_count) {
+                charged_members.push(member);
+            }
             (replicator.member_shares).record_copy(member, advertisement.clone());
         }
         let template = template.filter(|template| {
             Advertisement::new(version, template.base, &template.layout).key_hashes
                 == advertisement.key_hashes
         })?;
-        replicator
+        let used_time_s = replicator
             .work
             .run_job(Purpose::Replica, template.clone())
             .await;
@@ -464,6 +465,9 @@ impl Planner {
             .filter(|_| is_interrupted)
         {
             *count = MAX_INTERRUPTION_COUNT.min(*count);
+        }
+        for member in charged_members.into_iter().filter(|_| is_interrupted) {
+            (replicator.member_shares).refund_member_job(member, token_count, used_time_s);
         }
         let is_needed_soon = replicator.advertisements.is_flash_scarce()
             && !replicator.has_neighbor_copy(&advertisement);

@@ -318,3 +318,26 @@ fn copy_that_prompts_interrupted_for_hours_is_made_once_the_box_is_idle() {
         assert_eq!(mesh.nodes[2].get_status().shared_block_count, 5);
     });
 }
+
+#[test]
+fn interrupted_copies_do_not_spend_their_members_share() {
+    run_simulation(async {
+        let mesh = TestMesh::start(16, Settings::default()).await;
+        let mark_texts = async {
+            for index in 0..4 {
+                let text = create_text(&format!("text{index}x"), 1200);
+                mesh.ask(0, create_marked_request(&text)).await;
+            }
+        };
+        let interrupt_copies = async {
+            for _ in 0..1500 {
+                mesh.ask(2, create_request("short", 0)).await;
+                sleep_seconds(2).await;
+            }
+        };
+        futures::join!(mark_texts, interrupt_copies);
+        assert_eq!(mesh.nodes[2].get_status().shared_block_count, 0);
+        sleep_seconds(1200).await;
+        assert_eq!(mesh.nodes[2].get_status().shared_block_count, 20);
+    });
+}
