@@ -138,7 +138,8 @@ fn damaged_blocks_are_fetched_before_the_engine_reaches_them() {
         let (mut mesh, _) =
             start_with_holder(3, create_settings(Policy::NO_REPLICATION), &text).await;
         let uncached_ttft_s = mesh.ask(1, create_marked_request(&text)).await.ttft_s;
-        sleep_seconds(30).await;
+        // An audit whose end is not saved would resume after the restart, and fill the engine.
+        sleep_seconds(60).await;
         // Empties the engine and the memory tier.
         mesh.restart_node(1).await;
         sleep_seconds(60).await;
