@@ -17,7 +17,7 @@ use kvmesh_records::{
 use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
-use super::handle::Mesh;
+use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
 
 /// How long one peer may take to download and save a change before another is asked.
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -27,13 +27,35 @@ impl Mesh {
     /// Resolves once this box has the records of a quorum, and so every change that was confirmed
     /// in its partition.
     pub async fn catch_up(&self) -> Result<(), MeshError> {
-        self.catch_up_without(&[]).await
+        (self.sync_with_quorum(&[], self.select_quorum_policy(false))).await
     }
 
-    /// Like [`Self::catch_up`], with the quorum that remains once `excluded_ids` are revoked.
+    /// Like [`Self::catch_up`] for an operator's command, with the quorum that remains once
+    /// `excluded_ids` are revoked.
     pub async fn catch_up_without(&self, excluded_ids: &[NodeId]) -> Result<(), MeshError> {
-        let policy = RetryPolicy::NORMAL.with_urgency(true);
-        self.reach_quorum(excluded_ids, |peer| async move {
+        (self.sync_with_quorum(excluded_ids, RetryPolicy::QUORUM)).await
+    }
+
+    /// In a large mesh, hundreds of residents' boxes may need a quorum at once, so theirs are paced.
+    fn select_quorum_policy(&self, is_operator_command: bool) -> RetryPolicy {
+        if is_operator_command || self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT {
+            RetryPolicy::QUORUM
+        } else {
+            RetryPolicy::NORMAL.with_urgency(true)
+        }
+    }
+
+    fn select_confirmation_policy(&self, records: &[Arc<Record>]) -> RetryPolicy {
+        let is_operator_record = |record: &Arc<Record>| record.header.key.topic.is_operator_topic();
+        self.select_quorum_policy(records.iter().any(is_operator_record))
+    }
+
+    async fn sync_with_quorum(
+        &self,
+        excluded_ids: &[NodeId],
+        policy: RetryPolicy,
+    ) -> Result<(), MeshError> {
+        self.reach_quorum(excluded_ids, policy, |peer| async move {
             let result = self.sync_with_peer(peer, policy).await;
             let is_last_peer = self.list_quorum_members(excluded_ids).1 < REPLICA_COUNT;
             if result.is_none() && !excluded_ids.is_empty() && is_last_peer {
@@ -51,8 +73,9 @@ impl Mesh {
         if (self.get_members().iter()).all(|member| self.may_retain_revisions(&member.id)) {
             return Ok(());
         }
-        self.reach_quorum(&[], |peer| async move {
-            (self.ping_peer(peer).await && self.may_retain_revisions(&peer)).then_some(())
+        self.reach_quorum(&[], RetryPolicy::QUORUM, |peer| async move {
+            (self.send_ping(peer, RetryPolicy::QUORUM).await && self.may_retain_revisions(&peer))
+                .then_some(())
         })
         .await
     }
@@ -76,9 +99,12 @@ impl Mesh {
     /// Returns whether `peer` accepts this box as a member. It sends an empty push, which every
     /// release answers, and also a box that has no synced peer yet.
     pub async fn ping_peer(&self, peer: NodeId) -> bool {
+        (self.send_ping(peer, RetryPolicy::NORMAL.with_urgency(true))).await
+    }
+
+    async fn send_ping(&self, peer: NodeId, policy: RetryPolicy) -> bool {
         let is_selected = self.lock_state().link_table.is_selected(&peer);
         let request = kvmesh_control::push::create_inline_push(is_selected, &[], Vec::new());
-        let policy = RetryPolicy::NORMAL.with_urgency(true);
         self.call_peer::<()>(peer, &request, policy).await.is_some()
     }
 
@@ -147,6 +173,7 @@ impl Mesh {
             // An old disk can understate the size of the mesh.
             self.catch_up().await?;
         }
+        let policy = self.select_confirmation_policy(records);
         let wait_until_superseded = async {
             while self.check_current(records).is_ok() {
                 sleep(POLL_INTERVAL).await;
@@ -155,7 +182,7 @@ impl Mesh {
         tokio::select! {
             biased;
             () = wait_until_superseded => Err(MeshError::Superseded),
-            result = self.reach_quorum(&[], save_on_peer) => self.check_current(records).and(result),
+            result = self.reach_quorum(&[], policy, save_on_peer) => self.check_current(records).and(result),
         }
     }
 
@@ -181,6 +208,7 @@ impl Mesh {
         records: &[Arc<Record>],
     ) -> Option<()> {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
+        let policy = self.select_confirmation_policy(records);
         let mut poll_count = 0;
         for record in records {
             let request = self
@@ -193,10 +221,7 @@ impl Mesh {
                 }
                 _ => Request::Confirm(record.as_ref().into()),
             };
-            while !self
-                .call_peer::<bool>(peer, &request, RetryPolicy::NORMAL.with_urgency(true))
-                .await?
-            {
+            while !self.call_peer::<bool>(peer, &request, policy).await? {
                 // No box retains a closure's superseded copy, whose other record has the same list.
                 if self.lock_state().records.get_by_id(&record.id).is_none() {
                     break;
@@ -214,7 +239,7 @@ impl Mesh {
 
 impl ChangeTarget for Mesh {
     async fn fetch_view(&self, scope: &ViewScope) -> Result<Bytes, MeshError> {
-        self.catch_up().await?;
+        self.catch_up_without(&[]).await?;
         Ok(self.export_view(scope))
     }
 

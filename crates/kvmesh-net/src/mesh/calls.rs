@@ -27,6 +27,7 @@ pub struct RetryPolicy {
     backoff: Backoff,
     pub is_urgent: bool,
     is_expedited: bool,
+    is_immediate: bool,
 }
 
 impl RetryPolicy {
@@ -35,6 +36,14 @@ impl RetryPolicy {
         backoff: Backoff::RECORD_REQUEST,
         is_urgent: false,
         is_expedited: false,
+        is_immediate: false,
+    };
+    /// For the few small requests by which a command reaches its quorum. Their timeouts would
+    /// otherwise expire while they wait for permits behind the requests to slow peers.
+    pub const QUORUM: Self = Self {
+        is_urgent: true,
+        is_immediate: true,
+        ..Self::NORMAL
     };
     /// For a download that yields less to congestion.
     pub const EXPEDITED: Self = Self {
@@ -57,6 +66,7 @@ impl RetryPolicy {
         backoff: Backoff::REVOCATION_REQUEST,
         is_urgent: true,
         is_expedited: false,
+        is_immediate: false,
     };
 
     /// For a join with repeated packets.
@@ -65,6 +75,7 @@ impl RetryPolicy {
         backoff: Backoff::REPEATED_REQUEST,
         is_urgent: true,
         is_expedited: false,
+        is_immediate: false,
     };
 
     /// For small requests with a deadline, such as those of a revocation, which must not wait
@@ -123,6 +134,8 @@ impl Mesh {
                     self.select_background_priority(&peer, policy.is_expedited),
                 )
                 .await
+        } else if policy.is_immediate {
+            transport.acquire_permit(None, Priority::Immediate).await
         } else if matches!(request, Request::Pull { .. })
             && self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT
         {

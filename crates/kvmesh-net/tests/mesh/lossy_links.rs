@@ -1,16 +1,24 @@
 //! Texts on boxes behind a lossy or slow link.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_net::mesh::Mesh;
+use kvmesh_platform::Socket;
 use kvmesh_platform::rate_limiter::RateLimiter;
+use kvmesh_sim::get_node_address;
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
 use crate::delivery::start_idle_cluster;
@@ -239,5 +247,74 @@ fn pending_edit_blocks_only_its_template_and_only_while_a_box_holds_it() {
             }
             assert_eq!(start_time.elapsed(), Duration::ZERO);
         }
+    });
+}
+
+/// Queues the packets between `fast_addresses` and all others at 30 kbit/s, once `transmit_times` is set.
+struct QueueingSocket {
+    socket: Arc<dyn Socket>,
+    fast_addresses: Vec<SocketAddr>,
+    /// Per direction, when the link has sent its queue.
+    transmit_times: Arc<Mutex<Option<[Instant; 2]>>>,
+}
+
+impl Socket for QueueingSocket {
+    fn local_address(&self) -> SocketAddr {
+        self.socket.local_address()
+    }
+
+    fn send(&self, destination: SocketAddr, payload: Bytes) {
+        const BYTES_PER_S: f64 = 30_000.0 / 8.0;
+        const MAX_QUEUE_DELAY: Duration = Duration::from_secs(8);
+        let is_downlink = self.fast_addresses.contains(&self.local_address());
+        let is_local = is_downlink == self.fast_addresses.contains(&destination);
+        let mut times = self.transmit_times.lock();
+        let Some(times) = times.as_mut().filter(|_| !is_local) else {
+            return self.socket.send(destination, payload);
+        };
+        let (time, now) = (&mut times[usize::from(is_downlink)], Instant::now());
+        if *time < now + MAX_QUEUE_DELAY {
+            *time = now.max(*time) + Duration::from_secs_f64(payload.len() as f64 / BYTES_PER_S);
+            let (socket, time) = (self.socket.clone(), *time);
+            tokio::spawn(async move {
+                sleep_until(time).await;
+                socket.send(destination, payload);
+            });
+        }
+    }
+
+    fn poll_receive(&self, context: &mut Context<'_>) -> Poll<io::Result<(SocketAddr, Bytes)>> {
+        self.socket.poll_receive(context)
+    }
+}
+
+#[test]
+fn revocation_is_confirmed_while_a_slow_group_downloads_a_long_edit() {
+    const BOX_COUNT: usize = 30;
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, BOX_COUNT).await;
+        // A command asks the highest IDs last.
+        let mut slow_indices = Vec::from_iter(0..BOX_COUNT);
+        slow_indices.sort_by_key(|index| cluster.get_id(*index));
+        let fast_indices = slow_indices.split_off(BOX_COUNT - 3);
+        let transmit_times = Arc::default();
+        for index in 0..BOX_COUNT {
+            let mut platform = cluster.network.start_node(index);
+            platform.socket = Arc::new(QueueingSocket {
+                socket: platform.socket,
+                fast_addresses: fast_indices.iter().copied().map(get_node_address).collect(),
+                transmit_times: Arc::clone(&transmit_times),
+            });
+            cluster.meshes[index] =
+                (cluster.start_on_platform(&platform, index, &cluster.invitation)).await;
+        }
+        cluster.set_nearby_groups(25);
+        sleep_seconds(120).await;
+        *transmit_times.lock() = Some([Instant::now(); 2]);
+        let (index, text) = (fast_indices[0], "a".repeat(60_000));
+        cluster.publish_template(index, &text).await.unwrap();
+        cluster.meshes[index].catch_up().await.unwrap();
+        cluster.revoke_box(index, slow_indices[10]).await;
+        assert!(!has_template_text(&cluster.meshes[slow_indices[0]], &text));
     });
 }

@@ -94,7 +94,7 @@ async fn submit_change(
     let mesh = get_mesh(&server)?;
     if request.base.is_some() {
         // This box may have been paused since it exported the view.
-        mesh.catch_up().await.map_err(|error| {
+        mesh.catch_up_without(&[]).await.map_err(|error| {
             ApiError::new(
                 StatusCode::SERVICE_UNAVAILABLE,
                 format!("{UNCHANGED_PREFIX}: {error}"),

@@ -15,6 +15,7 @@ use kvmesh_records::{MeshError, REPLICA_COUNT};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::POLL_INTERVAL;
+use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
 
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(60);
@@ -53,6 +54,7 @@ impl Mesh {
     pub(in crate::mesh) async fn reach_quorum<F>(
         &self,
         excluded_ids: &[NodeId],
+        ping_policy: RetryPolicy,
         operation: impl Fn(NodeId) -> F,
     ) -> Result<(), MeshError>
     where
@@ -65,7 +67,7 @@ impl Mesh {
                 sleep(RETRY_DELAY).await;
             }
             if needs_probe && previous != Some(Outcome::Responded) {
-                if timeout(PROBE_TIMEOUT, self.ping_peer(peer)).await != Ok(true) {
+                if timeout(PROBE_TIMEOUT, self.send_ping(peer, ping_policy)).await != Ok(true) {
                     return (peer, Outcome::Failed);
                 }
                 // A peer that has failed once must not delay the quorum during its retry.
