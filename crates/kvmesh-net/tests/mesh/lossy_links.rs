@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use kvmesh_core::budget::BudgetLimit;
-use kvmesh_net::mesh::Mesh;
+use kvmesh_net::mesh::{Mesh, TemplateEdit, ViewScope};
 use kvmesh_platform::Socket;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use kvmesh_sim::get_node_address;
@@ -316,5 +316,24 @@ fn revocation_is_confirmed_while_a_slow_group_downloads_a_long_edit() {
         cluster.meshes[index].catch_up().await.unwrap();
         cluster.revoke_box(index, slow_indices[10]).await;
         assert!(!has_template_text(&cluster.meshes[slow_indices[0]], &text));
+    });
+}
+
+#[test]
+#[should_panic(expected = "text in effect is refused")]
+fn known_issue_download_of_a_staged_text_refuses_no_request() {
+    run_with_seeds(async |seed| {
+        let cluster = start_idle_cluster(seed, 9).await;
+        let (operator, office) = (&cluster.operator, &cluster.meshes[0]);
+        let scope = ViewScope::Template("house".into());
+        let view = operator.get_view(office, &scope).await.unwrap();
+        let edit = TemplateEdit::Stage("a".repeat(60_000).into());
+        let change = (operator.sign_template_edit(&view, "house", edit, 0)).unwrap();
+        block_downloads(&cluster, 3);
+        office.submit_change(&change.encoded).await.unwrap();
+        limit_uplink_rate(&cluster, 0.01);
+        sleep_seconds(60).await;
+        let refusal_count = count_refusals(&cluster.meshes, "old").await;
+        assert_eq!(refusal_count, 0, "text in effect is refused");
     });
 }
