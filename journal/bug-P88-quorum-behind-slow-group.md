@@ -9,6 +9,6 @@
 **Fix.** The first attempt of a command's ping, comparison and confirmation needs no permit. Retries still yield to congestion.
 In a mesh of 200 or more, residents' commands and lookups remain paced, because hundreds of boxes can need a quorum at once.
 
-**Test.** `revocation_is_confirmed_while_a_slow_group_downloads_a_long_edit`, which fails without the fix. In 24 simulated runs with 7 to 200 boxes, the revocation took 6 to 16 s.
+**Test.** `revocation_is_confirmed_while_a_slow_group_downloads_a_long_edit`, which fails without the fix. In 24 simulated runs with 7 to 200 boxes, the revocation took 6 to 16 s. The original case passed nine times, within 8 s.
 
 **Cost.** In congestion, an operator's command sends up to 128 pings at once, as it does on an idle channel.
