@@ -103,7 +103,8 @@ pub async fn verify_model_files(config: &Config, disk: &dyn Disk) -> anyhow::Res
                 save_records(disk, &saved_records).await;
                 bail!(
                     "{name} seems damaged: it has the size of the last start, but other content; \
-                     copy it again, or delete {} if you replaced it on purpose",
+                     copy it again with plain `cp`, which gives it a new modification time, \
+                     or delete {} if you know that it is intact",
                     config.data_directory.join(RECORD_FILE.path).display()
                 );
             }
