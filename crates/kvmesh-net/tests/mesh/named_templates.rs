@@ -600,6 +600,26 @@ async fn restore_isolated_box(cluster: &mut Cluster, files: &[(String, Bytes)]) 
     cluster.start_box(0).await;
 }
 
+/// Starts boxes 0 and 3 from `backups`, and the stopped boxes 1 and 2, all cut off from the others.
+async fn restore_author_and_holder(cluster: &mut Cluster, backups: &[Vec<(String, Bytes)>; 2]) {
+    for (index, files) in [0, 3].into_iter().zip(backups) {
+        cluster.network.kill_node(index);
+        let disk = cluster.network.get_disk(index);
+        disk.delete_files("");
+        for (path, content) in files {
+            disk.set_file(path, content.clone());
+        }
+    }
+    (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 1, 2, 3]));
+    for index in 0..4 {
+        cluster.start_box(index).await;
+    }
+}
+
+fn back_up_author_and_holder(cluster: &Cluster) -> [Vec<(String, Bytes)>; 2] {
+    [0, 3].map(|index| cluster.network.get_disk(index).copy_files(""))
+}
+
 async fn assert_texts_after_heal(cluster: &Cluster, expected_texts: &[&str]) {
     cluster.network.apply_fault(&LinkFault::Heal);
     sleep_seconds(300).await;
@@ -684,8 +704,8 @@ fn single_box_keeps_its_limit_and_its_names_through_a_read_error() {
     });
 }
 
-/// Box 0 names `first_text` while boxes 1 and 2 are off. With their quorum, and a disk from before
-/// that, it names `second_text`. That disk has `withdrawal_count` withdrawn names.
+/// Box 0 names `first_text` while boxes 1 and 2 are off. With their quorum, and disks from before
+/// that in boxes 0 and 3, it names `second_text`. Those have `withdrawal_count` withdrawn names.
 async fn name_texts_with_disjoint_quorums(
     withdrawal_count: usize,
     [first_text, second_text]: [&str; 2],
@@ -696,14 +716,10 @@ async fn name_texts_with_disjoint_quorums(
         (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
     }
     sleep_seconds(30).await;
-    let files = cluster.network.get_disk(0).copy_files("");
+    let backups = back_up_author_and_holder(&cluster);
     (1..3).for_each(|index| cluster.network.kill_node(index));
     let first_name = name_text(&cluster.meshes[0], "recipes", first_text).await;
-    restore_isolated_box(&mut cluster, &files).await;
-    (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 1, 2]));
-    for index in 1..3 {
-        cluster.start_box(index).await;
-    }
+    restore_author_and_holder(&mut cluster, &backups).await;
     let second_name = name_text(&cluster.meshes[0], "recipes", second_text).await;
     (cluster, [first_name, second_name])
 }
@@ -816,14 +832,10 @@ fn name_on_a_backup_outlasts_two_later_namings_in_its_slot() {
             sleep_seconds(30).await;
         };
         cycle_names(&cluster, 8).await;
-        let files = cluster.network.get_disk(0).copy_files("");
+        let backups = back_up_author_and_holder(&cluster);
         (1..3).for_each(|index| cluster.network.kill_node(index));
         cycle_names(&cluster, 24).await;
-        restore_isolated_box(&mut cluster, &files).await;
-        (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 1, 2]));
-        for index in 1..3 {
-            cluster.start_box(index).await;
-        }
+        restore_author_and_holder(&mut cluster, &backups).await;
         let name = name_text(&cluster.meshes[0], "recipes", "soup").await;
         cluster.network.apply_fault(&LinkFault::Heal);
         sleep_seconds(300).await;

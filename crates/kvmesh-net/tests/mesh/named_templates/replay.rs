@@ -29,22 +29,19 @@ async fn run_commands(cluster: &mut Cluster, commands: &[Command]) -> Vec<(Strin
     cluster.network.get_disk(0).copy_files("")
 }
 
-/// Box 0 is backed up after `common_commands`. Only boxes 3 to 5 see `first_commands`, and only
-/// boxes 1 and 2 see `second_commands`, which run on the backup. Also returns the first disk's files.
+/// Boxes 0 and 3 are backed up after `common_commands`. Only boxes 3 to 5 see `first_commands`, and only
+/// boxes 1 to 3 see `second_commands`, which run on the backups. Also returns the first disk's files.
 async fn run_on_two_disks(
     [common_commands, first_commands, second_commands]: [&[Command]; 3],
 ) -> (Cluster, Vec<(String, Bytes)>) {
     let mut cluster = Cluster::start(LinkConfig::flat(6), 6).await;
     sleep_seconds(30).await;
-    let backup_files = run_commands(&mut cluster, common_commands).await;
+    run_commands(&mut cluster, common_commands).await;
     sleep_seconds(30).await;
+    let backups = back_up_author_and_holder(&cluster);
     (1..3).for_each(|index| cluster.network.kill_node(index));
     let first_files = run_commands(&mut cluster, first_commands).await;
-    restore_isolated_box(&mut cluster, &backup_files).await;
-    (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 1, 2]));
-    for index in 1..3 {
-        cluster.start_box(index).await;
-    }
+    restore_author_and_holder(&mut cluster, &backups).await;
     run_commands(&mut cluster, second_commands).await;
     (cluster, first_files)
 }
