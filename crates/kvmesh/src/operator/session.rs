@@ -108,17 +108,13 @@ impl OperatorSession {
 
     /// Fails if new cards may have formed a mesh beside the building, whose templates would win.
     pub fn check_established_building(&self) -> anyhow::Result<()> {
-        let view = &self.members_view;
-        let has_closure =
-            (view.get_members().iter()).any(|member| view.is_invitation_closed(&member.invitation));
         ensure!(
             self.accepts_members
-                || has_closure
-                || self.journal.has_installed_mesh(view)?
+                || self.journal.has_installed_mesh(&self.members_view)?
                 || !fetch_view(&self.client, ViewScope::Templates)?
                     .get_template_names()
                     .is_empty(),
-            "the box has no template and no closed invitation, and another computer may have installed the building, so the box may list only new cards; {LOST_MEMBERS_ADVICE}"
+            "the box has no template, and another computer may have installed the building, so the box may list only new cards; {LOST_MEMBERS_ADVICE}"
         );
         Ok(())
     }

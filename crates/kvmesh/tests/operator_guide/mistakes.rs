@@ -186,6 +186,17 @@ fn restored_computer_confirms_no_edit_on_a_batch_of_new_cards() {
 }
 
 #[test]
+fn restored_computer_confirms_no_edit_on_new_cards_whose_invitation_it_has_closed() {
+    let mut building = Building::start_boxes(3);
+    let restore = "mv .config/kvmesh old && kvmesh init --restore old/operator.key";
+    building.follow_step("laptop", restore, &[]);
+    let close = "kvmesh invite --close /media/invitation --yes";
+    building.follow_step("laptop", close, &["Boxes admitted: 3"]);
+    let publish = "echo Rules >> house.txt; kvmesh template publish house.txt --yes";
+    building.assert_failure("laptop", publish, "--accept-members");
+}
+
+#[test]
 fn computer_with_a_copied_key_confirms_no_edit_on_a_batch_of_new_cards() {
     let mut building = Building::start_boxes(3);
     building.follow_step("laptop", "mv .config/kvmesh old", &[]);
