@@ -9,4 +9,4 @@
 **Test.** `second_rollback_undoes_the_first_after_an_equal_staged_text_or_a_removal` failed before the fix.
 
 **Cost.** An independent model found that `rollback` stages the text again if 0.6.0 activated an equal text. That release's record is the same for an activation and a rollback.
-The command takes the reading that leaves the text in effect, and `--to` reaches the previous one.
+The command [now refuses to guess](bug-W65-rollback-after-old-activation.md).

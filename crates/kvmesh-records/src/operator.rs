@@ -18,7 +18,9 @@ use crate::record::{
     COMPATIBILITY_CLOSURE_VERSION, Header, MAX_TEMPLATE_BYTES, REVOKING_CLOSURE_VERSION, Record,
     derive_slot,
 };
-use crate::template_history::{RevisionId, SeenRevisions, TemplateHistory, derive_discard_slot};
+use crate::template_history::{
+    RevisionId, SeenRevisions, TemplateHistory, derive_discard_slot, derive_rollback_slot,
+};
 use crate::topic::{RecordKey, Topic, Urgency};
 use crate::view::{MeshView, SignedChange, ViewScope};
 
@@ -281,15 +283,29 @@ impl Operator {
     pub fn sign_discarded_staging(
         &self,
         name: &str,
+        change: SignedChange,
+    ) -> Result<SignedChange, MeshError> {
+        self.sign_marker(name, derive_discard_slot(name), change)
+    }
+
+    /// Notes that `change` is a rollback of the staged text of `name`. Up to 0.6.0, a publication
+    /// that discards a staged text has no marker either.
+    pub fn sign_staging_rollback(
+        &self,
+        name: &str,
+        change: SignedChange,
+    ) -> Result<SignedChange, MeshError> {
+        self.sign_marker(name, derive_rollback_slot(name), change)
+    }
+
+    fn sign_marker(
+        &self,
+        name: &str,
+        slot: u128,
         mut change: SignedChange,
     ) -> Result<SignedChange, MeshError> {
         let body = SeenRevisions::default().create_body(name, change.version);
-        let encoded = self.sign_record(
-            Topic::TemplateHistory,
-            derive_discard_slot(name),
-            change.version,
-            &body,
-        )?;
+        let encoded = self.sign_record(Topic::TemplateHistory, slot, change.version, &body)?;
         change.encoded = [encoded, change.encoded].concat().into();
         Ok(change)
     }

@@ -39,6 +39,13 @@ pub enum HistoryError {
         id: RevisionId,
         stored_versions: Vec<u64>,
     },
+    #[error(
+        "an earlier release did not record whether version {version} is a rollback; the box has the texts of {stored_versions:?}"
+    )]
+    Ambiguous {
+        version: u64,
+        stored_versions: Vec<u64>,
+    },
     #[error("no text was in effect at version {0}")]
     NoText(RevisionId),
     #[error("the concurrent edits {0:?} have the same version")]
@@ -60,6 +67,8 @@ pub struct TemplateHistory {
     seen_revisions: SeenRevisions,
     /// Of the last publication that only discarded a staged text.
     discard_version: Option<u64>,
+    /// Of the last rollback that dropped a staged text.
+    rollback_version: Option<u64>,
 }
 
 impl TemplateHistory {
@@ -100,6 +109,10 @@ impl TemplateHistory {
         }
         revisions.sort_by_key(|revision| revision.id.version);
         let version = view.get_template_version(name);
+        let get_marker_version = |slot| {
+            let marker = (view.records).get_operator_record(Topic::TemplateHistory, slot);
+            marker.map(|record| record.header.version)
+        };
         Self {
             name: name.to_owned(),
             version,
@@ -108,10 +121,8 @@ impl TemplateHistory {
             unchanged_versions,
             replaced_versions,
             seen_revisions: SeenRevisions::load(&view.records, name, version),
-            discard_version: (view
-                .records
-                .get_operator_record(Topic::TemplateHistory, derive_discard_slot(name)))
-            .map(|record| record.header.version),
+            discard_version: get_marker_version(derive_discard_slot(name)),
+            rollback_version: get_marker_version(derive_rollback_slot(name)),
         }
     }
 
@@ -218,6 +229,12 @@ impl TemplateHistory {
                 return Err(create_concurrent_error(revisions));
             }
             if revision.staged_text.is_some() {
+                if current.text.is_some() && self.rollback_version != Some(version + 1) {
+                    return Err(HistoryError::Ambiguous {
+                        version: version + 1,
+                        stored_versions: self.list_versions(),
+                    });
+                }
                 return Ok(revision.staged_text.clone());
             }
         }
@@ -342,6 +359,10 @@ impl TemplateHistory {
 
 pub(crate) fn derive_discard_slot(name: &str) -> u128 {
     derive_slot(&(name, "discard"))
+}
+
+pub(crate) fn derive_rollback_slot(name: &str) -> u128 {
+    derive_slot(&(name, "rollback"))
 }
 
 fn has_conflict(revisions: &[Revision]) -> bool {

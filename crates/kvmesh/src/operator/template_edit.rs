@@ -202,6 +202,9 @@ fn apply_action(
         Action::Activate if view.get_text() == view.get_staged_text() => {
             session.operator.sign_discarded_staging(name, change)?
         }
+        Action::Rollback(_) if view.get_staged_text().is_some() => {
+            session.operator.sign_staging_rollback(name, change)?
+        }
         _ => change,
     };
     let change = match session.members_view.get_members().len() {

@@ -70,7 +70,9 @@ impl TemplateView {
             HistoryError::Incomplete { .. } => format!(
                 "repeat the command in a few seconds, use another box, or pass one of these as {option}"
             ),
-            HistoryError::Unchanged { .. } => format!("pass one of these as {option}"),
+            HistoryError::Unchanged { .. } | HistoryError::Ambiguous { .. } => {
+                format!("pass one of these as {option}")
+            }
             HistoryError::Concurrent(_) => format!(
                 "`kvmesh template show {}` describes them; pass one as {option}",
                 self.name

@@ -334,6 +334,24 @@ fn rollback_after_a_publication_that_discarded_a_draft_restores_the_previous_tex
 }
 
 #[test]
+fn rollback_is_refused_after_an_earlier_release_has_ended_a_staging() {
+    for staged_text in ["current", "draft"] {
+        let test_box = TestBox::start_member("1A", None);
+        let key_option = test_box.write_operator_key();
+        test_box.publish_text("previous", &[&key_option]);
+        test_box.publish_text("current", &[&key_option]);
+        test_box.publish_text(staged_text, &[&key_option, "--stage"]);
+        // Up to 0.6.0, this is the only record of an activation, a publication and a rollback.
+        let change = test_box.sign_edit(TemplateEdit::Publish("current".into()));
+        assert_eq!(test_box.submit_change(&change, Value::Null).status, 200);
+        let rollback = ["template", "rollback", "house", "--yes", &key_option];
+        test_box.assert_failure(&rollback, "pass one of these as --to");
+        test_box.run_json_command(&[&rollback[..], &["--to=1"]].concat());
+        assert_eq!(get_texts(&test_box), json!(["previous", null]));
+    }
+}
+
+#[test]
 fn named_text_that_leaves_no_room_for_a_chat_is_refused() {
     let test_box = TestBox::start_member("1A", None);
     let path = test_box.write_file("recipes.txt", &"a ".repeat(8180));
