@@ -62,6 +62,7 @@ impl Mesh {
         request_time: Instant,
         is_present: impl Fn() -> bool,
     ) {
+        self.wait_for_first_merge(&is_present).await;
         let (publication_time, is_eager) = {
             let freshness = &self.lock_state().freshness;
             (freshness.publication_time, freshness.is_eager)

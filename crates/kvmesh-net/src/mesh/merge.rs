@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
+use kvmesh_control::freshness::POLL_INTERVAL;
 use kvmesh_control::links::iter_successors;
 use kvmesh_control::reconcile::MAX_SMALL_MESH_MEMBER_COUNT;
 use kvmesh_core::identity::NodeId;
@@ -18,6 +19,8 @@ use crate::transport::IdentifySchedule;
 
 /// A listed box can be replaced at its address, so the mesh as a whole asks again this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(15);
+/// Members recheck a box that they have not heard for two intervals, after at most another.
+const FIRST_MERGE_TIMEOUT: Duration = RECHECK_INTERVAL.saturating_mul(4);
 /// One unanswered comparison may be loss.
 const MIN_REFUSAL_COUNT: u32 = 2;
 /// Each silence takes one refusal back, so a reported problem outlasts a few lost packets.
@@ -65,6 +68,23 @@ impl Mesh {
     pub fn find_refusing_join_address(&self) -> Option<SocketAddr> {
         (self.lock_state().refusal_counts.iter())
             .find_map(|(address, count)| (*count >= MIN_REFUSAL_COUNT).then_some(*address))
+    }
+
+    /// Waits while this box may be the blank successor of the box at a join address, which the
+    /// building has yet to find.
+    pub(super) async fn wait_for_first_merge(&self, is_present: impl Fn() -> bool) {
+        let is_unsynced = || {
+            let state = self.lock_state();
+            !state.has_synced && state.reconciler.gate.start_time.elapsed() < FIRST_MERGE_TIMEOUT
+        };
+        if self.inner.own_join_addresses.lock().is_empty()
+            || (self.lock_state().records.iter_confirmed(None).next()).is_some()
+        {
+            return;
+        }
+        while is_unsynced() && !is_present() {
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// The wait is memoryless, so that the rate of the whole mesh is constant from a common start on.

@@ -7,7 +7,7 @@ use kvmesh_net::mesh::Mesh;
 use kvmesh_sim::{LinkConfig, run_simulation};
 use tokio::time::Instant;
 
-use crate::cluster::{Cluster, has_template_text, sleep_seconds};
+use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
 
 async fn assert_lookups_succeed(cluster: &Cluster, is_present: impl Fn(&Mesh) -> bool + Copy) {
     let lookups = cluster.meshes.iter().map(|mesh| async move {
@@ -66,4 +66,25 @@ fn outdated_peer_with_many_withheld_templates_delays_no_later_request() {
             }
         });
     }
+}
+
+#[test]
+fn request_to_a_successor_at_the_only_join_address_waits_for_the_merge() {
+    run_with_seeds(async |seed| {
+        let config = LinkConfig {
+            seed,
+            ..LinkConfig::flat(6)
+        };
+        let cluster = Cluster::start(config, 6).await;
+        cluster.publish_template(0, "rules").await.unwrap();
+        sleep_seconds(120).await;
+        cluster.network.kill_node(0);
+        cluster.network.get_disk(0).delete_files("");
+        let platform = cluster.network.start_node(0);
+        let mesh = (cluster.start_on_platform(&platform, 100, &cluster.invitation)).await;
+        let (request_time, is_present) = (Instant::now(), || has_template_text(&mesh, "rules"));
+        assert!(mesh.wait_for_first_sync().await);
+        (mesh.wait_for_recent_publication(request_time, is_present)).await;
+        assert!(is_present());
+    });
 }
