@@ -18,6 +18,14 @@ An honest box whose relabeling raced with such a closure needs a new invitation.
 
 **Open.** A box without that record admits it, and all then list it (`known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box`). That is a box that joined later, and usually one that ran 0.6.0 at the closure:
 in two runs with real processes, all three such boxes had deleted the record within seconds, and listed the box again after the upgrade. So the refusal mainly covers an old computer's closure on upgraded boxes.
-Such a box's records equal those of a building in which the box was never relabeled, so no rule can refuse one and admit the other. `kvmesh revoke ID --allow-unlisted` keeps the box out, and is an upgrade step.
+
+**No fix is possible there.** Take two buildings on 0.6.0 in which the closure of invitation A admits the box X, and invitation B is closed without X:
+
+1. X never used B. Every building with two batches is such a one, and X must stay a member after the upgrade.
+2. X was relabeled with B, and the closure expelled it.
+
+A closure names only the boxes that stay, so the operator's records are byte for byte the same. The only evidence of 2 is X's own membership record under B, which 0.6.0 deletes when it applies the closure.
+X can present its record under A, which is also the same. A box that lacks the evidence therefore has equal inputs in 1 and 2, for ever, and refusing X would expel every box of 1.
+The operator's computer drops X from its list of known members too. Only the operator knows, so `kvmesh revoke ID --allow-unlisted` is an upgrade step.
 
 **Rejected.** Spreading the record would let any old card expel a box that the operator has since readmitted. Refusing a box that others list would hide it from the operator.
