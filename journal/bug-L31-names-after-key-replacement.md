@@ -21,4 +21,4 @@ A box that enrols with 0.6.0 or earlier, or with damaged credentials, signs noth
 **Follow-up.** An independent model that tested the fix found three faults (`key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one`).
 `reset` erased the pending names, so they are in `records/`. An author that was off published a name that the operator had removed, so each box also publishes hashes of the removed names.
 And a backup that enrolled again published a withdrawn name, so a name stays private once another member has its author's former ID.
-A dishonest member can therefore prevent the automatic return of a name. A restored backup that enrols before it has ever synchronized still publishes the names that it has ([L40](bug-L40-names-on-old-backups.md)).
+A dishonest member can therefore prevent the automatic return of a name. [L40](bug-L40-names-on-old-backups.md) covers a backup that enrols before it has synchronized.

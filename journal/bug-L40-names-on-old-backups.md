@@ -2,21 +2,46 @@
 
 **Partly fixed.** A model found these by reading its fixes of [L10](bug-L10-withdrawal-deletes-other-name.md), [L31](bug-L31-names-after-key-replacement.md) and [L37](bug-L37-name-on-blank-card.md).
 
-**Cause.** A restored card signs a name with a quorum that also lacks its box's later records. One of those supersedes it if:
+**Cause.** Any three running boxes were a quorum, so a restored card could sign without its box's later records. One side then superseded the other if:
 
-- It is two or more namings ahead in that slot. A version has 64 bits, which identify only two namings. The free slots take turns, so the backup must usually lack 17 namings. A blank card is safe in 254 of 255 cases.
-- It withdraws a name that the backup still has, and that the resident names again.
-- The slot has more than four concurrent records.
+- It was two or more namings ahead in a slot, which takes about 17 namings. A version has 64 bits, which identify only two namings.
+- Both cards ran commands for one text. The process that confirmed the last one [repeats it](bug-L42-withdrawal-on-blank-card.md), but not after a restart.
 
-**Fix.** The process that confirmed the name [names it again](bug-L42-withdrawal-on-blank-card.md). `name_on_a_backup_outlasts_two_later_namings_in_its_slot` failed without that.
+**Fix.** A withdrawal, a naming in a used slot and the publication of a box's own pending name read from and write to a majority of the five *other* members with the lowest IDs (`named_templates/fixed_quorum.rs`).
+Two such majorities share a peer, so each of these commands sees the earlier ones. Otherwise it is refused before it changes anything, with the boxes that are missing.
+The six tests in `named_templates/disjoint_quorums.rs` failed without it.
 
-**Open.** The name is still lost if its box restarts before the outage ends (`known_issue_repeated_naming_on_a_backup_outlasts_a_restart_and_an_unseen_withdrawal`).
-Its card then equals a backup that was taken after the naming, whose name a later card may have withdrawn. The earlier card's name is lost if the restored one gets two namings ahead in its slot, or if all its holders run 0.6.0 or earlier.
+**Fix for a new operator's key.** A backup that enrolled before it had synchronized published names that it had since withdrawn, because no box of the new mesh had the withdrawals.
+An enrolment now adds up to 64 hashes of ended namings to the box's [former keys](bug-L31-names-after-key-replacement.md), and such a name stays private to its box.
+`backup_that_takes_a_new_key_before_a_sync_revives_no_withdrawn_name` failed without that.
 
-A withdrawn name returns if:
+**Cost.** From five boxes on, those commands fail after 30 s while half of the five are off or across a partition, until they return or are revoked. A former key's record grows by up to 320 bytes.
 
-- The box restarts before the outage ends, and the earlier card has superseded the withdrawal's record or ran 0.6.0.
-- The box restarts after it has named and withdrawn the text while it listed no other box.
-- A backup from before the withdrawal has it pending, after about 16 more namings, or takes a new operator's invitation before it has synchronized.
+**Rejected.**
 
-**To try.** One record key per name would end most of these, but boxes up to 0.6.0 reject any slot above 31.
+- Signing a repeated naming anew. It supersedes a restored card's withdrawal instead, which leaves the same records.
+- Starting a new root in the slot during an outage. Each leaves a permanent empty record, a slot holds four, and boxes of 0.6.0 would discard a name below it.
+- Applying a withdrawal without the majority, and reporting it as unconfirmed. In the test it undid a later confirmed naming.
+- The fixed quorum for a name from a former key. Two boxes that enrolled twice left enough dead IDs to keep it from returning.
+
+## What remains
+
+**The shared peer has lost the records too,** or the backup lists other lowest IDs. The name is lost if the box also restarts before the other holders return
+(`known_issue_repeated_naming_on_a_backup_outlasts_a_restart_and_an_unseen_withdrawal`), and a withdrawal likewise.
+
+No rule prevents that while commands succeed with some boxes off. Take a box whose card has the name, and two histories:
+
+1. Another card withdraws it, and each holder of that record is then off or restored. The first card returns, names the text again, and restarts.
+2. The first card names the text again, restarts, and is copied. The box then withdraws the name, and the copy is restored.
+
+Before the naming, all that the box can reach equals a history without the withdrawal, so it must confirm it. Afterwards, the cards and records of 1 and 2 are equal, and boxes have no reliable clock.
+The name must be in effect in 1, and not in 2. A larger quorum only trades the number of restored cards against the number of boxes that may be off.
+
+**A box's first eight namings** still need only three boxes, so that residents can name texts in a partition. Such a record is concurrent with all of other cards in 254 of 255 cases.
+Another card's withdrawal of that text ends it only while that withdrawal is in effect, for about eight namings after a restart. The fixed quorum would close this, and end all naming in a minority.
+
+**A pending name has no record,** because its box listed no other or had a new key. A building of one box must confirm it, and a blank card of its first box looks the same.
+
+- A backup with that file brings the name back after its tag has left the records. That takes 16 namings, or a second naming of the text under another tag.
+  The card and the records then equal those of a blank card whose name is new, and must be published. Keeping all tags needs unbounded records, and boxes of 0.6.0 accept only an empty withdrawal.
+- If the box names and withdraws a text while it lists no other, and restarts, an earlier card's naming stays. The card equals a backup from before a later naming, which must stay.

@@ -29,6 +29,15 @@ pub enum MeshError {
         required_count: usize,
     },
     #[error(
+        "{missing_count} more of these boxes must respond, because they keep the order of \
+         this box's names: {}; repeat the command once they are running, or the operator has revoked them",
+        Vec::from_iter(boxes.iter().map(|(label, id)| format!("{label:?} ({id:?})"))).join(", ")
+    )]
+    NoFixedQuorum {
+        missing_count: usize,
+        boxes: Vec<(String, NodeId)>,
+    },
+    #[error(
         "this box does not list the member {0}, so it has lost its records or has yet to sync; \
          use another box, or repeat the command once `kvmesh members` lists all boxes"
     )]

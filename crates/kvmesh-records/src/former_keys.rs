@@ -8,6 +8,7 @@ use kvmesh_core::identity::{KeyPair, NodeId, Signature};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use serde::{Deserialize, Serialize};
 
+use crate::name_version::hash_ended_namings;
 use crate::named_template::NAME_SEPARATOR;
 use crate::pending_name::PendingName;
 use crate::record::derive_slot;
@@ -22,12 +23,15 @@ const SIGNATURE_CONTEXT: &str = "successor key";
 const MAX_KEY_COUNT: usize = 4;
 /// Fits a record of 2 KB beside the keys.
 const MAX_REMOVED_NAME_COUNT: usize = 256;
+/// Each box selects other ones, so a majority of the building covers them all.
+const MAX_WITHDRAWN_NAME_COUNT: usize = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct FormerKeys {
     /// Newest first. Each key has signed the ID that replaced it.
     signatures: Vec<(NodeId, Signature)>,
     /// Of the names that a former operator has removed. Their authors may have been off since.
+    /// Those of withdrawn namings follow, because an author's disk may be a backup.
     removed_name_hashes: Vec<u32>,
 }
 
@@ -59,6 +63,15 @@ impl FormerKeys {
                 keys.removed_name_hashes.insert(0, hash);
             }
         }
+        let records = &former_view.records;
+        let mut hashes: Vec<_> = (records.members().keys())
+            .flat_map(|id| records.iter_named_records(*id))
+            .flat_map(|record| hash_ended_namings(record))
+            .filter(|hash| !keys.removed_name_hashes.contains(hash))
+            .collect();
+        hashes.sort_by_cached_key(|hash| derive_slot(&(hash, former_id)));
+        hashes.truncate(MAX_WITHDRAWN_NAME_COUNT);
+        keys.removed_name_hashes.extend(hashes);
         keys.removed_name_hashes.truncate(MAX_REMOVED_NAME_COUNT);
         FILE.save(disk, &keys).await
     }
@@ -72,7 +85,8 @@ impl FormerKeys {
         self.signatures.iter().any(|(former_id, _)| former_id == id)
     }
 
-    /// Whether these keys of the box `member_id` show a removal of `pending` in its mesh or a later one.
+    /// Whether these keys of the box `member_id` show a removal or withdrawal of `pending` in its mesh
+    /// or a later one.
     pub fn shows_removal(&self, member_id: NodeId, pending: &PendingName) -> bool {
         let ids = Vec::from_iter(self.iter_former_ids(member_id, false));
         let Some(index) = (ids.iter()).rposition(|id| pending.former_member_ids.contains(id))
@@ -83,7 +97,7 @@ impl FormerKeys {
         (ids[..=index]
             .iter()
             .map(|id| hash_removal(&pending.name, *id)))
-        .chain([derive_slot(&pending.name) as u32])
+        .chain([derive_slot(&pending.name) as u32, pending.version_tag])
         .any(|hash| self.removed_name_hashes.contains(&hash))
     }
 

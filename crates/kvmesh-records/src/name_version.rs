@@ -3,7 +3,9 @@
 //! After a start from an old disk, a box can use a slot twice. Boxes then keep both names in effect.
 //! A withdrawal has the next version after its name's, as has every record of a release up to 0.6.0.
 
-use crate::record::{Header, Record};
+use kvmesh_core::identity::NodeId;
+
+use crate::record::{Header, Record, derive_slot};
 
 const GENERATION_BITS: u32 = 12;
 const ROOT_BITS: u32 = 8;
@@ -82,6 +84,46 @@ impl Header {
     pub fn is_legacy_naming(&self) -> bool {
         get_counter(self.version) != Some(0)
     }
+}
+
+/// Identifies the naming of `author` with the low bits of `tag` after a change of the operator.
+pub(crate) fn hash_tagged_naming(author: NodeId, tag: u32) -> u32 {
+    derive_slot(&(author, keep_low_bits(tag.into(), TAG_BITS))) as u32
+}
+
+/// Like [`hash_tagged_naming`], for a naming of any release.
+pub(crate) fn hash_naming(header: &Header) -> u32 {
+    match header.is_legacy_naming() {
+        true => derive_slot(&(header.key, header.version)) as u32,
+        false => hash_tagged_naming(
+            header.key.signer,
+            NameVersion::decode(header.version).tag as u32,
+        ),
+    }
+}
+
+/// Returns the hashes of the last namings that the name or withdrawal `record` has ended.
+pub(crate) fn hash_ended_namings(record: &Record) -> Vec<u32> {
+    let header = record.header;
+    let fields = NameVersion::decode(header.version);
+    // Namings and withdrawals alternate.
+    let distance = if record.body.is_empty() { 1 } else { 2 };
+    let (last_version, earlier_version) = match (fields.generation, get_counter(header.version)) {
+        (0, _) => (header.version.checked_sub(distance), None),
+        (generation, counter) => (
+            counter
+                .filter(|counter| *counter > 0)
+                .map(|counter| header.version - counter),
+            fields.parent.checked_sub(1).filter(|_| generation == 1),
+        ),
+    };
+    (last_version.into_iter().chain(earlier_version))
+        .map(|version| hash_naming(&Header { version, ..header }))
+        .chain(
+            (fields.generation > 1)
+                .then(|| hash_tagged_naming(header.key.signer, fields.parent as u32)),
+        )
+        .collect()
 }
 
 /// Returns the root of a name's `version`, and 31 bits that order the versions with that root.

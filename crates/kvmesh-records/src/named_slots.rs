@@ -108,6 +108,25 @@ impl RecordSet {
         record.filter(|record| record.is_name_or_withdrawal())
     }
 
+    /// In the order of their use.
+    pub(crate) fn list_free_slots(&self, signer: NodeId) -> Vec<u128> {
+        let iter_versions = |slot| {
+            let latest = self.get_named_record(signer, slot).into_iter();
+            latest.flat_map(|latest| self.iter_versions(latest))
+        };
+        // Releases up to 0.6.0 start at the first slot, and discard a name that shares one.
+        let mut free_slots: Vec<_> = NAMED_TEMPLATE_SLOTS
+            .rev()
+            .filter(|slot| iter_versions(*slot).all(|record| record.body.is_empty()))
+            .collect();
+        // A version identifies only the last two namings of its slot, so the slots take turns.
+        free_slots.sort_by_key(|slot| {
+            let latest = self.get_named_record(signer, *slot);
+            latest.map(|record| NameVersion::decode(record.header.version).generation)
+        });
+        free_slots
+    }
+
     /// Returns the slot of `signer` that has `body`, or else a free one for the template `name`.
     /// It leaves room for bodies of `reserved_sizes`.
     pub fn allocate_named_slot(
@@ -133,20 +152,7 @@ impl RecordSet {
             + NAMED_TEMPLATE_SLOTS
                 .map(|slot| get_body(slot).len())
                 .sum::<usize>();
-        let iter_versions = |slot| {
-            let latest = self.get_named_record(signer, slot).into_iter();
-            latest.flat_map(|latest| self.iter_versions(latest))
-        };
-        // Releases up to 0.6.0 start at the first slot, and discard a name that shares one.
-        let mut free_slots: Vec<_> = NAMED_TEMPLATE_SLOTS
-            .rev()
-            .filter(|slot| iter_versions(*slot).all(|record| record.body.is_empty()))
-            .collect();
-        // A version identifies only the last two namings of its slot, so the slots take turns.
-        free_slots.sort_by_key(|slot| {
-            let latest = self.get_named_record(signer, *slot);
-            latest.map(|record| NameVersion::decode(record.header.version).generation)
-        });
+        let free_slots = self.list_free_slots(signer);
         let Some(&slot) = free_slots.first().filter(|_| {
             free_slots.len() > reserved_sizes.len() && required_bytes <= MAX_NAMED_MEMBER_BYTES
         }) else {

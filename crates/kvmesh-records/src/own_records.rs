@@ -155,7 +155,11 @@ impl OwnRecords {
             return Err(InsertError::Unauthorized.into());
         }
         let entries: Vec<_> = (self.iter_pending_entries(records))
-            .filter(|entry| !entry.is_private)
+            .filter(|entry| {
+                // A name of a former mesh is published once the box has recognized its building.
+                let pending = &self.pending_names[entry.template.name()];
+                !(entry.is_private && pending.former_member_ids.is_empty())
+            })
             .collect();
         let is_new = entries.iter().all(|entry| entry.template.name() != name);
         let reserved_sizes: Vec<_> = (entries.iter().filter(|_| is_new))
@@ -231,6 +235,29 @@ impl OwnRecords {
             ..name_header
         };
         self.sign_record(header, Bytes::new())
+    }
+
+    /// Signs the withdrawal that would follow the publication of the pending name with `tag`.
+    /// Returns `None` if every slot has a name.
+    pub fn sign_pending_withdrawal(
+        &self,
+        records: &RecordSet,
+        tag: u32,
+    ) -> Result<Option<Arc<Record>>, RecordError> {
+        let signer = self.credentials.key_pair.public_key();
+        let sign_in_slot = |&slot| {
+            let stored = records.get_named_record(signer, slot);
+            self.sign_withdrawal(Header {
+                key: RecordKey {
+                    topic: NAMED_TEMPLATE_TOPIC,
+                    signer,
+                    slot,
+                },
+                version: NameVersion::compute_next(stored.map(|stored| stored.header.version), tag),
+                urgency: Urgency::Immediate,
+            })
+        };
+        (records.list_free_slots(signer).first().map(sign_in_slot)).transpose()
     }
 
     fn sign_record(&self, header: Header, body: Bytes) -> Result<Arc<Record>, RecordError> {

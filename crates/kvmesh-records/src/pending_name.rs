@@ -13,11 +13,10 @@ use kvmesh_platform::{Disk, HeaderOrder, StateFile, TEMPORARY_SUFFIX};
 use serde::{Deserialize, Serialize};
 
 use crate::content::Content;
-use crate::name_version::NameVersion;
+use crate::name_version::{NameVersion, hash_naming, hash_tagged_naming};
 use crate::named_template::NamedTemplate;
 use crate::record::Record;
 use crate::storage::{DIRECTORY, format_segment_path};
-use crate::topic::NAMED_TEMPLATE_TOPIC;
 use crate::view::MeshView;
 
 const FILE_NAME_PREFIX: &str = "pending-name-";
@@ -28,6 +27,7 @@ pub struct PendingName {
     /// Of its record. Empty after a withdrawal, because a copy of this disk may have published the name.
     pub body: Bytes,
     /// Random. The version of its record contains it, so a restored disk does not publish the name again.
+    /// An enrolment replaces it with the hash of the former naming.
     pub version_tag: u32,
     /// The box's ID when it named the text.
     pub author: NodeId,
@@ -79,31 +79,36 @@ impl PendingName {
         let (records, author) = (&view.records, view.box_id);
         let (pending_names, result) = Self::load_all(disk).await;
         result?;
+        // The segment with this box's own membership may be damaged.
+        let own_records = Vec::from_iter(
+            (records.iter_named_records(author)).chain(records.iter_unlisted_names(author)),
+        );
         let mut bodies = BTreeMap::new();
         for mut pending in pending_names {
-            if (records.find_tagged_record(author, pending.version_tag)).is_some() {
+            if own_records.iter().any(|record| {
+                NameVersion::decode(record.header.version).contains_tag(pending.version_tag)
+            }) {
                 (pending.author, pending.body) = (author, Bytes::new());
             }
             if pending.author == author {
-                bodies.insert(pending.name, pending.body);
+                let hash = hash_tagged_naming(author, pending.version_tag);
+                bodies.insert(pending.name, (pending.body, hash));
             }
         }
-        for record in (records.iter_topic(NAMED_TEMPLATE_TOPIC))
-            .flat_map(|latest| records.iter_versions(latest))
-        {
-            if let Content::NamedTemplate(template) = &record.content
-                && record.header.key.signer == author
-            {
-                bodies.insert(template.name().to_owned(), record.body.clone());
+        for record in own_records {
+            if let Content::NamedTemplate(template) = &record.content {
+                let hash = hash_naming(&record.header);
+                bodies.insert(template.name().to_owned(), (record.body.clone(), hash));
             }
         }
-        let create_name = |(name, body): (String, Bytes)| Self {
+        let create_name = |(name, (body, hash)): (String, (Bytes, u32))| Self {
+            // Other boxes publish that hash if this disk has missed the name's withdrawal.
+            version_tag: if body.is_empty() { create_tag() } else { hash },
             body: match records.get_template_version(&name) {
                 0 => body,
                 _ => Bytes::new(),
             },
             name,
-            version_tag: create_tag(),
             author,
             // A box that was killed early may not have saved its own membership.
             former_member_ids: records.members().keys().copied().chain([author]).collect(),
@@ -114,6 +119,12 @@ impl PendingName {
     /// Whether `record` is this very naming, and neither its withdrawal nor a later one.
     pub fn is_published_in(&self, record: &Record) -> bool {
         matches!(&record.content, Content::NamedTemplate(template) if template.name() == self.name)
+            && NameVersion::decode(record.header.version).has_tag(self.version_tag)
+    }
+
+    /// Whether `record` is the withdrawal of this very naming.
+    pub fn is_withdrawn_in(&self, record: &Record) -> bool {
+        record.body.is_empty()
             && NameVersion::decode(record.header.version).has_tag(self.version_tag)
     }
 

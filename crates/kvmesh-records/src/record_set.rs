@@ -10,6 +10,7 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use crate::buckets::{BUCKET_COUNT, get_bucket_index};
 use crate::content::{Content, Member, PublishedTemplate};
 use crate::error::InsertError;
+use crate::name_version::are_concurrent_names;
 use crate::quota::Quota;
 use crate::record::{MAX_MEMBER_COUNT, REVOKING_CLOSURE_VERSION, Record, RecordId, derive_slot};
 use crate::superseded::SupersededRecords;
@@ -115,6 +116,17 @@ impl RecordSet {
     /// Such a record must stay on flash.
     pub fn get_unlisted_name(&self, id: &RecordId) -> Option<&Arc<Record>> {
         self.unlisted_names.get(id)
+    }
+
+    /// Iterates over the records of `signer` that would take effect with its membership record.
+    pub(crate) fn iter_unlisted_names(&self, signer: NodeId) -> impl Iterator<Item = &Arc<Record>> {
+        let records =
+            (self.unlisted_names.values()).filter(move |record| record.header.key.signer == signer);
+        records.clone().filter(move |record| {
+            (records.clone())
+                .filter(|other| other.header.key == record.header.key)
+                .all(|other| !other.is_newer_than(record) || are_concurrent_names(record, other))
+        })
     }
 
     /// Returns the records that are no longer stored: replaced, evicted or unauthorized.

@@ -1,5 +1,6 @@
 //! Names a text for the building, and withdraws it. See [`NamedTemplate`].
 
+mod fixed_quorum;
 mod pending;
 mod replay;
 
@@ -35,7 +36,25 @@ fn format_withdrawal_path(name: &str) -> String {
     format!("records/withdrawal-{}", Digest::compute(name.as_bytes()))
 }
 
+/// The boxes that must save the records of a command.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum QuorumKind {
+    Ordinary,
+    /// Also those of [`fixed_quorum`].
+    Fixed,
+}
+
 impl State {
+    /// The first record of a slot is concurrent with all of other disks, so it needs no order.
+    fn select_naming_quorum(&self, name: &str, body: &[u8]) -> Result<QuorumKind, MeshError> {
+        let slot = (self.own_records).allocate_slot_for_naming(&self.records, name, body)?;
+        let mut records = self.records.iter_named_records(self.local_id);
+        Ok(match records.any(|record| record.header.key.slot == slot) {
+            true => QuorumKind::Fixed,
+            false => QuorumKind::Ordinary,
+        })
+    }
+
     /// An empty `body` is a withdrawal.
     fn create_command(&mut self, name: &str, body: Bytes) -> PendingName {
         PendingName {
@@ -74,11 +93,15 @@ impl Mesh {
             self.save_pending_name(template.name(), body).await?;
             return Ok(template);
         }
+        let quorum_kind = (self.lock_state()).select_naming_quorum(template.name(), &body)?;
+        if quorum_kind == QuorumKind::Fixed {
+            self.sync_with_fixed_quorum().await?;
+        }
         // A pending withdrawal of the name would undo this naming.
         self.cancel_pending_withdrawal(template.name()).await?;
         let command = self.lock_state().create_command(template.name(), body);
         let records = self.publish_named_template(&command, true)?;
-        self.confirm_named_records(&records).await?;
+        self.confirm_named_records(&records, quorum_kind).await?;
         Ok(template)
     }
 
@@ -122,6 +145,7 @@ impl Mesh {
     pub async fn withdraw_named_template(&self, name: &str) -> Result<NamedTemplate, MeshError> {
         // An old disk may lack a record of `name`.
         self.catch_up().await?;
+        self.sync_with_fixed_quorum().await?;
         let (disk, path) = (&*self.inner.platform.disk, format_withdrawal_path(name));
         let is_selected = |entry: &NamedTemplateEntry| {
             entry.author.id == self.local_id() && entry.template.name() == name
@@ -129,12 +153,15 @@ impl Mesh {
         let entry = self.list_named_templates().into_iter().find(is_selected);
         self.withdraw_pending_name(name).await?;
         let (withdrawals, template) = if let Some(NamedTemplateEntry { template, .. }) = entry {
-            let withdrawals: Vec<_> = {
+            let mut withdrawals: Vec<_> = {
                 let state = self.lock_state();
                 (state.records.iter_named_templates().filter(is_selected))
                     .filter_map(|entry| Some(state.own_records.sign_withdrawal(entry.header?)))
                     .collect::<Result<_, _>>()?
             };
+            if let Some(pending) = self.get_pending_name(name) {
+                withdrawals.extend(self.lock_state().publish_pending_withdrawal(&pending)?);
+            }
             if withdrawals.is_empty() {
                 self.register_withdrawal_command(name);
                 return Ok(template);
@@ -152,7 +179,7 @@ impl Mesh {
         } else {
             self.load_unconfirmed_withdrawal(name).await?
         };
-        self.confirm_named_records(&withdrawals).await?;
+        (self.confirm_named_records(&withdrawals, QuorumKind::Fixed)).await?;
         // A file that remains only keeps the command repeatable.
         _ = disk.remove(&path).await;
         Ok(template)
@@ -229,7 +256,11 @@ impl Mesh {
         Ok((withdrawals.collect::<Result<_, _>>()?, template))
     }
 
-    async fn confirm_named_records(&self, records: &[Arc<Record>]) -> Result<(), MeshError> {
+    async fn confirm_named_records(
+        &self,
+        records: &[Arc<Record>],
+        quorum_kind: QuorumKind,
+    ) -> Result<(), MeshError> {
         let renewal_time = &Mutex::new(None);
         let save_on_peer = |peer| async move {
             tokio::select! {
@@ -244,7 +275,11 @@ impl Mesh {
             }
             // A concurrent naming may reuse the slots of the empty records that accompany a name.
             let name_index = records.iter().position(|record| !record.body.is_empty());
-            (self.confirm_records(&records[name_index.unwrap_or(0)..], save_on_peer)).await
+            (self.confirm_records(&records[name_index.unwrap_or(0)..], save_on_peer)).await?;
+            match quorum_kind {
+                QuorumKind::Ordinary => Ok(()),
+                QuorumKind::Fixed => self.reach_fixed_quorum(save_on_peer).await,
+            }
         };
         (confirm.await).map_err(|error| MeshError::Unconfirmed(error.into()))
     }

@@ -1,5 +1,7 @@
 //! Residents' named templates: immutability, quotas, durability and traffic.
 
+mod disjoint_quorums;
+mod pending_names;
 mod replay;
 
 use std::sync::Arc;
@@ -890,5 +892,29 @@ fn enrolment_exports_no_partial_list_of_names_after_a_read_error() {
             let names = PendingName::collect_own_names(&disk, &view, || 1).await;
             assert_eq!(names.ok().map(|names| names.len()), expected_count);
         }
+    });
+}
+
+#[test]
+fn enrolment_exports_the_names_of_a_box_whose_membership_segment_is_damaged() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(1), 1).await;
+        cluster.network.kill_node(0);
+        let disk = cluster.network.get_disk(0);
+        disk.delete_files("");
+        disk.set_file(&format_segment_path(0), Bytes::from("damaged"));
+        let [soup, cake] =
+            ["soup", "cake"].map(|text| NamedTemplate::encode("recipes", text).unwrap().1.to_vec());
+        let records = [(0, 1, soup.clone()), (1, 1, cake), (1, 2, Vec::new())].map(
+            |(index, version, body)| {
+                sign_named_slot(&cluster, 0, FIRST_NAMED_SLOT + index, version, body)
+            },
+        );
+        (commit_record_file(&disk, &format_segment_path(1), &records).await).unwrap();
+        let credentials = Credentials::enrol(&cluster.invitation, create_key_pair(0), "flat");
+        let view = MeshView::load(&disk, &credentials).await.unwrap();
+        let names = PendingName::collect_own_names(&disk, &view, || 1).await;
+        let bodies = names.unwrap().into_iter().map(|name| name.body);
+        assert_eq!(Vec::from_iter(bodies), [soup]);
     });
 }

@@ -57,9 +57,10 @@ pub(super) fn check_mesh_files(server: &Server) -> Result<(), ApiError> {
 
 pub(super) fn convert_error(error: MeshError) -> ApiError {
     let status = match error {
-        MeshError::Io(_) | MeshError::Unconfirmed(_) | MeshError::NoQuorum { .. } => {
-            StatusCode::SERVICE_UNAVAILABLE
-        }
+        MeshError::Io(_)
+        | MeshError::Unconfirmed(_)
+        | MeshError::NoQuorum { .. }
+        | MeshError::NoFixedQuorum { .. } => StatusCode::SERVICE_UNAVAILABLE,
         MeshError::Superseded => StatusCode::CONFLICT,
         _ => StatusCode::BAD_REQUEST,
     };

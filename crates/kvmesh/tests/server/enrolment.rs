@@ -290,6 +290,35 @@ fn key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one() {
     assert!(list_names().is_empty());
 }
 
+#[test]
+fn backup_that_takes_a_new_key_before_a_sync_revives_no_withdrawn_name() {
+    let mut office_box = TestBox::start_member("office", None);
+    let mut author_box = TestBox::start_member("1A", Some(&office_box));
+    author_box.wait_for_members(2);
+    let [kept_name, withdrawn_name] = ["kept", "withdrawn"].map(|topic| {
+        let path = author_box.write_file(topic, topic);
+        let result = author_box.run_json_command(&["template", "name", "--yes", &path]);
+        result["name"].as_str().unwrap().to_owned()
+    });
+    author_box.stop_process(Signal::TERM);
+    let directory = author_box.config.data_directory.clone();
+    let backup_directory = directory.with_extension("backup");
+    let mut copy_command = Command::new("cp");
+    copy_command.arg("-r").args([&directory, &backup_directory]);
+    assert!(copy_command.status().unwrap().success());
+    author_box.start_process();
+    author_box.run_json_command(&["template", "withdraw", &withdrawn_name]);
+
+    // Takes effect at the next start.
+    author_box.config.data_directory = backup_directory;
+    move_to_new_operator(&mut [&mut office_box, &mut author_box], "new");
+    wait_for_name(&office_box, &kept_name);
+    // Exceeds the delay of a publication among two members.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let entries = office_box.get_json("/admin/named-templates");
+    assert_eq!(entries.as_array().unwrap().len(), 1, "{entries}");
+}
+
 fn name_recipes(test_box: &TestBox) -> String {
     let path = test_box.write_file("recipes", "Suggest recipes.");
     let result = test_box.run_json_command(&["template", "name", "--yes", &path]);

@@ -1,22 +1,49 @@
 //! Keeps each [`PendingName`] of this box, and publishes it once a quorum shows a free slot.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_platform::retry_until_success;
-use kvmesh_records::{FormerKeys, MeshError, PendingName, is_same_building};
+use kvmesh_records::{FormerKeys, MeshError, PendingName, Record, is_same_building};
 use rand::RngExt;
 use tokio::time::sleep;
 
+use super::QuorumKind;
 use crate::mesh::handle::Mesh;
+use crate::mesh::state::State;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// All boxes recognize their building at once, so each waits up to this long per member.
 const MAX_DELAY_PER_MEMBER: Duration = Duration::from_millis(500);
 /// Bounds the files of a box that never lists another.
 const MAX_PENDING_WITHDRAWAL_COUNT: usize = 64;
+
+impl State {
+    /// Returns the empty record with the tag of the withdrawn name `pending`, which keeps a backup
+    /// from publishing it. Signs that record unless another has the tag, or this box lists no other.
+    pub(super) fn publish_pending_withdrawal(
+        &mut self,
+        pending: &PendingName,
+    ) -> Result<Option<Arc<Record>>, MeshError> {
+        let (signer, tag) = (self.local_id, pending.version_tag);
+        if let Some(record) = self.records.find_tagged_record(signer, tag) {
+            return Ok(pending.is_withdrawn_in(record).then(|| record.clone()));
+        }
+        if self.records.members().len() < 2 {
+            return Ok(None);
+        }
+        let record = (self.own_records).sign_pending_withdrawal(&self.records, tag)?;
+        if let Some(record) = &record {
+            // Receivers charge it like a naming.
+            self.admission.admit_naming(signer, 0, &self.records);
+            self.insert(record, &[])?;
+        }
+        Ok(record)
+    }
+}
 
 impl Mesh {
     /// Repeats failed reads in the background, and starts the replay of commands.
@@ -198,6 +225,15 @@ impl Mesh {
             sleep(delay).await;
         }
         self.catch_up().await?;
+        // Another disk may have published the name, and withdrawn it. A key replacement cannot
+        // require the fixed quorum, because each repeated enrolment leaves a member that never responds.
+        let quorum_kind = match self.lock_state().select_naming_quorum(name, body) {
+            Ok(kind) if pending.author != self.local_id() => kind,
+            _ => QuorumKind::Fixed,
+        };
+        if quorum_kind == QuorumKind::Fixed {
+            self.sync_with_fixed_quorum().await?;
+        }
         if !is_current() || self.is_outdated(pending, own_keys) {
             return Ok(());
         }
@@ -210,7 +246,9 @@ impl Mesh {
             .find_tagged_record(self.local_id(), pending.version_tag)
             .cloned();
         let records = match tagged_record {
-            None if body.is_empty() => Vec::new(),
+            None if body.is_empty() => {
+                Vec::from_iter(self.lock_state().publish_pending_withdrawal(pending)?)
+            }
             None => self.publish_named_template(pending, false)?,
             Some(record) if body.is_empty() && pending.is_published_in(&record) => {
                 let withdrawal = self
@@ -222,7 +260,7 @@ impl Mesh {
             Some(record) => vec![record],
         };
         if !records.is_empty() {
-            self.confirm_named_records(&records).await?;
+            self.confirm_named_records(&records, quorum_kind).await?;
         }
         let _writer = self.inner.storage.lock().await;
         if is_current() {
