@@ -26,6 +26,6 @@ in two runs with real processes, all three such boxes had deleted the record wit
 
 A closure names only the boxes that stay, so the operator's records are byte for byte the same. The only evidence of 2 is X's own membership record under B, which 0.6.0 deletes when it applies the closure.
 X can present its record under A, which is also the same. A box that lacks the evidence therefore has equal inputs in 1 and 2, for ever, and refusing X would expel every box of 1.
-The operator's computer drops X from its list of known members too. Only the operator knows, so `kvmesh revoke ID --allow-unlisted` is an upgrade step.
+The operator's computer drops X from its list of known members at its next command. Only the operator knows, so `kvmesh revoke ID --allow-unlisted` is an upgrade step.
 
 **Rejected.** Spreading the record would let any old card expel a box that the operator has since readmitted. Refusing a box that others list would hide it from the operator.
