@@ -37,7 +37,7 @@ impl Mesh {
     }
 
     /// In a large mesh, hundreds of residents' boxes may need a quorum at once, so theirs are paced.
-    fn select_quorum_policy(&self, is_operator_command: bool) -> RetryPolicy {
+    pub(super) fn select_quorum_policy(&self, is_operator_command: bool) -> RetryPolicy {
         if is_operator_command || self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT {
             RetryPolicy::QUORUM
         } else {

@@ -13,7 +13,6 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::MeshError;
 use tokio::time::{Instant, sleep};
 
-use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
 
 /// An ordinary quorum has just asked about the same peers.
@@ -25,7 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 impl Mesh {
     /// Resolves once this box has every record that an earlier disk of it saved on the fixed quorum.
     pub(super) async fn sync_with_fixed_quorum(&self) -> Result<(), MeshError> {
-        let policy = RetryPolicy::NORMAL.with_urgency(true);
+        let policy = self.select_quorum_policy(false);
         (self.reach_fixed_quorum(|peer| self.sync_with_peer(peer, policy))).await
     }
 
