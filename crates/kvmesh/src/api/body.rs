@@ -15,7 +15,7 @@ use serde_json::{Number, Value};
 use tokio::sync::Semaphore;
 
 use super::ApiError;
-use super::json_limits::{check_count, count_values};
+use super::json_limits::{check_count, count_body_values};
 use super::memory_limits::get_memory_limits;
 use crate::answer::quote_number;
 
@@ -41,15 +41,15 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
                     format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
                 )
             })??;
-        check_count(
-            "the request body",
-            count_values(&bytes),
-            get_memory_limits().max_value_count,
-            "JSON values",
-        )?;
         replace_lone_surrogates(&mut bytes);
         // `curl -d @FILE` sends the byte order mark that some editors write.
         let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+        check_count(
+            "the request body",
+            count_body_values(json),
+            get_memory_limits().max_value_count,
+            "JSON values",
+        )?;
         let mut value: Value = serde_json::from_slice(json).map_err(|error| {
             ApiError::bad_request(format!("the request body is not valid JSON: {error}"))
         })?;

@@ -2,7 +2,22 @@
 
 pub use kvmesh_schema::count_values;
 
+use serde::Deserialize;
+
 use super::ApiError;
+
+/// A parsed number takes a fraction of an object's memory.
+const CONTEXT_NUMBERS_PER_VALUE: usize = 8;
+
+/// Ollama's `context` has a number for every 3 bytes of a conversation, whose tokens may have 32.
+pub fn count_body_values(json: &[u8]) -> usize {
+    #[derive(Deserialize)]
+    struct Body {
+        context: Vec<f32>,
+    }
+    let number_count = serde_json::from_slice(json).map_or(0, |body: Body| body.context.len());
+    count_values(json) - number_count + number_count.div_ceil(CONTEXT_NUMBERS_PER_VALUE)
+}
 
 pub fn check_count(
     subject: &str,

@@ -13,7 +13,7 @@ pub fn get_memory_limits() -> MemoryLimits {
     match kvmesh_llama::has_small_memory() {
         true => MemoryLimits {
             max_buffered_bytes: 4 << 20,
-            // Ollama's `context` needs about 7,000 for a full context of such a box.
+            // Admits Ollama's `context` for 4,096 tokens of 32 bytes, even if JSON's escapes double them.
             max_value_count: 12_000,
             max_waiting_bytes: 6 << 20,
         },

@@ -74,6 +74,20 @@ fn request_body_limits() {
 }
 
 #[test]
+fn eight_numbers_of_a_context_count_as_one_value() {
+    let test_box = TestBox::start_default();
+    let send_context = |context: Value| {
+        convert_response(test_box.post_json("/api/show", &json!({"context": context})))
+    };
+    check_limit(8 * 49_998, "50001 JSON values", |count| {
+        send_context(vec![0; count].into())
+    });
+    check_limit(50_000, "50001 JSON values", |count| {
+        send_context(vec![""; count - 2].into())
+    });
+}
+
+#[test]
 fn request_field_limits() {
     let test_box = TestBox::start_default();
     let send_field = |name: &str, value: Value| {
