@@ -9,3 +9,5 @@
 **Limit.** The grammar allows the property, but does not force it, as the manual says of `if`. granite-4.0-350m omits it in the finder's script even from an open object, and so still gets the 400 there.
 
 **Test.** `object_allows_the_properties_of_its_conditional_subschemas` failed before the fix.
+
+An independent model found that the first fix let `additionalProperties` within `then` open a nested object. Conditions now add only names (`condition_does_not_open_a_nested_object`).

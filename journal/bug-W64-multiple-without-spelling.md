@@ -4,6 +4,8 @@
 
 **Cause.** llguidance spells a multiple with as many decimals as its step, `0.50`, but a constant or a bound without trailing zeros. The intersection lacked the value.
 
-**Fix.** Beside decimal constants, only the validator enforces `multipleOf`. An inclusive bound that is a multiple moves outwards by half a step in the grammar.
+**Fix.** The grammar gets one step for each shorter fraction, so 0.25 becomes 0.25 or 0.5. Every multiple then has its shortest spelling, which ranges and constants have too.
 
-**Test.** `multiple_has_a_spelling_as_a_constant_and_as_a_bound` failed before the fix.
+**Failed attempt.** The first fix dropped `multipleOf` beside decimal constants, and widened bounds. An independent model showed that it missed `$ref` and `allOf`, and that one enum removed the step from every use of a shared definition.
+
+**Tests.** `multiple_has_a_spelling_as_a_constant_and_as_a_bound` failed before the first fix, and `every_multiple_has_its_shortest_spelling` before the second.

@@ -78,7 +78,8 @@ fn list_schemas(root: &Value) -> Vec<&Value> {
 
 pub fn apply_defaults(root: &Value) -> Value {
     let schemas = list_schemas(root);
-    let nested_operands = find_nested_operands(root, &schemas);
+    let [nested_operands, conditional_operands] = [false, true]
+        .map(|follows_conditions| find_nested_operands(root, &schemas, follows_conditions));
     // A closed operand of an intersection would forbid the properties of the other operands, so
     // the intersection is closed as a whole.
     let intersections = schemas
@@ -95,7 +96,7 @@ pub fn apply_defaults(root: &Value) -> Value {
                 || merges_properties(root, schema)
                 || resolve_reference(root, &schema["$ref"]).is_some_and(is_operand));
         let names = is_closed
-            .then(|| list_allowed_names(root, schema, &nested_operands))
+            .then(|| list_allowed_names(root, schema, &nested_operands, &conditional_operands))
             .flatten();
         (std::ptr::from_ref(schema), names)
     };
@@ -105,25 +106,10 @@ pub fn apply_defaults(root: &Value) -> Value {
         .flatten()
         .map(std::ptr::from_ref)
         .collect();
-    // The compiler spells the constant 0.5 only as `0.5`, and a multiple of 0.25 only as `0.50`.
-    let has_fraction = |schema: &Value| {
-        let constants = (schema["enum"].as_array().into_iter().flatten()).chain([&schema["const"]]);
-        constants
-            .filter_map(Value::as_f64)
-            .any(|number| number.fract() != 0.0)
-    };
-    let enumerated_schemas = (schemas.iter())
-        .filter(|schema| has_fraction(schema) || schema["multipleOf"].is_f64())
-        .map(|schema| list_parts(root, schema))
-        .filter(|parts| parts.iter().copied().any(has_fraction))
-        .flatten()
-        .map(std::ptr::from_ref)
-        .collect();
     copy_with_defaults(
         root,
         &schemas.into_iter().map(find_names).collect(),
         &decimal_schemas,
-        &enumerated_schemas,
     )
 }
 
@@ -132,21 +118,20 @@ fn copy_with_defaults(
     value: &Value,
     schemas: &BTreeMap<Address, Option<Vec<&str>>>,
     decimal_schemas: &BTreeSet<Address>,
-    enumerated_schemas: &BTreeSet<Address>,
 ) -> Value {
     let mut fields: Map<_, _> = match value {
         Value::Object(fields) => (fields.iter())
             .map(|(key, field)| {
                 (
                     key.clone(),
-                    copy_with_defaults(field, schemas, decimal_schemas, enumerated_schemas),
+                    copy_with_defaults(field, schemas, decimal_schemas),
                 )
             })
             .collect(),
         Value::Array(items) => {
             return items
                 .iter()
-                .map(|item| copy_with_defaults(item, schemas, decimal_schemas, enumerated_schemas))
+                .map(|item| copy_with_defaults(item, schemas, decimal_schemas))
                 .collect();
         }
         scalar => return scalar.clone(),
@@ -176,10 +161,7 @@ fn copy_with_defaults(
     }
     fields.retain(|keyword, value| is_compilable(keyword, value));
     adapt_patterns(&mut fields);
-    if enumerated_schemas.contains(&std::ptr::from_ref(value)) {
-        fields.shift_remove("multipleOf");
-    }
-    widen_bounds_of_multiples(&mut fields);
+    allow_short_multiples(&mut fields);
     if decimal_schemas.contains(&std::ptr::from_ref(value)) {
         allow_decimal_points(&mut fields);
     }
@@ -234,27 +216,34 @@ fn allow_decimal_points(fields: &mut Map<String, Value>) {
     }
 }
 
-/// The compiler spells a bound without trailing zeros, which a multiple of a decimal can need.
-fn widen_bounds_of_multiples(fields: &mut Map<String, Value>) {
-    /// Keeps the rounding error of a quotient far below `MAX_ERROR`.
-    const MAX_STEP_COUNT: f64 = 1e8;
-    const MAX_ERROR: f64 = 1e-7;
+/// The compiler spells a multiple of 0.25 only with two decimals, as `0.50`, but constants and some
+/// ranges only without trailing zeros. So each shorter fraction gets a step of its own, here 0.5.
+fn allow_short_multiples(fields: &mut Map<String, Value>) {
+    /// The compiler keeps a step's digits in 32 bits.
+    const MAX_DIGITS: usize = 9;
     let step = fields.get("multipleOf").and_then(Value::as_f64);
-    let Some(step) = step.filter(|step| step.fract() > 0.0) else {
+    let text = step.unwrap_or_default().to_string();
+    let Some((whole, fraction)) = text.split_once('.') else {
         return;
     };
-    for (keyword, exclusive_keyword, margin) in [
-        ("minimum", "exclusiveMinimum", -step / 2.0),
-        ("maximum", "exclusiveMaximum", step / 2.0),
-    ] {
-        if let Some(bound) = fields.get(keyword).and_then(Value::as_f64)
-            && let step_count = (bound / step).abs()
-            && (0.5..MAX_STEP_COUNT).contains(&step_count)
-            && (step_count - step_count.round()).abs() < MAX_ERROR
-            && fields.get(exclusive_keyword) != Some(&Value::Bool(true))
-        {
-            fields.insert(keyword.into(), json!(bound + margin));
-        }
+    let digits = [whole.trim_start_matches('0'), fraction].concat();
+    let (Ok(mut units @ 1..), 2..=MAX_DIGITS) = (digits.parse::<u64>(), digits.len()) else {
+        return;
+    };
+    let mut steps = vec![json!({"multipleOf": step})];
+    for zero_count in 1..fraction.len() as u32 {
+        let factor = [1, 2, 5, 10]
+            .into_iter()
+            .find(|factor| (units * factor).is_multiple_of(10_u64.pow(zero_count)));
+        units *= factor.unwrap_or(10);
+        steps.push(json!({"multipleOf": units as f64 / 10_f64.powi(fraction.len() as i32)}));
+    }
+    steps.dedup();
+    if steps.len() > 1
+        && let Value::Array(operands) = fields.entry("allOf").or_insert(json!([]))
+    {
+        operands.push(json!({"anyOf": steps}));
+        fields.shift_remove("multipleOf");
     }
 }
 
@@ -272,6 +261,7 @@ fn list_allowed_names<'a>(
     root: &'a Value,
     schema: &'a Value,
     nested_operands: &NestedOperands<'a>,
+    conditional_operands: &NestedOperands<'a>,
 ) -> Option<Vec<&'a str>> {
     let mut parts = list_parts(root, schema);
     parts.extend(
@@ -280,7 +270,14 @@ fn list_allowed_names<'a>(
             .into_iter()
             .flatten(),
     );
-    let conditional_parts = list_conditional_parts(root, &parts);
+    // The grammar does not apply their rules, so they only add names.
+    let mut conditional_parts = list_conditional_parts(root, &parts);
+    conditional_parts.extend(
+        conditional_operands
+            .get(&std::ptr::from_ref(schema))
+            .into_iter()
+            .flatten(),
+    );
     let names: Vec<_> = (parts.iter().chain(&conditional_parts).copied())
         .flat_map(list_own_names)
         .collect();
@@ -353,16 +350,21 @@ fn merges_properties(root: &Value, schema: &Value) -> bool {
         > 1
 }
 
-fn find_nested_operands<'a>(root: &'a Value, schemas: &[&'a Value]) -> NestedOperands<'a> {
+fn find_nested_operands<'a>(
+    root: &'a Value,
+    schemas: &[&'a Value],
+    follows_conditions: bool,
+) -> NestedOperands<'a> {
     let (mut nested_operands, mut visited) = (NestedOperands::new(), BTreeSet::new());
     let mut intersections: Vec<_> = (schemas.iter())
-        .filter(|schema| {
-            count_operands(schema) > 1
-                || CONDITIONAL_KEYWORDS
-                    .iter()
-                    .any(|keyword| schema.get(keyword).is_some())
+        .filter_map(|schema| {
+            if !follows_conditions {
+                return (count_operands(schema) > 1).then(|| list_operands(root, schema));
+            }
+            let parts = list_parts(root, schema);
+            let conditional_parts = list_conditional_parts(root, &parts);
+            (!conditional_parts.is_empty()).then(|| vec![parts, conditional_parts])
         })
-        .map(|schema| list_operands(root, schema))
         .collect();
     while let Some(operands) = intersections.pop() {
         let members: BTreeSet<_> = operands
@@ -421,7 +423,6 @@ fn list_operands<'a>(root: &'a Value, schema: &'a Value) -> Vec<Vec<&'a Value>> 
             _ => operands.push(part_lists.flatten().collect()),
         }
     }
-    operands.push(list_conditional_parts(root, &list_parts(root, schema)));
     operands
 }
 

@@ -357,3 +357,41 @@ fn fraction_may_have_or_omit_trailing_zeros() {
         check_agreement(schema.clone(), valid_value, invalid_value);
     }
 }
+
+#[test]
+fn every_multiple_has_its_shortest_spelling() {
+    let step = json!({"type": "number", "multipleOf": 0.25});
+    for (constraint, valid_value, invalid_value) in [
+        (json!({"enum": [0.25, 0.5, 0.75]}), "0.5", "1"),
+        (json!({"minimum": 0, "maximum": 0.5}), "0.5", "0.3"),
+        (json!({"exclusiveMinimum": 0}), "0.5", "0.6"),
+        (json!({"minimum": -2}), "-0.5", "-0.6"),
+        (json!({"enum": [0.5, 1]}), "1.0", "1.25"),
+        (
+            json!({"anyOf": [{"const": 0.5}, {"minimum": 16}]}),
+            "21.5",
+            "21.3",
+        ),
+    ] {
+        check_agreement(
+            json!({"allOf": [step, constraint]}),
+            valid_value,
+            invalid_value,
+        );
+    }
+    let price = json!({"type": "number", "exclusiveMinimum": 0, "multipleOf": 0.001});
+    for valid_value in ["0.5", "0.50", "0.25", "0.125", "2", "2.0"] {
+        check_agreement(price.clone(), valid_value, "0.1255");
+    }
+}
+
+#[test]
+fn condition_does_not_open_a_nested_object() {
+    let closed = json!({"properties": {"a": {}}, "additionalProperties": false});
+    let schema = json!({"properties": {"c": {"properties": {"a": {}}}}, "if": false, "then": {"properties": {"c": closed}}});
+    let mut process = SchemaProcess::default();
+    let prepared = process.prepare_schema(&schema.to_string()).unwrap().json;
+    let prepared = prepared.parse().unwrap();
+    assert!(can_generate(&prepared, r#"{"c": {"a": 1}}"#, 1));
+    assert!(!can_generate(&prepared, r#"{"c": {"z": 1}}"#, 1));
+}
