@@ -28,6 +28,7 @@ RUST_TESTS = {
     "P7": "known_issue_mass_restart_stays_within_the_packet_budget",
     "P81": "known_issue_box_that_reconnects_to_a_few_distant_members_gets_an_edit",
     "P89": "known_issue_download_of_a_staged_text_refuses_no_request",
+    "P92": "known_issue_commands_interrupt_an_unread_answer_that_exceeds_a_snapshot",
     "P53": "known_issue_first_delta_crosses_a_near_link_that_begins_to_lose_90_percent",
 }
 CASES = {

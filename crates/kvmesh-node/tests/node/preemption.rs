@@ -423,6 +423,31 @@ fn command_interrupts_an_answer_that_exceeds_the_free_snapshot_memory() {
     }
 }
 
+#[test]
+#[should_panic = "a command waited for"]
+fn known_issue_commands_interrupt_an_unread_answer_that_exceeds_a_snapshot() {
+    let mut settings = Settings::with_realistic_engine();
+    settings.engine.profile.max_snapshot_tokens = 256;
+    run_simulation(async {
+        let mesh = TestMesh::start(1, settings).await;
+        let task = CompletionRequest {
+            is_streamed: false,
+            ..create_long_request("title", 500)
+        };
+        let send_commands = async {
+            sleep_seconds(40).await;
+            let mut max_ttft_s = 0.0;
+            for _ in 0..20 {
+                let command = ask_after(&mesh, 0, 3.0, create_request("lights", 0)).await;
+                max_ttft_s = command.ttft_s.max(max_ttft_s);
+            }
+            max_ttft_s
+        };
+        let (_, max_ttft_s) = futures::join!(mesh.ask(0, task), send_commands);
+        assert!(max_ttft_s < 1.0, "a command waited for {max_ttft_s} s");
+    });
+}
+
 /// Like a model with 0.6 billion parameters: the memory tier holds one block.
 fn create_large_state_settings() -> Settings {
     let mut settings = Settings::with_realistic_engine();
