@@ -288,9 +288,9 @@ impl Operator {
         self.sign_marker(name, derive_discard_slot(name), change)
     }
 
-    /// Notes that `change` is a rollback of the staged text of `name`. Up to 0.6.0, a publication
-    /// that discards a staged text has no marker either.
-    pub fn sign_staging_rollback(
+    /// Notes that `change` is a rollback of a staging or a removal of `name`. Its record alone
+    /// equals that of a publication.
+    pub fn sign_rollback_marker(
         &self,
         name: &str,
         change: SignedChange,

@@ -67,7 +67,7 @@ pub struct TemplateHistory {
     seen_revisions: SeenRevisions,
     /// Of the last publication that only discarded a staged text.
     discard_version: Option<u64>,
-    /// Of the last rollback that dropped a staged text.
+    /// Of the last rollback that dropped a staged text or followed a removal.
     rollback_version: Option<u64>,
 }
 
@@ -241,15 +241,19 @@ impl TemplateHistory {
         Ok(None)
     }
 
-    /// Whether the last edit put a removed text into effect again.
+    /// Whether the last change put a removed text, or by a rollback any text, into effect again.
     pub fn is_removal_undone(&self) -> bool {
-        matches!(
-            self.find_previous_text(),
-            Err(HistoryError::Unchanged { .. })
-        ) && matches!(
-            self.find_text((self.version - 1).into()),
-            Err(HistoryError::NoText(_))
-        )
+        let follows_removal = |version: u64| {
+            let result = self.find_text(version.saturating_sub(1).into());
+            matches!(result, Err(HistoryError::NoText(_)))
+        };
+        let result = self.find_previous_text();
+        (matches!(result, Err(HistoryError::Unchanged { .. })) && follows_removal(self.version))
+            || self.rollback_version.is_some_and(|version| {
+                self.find_text(version.into()).is_ok()
+                    && self.is_unchanged_since(version)
+                    && follows_removal(version)
+            })
     }
 
     /// Returns the text that was replaced last.

@@ -202,8 +202,8 @@ fn apply_action(
         Action::Activate if view.get_text() == view.get_staged_text() => {
             session.operator.sign_discarded_staging(name, change)?
         }
-        Action::Rollback(_) if view.get_staged_text().is_some() => {
-            session.operator.sign_staging_rollback(name, change)?
+        Action::Rollback(_) if view.get_staged_text().is_some() || view.get_text().is_none() => {
+            session.operator.sign_rollback_marker(name, change)?
         }
         _ => change,
     };

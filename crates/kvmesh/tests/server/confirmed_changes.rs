@@ -352,6 +352,21 @@ fn rollback_is_refused_after_an_earlier_release_has_ended_a_staging() {
 }
 
 #[test]
+fn second_rollback_restores_the_removal_that_a_rollback_to_an_older_text_undid() {
+    let test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
+    test_box.publish_text("good", &[&key_option]);
+    test_box.publish_text("bad", &[&key_option]);
+    test_box.run_json_command(&["template", "remove", "house", "--yes", &key_option]);
+    let rollback = ["template", "rollback", "house", "--yes", &key_option];
+    test_box.run_json_command(&[&rollback[..], &["--to=1"]].concat());
+    test_box.run_json_command(&["template", "republish", "--yes", &key_option]);
+    assert_eq!(test_box.run_json_command(&rollback)["action"], "remove");
+    test_box.run_json_command(&rollback);
+    assert_eq!(get_texts(&test_box), json!(["good", null]));
+}
+
+#[test]
 fn named_text_that_leaves_no_room_for_a_chat_is_refused() {
     let test_box = TestBox::start_member("1A", None);
     let path = test_box.write_file("recipes.txt", &"a ".repeat(8180));
