@@ -84,6 +84,14 @@ impl<Key: Ord> NestedRateLimiter<Key> {
     pub fn charge_key(&mut self, key: Key, amount: f64) {
         self.per_key.spend(key, amount);
     }
+
+    /// Returns the amount that `key` has spent and has yet to repay.
+    pub fn get_key_debt(&self, key: &Key) -> f64 {
+        let limiter = &self.per_key;
+        (limiter.budgets.get(key)).map_or(0.0, |budget| {
+            budget.get_debt(limiter.limit, limiter.get_time_s())
+        })
+    }
 }
 
 #[cfg(test)]

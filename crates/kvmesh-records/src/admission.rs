@@ -122,6 +122,18 @@ impl Admission {
         .try_spend(signer, compute_cost(body_bytes, records))
     }
 
+    pub fn get_naming_debt(&self, signer: NodeId) -> f64 {
+        (self.naming_limiter.as_ref()).map_or(0.0, |limiter| limiter.get_key_debt(&signer))
+    }
+
+    /// `debt` is an earlier process's result of [`Self::get_naming_debt`].
+    pub fn add_naming_debt(&mut self, signer: NodeId, debt: f64) {
+        (self
+            .naming_limiter
+            .get_or_insert_with(|| create_limiter(1.0)))
+        .charge_key(signer, debt);
+    }
+
     pub fn is_excess_membership(&self, id: &RecordId) -> bool {
         self.excess_membership_ids.contains(id)
     }

@@ -1,6 +1,7 @@
 //! Names a text for the building, and withdraws it. See [`NamedTemplate`].
 
 mod fixed_quorum;
+mod naming_debt;
 mod pending;
 mod replay;
 
@@ -93,6 +94,7 @@ impl Mesh {
             self.save_pending_name(template.name(), body).await?;
             return Ok(template);
         }
+        self.load_naming_debt().await;
         let quorum_kind = (self.lock_state()).select_naming_quorum(template.name(), &body)?;
         if quorum_kind == QuorumKind::Fixed {
             self.sync_with_fixed_quorum().await?;
@@ -275,6 +277,9 @@ impl Mesh {
             }
             // A concurrent naming may reuse the slots of the empty records that accompany a name.
             let name_index = records.iter().position(|record| !record.body.is_empty());
+            if name_index.is_some() {
+                self.save_naming_debt().await?;
+            }
             (self.confirm_records(&records[name_index.unwrap_or(0)..], save_on_peer)).await?;
             match quorum_kind {
                 QuorumKind::Ordinary => Ok(()),

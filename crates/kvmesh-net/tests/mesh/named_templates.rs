@@ -918,3 +918,41 @@ fn enrolment_exports_the_names_of_a_box_whose_membership_segment_is_damaged() {
         assert_eq!(Vec::from_iter(bodies), [soup]);
     });
 }
+
+#[test]
+fn restarts_renew_no_budget_for_namings_that_running_boxes_would_drop() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(7), 7).await;
+        sleep_seconds(30).await;
+        let mut indexes = Vec::from_iter(0..7);
+        indexes.sort_by_key(|index| cluster.get_id(*index));
+        for draft_index in 0..60 {
+            if draft_index % 15 == 14 {
+                for index in &indexes[..4] {
+                    cluster.start_box(*index).await;
+                }
+            }
+            let mesh = &cluster.meshes[indexes[0]];
+            let text = format!("{draft_index}{}", "a".repeat(59_000));
+            match mesh.name_template("notes", &text).await {
+                Ok(template) => {
+                    wait_for_entries(&cluster, 1).await;
+                    mesh.withdraw_named_template(template.name()).await.unwrap();
+                    wait_for_entries(&cluster, 0).await;
+                }
+                Err(error) => assert!(error.to_string().contains("rate limit"), "{error}"),
+            }
+        }
+        // The saved debt expires too.
+        sleep_seconds(11 * 3600).await;
+        cluster.start_box(indexes[0]).await;
+        for draft_index in 0..10 {
+            let (mesh, text) = (
+                &cluster.meshes[indexes[0]],
+                format!("{draft_index}").repeat(59_000),
+            );
+            let name = name_text(mesh, "notes", &text).await;
+            mesh.withdraw_named_template(&name).await.unwrap();
+        }
+    });
+}

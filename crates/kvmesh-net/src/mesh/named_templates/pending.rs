@@ -225,6 +225,7 @@ impl Mesh {
             sleep(delay).await;
         }
         self.catch_up().await?;
+        self.load_naming_debt().await;
         // Another disk may have published the name, and withdrawn it. A key replacement cannot
         // require the fixed quorum, because each repeated enrolment leaves a member that never responds.
         let quorum_kind = match self.lock_state().select_naming_quorum(name, body) {

@@ -29,6 +29,8 @@ pub struct NameCommands {
     /// The hash of the name that each withdrawal of this disk has ended. The disk may be a backup,
     /// so an entry counts only until its record is superseded, which a later naming ensures.
     withdrawn_names: BTreeMap<RecordId, u128>,
+    /// The value in the file of [`super::naming_debt`], once that has been read.
+    pub(super) saved_debt: Option<f64>,
     /// Signals that a name or withdrawal of this box was inserted.
     pub wakeup: Arc<Notify>,
 }
@@ -145,6 +147,7 @@ impl Mesh {
             wakeup.notified().await;
         }
         retry_until_success("read the withdrawn names", || self.load_withdrawn_names()).await;
+        self.load_naming_debt().await;
         loop {
             retry_until_success("name a text again", || self.restore_lost_names()).await;
             if self.lock_state().needs_withdrawal_replay() {
